@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from cubelake.config import NodeConfig, Settings
+from cubelake.membership.lines import Lines
 from cubelake.membership.node_link import NodeLink, UsualDisk
 from cubelake.runtime import Runtime
 from cubelake.transport import Credentials
@@ -25,7 +26,7 @@ def test_a_busy_hard_disk_does_not_lag(monkeypatch, usual, seconds, lags):
 
     async def main():
         section = NodeConfig(name="node", host="localhost", port=1, data="")
-        node = NodeLink(section, Credentials(b"secret"), Settings(), None)
+        node = NodeLink(section, Lines.to(section, Credentials(b"secret")), Settings(), None)
         node.usual_disk = usual
         await node.race(write(), [0.02])
         return node.lag

@@ -20,7 +20,7 @@ def test_copies_of_other_nodes_fields_take_bounded_memory(monkeypatch):
 
     async def scenario():
         peers = SimpleNamespace(to_process=lambda *_: SimpleNamespace(call=fetch))
-        copy = deposits.Deposits(None, peers, 1).handlers()[calls.CopyDeposit]
+        copy = deposits.Deposits(deposits.DepositMemory(), peers, 1).handlers()[calls.CopyDeposit]
         with contextlib.suppress(Overloaded, Unavailable, TimeoutError):
             async with asyncio.timeout(1):
                 for number in range(100):
@@ -39,7 +39,7 @@ def test_copies_that_are_on_their_way_take_room_until_they_fail(monkeypatch):
 
     async def scenario():
         peers = SimpleNamespace(to_process=lambda *_: SimpleNamespace(call=fetch))
-        copy = deposits.Deposits(None, peers, 1).handlers()[calls.CopyDeposit]
+        copy = deposits.Deposits(deposits.DepositMemory(), peers, 1).handlers()[calls.CopyDeposit]
         for _ in range(2):
             copies = (copy(calls.CopyDeposit(bytes([n]), None, size=1000), b"") for n in range(5))
             errors = await asyncio.gather(*copies, return_exceptions=True)

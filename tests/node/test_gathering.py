@@ -1,4 +1,5 @@
 import asyncio
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -61,6 +62,8 @@ def test_large_reads_take_turns_and_small_ones_pass_them(monkeypatch):
 
 def test_a_call_allows_for_a_busy_hard_disk_that_reads_through_its_gaps(monkeypatch):
     class Peer:
+        peer = SimpleNamespace(received=0)
+
         async def call(self, call, timeout, large_reply):
             return Reply(timeout)
 

@@ -1,10 +1,24 @@
+import pytest
+
 from cubelake.node.calls import SourceNode
-from cubelake.node.shards.gathering import Peers
+from cubelake.node.connections import Connections
 from cubelake.transport import Credentials
+from cubelake.transport.bulk_channel import Carrier
 
 
-def test_a_deposit_is_not_fetched_on_connections_from_before_its_node_restarted():
-    peers, source = Peers(Credentials(b"secret"), "n1", None), SourceNode("n2", "127.0.0.1", 1)
-    before = peers.to_process(source, 1)
-    assert peers.to_process(source, 1) is before
-    assert peers.to_process(source, 2) is not before
+@pytest.mark.parametrize("node", ["", "machine"])
+def test_a_deposit_is_not_fetched_on_connections_from_before_its_node_restarted(node, monkeypatch):
+    monkeypatch.setattr(Carrier, "is_open", lambda _: True)
+    connections, source = (
+        Connections(Credentials(b"secret")),
+        SourceNode("n2", "127.0.0.1", 1, node),
+    )
+
+    def carrier_for(incarnation):
+        carriers = connections.to_process(source, incarnation).peer.carriers
+        carriers.give_back(carrier := carriers.take())
+        return carrier
+
+    before = carrier_for(1)
+    assert carrier_for(1) is before
+    assert carrier_for(2) is not before

@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from cubelake.node.calls import Delete, InspectShard
-from cubelake.node.server import Node
+from cubelake.node.service import Commons, DiskService
 from cubelake.runtime import Runtime
 from tests.lake import Simulation
 
@@ -24,8 +24,8 @@ def node(make_cluster, tmp_path):
     lake.ingest(run.steps([40]))
     cluster.down()
     section = cluster.config.locate("kestrel-node-1")[2]
-    section.data = str(shutil.copytree(section.data, tmp_path / "disk"))
-    return Node(cluster.config, section)
+    folder = shutil.copytree(section.data, tmp_path / "disk")
+    return DiskService(Commons(cluster.config, section), section.all_disks()[0], folder)
 
 
 def test_scrub_speeds_up_to_fit_the_window_and_heads_are_opened_early(node, monkeypatch):

@@ -139,7 +139,8 @@ def test_a_storage_machines_keys_open_only_what_nodes_ask_of_each_other(tmp_path
 
     async def scenario():
         handlers = {Echo: done, Hang: done}
-        with contextlib.closing(Server(name, own, handlers, disk, for_nodes=[Echo])) as server:
+        with contextlib.closing(Server(name, own, handlers, for_nodes=[Echo])) as server:
+            server.serve(disk, handlers)
             await server.start("127.0.0.1", port)
             for caller, addressee in [(gateway, name), (gateway, disk), (own, name)]:
                 assert await ask(caller, addressee, Hang()) is None

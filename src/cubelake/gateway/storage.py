@@ -81,6 +81,10 @@ class _Register(Register):
                         return True
         return catalog.view.disowns(vitals)
 
+    def is_known_history(self, vitals: Vitals) -> bool:
+        view = self._catalog().view
+        return vitals.history[0] <= view.index and not view.disowns(vitals)
+
     def is_sealed(self, number: int) -> bool:
         volume = self._catalog().view.volumes.get(number)
         return bool(volume and (volume.sealed_in or self.stripe_mark(number)))

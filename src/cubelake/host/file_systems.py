@@ -9,6 +9,8 @@ from typing import Any
 
 import psutil
 
+from cubelake.errors import BadRequest
+
 IN_LOCAL_CLUSTER = "CUBELAKE_LOCAL_CLUSTER"  # is set in the environment of its processes
 IN_MEMORY = frozenset(["tmpfs", "ramfs", "devtmpfs", "hugetlbfs", "rootfs"])
 RAM_DISK = re.compile(r"/dev/z?ram\d+")
@@ -30,6 +32,24 @@ def unfit_for_data(folder: Path, zfs_syncs: bool = False) -> str | None:
     `zfs_syncs` is the operator's word, which counts where ZFS cannot be asked.
     """
     return _why_unfit(folder.resolve(), psutil.disk_partitions(all=True), zfs_syncs)
+
+
+def require_fit(user: str, folder: Path, zfs_syncs: bool) -> None:
+    if why := unfit_for_data(folder, zfs_syncs):
+        raise BadRequest(
+            f"{user} cannot keep its data in {folder}: that is on {why}."
+            " It needs a local disk that syncs, with ext4 or XFS for example"
+        )
+
+
+def require_mounted(folder: Path, fstab: Path = Path("/etc/fstab")) -> None:
+    """Without its disk, the folder would pass for a new one and fill the system's own disk."""
+    rows = (line.split() for line in (fstab.read_text() if fstab.exists() else "").splitlines())
+    listed = {row[1] for row in rows if len(row) > 1 and not row[0].startswith("#")}
+    mounted = {Path(one.mountpoint) for one in psutil.disk_partitions(all=True)} | {Path("/")}
+    for point in sorted({Path(one) for one in listed if one.startswith("/")} - mounted):
+        if folder.resolve().is_relative_to(point):
+            raise BadRequest(f"{fstab} lists a disk at {point}, which is not mounted")
 
 
 def _zfs_property(dataset: str, name: str) -> str | None:

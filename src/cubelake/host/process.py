@@ -17,6 +17,7 @@ from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
 request_id: ContextVar[str] = ContextVar("request_id", default="")
+disk_name: ContextVar[str] = ContextVar("disk_name", default="")
 # A token or the start of one. Libraries quote a header that they cannot parse.
 TOKEN = re.compile(r"eyJ[\w-]{8,}(\.[\w-]*)*", re.IGNORECASE)
 TICK = 0.5
@@ -47,6 +48,8 @@ class JsonLines(logging.Formatter):
         }
         if request_id.get():
             line["request"] = request_id.get()
+        if disk_name.get():
+            line["disk"] = disk_name.get()
         return TOKEN.sub("[token]", json.dumps(line))
 
 

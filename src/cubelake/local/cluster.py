@@ -87,7 +87,16 @@ class LocalCluster:
         return config.url(gateways[0])
 
     def data(self, name: str) -> Path:
-        return Path(self.config.locate(name).section.data)
+        """The folder of a process, or of one of a node's disks."""
+        config = self.config
+        disks = {disk.name: disk.data for _, _, disk in config.disks()}
+        if not (folder := disks.get(name) or config.locate(name).section.data):
+            raise BadRequest(f"{name} has several disks: name one of them")
+        return Path(folder)
+
+    def disks(self, site: str | None = None) -> list[str]:
+        """The names of all disks, or of one site's."""
+        return [one.disk.name for one in self.config.disks() if site in (None, one.site)]
 
     def pid(self, name: str) -> int | None:
         """None unless the process is running or paused."""
@@ -114,6 +123,10 @@ class LocalCluster:
             self._write_credentials(config)
             for site in config.sites.keys() - (before.sites if before else {}).keys():
                 self._new_site_mark(site).touch()
+            known = {disk.data for _, _, disk in before.disks()} if before else set()
+            for _, node, disk in config.disks():
+                if node.disks and disk.data not in known:
+                    Path(disk.data).mkdir(parents=True, exist_ok=True)
             save_config(config, self.config_path)
         return self
 
@@ -207,6 +220,7 @@ class LocalCluster:
         cut = {frozenset(spec.sites) for spec in self.links.specs() if spec.cut_from}
         site_of = {name: config.locate(name).site for name in self.names()}
         running = {name for name in site_of if self._runs(name)}
+        node_of = {disk.name: node.name for _, node, disk in config.disks()}
         gateways = self._running_gateways()
 
         def has_strangers(gateway: GatewayConfig) -> bool:
@@ -219,7 +233,7 @@ class LocalCluster:
             sites = {site_of[other.name] for other in gateways if other.name in awaited}
             sites -= {seen.site, *(link.site for link in seen.links if link.up)}
             return any(frozenset((seen.site, site)) not in cut for site in sites) or any(
-                node.name in awaited and not node.up for node in seen.nodes
+                node_of.get(disk.name) in awaited and not disk.up for disk in seen.nodes
             )
 
         waiting = gateways
@@ -268,7 +282,8 @@ class LocalCluster:
     def _spawn(self, name: str, env: Mapping[str, str] = {}) -> None:
         config = self.config
         site, role, section = config.locate(name)
-        Path(section.data).mkdir(parents=True, exist_ok=True)
+        if section.data:
+            Path(section.data).mkdir(parents=True, exist_ok=True)
         if role == "gateway" and self._new_site_mark(site).exists():
             CreationOrder(config, name).give()
             self._new_site_mark(site).unlink(missing_ok=True)

@@ -10,6 +10,7 @@ import msgspec
 
 from cubelake.config import (
     FORMAT_VERSION,
+    DiskConfig,
     GatewayConfig,
     LakeConfig,
     MemberConfig,
@@ -33,12 +34,13 @@ class Shape:
 
     sites: Sequence[str] | None = None
     nodes: int | None = None
+    disks: int | None = None  # of each node
     gateways: int | None = None
     # etcd outlives a lost machine. That gains nothing on a single one, so choose it only to
     # rehearse a real site. See journal/catalog-as-a-log.md.
     catalog: Literal["embedded", "etcd"] | None = None
     copies: int | None = None
-    capacity: int | None = None  # bytes of each node
+    capacity: int | None = None  # bytes of each disk
     tls: bool | None = None
     settings: Mapping[str, Any] = field(default_factory=dict)
 
@@ -67,7 +69,7 @@ def _completed(shape: Shape, before: LakeConfig | None) -> Shape:
     for name in shape.sites or ():
         if not re.fullmatch(r"[a-z][a-z0-9_]{0,31}", name):
             raise BadRequest(f"{name!r} is no site name: use a-z, 0-9 and _, a letter first")
-    for name in ("nodes", "gateways", "copies", "capacity"):
+    for name in ("nodes", "disks", "gateways", "copies", "capacity"):
         if getattr(shape, name) is not None and getattr(shape, name) < 1:
             raise BadRequest(f"{name} must be at least 1")
     found: dict[str, Any] = {"sites": SITES, "catalog": "embedded", "tls": False}
@@ -94,13 +96,19 @@ def _site(folder: Path, site: str, shape: Shape, before: SiteConfig | None) -> S
             for n in names
         ]
 
-    old = before or SiteConfig(gateways=[], nodes=[], copies=1 if shape.nodes == 1 else 3)
+    has_one_disk = shape.nodes == 1 == (shape.disks or 1)
+    old = before or SiteConfig(gateways=[], nodes=[], copies=1 if has_one_disk else 3)
+    usual_disks = len(old.nodes[-1].all_disks()) if old.nodes else 1
     gateways = added("gateway", old.gateways, shape.gateways or len(old.gateways) or GATEWAYS)
     nodes = added("node", old.nodes, shape.nodes or len(old.nodes) or NODES)
     members = added("catalog", old.members, ETCD_MEMBERS if shape.catalog == "etcd" else 0)
     config = SiteConfig(
         gateways=old.gateways + [GatewayConfig(**g, peer_port=reserve_port()) for g in gateways],
-        nodes=old.nodes + [NodeConfig(**node) for node in nodes],
+        nodes=[_with_disks(node, shape.disks) for node in old.nodes]
+        + [
+            _with_disks(NodeConfig(**node), shape.disks or usual_disks, is_new=True)
+            for node in nodes
+        ],
         members=old.members
         + [
             MemberConfig(**m, peer_port=reserve_port(), control_port=reserve_port())
@@ -112,9 +120,23 @@ def _site(folder: Path, site: str, shape: Shape, before: SiteConfig | None) -> S
         config.sqlite = str(folder / "data" / f"{site}-catalog" / "catalog.sqlite")
     if shape.capacity:
         config.nodes = [msgspec.structs.replace(n, capacity=shape.capacity) for n in config.nodes]
-    if len(config.nodes) < config.least_copies:
+    if len(config.disks()) < config.least_copies:
         raise BadRequest(f"{config.copies} copies need at least {config.least_copies} nodes")
     return config
+
+
+def _with_disks(node: NodeConfig, wanted: int | None, *, is_new: bool = False) -> NodeConfig:
+    """The disks are NODE-disk-1 and so on, in folders beside each other."""
+    had = node.all_disks()
+    if not wanted or wanted == len(had):
+        return node
+    if wanted < len(had):
+        raise BadRequest(f"{node.name} has {len(had)} disks, and `up` never removes any")
+    names = [f"{node.name}-disk-{n + 1}" for n in range(len(node.disks), wanted)]
+    added = [DiskConfig(name, str(Path(had[0].data).with_name(name))) for name in names]
+    if node.data and not is_new:
+        added[0].data = node.data
+    return msgspec.structs.replace(node, data="", disks=node.disks + added)
 
 
 def _settings(before: Settings, changes: Mapping[str, Any]) -> Settings:

@@ -4,6 +4,7 @@ from typing import Any
 
 import msgspec
 
+from cubelake.config import NodeConfig
 from cubelake.local.cluster import LocalCluster
 
 
@@ -14,6 +15,8 @@ def process_report(cluster: LocalCluster) -> dict[str, Any]:
     def describe(name: str) -> dict[str, Any]:
         _, role, section = config.locate(name)
         entry = {"name": name, "role": role, "data": section.data, **liveness(cluster, name)}
+        if isinstance(section, NodeConfig) and section.disks:
+            entry["disks"] = {disk.name: disk.data for disk in section.disks}
         if role == "catalog":
             children = cluster.processes.family(name)[1:]
             entry["etcd_pid"] = children[0].pid if children else None

@@ -51,7 +51,7 @@ class Editions:
         if self._stated >= before:
             revisions[self._site] = max(self._stated, self.revision)
         kept = self._known_sites if revisions[self._site] == self.revision else set()
-        nodes = len(config.sites[self._site].nodes)
+        nodes = len(config.sites[self._site].disks())
         self.own = Edition(revisions, config.fingerprint(), nodes, config.written)
         self._known_sites = {*kept, *config.sites}
         self._siblings = {one.name for one in config.sites[self._site].gateways} - {self._gateway}

@@ -1,13 +1,13 @@
 """Connections to one process, watched by a heartbeat."""
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 from cubelake.config import Settings
 from cubelake.errors import Unavailable
 from cubelake.runtime import runtime
-from cubelake.transport import Peer
+from cubelake.transport import Callee
 
 LATE_AFTER = 0.25  # seconds beyond two round trips, for a heartbeat
 LOOK_EVERY = 0.05
@@ -17,7 +17,11 @@ class Link:
     """When a heartbeat fails, so does every call in flight: nothing waits on a silent peer."""
 
     def __init__(
-        self, control: Peer, others: list[Peer], settings: Settings, pulse: Peer | None = None
+        self,
+        control: Callee,
+        others: Sequence[Callee],
+        settings: Settings,
+        pulse: Callee | None = None,
     ) -> None:
         """The `others` are kept connected. Heartbeats go over `control`, or else over `pulse`."""
         self.name = control.name
@@ -51,15 +55,18 @@ class Link:
                 self.close()
             self.trouble = str(error)
         else:
-            self.up, self.heard, self.trouble = True, runtime().monotonic(), None
-            self.round_trip = self.heard - began
-            self._usual_trip = min(self.round_trip, 2 * self._usual_trip or self.round_trip)
+            self.note_answer(began, runtime().monotonic())
             for peer in self._others:
                 peer.warm()
         finally:
             midway.cancel()
             self._asked = None
         self.tried.set()
+
+    def note_answer(self, asked: float, answered: float) -> None:
+        self.up, self.heard, self.trouble = True, answered, None
+        self.round_trip = answered - asked
+        self._usual_trip = min(self.round_trip, 2 * self._usual_trip or self.round_trip)
 
     def _was_stalled(self, began: float, woke: float) -> bool:
         """Whether a heartbeat may have failed because this process did not run for a while.
@@ -77,15 +84,15 @@ class Link:
     @property
     def refused(self) -> bool:
         """Its machine is up, and nothing listened there at the last heartbeat."""
-        return self._pulse.refused
+        return self._pulse.peer.refused
 
     @property
     def distrust(self) -> str | None:
         """Why TLS was refused at the last heartbeat, if it was."""
-        return self._pulse.distrust
+        return self._pulse.peer.distrust
 
     def certificate_end(self) -> float | None:
-        return self._pulse.certificate_end()
+        return self._pulse.peer.certificate_end()
 
     def is_late(self, patience: float = 0.0) -> bool:
         """Whether a heartbeat is overdue by that much, though it has not failed yet."""

@@ -1,4 +1,4 @@
-"""One storage node as a gateway sees it: its connections, its disk, and how well it does."""
+"""One disk of a storage node as a gateway sees it: how to call it, and how well it does."""
 
 import logging
 import math
@@ -8,11 +8,11 @@ from typing import NamedTuple, TypeVar
 from cubelake.config import NodeConfig, Settings
 from cubelake.errors import Unavailable
 from cubelake.flow.decay import Decaying
+from cubelake.membership.lines import Lines
 from cubelake.membership.link import Link
 from cubelake.node.calls import SourceNode, Vitals, addressee
 from cubelake.protocol.formats import OLDEST_FORMAT
 from cubelake.runtime import runtime
-from cubelake.transport import Credentials, Peer
 
 log = logging.getLogger(__name__)
 
@@ -46,26 +46,27 @@ def lag_limit(fastest: float) -> float:
 
 
 class NodeLink(Link):
-    """It stands for the first disk that it accepts: its calls reach that disk, or fail."""
+    """One folder of a node, by its name in the config.
+
+    It stands for the first disk that it accepts there: its calls reach that disk, or fail.
+    """
 
     def __init__(
         self,
         section: NodeConfig,
-        credentials: Credentials,
+        lines: Lines,
         settings: Settings,
         beat: Callable[["NodeLink", float], Awaitable[None]],
+        machine: Link | None = None,
     ) -> None:
-        def peer() -> Peer:
-            return Peer(section.name, section.host, section.port, credentials)
-
-        # Apart, so that nothing small queues behind a large field or answer.
-        self.reads, self.bulk, self.writes, self.log = peer(), peer(), peer(), peer()
-        self._addressed = [peer(), self.reads, self.bulk, self.writes, self.log]
-        self.pulse, self.inquiry = peer(), peer()  # to the process, whichever disk it has
-        super().__init__(self._addressed[0], self._addressed, settings, self.pulse)
-        self.section = section
+        """`machine` carries the usual heartbeats, if the node has `disks`."""
+        self.section, self.machine = section, machine
+        control, self.reads, self.bulk, self.writes, self.log, self.pulse, self.inquiry = lines
+        self._addressed = lines.addressed
+        super().__init__(control, self._addressed, settings, self.pulse)
         # How another node reaches its disk.
         self.source = SourceNode(self.name, section.host, section.port)
+        self.source.node = section.name if machine else ""
         self.domain = section.domain or section.name  # `Nodes.configure` knows better.
         self.pulsed = False  # Its first heartbeat has been answered, or has failed.
         self.reported: Vitals | None = None  # by the last heartbeat, whatever its disk
@@ -84,13 +85,21 @@ class NodeLink(Link):
     async def beat(self, timeout: float) -> None:
         await self._beat(self, timeout)
 
-    async def check(self) -> None:
+    def note_answer(self, asked: float, answered: float) -> None:
         """Its clock was read at some time in the round trip, which a pause can make long."""
-        await super().check()
-        if self.up and self.vitals:
-            least = self.vitals.clock - self.heard
+        super().note_answer(asked, answered)
+        if self.vitals:
+            least = self.vitals.clock - answered
             if not least <= self.clock_lead <= least + self.round_trip:
                 self.clock_lead = least
+
+    def note_failure(self, why: str) -> None:
+        """Of a heartbeat that it shared with its node's other disks."""
+        self.pulsed, self.reported, self.trouble = True, None, why
+        self.close()
+
+    def is_late(self, patience: float = 0.0) -> bool:
+        return super().is_late(patience) or bool(self.machine and self.machine.is_late(patience))
 
     @property
     def serial(self) -> str:

@@ -18,13 +18,21 @@ from cubelake.layout import DiskHealth, SiteHealth
 from cubelake.layout.health import WAITED_FOR
 from cubelake.membership.belonging import FORKED, UNPROVEN
 from cubelake.membership.clocks import SiteClock
+from cubelake.membership.lines import Lines
 from cubelake.membership.link import look_for_restarts
+from cubelake.membership.machine_link import MachineLink
 from cubelake.membership.node_link import NodeLink, UsualDisk
 from cubelake.membership.recognition import POLL, Recogniser
 from cubelake.membership.register import Claim, Enrolled, Register, assign_disks, new_disk_name
-from cubelake.node.calls import NO_HISTORY, StoreClaim, Vitals
+from cubelake.node.calls import NO_HISTORY, Pulse, StoreClaim, Vitals
 from cubelake.runtime import runtime
 from cubelake.transport import Credentials
+
+
+def _is_same_process(before: NodeConfig, after: NodeConfig) -> bool:
+    if before.disks and after.disks:
+        return (before.host, before.port) == (after.host, after.port)
+    return before == after
 
 
 class Nodes:
@@ -44,7 +52,7 @@ class Nodes:
         self._usual_disk, self._judged_disks = UsualDisk(), -math.inf
         # By kind of read. Sealing and the page cache move it a hundredfold.
         self.read_paces: defaultdict[tuple[str, bool], Pace] = defaultdict(Pace)
-        self.all: dict[str, NodeLink] = {}
+        self.all: dict[str, NodeLink] = {}  # by the disk's name in the config
         self.copies = self.least_copies = 1  # of a field
         self.log_copies = self.log_quorum = 1  # of an entry of the catalog's log
         self.claim: StoreClaim | None = None  # that heartbeats make. See catalog/log/tenure.py.
@@ -59,6 +67,8 @@ class Nodes:
         self.clock = SiteClock(self._readings, self._register.clock, self._expiry_limits)
         self._gateway = gateway
         self._machines: dict[str, str] = {}  # by the name of a process
+        self._sections: dict[str, NodeConfig] = {}  # These three are by the name of a node.
+        self._links: dict[str, MachineLink] = {}  # of those with `disks`
         self._heartbeats: dict[str, asyncio.Task[None]] = {}
         self._round_due = -math.inf
         self._time_for_nodes: float | None = None
@@ -68,31 +78,73 @@ class Nodes:
     def configure(self, site: SiteConfig) -> None:
         self.copies, self.least_copies = site.copies, site.least_copies
         self.log_copies, self.log_quorum = site.log_copies, site.log_quorum
-        for name, node in list(self.all.items()):
-            if node.section not in site.nodes:
-                self._heartbeats.pop(name).cancel()
-                self.all.pop(name).close()
-                node.inquiry.close()
+        sections = {section.name: section for section in site.nodes}
+        for name, before in list(self._sections.items()):
+            if name not in sections or not _is_same_process(before, sections[name]):
+                self._remove(before)
         for section in site.nodes:
-            if section.name not in self.all:
-                check = functools.partial(self._check, self.add(section).name)
-                beating = self._background.repeat(check, self._settings.heartbeat)
-                self._heartbeats[section.name] = beating
-            self.all[section.name].domain = site.domain_of(section)
+            self._link(section, site.domain_of(section))
         self._machines = {one.name: site.machine_of(one) for one in site.processes()}
         self._assigned_from = None
 
-    def add(self, section: NodeConfig) -> NodeLink:
-        node = NodeLink(section, self._credentials, self._settings, self._beat)
-        self.all[section.name], self._assigned_from = node, None
+    def _link(self, section: NodeConfig, domain: str) -> None:
+        """A node's disks that stay in the config stay up."""
+        before, self._sections[section.name] = self._sections.get(section.name), section
+        if not before:
+            if section.disks:
+                self._links[section.name] = MachineLink(
+                    section, self._credentials, self._settings, self, self._background
+                )
+            check = functools.partial(self._check, section.name)
+            self._heartbeats[section.name] = self._background.repeat(
+                check, self._settings.heartbeat
+            )
+        names = [disk.name for disk in section.all_disks()]
+        for disk in before.all_disks() if before else ():
+            if disk.name not in names:
+                self._remove_disk(disk.name, section)
+        for name in names:
+            if name not in self.all or self.all[name].section.name != section.name:
+                self.add(section, name)
+            self.all[name].domain = domain
+
+    def _remove(self, section: NodeConfig) -> None:
+        del self._sections[section.name]
+        self._heartbeats.pop(section.name).cancel()
+        for disk in section.all_disks():
+            self._remove_disk(disk.name, section)
+        if machine := self._links.pop(section.name, None):
+            machine.close()
+            machine.lines.inquiry.close()
+
+    def _remove_disk(self, name: str, section: NodeConfig) -> None:
+        """Another node may have a disk of that name by now."""
+        machine = self._links.get(section.name)
+        node = machine.disks.pop(name) if machine else self.all[name]
+        if self.all[name] is node:
+            del self.all[name]
+        node.close()
+        node.inquiry.close()
+
+    def add(self, section: NodeConfig, disk: str = "") -> NodeLink:
+        machine = self._links.get(section.name)
+        lines = machine.lines.of_disk(disk) if machine else Lines.to(section, self._credentials)
+        node = NodeLink(section, lines, self._settings, self._beat, machine)
+        self.all[node.name], self._assigned_from = node, None
+        if machine:
+            machine.disks[node.name] = node
         return node
+
+    def named(self, name: str) -> list[NodeLink]:
+        """The disk of that name in the config, or all those of the node of that name."""
+        return [node for node in self.all.values() if name in (node.name, node.section.name)]
 
     def up(self) -> list[NodeLink]:
         return [node for node in self.all.values() if node.up]
 
     def connected(self) -> set[int]:
         """The incarnations of those that are up, and have not closed their connection since."""
-        return {n.vitals.incarnation for n in self.up() if n.vitals and n.pulse.is_connected}
+        return {n.vitals.incarnation for n in self.up() if n.vitals and n.pulse.peer.is_connected}
 
     def is_claimed(self, node: NodeLink) -> bool:
         """Whether it refuses the entries of every store that this gateway's has replaced."""
@@ -219,7 +271,8 @@ class Nodes:
         """The clocks of this gateway and of the nodes that answer, with a list for each machine."""
         now, machines = runtime().monotonic(), self._machines
         readings = {machines.get(self._gateway, ""): [runtime().wall_time()]}
-        for name, node in self.all.items():
+        for node in self.all.values():
+            name = node.section.name
             own = readings.setdefault(machines.get(name, name), [])
             if node.up and node.vitals:
                 own.append(now + node.clock_lead)
@@ -233,7 +286,7 @@ class Nodes:
     async def _check(self, name: str) -> None:
         if runtime().monotonic() >= self._round_due:
             self._begin_round()
-        await self.all[name].check()
+        await (self._links.get(name) or self.all[name]).check()
 
     def _begin_round(self) -> None:
         """Does once for each round of heartbeats what concerns all the nodes."""
@@ -284,7 +337,7 @@ class Nodes:
 
     def _link_anew(self, node: NodeLink) -> NodeLink:
         """Whoever still has the old link means the old disk, so all their calls must fail."""
-        successor = self.add(node.section)
+        successor = self.add(node.section, node.name)
         successor.heard, successor.domain = node.heard, node.domain
         node.inquiry.close()
         return successor
@@ -293,17 +346,32 @@ class Nodes:
         if self.all.get(node.name) is not node:
             raise Unavailable(f"{node.name} has another disk now, or has left the config")
 
+    def is_as_accepted(self, node: NodeLink, vitals: Vitals) -> bool:
+        """Whether `_beat` would accept a disk that is up, and ask and change nothing."""
+        known, owner = node.vitals, self._register.owner()
+        node.usual_disk = self.usual_disk
+        return (
+            known is not None
+            and (known.incarnation, known.history) == (vitals.incarnation, vitals.history)
+            and node.has_accepted(vitals)
+            and vitals.lake == owner.lake != ""
+            and not owner.other_site
+            and vitals.history != NO_HISTORY
+            and self._register.is_known_history(vitals)
+        )
+
     async def _ask_vitals(self, node: NodeLink, timeout: float) -> Vitals:
         """A disk tells only its label until it is told that this is the site's lake."""
+        call = self.pulse_for(node)
+        vitals = await self._pulse(node, call, timeout)
+        if vitals.lake not in ("", call.lake) and not await self._recogniser.refusal(node, vitals):
+            return await self._pulse(node, replace(self.pulse_for(node), lake=vitals.lake), timeout)
+        return vitals
+
+    def pulse_for(self, node: NodeLink) -> Pulse:
         owner = self._register.owner()
         lake = node.vitals.lake if node.vitals and not node.refusal else ""
         lake = owner.lake if owner.trusted else lake
-        vitals = await self._pulse(node, lake, timeout)
-        if vitals.lake not in ("", lake) and not await self._recogniser.refusal(node, vitals):
-            return await self._pulse(node, vitals.lake, timeout)
-        return vitals
-
-    async def _pulse(self, node: NodeLink, lake: str, timeout: float) -> Vitals:
         accepted = "" if node.refusal else node.serial
         pulse = self._register.pulse(node.vitals)
         call = replace(pulse, accepted=accepted, lake=lake, now=self._time_for_nodes)
@@ -312,6 +380,9 @@ class Nodes:
             call.history = NO_HISTORY
         call.damaged_strays = self._register.damaged_strays(node.vitals) if node.vitals else None
         call.expiry_limit = self.clock.expiry_limit()
+        return call
+
+    async def _pulse(self, node: NodeLink, call: Pulse, timeout: float) -> Vitals:
         try:
             node.reported = await node.pulse.ask(call, timeout)
         except Unavailable:

@@ -38,6 +38,10 @@ class Register:
         """Whether the node's disk has served another history of the catalog."""
         return False
 
+    def is_known_history(self, vitals: Vitals) -> bool:
+        """Whether `disowns` would say no, without reading the log."""
+        return False
+
     def is_sealed(self, number: int) -> bool:
         """Whether it is a stripe, or a volume in one."""
         return False

@@ -29,9 +29,14 @@ def digest_volumes(numbers: Iterable[int]) -> int:
     return functools.reduce(operator.xor, marks, 0)
 
 
-def addressee(node: str, serial: str) -> str:
-    """A name that a node goes by only while it has that disk."""
-    return f"{node} {serial}" if serial else node
+def addressee(name: str, serial: str) -> str:
+    """Reaches only that very disk. Its name in the config reaches whichever is in its folder."""
+    return f"{name} {serial}" if serial else name
+
+
+def all_disks_of(node: str) -> str:
+    """The addressee of connections to a node with `disks`. Each call on them names its disk."""
+    return f"{node} disks"
 
 
 class StoreClaim(NamedTuple):
@@ -100,6 +105,18 @@ class Pulse(Call[Vitals]):
 
     def needs_format(self) -> int:
         return max(self.format, OLDEST_FORMAT)
+
+
+class PulseDisks(Call[list[Vitals | str | None]]):
+    """One heartbeat for a node's disks, which waits for none of them.
+
+    Each answers as to a Pulse, or with why it cannot, or with None if it must be asked by itself.
+    """
+
+    pulses: dict[str, Pulse]  # by the disk's name in the config
+
+    def needs_format(self) -> int:
+        return max((pulse.needs_format() for pulse in self.pulses.values()), default=OLDEST_FORMAT)
 
 
 # Writing and reading fields
@@ -173,9 +190,12 @@ class Fetch(Call[bytes]):
 
 
 class SourceNode(msgspec.Struct, array_like=True):
-    name: str
+    """How one node reaches a disk of another."""
+
+    name: str  # its addressee
     host: str
     port: int
+    node: str = ""  # its node's name, if that has `disks`
 
 
 # Deposits: large fields that a writer sends straight to a node

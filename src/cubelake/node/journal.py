@@ -36,6 +36,7 @@ ENTRY, CHECKPOINT, FLOOR, FENCE, ERA = "entry", "checkpoint", "floor", "fence", 
 CLAIM = "claim"
 FULL = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CANTOPEN)
 NO_DAMAGE = (*FULL, sqlite3.SQLITE_BUSY, sqlite3.SQLITE_LOCKED, sqlite3.SQLITE_TOOBIG)
+_LEFT_OPEN: list[sqlite3.Connection] = []
 
 
 def _code(error: Exception) -> int:
@@ -70,6 +71,7 @@ class Journal:
         self._moved_at = -math.inf  # when that replaced another store's
         self.resets = 0
         self._is_exclusive = False
+        self._opened_as = self._path.resolve(), folder.stat().st_dev
         self.restored = True  # from a copy, and so perhaps older, until the next checkpoint
         found = self._files()  # Opening the database makes a write-ahead log, if it has none.
         self._database = self._connect()
@@ -78,6 +80,20 @@ class Journal:
             stamps = self._run("SELECT files FROM stamp")
             self.restored = any(str(files).split()[: len(found)] != found for (files,) in stamps)
             self._stamp()
+
+    def close(self) -> None:
+        """Leaves it open if another disk's journal is in its place by now.
+
+        SQLite deletes its write-ahead log by name, and tells files apart by their inodes alone.
+        """
+        with self._lock:
+            path, own = self._opened_as
+            with contextlib.suppress(OSError):
+                if path.stat().st_dev != own:
+                    _LEFT_OPEN.append(self._database)
+                    return
+            with contextlib.suppress(sqlite3.Error):
+                self._database.close()
 
     def note_claim(self, claim: StoreClaim) -> None:
         with self._lock:

@@ -1,434 +1,78 @@
-"""The storage node process."""
+"""The storage node process, which serves the disks of one machine."""
 
 import asyncio
-import contextlib
 import gc
-import logging
-from collections.abc import Callable
-from concurrent.futures import Executor
-from functools import partial
 from pathlib import Path
-from typing import Any
 
-from msgspec.structs import replace
-
-from cubelake import kernel
 from cubelake.config import LakeConfig, NodeConfig, load_config
-from cubelake.errors import StorageFull, Unavailable
-from cubelake.flow.disk_queue import UPKEEP, DiskQueue, DiskUser, disk_user, take_turn
-from cubelake.host.file_systems import unfit_for_data
+from cubelake.errors import BadRequest
 from cubelake.host.process import Background, halt, log_as, until_stopped
-from cubelake.kernel.sheets import direct_counts
-from cubelake.model.arrays import Buffer
-from cubelake.model.slices import COUNT, VOLUME, table_of
-from cubelake.node import calls
-from cubelake.node.copies.deposits import Deposits
-from cubelake.node.copies.popular import LOOK_EVERY, PopularFields
-from cubelake.node.copies.repairing import CopyRepairer, restore, serve_fetch
-from cubelake.node.journal import CHECKPOINT, ENTRY, Journal
-from cubelake.node.reads.at_once import AtOnce, plain_cells
-from cubelake.node.reads.counting import CpuCounter
-from cubelake.node.reads.reading import Reading
-from cubelake.node.reads.reducing import Reducing
-from cubelake.node.reads.screening import Screen
-from cubelake.node.shards.building import Builder
-from cubelake.node.shards.gathering import Gatherer, Peers
-from cubelake.node.shards.layers import LayerDecoder
-from cubelake.node.shards.reading import drive, fetch_sealed
-from cubelake.node.shards.repairing import ShardRepairer
-from cubelake.node.shards.store import ShardStore
-from cubelake.node.storage.disk import Disk
-from cubelake.node.storage.history import DiskHistory
-from cubelake.node.storage.label import DiskLabel
-from cubelake.node.storage.removal import Remover
-from cubelake.node.storage.room import Reserves, Room
-from cubelake.node.storage.sharing import SharedPool, on_behalf
-from cubelake.node.storage.watchdog import PROBE_PAUSE, Watchdog
-from cubelake.node.table import ENTRY_WIDTH
-from cubelake.node.upkeep import DiskUpkeep
-from cubelake.protocol.formats import NEWEST_FORMAT
+from cubelake.node.bay import OPENING, Bay
+from cubelake.node.calls import PulseDisks, Vitals, all_disks_of
+from cubelake.node.service import FOR_NODES, Commons, DiskService
+from cubelake.node.storage.sharing import ThreadsOfTheDisk
 from cubelake.runtime import runtime
 from cubelake.security import tls
-from cubelake.transport import Credentials, Reply, Server
-from cubelake.transport.server import Handler
-from cubelake.transport.tracing import traced
+from cubelake.transport import Server
+from cubelake.transport.admission import Grant
 
-log = logging.getLogger(__name__)
-SLOW_READ = 0.25  # seconds, from which a read is logged
-# The disk's deadlines, in units of `silence`. One sync may rightly take many seconds.
-READ_SILENCES, SYNC_SILENCES = 2, 3
-HANDOVER_MARGIN = 4.0  # seconds. A gateway's reads can go on for 3 after it last read its store.
-# What one node may ask of another. None of it changes or removes what a disk holds.
-FOR_NODES = (
-    calls.FetchDeposit,
-    calls.Fetch,
-    calls.FetchHead,
-    calls.ReadShards,
-    calls.DecodeWindow,
-    calls.PutShard,
-    calls.FinishShard,
-)
-
-
-def threaded(work: Callable[[Any, memoryview], Any], pool: Executor | None) -> Handler:
-    """A cancelled call that is still queued never reaches the disk."""
-
-    async def handle(call: Any, body: memoryview) -> Any:
-        return await asyncio.get_running_loop().run_in_executor(pool, work, call, body)
-
-    return handle
+POLL = 0.01
+UNLISTED = "its node started with a config that lacks it: deploy, and restart the node"
 
 
 class Node:
-    def __init__(self, config: LakeConfig, section: NodeConfig) -> None:
-        self.disk = Disk(Path(section.data), section.capacity)
-        self.label = DiskLabel(self.disk.root, config.locate(section.name).site)
-        self._history = DiskHistory(self.disk.root)
-        self._reserves = Reserves.of(config, section)
-        self._unfit = unfit_for_data(self.disk.root, config.settings.zfs_syncs)
-        self.accepted = asyncio.Event()  # by a gateway, as a disk of its lake
-        self.remover = Remover(self.disk, config.settings)
-        self._settings = config.settings
-        self._journal: Journal | None = None
-        self._opening_journal = runtime().lock()
-        self.credentials = Credentials.of(config, section.name)
-        self.copy_repairer = CopyRepairer(self.disk, self.credentials, config.settings)
-        self._incarnation = runtime().random.getrandbits(48)
-        self._told = self._restorations = 0
-        self._damaged_strays: list[int] = []
-        self._expiry_lead: float | None = None  # of the time for expiry, on the monotonic clock
-        # Apart, so that neither reads nor commits wait behind the other's disk work.
-        self.watchdog = watchdog = Watchdog()
-        threads, silence = config.settings.threads, config.settings.silence
-        watch = partial(watchdog.watch, "read", READ_SILENCES * silence)
-        self._readers, self._bulk_readers = SharedPool(threads, watch), SharedPool(threads, watch)
-        self._reducers = watchdog.pool(threads, "read", SYNC_SILENCES * silence)
-        self._disk_queue = DiskQueue(config.settings.disk_operations)
-        kernel.read_in_turns(take_turn, runtime().shows_cache)
-        self._writers = watchdog.pool(threads, "write", SYNC_SILENCES * silence)
-        self._log_writer = watchdog.pool(1, "write", SYNC_SILENCES * silence)
-        self.other_work = watchdog.pool(None, "call", SYNC_SILENCES * silence)
-        self.background = Background()
-        self.addressee = calls.addressee(section.name, self.label.serial)
-        self._at_once, self._cpu = (
-            AtOnce(self.disk, self._disk_queue),
-            CpuCounter(self.disk.counters),
+    def __init__(self, config: LakeConfig, section: NodeConfig, strict: bool) -> None:
+        commons = Commons(config, section)
+        self.server = Server(
+            section.name, commons.credentials, {}, for_nodes=FOR_NODES, admit_guest=self._admit
         )
-        self._screen = Screen(self.disk)
-        self._popular = PopularFields(self.disk, self._disk_queue, config.settings.piece_scale)
-        self.shards = ShardStore(self.disk)
-        self._peers = Peers(
-            self.credentials, self.addressee, self._read_shards, lambda: self.disk.format
-        )
-        self._layers = LayerDecoder(self.disk, self._peers, self._reducers, threads)
-        self.deposits = Deposits(self.disk, self._peers, threads)
-        self._builder = Builder(
-            self.disk, self._peers, threaded(self._put_shard, None), config.settings
-        )
-        self._shard_repairer = ShardRepairer(self.disk, self.shards, self._peers, config.settings)
-        self.upkeep = DiskUpkeep(
-            self.disk,
-            self.remover,
-            self.copy_repairer,
-            self._shard_repairer,
-            lambda: self.journal,
-            config.settings,
-        )
+        self.server.serve(all_disks_of(section.name), {PulseDisks: self._pulse})
+        self._bays = {d.name: Bay(commons, d, self.server, strict) for d in section.all_disks()}
+        self._background, self._silence = Background(), config.settings.silence
 
-    @property
-    def journal(self) -> Journal:
-        """Opening it writes to it, so that waits until someone of its own lake asks."""
-        if self._journal is None:
-            with self._opening_journal:
-                self._journal = self._journal or Journal(self.disk.root)
-        return self._journal
+    async def open_disks(self) -> None:
+        """Waits only briefly for the rest once one is open. Raises BadRequest if none can be."""
+        bays, give_up = self._bays.values(), runtime().monotonic() + self._silence
+        for bay in bays:
+            self._background.spawn(bay.run())
+        while any(bay.trouble == OPENING and not bay.service for bay in bays):
+            if self._services() and runtime().monotonic() > give_up:
+                return
+            await asyncio.sleep(POLL)
+        if not self._services():
+            raise BadRequest("; ".join(bay.trouble for bay in bays))
 
-    def handlers(self) -> dict[type, Handler]:
-        disk = self.disk
-        handlers: dict[type, Handler] = {
-            calls.Pulse: self._pulse,
-            calls.Read: traced(self._read, lambda call: call.request, SLOW_READ),
-            calls.AppendFields: threaded(self._append, self._writers),
-            calls.AppendDeposit: self._append_deposit,
-            **self.deposits.handlers(),
-            calls.Restore: threaded(lambda call, body: restore(disk, call, body), self._writers),
-            calls.Fetch: self._fetch,
-            calls.BuildStripe: lambda call, _: self._builder.build(call),
-            calls.PutShard: threaded(self._put_shard, None),
-            calls.FinishShard: lambda call, head: self._shard_repairer.finish(call.info, head),
-            calls.ReadShards: lambda call, _: self._read_shards(call),
-            calls.DecodeWindow: lambda call, _: self._layers.serve(call),
-            calls.FetchHead: threaded(self._fetch_head, None),
-            calls.InspectShard: self._inspect_shard,
-            calls.FillShard: self._fill_shard,
-            calls.Fill: self._fill,
-            calls.Verify: lambda call, _: self.copy_repairer.verify(call),
-            calls.Cleanup: threaded(self._cleanup, None),
-            calls.Release: threaded(self._release, None),
-            calls.Delete: threaded(self._delete, self._log_writer),
-            calls.Inventory: threaded(self._inventory, None),
-            calls.Contents: threaded(self._contents, None),
-            calls.SaveLog: threaded(self._save, self._log_writer),
-            calls.Trim: threaded(self._trim, self._log_writer),
-            calls.DumpLog: threaded(lambda *_: self.journal.dump(len(disk.numbers())), None),
-            calls.Recall: threaded(
-                lambda call, _: Reply(None, [self.journal.recall(call.generation, call.index)]),
-                None,
-            ),
-        }
-        handlers |= {kind: self.watchdog.guard(handlers[kind]) for kind in FOR_NODES}
-        return {kind: on_behalf(self._disk_queue, handler) for kind, handler in handlers.items()}
+    def stop(self) -> None:
+        for bay in self._bays.values():
+            if trouble := bay.may_hang():  # Python would wait for the hung thread.
+                halt(trouble)
+        for service in self._services():
+            service.stop()
+        self._background.cancel()
+        self.server.close()
 
-    async def look_after_disk(self) -> None:
-        """Not before it is accepted, so that another lake's disk stays as it is."""
-        await self.accepted.wait()
-        disk_user.set(DiskUser(self._disk_queue, UPKEEP))
-        self.upkeep.start(self.background)
-        self.background.repeat(self.probe_disk, PROBE_PAUSE)
-        self.background.repeat(self._popular.bring_in, LOOK_EVERY)
+    def _services(self) -> list[DiskService]:
+        return [bay.service for bay in self._bays.values() if bay.service]
 
-    async def probe_disk(self) -> None:
-        await asyncio.to_thread(self.watchdog.probe, self.disk.root)
+    def _admit(self, ticket: bytes) -> Grant | None:
+        return next(filter(None, (one.deposits.admit(ticket) for one in self._services())), None)
 
-    async def _pulse(self, call: calls.Pulse, body: memoryview) -> calls.Vitals:
-        self.watchdog.check()
-        vouched_for = call.lake == self.label.lake or call.accepted is None
-        if self.label.lake and not vouched_for:
-            return self._label_only()
-        if self._journal is None:
-            await asyncio.to_thread(lambda: self.journal)
-        is_judged = call.format < 4 or call.accepted_history == self._history.mark
-        if call.accepted in (None, self.label.serial) and is_judged:
-            await self._heed(call)
-        # In this order, since `logged` must cover what came before the claim, and `era` that entry.
-        claim = self.journal.claim
-        logged, (era_seen, era) = self.journal.highest, self.journal.era
-        room, lead = self._room(), self._expiry_lead
-        return calls.Vitals(
-            incarnation=self._incarnation + self.journal.resets + self._restorations,
-            clock=runtime().wall_time(),
-            free=room.for_ingest,
-            used=self.disk.used,
-            logged=logged,
-            damaged=self.disk.damaged(),
-            counters=dict(self.disk.counters) | (direct_counts() if runtime().shows_cache else {}),
-            holdings=self.disk.holdings,
-            reads_format=NEWEST_FORMAT,
-            told=self._told,
-            restored=self.journal.restored,
-            era=era,
-            era_seen=era_seen,
-            failures=self.background.failures.current(),
-            serial=self.label.serial,
-            lake=self.label.lake,
-            aside=self.disk.aside_bytes,
-            held=len(self.remover.held),
-            for_repair=room.for_repair,
-            for_sealing=room.for_sealing,
-            stripe_bytes=room.stripe_bytes,
-            unfit=self._unfit,
-            claim=claim,
-            seconds_a_read=self._disk_queue.seconds_a_read,
-            longest_wait=self._disk_queue.longest_wait,
-            expiry_limit=None if lead is None else lead + runtime().monotonic(),
-            damaged_strays=self._damaged_strays,
-            history=self._history.mark,
-        )
-
-    def _room(self) -> Room:
-        disk = self.disk
-        largest = disk.largest_job.size, disk.largest_in_parts.size
-        return self._reserves.divide(disk.used, max(0, disk.spare()), *largest)
-
-    def _label_only(self) -> calls.Vitals:
-        vitals = calls.Vitals(self._incarnation, runtime().wall_time(), 0, 0, 0, [], {})
-        vitals.serial, vitals.lake = self.label.serial, self.label.lake
-        vitals.history = self._history.mark
-        return vitals
-
-    async def _heed(self, call: calls.Pulse) -> None:
-        self.accepted.set()
-        self._told = max(self._told, call.index)
-        if call.now is not None:
-            self.remover.note_time(call.now)
-        if call.expiry_limit is not None:
-            self._expiry_lead = call.expiry_limit - runtime().monotonic()
-        if call.damaged_strays is not None:
-            self._damaged_strays = call.damaged_strays
-        if call.claim and call.claim.outranks(self.journal.claim):
-            with contextlib.suppress(Unavailable):  # Its vitals show that, and it is asked again.
-                await self._log_writer.run(self.journal.note_claim, call.claim)
-        if call.format > self.disk.format:
-            await asyncio.to_thread(self.disk.upgrade, call.format)
-        if self._history.is_news(call.history):
-            await asyncio.to_thread(self._history.note, call.history)
-        if call.lake and not self.label.lake:
-            with contextlib.suppress(OSError):  # A full disk serves without, and is asked again.
-                await asyncio.to_thread(self.label.write, call.lake)
-
-    async def _read(self, call: calls.Read, body: memoryview) -> Reply[calls.Tiles]:
-        if not self._screen.is_needed(call):
-            return await self._read_screened(call)
-        gatherer = Gatherer(self._peers, call.holders, bulk=call.is_bulk)
-        pool = self._bulk_readers if call.bulk else self._readers
-        passed, unread = await drive(self._screen.steps(call), pool, gatherer)
-        reply = Reply(calls.Tiles([]), [])
-        if passed:
-            reply = await self._read_screened(replace(call, slices=passed))
-        if unread:
-            reply.value.lacking += unread
-            reply.value.unsure |= gatherer.unreached
-        return reply
-
-    async def _read_screened(self, call: calls.Read) -> Reply[calls.Tiles]:
-        self._popular.note(call)
-        at_once, count, cells = self._at_once, self._cpu.count, plain_cells(call)
-        reply = count(at_once.on_loop, call, cells) if cells else None
-        if not reply:
-            with contextlib.nullcontext() if call.bulk else self._peers.readers.taken():
-                pool = self._bulk_readers if call.bulk else self._readers
-                if cells:
-                    reply = await pool.submit(count, at_once.on_thread, call)
-                reply = reply or await self._read_long_way(call, pool)
-        self.disk.counters["reads"] += 1
-        if reply.value.lacking:
-            fields = int(table_of(reply.value.lacking)[:, COUNT].sum())
-            log.warning("%d fields of a read are absent or damaged here", fields)
-        return reply
-
-    async def _read_long_way(self, call: calls.Read, pool: Executor) -> Reply[calls.Tiles]:
-        steps = self._cpu.count_steps(
-            (Reducing if call.reduce else Reading)(self.disk, call).steps()
-        )
-        gatherer = Gatherer(self._peers, call.holders, bulk=call.is_bulk)
-        pool = self._reducers if call.reduce else pool
-        reply = await drive(steps, pool, gatherer, self._layers.collect)
-        reply.value.unsure, reply.value.short = gatherer.unreached, sorted(gatherer.short)
-        return reply
-
-    async def _read_shards(self, call: calls.ReadShards) -> Reply[bytes]:
-        size, readers = int(call.table[:, calls.LENGTH].sum()), self._peers.readers
-        if call.haste:
-            await readers.give_way(size, call.haste)
-        pool = None if call.verify else self._bulk_readers if call.bulk else self._readers
-        with readers.taken() if pool is self._readers else contextlib.nullcontext():
-            serve = self.shards.serve if call.haste else partial(self._cpu.count, self.shards.serve)
-            return await asyncio.get_running_loop().run_in_executor(pool, serve, call)
-
-    async def _fetch(self, call: calls.Fetch, body: memoryview) -> Reply[bytes]:
-        slices = table_of(call.slices)
-        stripe = int(slices[0, VOLUME])
-        if call.holders and (shard := await asyncio.to_thread(self.shards.get, stripe)):
-            gatherer = Gatherer(self._peers, call.holders, bulk=True)
-            steps = fetch_sealed(shard, slices)
-            return await drive(steps, self._builder.pool, gatherer, self._layers.collect)
-        return await asyncio.to_thread(serve_fetch, self.disk, call)
-
-    def _put_shard(self, call: calls.PutShard, body: memoryview) -> None:
-        self.shards.put(call.info, call.body_at, call.first, body[call.padding :], call.checksums)
-
-    def _fetch_head(self, call: calls.FetchHead, body: memoryview) -> Reply[calls.ShardInfo]:
-        if found := self.shards.head(call.stripe):
-            return Reply(found[0].info, [found[1]])
-        raise Unavailable(f"the node has no shard of stripe {call.stripe}")
-
-    async def _inspect_shard(self, call: calls.InspectShard, body: memoryview) -> calls.ShardReport:
-        if call.entry:
-            await self._keep(call.stripe, call.entry)
-        return await self._shard_repairer.inspect(call)
-
-    async def _fill_shard(self, call: calls.FillShard, body: memoryview) -> int:
-        await self._keep(call.stripe, call.entry)
-        return await self._shard_repairer.fill(call)
-
-    async def _keep(self, number: int, entry: int) -> None:
-        self.remover.held.discard(number)  # It is wanted here after all.
-        await asyncio.get_running_loop().run_in_executor(
-            self._log_writer, self.journal.set_fence, number, entry
-        )
-
-    def _append(
-        self, call: calls.AppendFields | calls.AppendDeposit, body: memoryview, index: Buffer = b""
-    ) -> None:
-        if call.volume in self.disk.finished:
-            raise Unavailable("the volume was closed")
-        if len(body) + len(index) > self._room().for_ingest:
-            raise StorageFull("the node's disk is full")
-        self._history.note(call.history)
-        self.disk.append(call.volume, table_of(call.entries, ENTRY_WIDTH), body, index)
-
-    async def _append_deposit(self, call: calls.AppendDeposit, body: memoryview) -> None:
-        with self.deposits.using(call.ticket, keep=call.keep) as field:
-            await self._writers.run(self._append, call, *field)
-        self.disk.counters["deposited_fields"] += 1
-
-    async def _fill(self, call: calls.Fill, body: memoryview) -> int:
-        await self._keep(call.volume, call.index)
-        return await self.copy_repairer.fill(call)
-
-    def _release(self, call: calls.Release, body: memoryview) -> None:
-        if call.others:
-            self.disk.finished.add(call.volume)
-        self.remover.release(call)
-
-    def _delete(self, call: calls.Delete, body: memoryview) -> None:
-        for number in call.volumes:
-            if self.journal.fence(number) <= call.index and self.remover.delete(number, call):
-                self.shards.discard_drafts(number)
-                self.journal.drop_fence(number, call.index)
-
-    def _cleanup(self, call: calls.Cleanup, body: memoryview) -> calls.CleanupReport:
-        remover = self.remover
-        if call.restore:
-            try:
-                remover.restore()
-            finally:
-                self._restorations += 1  # so that the janitor looks, as after a restart
-        if call.free:
-            remover.free(early=True)
-        if call.go_on:
-            remover.go_on()
-        return calls.CleanupReport(remover.kept(), self._settings.keep_aside, len(remover.held))
-
-    def _inventory(self, call: calls.Inventory, body: memoryview) -> list[int]:
-        return self.disk.unsettled() if call.unsettled else self.disk.numbers()
-
-    def _contents(self, call: calls.Contents, body: memoryview) -> bytes:
-        volume = self.disk.volume(call.volume)
-        return volume.entries().tobytes() if volume else b""
-
-    def _save(self, call: calls.SaveLog, body: memoryview) -> None:
-        kind = CHECKPOINT if call.checkpoint else ENTRY
-        self.journal.admit(call.claim, self._settings.lease + HANDOVER_MARGIN)
-        self.journal.take(call.generation, call.index, kind, bytes(body), call.era)
-
-    def _trim(self, call: calls.Trim, body: memoryview) -> None:
-        self.journal.admit(call.claim, 0.0)
-        self.journal.trim(call.index, call.era)
+    async def _pulse(self, call: PulseDisks, body: memoryview) -> list[Vitals | str | None]:
+        bays = self._bays
+        return [bays[n].pulse(one) if n in bays else UNLISTED for n, one in call.pulses.items()]
 
 
-async def serve(config_path: Path, name: str) -> None:
+async def serve(config_path: Path, name: str, *, strict: bool = False) -> None:
+    """With `strict`, it refuses a file system that may lose what was synced."""
     log_as(name)
     config = load_config(config_path)
     section = config.locate(name).section
     assert isinstance(section, NodeConfig)
     address = tls.listen_address(config, section)
-    node = Node(config, section)
-    asyncio.get_running_loop().set_default_executor(node.other_work)
-    server = Server(
-        name,
-        node.credentials,
-        node.handlers(),
-        node.addressee,
-        for_nodes=FOR_NODES,
-        admit_guest=node.deposits.admit,
-    )
-    await server.start(address, section.port)
-    node.background.spawn(node.look_after_disk())
-    gc.freeze()
-    log.info("serving %d volumes", len(node.disk.numbers()))
+    node = Node(config, section, strict)
+    asyncio.get_running_loop().set_default_executor(ThreadsOfTheDisk())
+    gc.freeze()  # before any disk is open, since one that is replaced must be collected
+    await node.open_disks()
+    await node.server.start(address, section.port)
     await until_stopped()
-    if node.watchdog.trouble:  # Python would wait for the hung thread.
-        halt(node.watchdog.trouble)
-    node.background.cancel()
-    server.close()
+    node.stop()

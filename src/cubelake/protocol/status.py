@@ -4,6 +4,8 @@ import msgspec
 
 
 class NodeStatus(msgspec.Struct):
+    """One disk of a node, by its name in the config."""
+
     name: str
     up: bool
     domain: str
@@ -21,6 +23,7 @@ class NodeStatus(msgspec.Struct):
     held_volumes: int = 0  # at which an unusually large clean-up has stopped
     unfit_file_system: str | None = None  # why it may lose what it has synced
     since_heard: float = 0.0  # seconds since it last answered a heartbeat
+    node: str | None = None  # the name of its node, if that has `disks`
 
 
 class LinkStatus(msgspec.Struct):

@@ -2,7 +2,7 @@
 
 from cubelake.transport.call import Call, Credentials, Reply
 from cubelake.transport.congestion import LongLink
-from cubelake.transport.peer import Peer
+from cubelake.transport.peer import Callee, Member, Peer
 from cubelake.transport.server import Server
 
-__all__ = ["Call", "Credentials", "LongLink", "Peer", "Reply", "Server"]
+__all__ = ["Call", "Callee", "Credentials", "LongLink", "Member", "Peer", "Reply", "Server"]

@@ -11,7 +11,7 @@ import msgspec
 
 from cubelake.errors import CubelakeError, Forbidden, PeerBug, Problem, Unavailable
 from cubelake.protocol.messages import MessageKind
-from cubelake.transport.call import Reply, without_format
+from cubelake.transport.call import Reply, split_address, without_format
 from cubelake.transport.connection import Connection
 
 log = logging.getLogger(__name__)
@@ -25,25 +25,28 @@ GREETING_WAIT = 30.0
 class Grant(NamedTuple):
     """What a greeting opens."""
 
-    handlers: Mapping[type, Handler]
+    services: Mapping[str, Mapping[type, Handler]]  # by addressee
+    addressee: str  # of the calls that name none
     size_limit: int = Connection.size_limit  # of a message
     lasts: float | None = None  # seconds, after which the connection is dropped
 
 
 class Dispatcher:
-    def __init__(
-        self,
-        name: str,
-        calls: Iterable[type],
-        grants: Mapping[bytes, Grant],
-        admit_guest: Callable[[bytes], Grant | None],
-    ) -> None:
-        self.name, self._grants, self._admit_guest = name, grants, admit_guest
-        any_call = functools.reduce(operator.or_, calls)
-        self._decode: Callable[[memoryview], object] = msgspec.msgpack.Decoder(any_call).decode
+    def __init__(self, name: str, admit_guest: Callable[[bytes], Grant | None]) -> None:
+        self.name, self._admit_guest = name, admit_guest
+        self.grants: dict[bytes, Grant] = {}  # by greeting
+        self.absent: dict[str, str] = {}  # why an addressee is not served
+        self._calls: set[type] = set()
+        self._decode: Callable[[memoryview], object] = msgspec.msgpack.decode
+
+    def understand(self, calls: Iterable[type]) -> None:
+        if not self._calls.issuperset(calls):
+            self._calls.update(calls)
+            any_call = functools.reduce(operator.or_, self._calls)
+            self._decode = msgspec.msgpack.Decoder(any_call).decode
 
     def admit(self, kind: int, greeting: memoryview) -> Grant | None:
-        for known, grant in self._grants.items():
+        for known, grant in self.grants.items():
             if kind == MessageKind.GREETING and hmac.compare_digest(bytes(greeting), known):
                 return grant
         if kind == MessageKind.GREETING and (guest := self._admit_guest(bytes(greeting))):
@@ -56,10 +59,16 @@ class Dispatcher:
     ) -> tuple[MessageKind, Reply[Any]]:
         call = None
         try:
+            addressee, head = split_address(head)
+            addressee = addressee or grant.addressee
             call = self._decode(without_format(head))
-            if not (handler := grant.handlers.get(type(call))):
+            if (handlers := grant.services.get(addressee)) is None:
+                raise self._absence_of(addressee)
+            if not (handler := handlers.get(type(call))):
                 raise Forbidden(f"this caller may not ask {self.name} for {type(call).__name__}")
             result = await handler(call, body)
+            if grant.services.get(addressee) is not handlers:  # What it found or did is void.
+                raise self._absence_of(addressee)
             return MessageKind.REPLY, result if isinstance(result, Reply) else Reply(result)
         except CubelakeError as error:
             return MessageKind.PROBLEM, Reply(error.to_problem())
@@ -71,3 +80,6 @@ class Dispatcher:
             return MessageKind.PROBLEM, Reply(
                 Problem(PeerBug.code, f"a bug in {self.name}: {message}")
             )
+
+    def _absence_of(self, addressee: str) -> Unavailable:
+        return Unavailable(self.absent.get(addressee, f"{self.name} does not have that disk now"))

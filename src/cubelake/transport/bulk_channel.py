@@ -20,7 +20,8 @@ from cubelake.transport.congestion import stop_pacing
 from cubelake.transport.connection import CONNECT_WAIT, Connection, Outcome, is_worn
 
 LEAST_BYTES = 1 << 20
-CARRIERS = 4  # to one peer, which thus holds at most so many of this process's bodies
+CARRIERS = 4  # for one addressee, which thus holds at most so many of this process's bodies
+MOST_THREADS = 256 * CARRIERS  # One starts only when none is idle.
 
 
 class Destination(NamedTuple):
@@ -83,27 +84,43 @@ class Carrier:
         return sock
 
 
-class BulkChannel:
-    """The carriers to one peer."""
+class Carriers:
+    """Those to one process, and their threads."""
 
     def __init__(self, destination: Destination) -> None:
+        self.threads = runtime().thread_pool(MOST_THREADS, "bulk")
         self._destination = destination
-        self._threads = runtime().thread_pool(CARRIERS, "bulk")
-        self._turns = asyncio.Semaphore(CARRIERS)
         self._idle: list[Carrier] = []
+
+    def take(self) -> Carrier:
+        self._idle = [carrier for carrier in self._idle if carrier.is_open()]
+        return self._idle.pop() if self._idle else Carrier(self._destination)
+
+    def give_back(self, carrier: Carrier) -> None:
+        if not is_worn(carrier.carried):
+            self._idle.append(carrier)
+
+    def drop_idle(self) -> None:
+        self._idle.clear()
+
+
+class BulkChannel:
+    """One addressee's use of the carriers. One that hangs does not take them all."""
+
+    def __init__(self, carriers: Carriers) -> None:
+        self._carriers = carriers
+        self._turns = asyncio.Semaphore(CARRIERS)
         self._busy: set[Carrier] = set()
         self._closings = 0
 
     async def exchange(self, head: bytes, body: Sequence[Buffer]) -> Outcome:
-        closings = self._closings
+        closings, threads = self._closings, self._carriers.threads
         async with self._turns:
             if closings != self._closings:
                 return None
-            self._idle = [carrier for carrier in self._idle if carrier.is_open()]
-            carrier = self._idle.pop() if self._idle else Carrier(self._destination)
-            self._busy.add(carrier)
+            self._busy.add(carrier := self._carriers.take())
             try:
-                outcome = await asyncio.wrap_future(self._threads.submit(carrier.carry, head, body))
+                outcome = await asyncio.wrap_future(threads.submit(carrier.carry, head, body))
             except asyncio.CancelledError:
                 carrier.abort()
                 raise
@@ -111,13 +128,11 @@ class BulkChannel:
                 self._busy.remove(carrier)
             if outcome:
                 carrier.carried += sum(map(len, (head, *body, *outcome[1:])))
-                if not is_worn(carrier.carried):
-                    self._idle.append(carrier)
+                self._carriers.give_back(carrier)
             return outcome
 
     def close(self) -> None:
         """Fails every call, running or waiting."""
         self._closings += 1
-        self._idle.clear()
         for carrier in self._busy:
             carrier.abort()

@@ -1,5 +1,6 @@
 """What a call is, and who may make one."""
 
+import struct
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import cache
@@ -17,6 +18,8 @@ from cubelake.security.tls import TlsFiles
 
 R = TypeVar("R")
 FIRST_MAP_BYTE = 0x80  # in MessagePack, where lower ones are numbers
+ADDRESSED = 0  # No format has this number.
+ADDRESS = struct.Struct("<BH")  # that, and the length of the name that follows
 
 
 class Call(msgspec.Struct, Generic[R], tag=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -30,9 +33,23 @@ class Call(msgspec.Struct, Generic[R], tag=True, forbid_unknown_fields=True, omi
         return OLDEST_FORMAT
 
 
-def encode_call(call: Call[Any]) -> bytes:
+def encode_call(call: Call[Any], address: bytes = b"") -> bytes:
     """Puts the call's format first, as a bare number, where an older process must see it."""
-    return bytes([call.needs_format()]) + msgspec.msgpack.encode(call)
+    return b"%b%c%b" % (address, call.needs_format(), msgspec.msgpack.encode(call))
+
+
+def encode_address(addressee: str) -> bytes:
+    """Goes before a call on a connection that several addressees share."""
+    name = addressee.encode()
+    return ADDRESS.pack(ADDRESSED, len(name)) + name
+
+
+def split_address(head: memoryview) -> tuple[str, memoryview]:
+    """The addressee, which is empty if the call names none, and the call."""
+    if head[0] != ADDRESSED:
+        return "", head
+    end = ADDRESS.size + ADDRESS.unpack_from(head)[1]
+    return str(head[ADDRESS.size : end], "utf-8"), head[end:]
 
 
 def without_format(head: memoryview) -> memoryview:
@@ -63,7 +80,7 @@ class Reply(Generic[R]):
 
 @dataclass(frozen=True)
 class Credentials:
-    """An addressee is a process's name or, for a node, its name and its disk's serial."""
+    """An addressee is a process's name. At a node it may be two words: see node/calls.py."""
 
     secret: bytes  # empty in a process that has only `keys`
     tls: Tls | None = None

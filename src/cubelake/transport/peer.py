@@ -14,8 +14,15 @@ from cubelake.model.arrays import Buffer
 from cubelake.protocol.messages import MessageKind
 from cubelake.runtime import runtime
 from cubelake.security.sessions import Session
-from cubelake.transport.bulk_channel import LEAST_BYTES, BulkChannel, Destination
-from cubelake.transport.call import Call, Credentials, Reply, encode_call, reply_decoder
+from cubelake.transport.bulk_channel import LEAST_BYTES, BulkChannel, Carriers, Destination
+from cubelake.transport.call import (
+    Call,
+    Credentials,
+    Reply,
+    encode_address,
+    encode_call,
+    reply_decoder,
+)
 from cubelake.transport.connection import CONNECT_WAIT, Connection, Outcome, framed, is_worn
 from cubelake.transport.encrypted import Encrypted, HandshakeRefused
 from cubelake.transport.spreading import NAME_BYTES, PARTS, Gathering
@@ -48,7 +55,7 @@ def _distrust(error: HandshakeRefused) -> str:
 
 class Awaited(msgspec.Struct, Generic[R]):
     call: Call[R]
-    peer: str
+    callee: "Callee"
     reply: asyncio.Future[Reply[R]]
     parts: Gathering | None = None
     is_answered: bool = False
@@ -57,7 +64,7 @@ class Awaited(msgspec.Struct, Generic[R]):
         if not self.reply.done():
             self.is_answered = outcome is not None
             try:
-                self.reply.set_result(_reply_to(self.call, self.peer, outcome))
+                self.reply.set_result(_reply_to(self.call, self.callee.name, outcome))
             except Exception as error:
                 self.reply.set_exception(error.with_traceback(None))
 
@@ -94,8 +101,77 @@ class Line:
         self.calls = 0
 
 
-class Peer:
-    """Each call takes the least busy of `lines` connections. Any failure is Unavailable.
+class Callee:
+    """A process, or one of a node's disks. Any failure to reach it is Unavailable."""
+
+    def __init__(self, name: str, address: bytes) -> None:
+        self.name, self.address = name, address
+        self.bulk_channel = BulkChannel(self.peer.carriers)
+
+    @property
+    def peer(self) -> "Peer":
+        """Whose connections carry its calls."""
+        raise NotImplementedError
+
+    async def ask(self, call: Call[R], timeout: float | None = None) -> R:
+        return (await self.call(call, timeout=timeout)).value
+
+    async def call(
+        self,
+        call: Call[R],
+        body: Sequence[Buffer] = (),
+        timeout: float | None = None,
+        *,
+        large_reply: bool = False,
+    ) -> Reply[R]:
+        try:
+            exchange = self.peer.exchange(self, call, body, large_reply)
+            if timeout is None:
+                return await exchange
+            async with asyncio.timeout(timeout):
+                return await exchange
+        except TimeoutError:
+            raise Unavailable(f"{self.name} did not answer in {timeout:g} s") from None
+
+    def begin(self, call: Call[R]) -> asyncio.Future[Reply[R]]:
+        """As `call`, but it needs no task while it is connected, and so costs less."""
+        return self.peer.send_at_once(self, call) or asyncio.ensure_future(self.call(call))
+
+    def address_as(self, addressee: str) -> None:
+        """From now on it reaches only a server that also goes by that name."""
+        raise NotImplementedError
+
+    def warm(self) -> None:
+        """Connects now, so that no call pays for a handshake."""
+        self.peer.warm()
+
+    def close(self) -> None:
+        """Fails every running call. Later ones are made as usual."""
+        raise NotImplementedError
+
+
+class Member(Callee):
+    """One of several addressees in a process, which all share the connections to it."""
+
+    def __init__(self, name: str, peer: "Peer") -> None:
+        self._peer = peer
+        super().__init__(name, encode_address(name))
+
+    @property
+    def peer(self) -> "Peer":
+        return self._peer
+
+    def address_as(self, addressee: str) -> None:
+        self.close()
+        self.address = encode_address(addressee)
+
+    def close(self) -> None:
+        self.bulk_channel.close()
+        self.peer.fail_calls_to(self)
+
+
+class Peer(Callee):
+    """A process, and the connections to it. Each call takes the least busy of `lines`.
 
     `distant`: it is across a long link, where each line gets through slow start before its
     first reply. With `spread`, short replies there come over several lines.
@@ -113,54 +189,38 @@ class Peer:
         distant: bool = False,
         spread: bool = False,
     ) -> None:
-        self.name, self.host, self.port = name, host, port
+        self.host, self.port = host, port
         self._credentials = credentials
         self._certified_as = certified_as or host
         self._distant, self._spread = distant, spread
         self._lines = [Line() for _ in range(lines)]
         self._destination = Destination(name, host, port, credentials, self._certified_as, distant)
-        self._bulk_channel = BulkChannel(self._destination)
+        self.carriers = Carriers(self._destination)
         self._replaced: set[Asking] = set()  # worn connections that still have calls
         self._ids = itertools.count()
         self.refused = False  # the last dial found the machine up and nothing listening
         self.distrust: str | None = None  # why the last dial's TLS handshake was refused
         self._session: Session | None = None  # of the last dial that succeeded
+        super().__init__(name, b"")
 
-    async def ask(self, call: Call[R], timeout: float | None = None) -> R:
-        return (await self.call(call, timeout=timeout)).value
+    @property
+    def peer(self) -> "Peer":
+        return self
 
-    async def call(
-        self,
-        call: Call[R],
-        body: Sequence[Buffer] = (),
-        timeout: float | None = None,
-        *,
-        large_reply: bool = False,
-    ) -> Reply[R]:
-        try:
-            exchange = self._exchange(call, body, large_reply)
-            if timeout is None:
-                return await exchange
-            async with asyncio.timeout(timeout):
-                return await exchange
-        except TimeoutError:
-            raise Unavailable(f"{self.name} did not answer in {timeout:g} s") from None
-
-    def begin(self, call: Call[R]) -> asyncio.Future[Reply[R]]:
-        """As `call`, but it needs no task while it is connected, and so costs less."""
+    def send_at_once(self, callee: Callee, call: Call[R]) -> asyncio.Future[Reply[R]] | None:
+        """None if it would have to wait for a connection."""
         line = min(self._lines, key=_CALLS)
         if not (line.connection and line.connection.transport) or line.connection.is_full:
-            return asyncio.ensure_future(self.call(call))
-        return self._send(line, line.connection, call, ())
+            return None
+        return self._send(line, line.connection, callee, call, ())
 
     def address_as(self, addressee: str) -> None:
-        """From now on it reaches only a server that also goes by that name."""
         self.close()
         self._destination = self._destination._replace(name=addressee)
-        self._bulk_channel = BulkChannel(self._destination)
+        self.carriers = Carriers(self._destination)
+        self.bulk_channel = BulkChannel(self.carriers)
 
     def warm(self) -> None:
-        """Connect every line now, so that no call pays for a handshake."""
         for line in self._lines:
             if not (line.connection and line.connection.transport):
                 self._dial(line)
@@ -176,9 +236,16 @@ class Peer:
 
     def close(self) -> None:
         """Fail every running call, and drop the connections. A later call dials again."""
-        self._bulk_channel.close()
+        self.bulk_channel.close()
+        self.carriers.drop_idle()
         for connection in self._connections():
             connection.abort()
+
+    def fail_calls_to(self, callee: Callee) -> None:
+        for connection in self._connections():
+            for awaited in connection.waiting.values():
+                if awaited.callee is callee:
+                    awaited.settle(None)
 
     def _connections(self) -> list[Asking]:
         return [*(line.connection for line in self._lines if line.connection), *self._replaced]
@@ -196,10 +263,12 @@ class Peer:
             await line.connection.drain()
         return line.connection
 
-    async def _exchange(self, call: Call[R], body: Sequence[Buffer], large_reply: bool) -> Reply[R]:
+    async def exchange(
+        self, callee: Callee, call: Call[R], body: Sequence[Buffer], large_reply: bool
+    ) -> Reply[R]:
         if large_reply or (body and sum(map(len, body)) >= LEAST_BYTES):
-            outcome = await self._bulk_channel.exchange(encode_call(call), body)
-            return _reply_to(call, self.name, outcome)
+            outcome = await callee.bulk_channel.exchange(encode_call(call, callee.address), body)
+            return _reply_to(call, callee.name, outcome)
         line = min(self._lines, key=_CALLS)
         line.calls += 1
         try:
@@ -208,15 +277,15 @@ class Peer:
             line.calls -= 1
         if not (connection and connection.transport):
             why = f": it {self.distrust}" if self.distrust else ""
-            raise Unavailable(f"{self.name} cannot be reached{why}")
-        return await self._send(line, connection, call, body)
+            raise Unavailable(f"{callee.name} cannot be reached{why}")
+        return await self._send(line, connection, callee, call, body)
 
     def _send(
-        self, line: Line, connection: Asking, call: Call[R], body: Sequence[Buffer]
+        self, line: Line, connection: Asking, callee: Callee, call: Call[R], body: Sequence[Buffer]
     ) -> asyncio.Future[Reply[R]]:
         """Cancelling the future cancels the call."""
-        call_id, head = next(self._ids) & 0xFFFFFFFF, encode_call(call)
-        awaited = Awaited(call, self.name, connection.loop.create_future())
+        call_id, head = next(self._ids) & 0xFFFFFFFF, encode_call(call, callee.address)
+        awaited = Awaited(call, callee, connection.loop.create_future())
         spread = self._to_spread_over(call_id) if connection.name else []
         for one in (listening := [connection, *spread]):
             one.waiting[call_id] = awaited

@@ -31,24 +31,39 @@ class Server:
         name: str,
         credentials: Credentials,
         handlers: Mapping[type, Handler],
-        *aliases: str,
+        *,
         for_nodes: Collection[type] = (),
         admit_guest: Callable[[bytes], Grant | None] = lambda greeting: None,
     ):
         """`for_nodes` are the calls that the site's storage nodes may make."""
-        grants = {
-            greeting: Grant(handlers)
-            for addressee in (name, *aliases)
-            if (greeting := credentials.full_greeting(addressee))
-        }
-        for greeting in filter(None, map(credentials.storage_greeting, aliases)):
-            grants[greeting] = Grant({kind: handlers[kind] for kind in for_nodes})
-        self.dispatcher = Dispatcher(name, handlers, grants, admit_guest)
+        self.dispatcher = Dispatcher(name, admit_guest)
         self.connections: set[Connection] = set()
         self.named: dict[bytes, Answering] = {}
         self._credentials = credentials
         self._listener: asyncio.Server | None = None
         self._sorter: Sorter | None = None
+        self._for_nodes = for_nodes
+        self._services: dict[str, Mapping[type, Handler]] = {}
+        self._services_for_nodes: dict[str, Mapping[type, Handler]] = {}
+        self.serve(name, handlers)
+
+    def serve(self, addressee: str, handlers: Mapping[type, Handler]) -> None:
+        """A caller names the addressee in its greeting, or else in each call."""
+        self.dispatcher.understand(handlers)
+        self.dispatcher.absent.pop(addressee, None)
+        self._services[addressee] = handlers
+        if greeting := self._credentials.full_greeting(addressee):
+            self.dispatcher.grants[greeting] = Grant(self._services, addressee)
+        if greeting := self._credentials.storage_greeting(addressee):
+            allowed = {kind: handlers[kind] for kind in self._for_nodes if kind in handlers}
+            self._services_for_nodes[addressee] = allowed
+            self.dispatcher.grants[greeting] = Grant(self._services_for_nodes, addressee)
+
+    def stop_serving(self, addressee: str, why: str) -> None:
+        """Its calls fail from now on, even those that have begun."""
+        self.dispatcher.absent[addressee] = why
+        self._services.pop(addressee, None)
+        self._services_for_nodes.pop(addressee, None)
 
     async def start(self, host: str, port: int, *, distant: bool = False) -> None:
         """`distant`: callers come over long links."""

@@ -8,7 +8,7 @@ import os
 import random
 from pathlib import Path
 
-from cubelake.node.server import Node
+from cubelake.node.service import DiskService
 from cubelake.node.shards.building import _Job
 from cubelake.node.shards.store import ShardStore
 from cubelake.sealed.write.scratch import Scratch
@@ -92,7 +92,7 @@ def serve(plain, store, call):
     return Reply(reply.value, [in_bytes("served", b"".join(reply.buffers))])
 
 
-@around(Node)
+@around(DiskService)
 def _fetch_head(plain, node, call, body):
     reply = plain(node, call, body)
     return Reply(reply.value, [in_bytes("served-head", reply.body)])

@@ -40,7 +40,7 @@ class Target:
     def node_folders(self) -> list[Path]:
         """Empty unless every node's data is on this machine."""
         sites = config.sites.values() if (config := self.config()) else ()
-        folders = [Path(node.data) for site in sites for node in site.nodes]
+        folders = [Path(disk.data) for site in sites for _, disk in site.disks()]
         return folders if all(map(Path.is_dir, folders)) else []
 
     def usual_cache(self) -> str:

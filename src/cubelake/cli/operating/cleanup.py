@@ -1,19 +1,18 @@
 """`cleanup`: what a node has put aside, and the operator's say in it."""
 
 import asyncio
-from contextlib import closing
 from pathlib import Path
 
 import click
 
 from cubelake.cli.display import counted, print_table, size_text, time_text
+from cubelake.cli.operating.disks import ask_disk
 from cubelake.cli.options import config_argument
-from cubelake.config import LakeConfig, NodeConfig, load_config
+from cubelake.config import DiskEntry, LakeConfig, load_config
 from cubelake.errors import BadRequest
 from cubelake.node.calls import Cleanup, CleanupReport
 from cubelake.node.storage.disk import LAYOUT
 from cubelake.node.storage.saving import save_aside
-from cubelake.transport import Credentials, Peer
 
 REASONS = {
     "surplus": "its other copies were verified",
@@ -47,22 +46,21 @@ def cleanup(
 ) -> None:
     """List what a node has kept aside, and act on it.
 
-    Run it on the machine of the node NAME, whose certificate it uses.
+    NAME is a node or one of its disks. Run it on the node's machine, whose certificate it uses.
     """
     lake = load_config(config)
-    section = lake.locate(name).section
-    if not isinstance(section, NodeConfig):
-        raise BadRequest(f"{name} is not a storage node")
+    disks = lake.disks_named(name)
     if restore and free:
         raise BadRequest("give either --restore or --free")
     if save:
-        _save(lake, name, save, shards)
+        for one in disks:
+            _save(lake, one, save / one.disk.name if len(disks) > 1 else save, shards)
+    for one in disks:
+        order = Cleanup(go_on=go_on, restore=restore, free=free)
+        _show(one.disk.name, asyncio.run(ask_disk(lake, one, order)))
 
-    async def ask() -> CleanupReport:
-        with closing(Peer(name, section.host, section.port, Credentials.of(lake, name))) as peer:
-            return await peer.ask(Cleanup(go_on=go_on, restore=restore, free=free))
 
-    report = asyncio.run(ask())
+def _show(name: str, report: CleanupReport) -> None:
     rows = [
         [
             str(kept.volume),
@@ -79,12 +77,12 @@ def cleanup(
         click.echo("Its clean-up is unusually large, and has stopped. If all is well: --go-on.")
 
 
-def _save(lake: LakeConfig, name: str, folder: Path, shards: tuple[Path, ...]) -> None:
+def _save(lake: LakeConfig, entry: DiskEntry, folder: Path, shards: tuple[Path, ...]) -> None:
     """Fails if more could be saved, so that `--free` does not follow."""
-    disks = {node.name: Path(node.data) for node in lake.sites[lake.locate(name).site].nodes}
-    if not (disks[name] / LAYOUT).is_dir():
-        raise BadRequest(f"{disks[name]} holds no disk: run this on the node's machine")
-    saved = save_aside(disks[name] / LAYOUT, folder, [*disks.values(), *shards])
+    own, others = Path(entry.disk.data), [Path(d.data) for _, d in lake.sites[entry.site].disks()]
+    if not (own / LAYOUT).is_dir():
+        raise BadRequest(f"{own} holds no disk: run this on the node's machine")
+    saved = save_aside(own / LAYOUT, folder, [*others, *shards])
     click.echo(f"Saved {counted(saved.fields, 'field')} in {folder}.")
     if saved.shortfalls:
         raise BadRequest(

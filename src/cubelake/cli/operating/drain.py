@@ -1,4 +1,4 @@
-"""`drain`: taking a node out of service."""
+"""`drain`: taking a node or a disk out of service."""
 
 from pathlib import Path
 
@@ -15,10 +15,10 @@ from cubelake.config import load_config
 @click.option("--undo", is_flag=True, help="Put the node back in service.")
 @access_options
 def drain(lake: str, node: str, site: str | None, undo: bool) -> None:
-    """Move a node's copies to the other nodes."""
+    """Move the data of a node, or of one of its disks, to the others."""
     with open_lake(lake, site) as connected:
         if site is None and "://" not in lake:
-            site = load_config(Path(lake, "lake.yaml")).locate(node).site
+            site = load_config(Path(lake, "lake.yaml")).disks_named(node)[0].site
         connected.drain(node, site, not undo)
     state = "is back in service" if undo else "is draining; `cubelake status` shows what is left"
     click.echo(f"{node} {state}.")

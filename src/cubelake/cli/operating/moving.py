@@ -59,7 +59,7 @@ def move_catalog(
     if after.store == before.store:
         raise BadRequest(f"{site} keeps its catalog in {after.store} already")
     # The new store is rebuilt from the nodes, and a new node looks like one that lost its log.
-    if sorted(node.data for node in after.nodes) != sorted(node.data for node in before.nodes):
+    if sorted(d.data for _, d in after.disks()) != sorted(d.data for _, d in before.disks()):
         raise BadRequest(
             f"{site} would gain or lose nodes while its catalog moves. Nothing was changed."
             " Deploy the change of nodes by itself, before or after the move"

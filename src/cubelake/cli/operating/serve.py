@@ -8,7 +8,6 @@ import click
 
 from cubelake.cli.options import config_argument
 from cubelake.config import GatewayConfig, LakeConfig, load_config
-from cubelake.errors import BadRequest
 from cubelake.host.extras import require_servers
 
 
@@ -37,19 +36,21 @@ def serve(config: Path, name: str) -> None:
     Runtime().run(_serving(role, config.resolve(), name))
 
 
-def _require_fit_folder(lake: LakeConfig, name: str) -> None:
+def _is_strict() -> bool:
     """A local cluster is for trying things out. It runs anywhere, and its status warns."""
-    from cubelake.host.file_systems import IN_LOCAL_CLUSTER, unfit_for_data
+    from cubelake.host.file_systems import IN_LOCAL_CLUSTER
 
-    site, _, section = lake.locate(name)
+    return IN_LOCAL_CLUSTER not in os.environ
+
+
+def _require_fit_folder(lake: LakeConfig, name: str) -> None:
+    """A node judges each of its disks by itself."""
+    from cubelake.host.file_systems import require_fit
+
+    site, role, section = lake.locate(name)
     kept = lake.sites[site].sqlite if isinstance(section, GatewayConfig) else section.data
-    if not kept or IN_LOCAL_CLUSTER in os.environ:
-        return
-    if why := unfit_for_data(Path(kept), lake.settings.zfs_syncs):
-        raise BadRequest(
-            f"{name} cannot keep its data in {kept}: that is on {why}."
-            " It needs a local disk that syncs, with ext4 or XFS for example"
-        )
+    if kept and role != "node" and _is_strict():
+        require_fit(name, Path(kept), lake.settings.zfs_syncs)
 
 
 def _serving(role: str, config: Path, name: str) -> Coroutine[None, None, None]:
@@ -57,7 +58,7 @@ def _serving(role: str, config: Path, name: str) -> Coroutine[None, None, None]:
     if role == "node":
         from cubelake.node import server as node
 
-        return node.serve(config, name)
+        return node.serve(config, name, strict=_is_strict())
     if role == "catalog":
         from cubelake.catalog import supervisor
 

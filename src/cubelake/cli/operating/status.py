@@ -80,15 +80,21 @@ def _print_site(name: str, report: Report) -> None:
 
 
 def _print_processes(processes: list[Report], nodes: list[NodeStatus]) -> None:
-    """A local cluster shows every process. Of any other lake, only the nodes are known."""
+    """A local cluster shows every process. Of any other lake, only the disks are known."""
     columns = ["state", "used", "free", "volumes", "clock"]
     if processes:
         by_name = {node.name: node for node in nodes}
-        rows = [_process_row(process, by_name.get(process["name"])) for process in processes]
+        rows = []
+        for process in processes:
+            rows.append(_process_row(process, by_name.get(process["name"])))
+            rows += [_disk_row(one, "") for one in nodes if one.node == process["name"]]
         print_table(["name", "pid", *columns], rows)
     elif nodes:
-        rows = [[node.name, _coloured(_node_state(node)), *_disk(node)] for node in nodes]
-        print_table(["name", *columns], rows)
+        print_table(["name", *columns], list(map(_disk_row, nodes)))
+
+
+def _disk_row(disk: NodeStatus, *blanks: str) -> list[str | Text]:
+    return [disk.name, *blanks, _coloured(_node_state(disk)), *_disk(disk)]
 
 
 def _process_row(process: Report, node: NodeStatus | None) -> list[str | Text]:

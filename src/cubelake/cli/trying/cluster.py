@@ -15,6 +15,7 @@ from cubelake.local import LocalCluster
 @click.command()
 @folder_argument
 @click.option("--nodes", type=click.IntRange(1), help="Storage nodes a site.  [default: 3]")
+@click.option("--disks", type=click.IntRange(1), help="Disks of each node.  [default: 1]")
 @click.option("--gateways", type=click.IntRange(1), help="Gateways a site.  [default: 2]")
 @click.option("--catalog", type=click.Choice(["embedded", "etcd"]), help="[default: embedded]")
 @click.option("--copies", type=click.IntRange(1), help="Of each field.  [default: 3]")
@@ -51,7 +52,9 @@ def down(folder: Path) -> None:
 def announce(cluster: LocalCluster) -> None:
     for name, site in cluster.config.sites.items():
         copies = "a single copy" if site.copies == 1 else f"{site.copies} copies"
-        click.echo(f"{name:<10} {cluster.url(name)}  nodes: {len(site.nodes)}, keeping {copies}")
+        nodes, disks = len(site.nodes), len(site.disks())
+        size = f"nodes: {nodes}, disks: {disks}" if disks > nodes else f"nodes: {nodes}"
+        click.echo(f"{name:<10} {cluster.url(name)}  {size}, keeping {copies}")
     click.echo(f"The admin token is in {cluster.folder / 'token'}")
 
 

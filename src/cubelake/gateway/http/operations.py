@@ -10,6 +10,7 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 from cubelake.catalog.log.moving import obey_move
 from cubelake.catalog.records import Drain, SetQuota
 from cubelake.errors import BadRequest, Forbidden, NotFound, Unauthorized
+from cubelake.flow.tasks import all_of
 from cubelake.gateway.http.common import (
     GATEWAY,
     authorize,
@@ -126,16 +127,15 @@ async def move_catalog(request: web.Request) -> web.Response:
 async def drain(request: web.Request) -> web.Response:
     authorize(request, "admin")
     gateway, order = request.app[GATEWAY], await read_body(request, DrainOrder)
-    if order.node not in gateway.nodes.all:
-        raise NotFound(f"{gateway.site_name} has no node named {order.node!r}")
-    view = await gateway.catalog.sync()
-    left = len(gateway.nodes.all.keys() - view.draining - {order.node})
-    if order.drain and left < gateway.nodes.copies:
-        raise BadRequest(
-            f"that would leave {left} nodes for {gateway.nodes.copies} copies: add one"
-        )
+    if not (disks := [disk.name for disk in gateway.nodes.named(order.node)]):
+        raise NotFound(f"{gateway.site_name} has no node named {order.node!r}, and no such disk")
+    view, copies = await gateway.catalog.sync(), gateway.nodes.copies
+    left = gateway.nodes.all.keys() - view.draining - set(disks)
+    if order.drain and len(left) < copies:
+        kind = "disks" if any(disk.machine for disk in gateway.nodes.all.values()) else "nodes"
+        raise BadRequest(f"that would leave {len(left)} {kind} for {copies} copies: add one")
     note(node=order.node, drain=order.drain)
-    await gateway.catalog.propose(Drain(order.node, order.drain))
+    await all_of([gateway.catalog.propose(Drain(disk, order.drain)) for disk in disks])
     return reply(order)
 
 

@@ -1,7 +1,7 @@
 """Prometheus metrics. A request costs a few additions; all else is worked out when scraped."""
 
 import functools
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from prometheus_client import (
     CollectorRegistry,
@@ -12,9 +12,9 @@ from prometheus_client import (
     disable_created_metrics,
     generate_latest,
 )
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.core import GaugeMetricFamily, Metric
 
-from cubelake.protocol.status import SiteStatus
+from cubelake.protocol.status import NodeStatus, SiteStatus
 
 # With a bound at each of the waits that are promised: 0.25, 1, 2, 5 and 10 s.
 REQUEST_BUCKETS = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2, 5, 10, 30, 120, 900)
@@ -134,19 +134,14 @@ class SiteCollector:
             ("free_bytes", "Bytes that it can still take", "free_bytes"),
             ("clock_offset_seconds", "Its clock less the site's", "clock_offset"),
         ):
-            values = {(node.name,): getattr(node, member) for node in nodes}
-            yield _gauge(f"node_{name}", meaning, ["node"], values)
-        refused = {(node.name,): node.refused is not None for node in nodes}
-        yield _gauge("node_refused", "Whether its disk is foreign or a copy", ["node"], refused)
-        unfit = {(node.name,): node.unfit_file_system is not None for node in nodes}
-        yield _gauge("node_unfit_file_system", "Whether it may lose synced data", ["node"], unfit)
-        for name in sorted({name for node in nodes for name in node.counters}):
-            family = CounterMetricFamily(
-                f"cubelake_node_{name}", "As the node counts it", labels=["node"]
-            )
-            for node in nodes:
-                family.add_metric([node.name], node.counters.get(name, 0))
-            yield family
+            yield _by_disk("gauge", name, meaning, [(one, getattr(one, member)) for one in nodes])
+        refused = [(one, one.refused is not None) for one in nodes]
+        yield _by_disk("gauge", "refused", "Whether its disk is foreign or a copy", refused)
+        unfit = [(one, one.unfit_file_system is not None) for one in nodes]
+        yield _by_disk("gauge", "unfit_file_system", "Whether it may lose synced data", unfit)
+        for name in sorted({name for one in nodes for name in one.counters}):
+            counts = [(one, one.counters.get(name, 0)) for one in nodes]
+            yield _by_disk("counter", name, "As the node counts it", counts)
 
     def _peers(self) -> Iterator[Metric]:
         links = self._status.links
@@ -159,6 +154,17 @@ class SiteCollector:
             yield _gauge(f"link_{name}", meaning, ["site", "gateway"], values)
         healthy = {(member.name,): member.healthy for member in self._status.catalog.members}
         yield _gauge("catalog_member_healthy", "Whether it votes and serves", ["member"], healthy)
+
+
+def _by_disk(
+    kind: str, name: str, meaning: str, values: Iterable[tuple[NodeStatus, float]]
+) -> Metric:
+    """Only a node with `disks` has the label `disk`."""
+    family = Metric(f"cubelake_node_{name}", meaning, kind)
+    for one, value in values:
+        labels = {"node": one.node, "disk": one.name} if one.node else {"node": one.name}
+        family.add_sample(family.name + ("_total" if kind == "counter" else ""), labels, value)
+    return family
 
 
 def _gauge(name: str, meaning: str, labels: list[str], values: dict) -> Metric:

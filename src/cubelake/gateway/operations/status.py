@@ -204,7 +204,8 @@ class Reporter:
     def _first_certificate_end(self) -> tuple[float | None, str | None]:
         """Of all that the site's processes have loaded, and whose that is."""
         ends = [(end, holder) for holder, end in self._own_ends.items()]
-        for peers in self._nodes.all.values(), self._gateways.siblings, self._supervisors:
+        nodes = dict.fromkeys(disk.machine or disk for disk in self._nodes.all.values())
+        for peers in nodes, self._gateways.siblings, self._supervisors:
             ends += [(end, peer.name) for peer in peers if (end := peer.certificate_end())]
         return min(ends) if ends else (None, None)
 
@@ -242,4 +243,5 @@ class Reporter:
             held_volumes=vitals.held if vitals else 0,
             unfit_file_system=vitals.unfit if vitals else None,
             since_heard=runtime().monotonic() - node.heard,
+            node=node.section.name if node.machine else None,
         )

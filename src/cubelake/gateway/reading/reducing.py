@@ -68,7 +68,7 @@ class _Work:
 
 def reducing_turns(section: SiteConfig) -> FairQueue:
     """Apart from those of plain reads, which must not wait behind statistics."""
-    each = max(PORTIONS_AT_ONCE, len(section.nodes))
+    each = max(PORTIONS_AT_ONCE, len(section.disks()))
     return FairQueue(each + each // 2, each)
 
 

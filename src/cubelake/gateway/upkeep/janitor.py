@@ -65,7 +65,7 @@ class Janitor:
     ) -> None:
         self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
         self._locator, self._settings, self._background = locator, settings, background
-        self.scheduler = scheduler = Scheduler(catalog, len(section.nodes), background)
+        self.scheduler = scheduler = Scheduler(catalog, len(section.disks()), background)
         strays = Strays(catalog, nodes, locator, requests, scheduler)
         self.sealer = Sealer(
             catalog, nodes, gateways, locator, requests, settings, scheduler, strays

@@ -19,14 +19,13 @@ from cubelake.grib.values.validation import start_decoder
 from cubelake.model.arrays import Buffer
 from cubelake.node import calls, table
 from cubelake.node.shards.gathering import Peers
-from cubelake.node.storage.disk import Disk
 from cubelake.protocol.deposits import Deposit
 from cubelake.runtime import runtime
 from cubelake.transport import Reply
 from cubelake.transport.admission import GREETING_BYTES, Grant, Handler
 
 T = TypeVar("T")
-MOST_BYTES = 1 << 30  # beyond which permits wait
+MOST_BYTES = 1 << 30  # of a node, beyond which permits wait
 WITH_COPIES = 3  # times that, beyond which copies of other nodes' deposits are refused
 CONNECT_WITHIN = 5.0
 KEPT_FOR, LEAST_RATE = 60.0, 5e6  # seconds since its last use, and bytes a second on top
@@ -41,15 +40,40 @@ class HeldDeposit:
     index: Buffer = b""
 
 
+class DepositMemory:
+    """What the deposits for all of a node's disks take."""
+
+    def __init__(self) -> None:
+        self.taken = 0  # bytes, with the copies that are on their way
+        self._freed, self._queue = asyncio.Event(), asyncio.Lock()
+
+    async def take(self, size: int) -> None:
+        async with self._queue:
+            while self.taken + size > MOST_BYTES:
+                self._freed.clear()
+                await self._freed.wait()
+        self.taken += size
+
+    def take_for_copy(self, size: int) -> None:
+        """It waits for no room: two nodes might each be full of what the other must copy."""
+        if self.taken + size > WITH_COPIES * MOST_BYTES:
+            raise Unavailable("a node holds too many fields in memory; send the step again")
+        self.taken += size
+
+    def free(self, size: int) -> None:
+        self.taken -= size
+        self._freed.set()
+
+
 class Deposits:
-    def __init__(self, disk: Disk, peers: Peers, threads: int) -> None:
-        self._disk, self._peers = disk, peers
+    """Those for one disk."""
+
+    def __init__(self, memory: DepositMemory, peers: Peers, threads: int) -> None:
+        self._memory, self._peers = memory, peers
         self._threads = runtime().thread_pool(threads, "index")
         self._starter = runtime().thread_pool(1, "decoder")
         self._decoder: Future[None] | None = None  # its start
         self._held: dict[bytes, HeldDeposit] = {}  # by ticket
-        self._arriving = 0  # bytes of copies
-        self._freed, self._queue = asyncio.Event(), asyncio.Lock()
 
     def handlers(self) -> dict[type, Handler]:
         return {
@@ -67,7 +91,7 @@ class Deposits:
             return None
         held.awaits_writer = False
         taking: dict[type, Handler] = {Deposit: functools.partial(self._take, ticket=ticket)}
-        return Grant(taking, held.size + GREETING_BYTES, self._prolong(ticket, held))
+        return Grant({"": taking}, "", held.size + GREETING_BYTES, self._prolong(ticket, held))
 
     @contextlib.contextmanager
     def using(self, ticket: bytes, *, keep: bool) -> Iterator[tuple[memoryview, Buffer]]:
@@ -79,11 +103,13 @@ class Deposits:
             if not keep:
                 self._drop(ticket)
 
+    def drop_all(self) -> None:
+        """A disk that cannot save them must not keep the memory from the others."""
+        for ticket in list(self._held):
+            self._drop(ticket)
+
     async def _expect(self, call: calls.ExpectDeposit, _: memoryview) -> bytes:
-        async with self._queue:
-            while self._bytes_taken() + call.size > MOST_BYTES:
-                self._freed.clear()
-                await self._freed.wait()
+        await self._memory.take(call.size)
         ticket = runtime().random.randbytes(16)
         self._held[ticket] = HeldDeposit(call.size, self._drop_after(CONNECT_WITHIN, ticket))
         return ticket
@@ -118,26 +144,21 @@ class Deposits:
         return Reply(held.size, [message, held.index])
 
     async def _copy(self, call: calls.CopyDeposit, _: memoryview) -> None:
-        """It waits for no room: two nodes might each be full of what the other must copy."""
-        if self._bytes_taken() + call.size > WITH_COPIES * MOST_BYTES:
-            raise Unavailable("a node holds too many fields in memory; send the step again")
         peer = self._peers.to_process(call.source, call.incarnation)
-        self._arriving += call.size
+        self._memory.take_for_copy(call.size)
         try:
             reply = await peer.call(calls.FetchDeposit(call.ticket), large_reply=True)
         finally:
-            self._arriving -= call.size
-            self._freed.set()
+            self._memory.free(call.size)
+        self._drop(call.ticket)
         size, expiry = reply.value, self._drop_after(KEPT_FOR, call.ticket)
+        self._memory.taken += size
         self._held[call.ticket] = HeldDeposit(
             size, expiry, False, reply.body[:size], reply.body[size:]
         )
 
     async def _forget(self, call: calls.DropDeposit, _: memoryview) -> None:
         self._drop(call.ticket)
-
-    def _bytes_taken(self) -> int:
-        return self._arriving + sum(held.size for held in self._held.values())
 
     def _use(self, ticket: bytes) -> tuple[HeldDeposit, memoryview]:
         if not (held := self._held.get(ticket)) or held.message is None:
@@ -156,7 +177,7 @@ class Deposits:
     def _drop(self, ticket: bytes) -> None:
         if held := self._held.pop(ticket, None):
             held.expiry.cancel()
-            self._freed.set()
+            self._memory.free(held.size)
 
     async def _run(self, work: Callable[..., T], *arguments: Any) -> T:
         return await asyncio.wrap_future(self._threads.submit(work, *arguments))

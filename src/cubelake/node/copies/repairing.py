@@ -26,14 +26,12 @@ from cubelake.node.calls import Fetch, Fill, Origin, Restore, Verify
 from cubelake.node.copies.volume import VolumeCopy, address_keys
 from cubelake.node.storage.disk import Disk
 from cubelake.node.table import ENTRY_WIDTH, LENGTH, OFFSET
-from cubelake.runtime import runtime
-from cubelake.transport import Credentials, Peer, Reply
+from cubelake.transport import Callee, Credentials, Peer, Reply
 
 BATCH_BYTES = 8 << 20
 FETCH_FIELDS = 4096
 FETCH_WAIT = 30.0
 LEAST_SHARD_RATE = 20e6  # of a busy hard disk that also helps to rebuild three other shards
-_restoring = runtime().lock()
 
 
 def first_batch(entries: Ints) -> Ints:
@@ -75,7 +73,7 @@ def serve_fetch(disk: Disk, call: Fetch) -> Reply[bytes]:
 
 def restore(disk: Disk, call: Restore, records: memoryview) -> None:
     entries = table_of(call.entries, ENTRY_WIDTH)
-    with _restoring:
+    with disk.restoring:
         if volume := disk.volume(call.volume):
             places = entries[:, [table.AT_COLUMN, table.AT_POSITION]].tolist()
             held = volume.look_up(slices_at([(call.volume, column, at) for column, at in places]))
@@ -88,7 +86,7 @@ def restore(disk: Disk, call: Restore, records: memoryview) -> None:
 
 
 async def fetch_fields(
-    peer: Peer,
+    peer: Callee,
     origin: Origin,
     wanted: FieldList,
     keep: Callable[[Ints, memoryview], Awaitable[None]],

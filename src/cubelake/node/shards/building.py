@@ -50,7 +50,8 @@ class Builder:
 
     async def build(self, call: BuildStripe) -> ShardInfo:
         """Returns once every shard is synced. Nothing that was on any disk changes."""
-        if not call.copy_from and SCRATCH_A_BYTE * call.bytes > self._disk.spare():
+        spare = await asyncio.to_thread(self._disk.measure_spare)
+        if not call.copy_from and SCRATCH_A_BYTE * call.bytes > spare:
             raise StorageFull("the node has no room to seal in")
         job = _Job(self._disk, self._peers, call, self.pool, self._piece_scale)
         try:

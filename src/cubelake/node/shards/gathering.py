@@ -32,13 +32,14 @@ from cubelake.node.calls import (
     ShardInfo,
     SourceNode,
 )
+from cubelake.node.connections import Connections, closing_on_failure
 from cubelake.node.shards.file import BLOCK, mark_of
 from cubelake.node.shards.scattered import FEWEST_RANGES, WIDEST_GAP
 from cubelake.node.shards.shared import SharedWork
 from cubelake.protocol.formats import OLDEST_FORMAT
 from cubelake.runtime import runtime
 from cubelake.sealed.read.fetching import FAILURES
-from cubelake.transport import Credentials, Peer, Reply
+from cubelake.transport import Callee, Reply
 
 CALL_COST, RANGE_COST, BYTE_COST = 5e-3, 1e-4, 1e-8  # seconds, which a Pace corrects
 PATIENT_DELAY = 2.0  # before a call that can wait is made of another node too
@@ -46,51 +47,44 @@ CALL_WAIT, RANGE_WAIT, LEAST_RATE = 10.0, 3e-3, 5e6
 BULK_BYTES = 1 << 20  # from which a thread receives a reply
 MOST_SHARDS = 256
 # Gathering for bulk reads starts only while less is under way, and so does rebuilding for any read.
-MOST_BYTES = 128 << 20
+MOST_BYTES, NODE_BYTES = 128 << 20, 1 << 30  # for one disk, and for all of a node's
 QUEUED_FROM = 16 << 20  # Less does not wait.
 # Small rebuilds at once, for small answers and for others. With hundreds, a node's loop fell so far
 # behind that it passed for down, and others had to rebuild its shards too.
-MOST_REBUILDS = 8
+MOST_REBUILDS, FEWEST_REBUILDS = 8, 2  # of a node, though each of its disks gets the second
 code_of = cache(sealed.Code)
 _decode_holders = msgspec.msgpack.Decoder(list[Holders]).decode
 
 
 class Peers:
-    """Kept connections to the site's other nodes."""
+    """What one disk's work asks of the site's other disks."""
 
     def __init__(
         self,
-        credentials: Credentials,
+        connections: Connections,
         own_name: str,
         read_own: Callable[[ReadShards], Awaitable[Reply[bytes]]],
         site_format: Callable[[], int] = lambda: OLDEST_FORMAT,
+        shared: SharedWork | None = None,
+        disks: int = 1,
     ) -> None:
+        """Each of the node's `disks` has its own part of the memory, which a hung one keeps."""
         self.own_name, self.site_format = own_name, site_format
         self.hedges, self.stragglers = HedgeBudget(REBUILD_COST), Stragglers[str]()
-        self.readers = RightOfWay()  # at this node
-        self.gathering, self.rebuilding = FairQueue(MOST_BYTES), FairQueue(MOST_BYTES)
-        self.small_rebuilds = {bulk: asyncio.Semaphore(MOST_REBUILDS) for bulk in (False, True)}
-        self.shared = SharedWork()
+        self.readers = RightOfWay()  # at this disk
+        most_bytes = min(MOST_BYTES, NODE_BYTES // disks)
+        self.gathering, self.rebuilding = FairQueue(most_bytes), FairQueue(most_bytes)
+        rebuilds = max(FEWEST_REBUILDS, MOST_REBUILDS // disks)
+        self.small_rebuilds = {bulk: asyncio.Semaphore(rebuilds) for bulk in (False, True)}
+        self.shared = shared or SharedWork()
         self._paces = Pace(), Pace()  # of small calls, and of large
-        self._credentials, self._read_own = credentials, read_own
-        self._peers: dict[tuple[str, str, int, bool], Peer] = {}
-        self._processes: dict[tuple[str, str, int], tuple[int, Peer]] = {}
+        self._connections, self._read_own = connections, read_own
 
-    def to(self, source: SourceNode, *, bulk: bool) -> Peer:
-        key = source.name, source.host, source.port, bulk
-        if key not in self._peers:
-            self._peers[key] = Peer(*key[:3], self._credentials)
-        return self._peers[key]
+    def to(self, source: SourceNode, *, bulk: bool) -> Callee:
+        return self._connections.to(source, "bulk" if bulk else "small")
 
-    def to_process(self, source: SourceNode, incarnation: int) -> Peer:
-        """On no connection from before that start, which a power cut would have left open."""
-        key = source.name, source.host, source.port
-        known = self._processes.get(key)
-        if not known or known[0] != incarnation:
-            if known:
-                known[1].close()
-            known = self._processes[key] = incarnation, Peer(*key, self._credentials)
-        return known[1]
+    def to_process(self, source: SourceNode, incarnation: int) -> Callee:
+        return self._connections.to_process(source, incarnation)
 
     async def fetch_head(self, holders: Holders, mark: int) -> tuple[ShardInfo, bytes]:
         (stripe,) = holders.stripes
@@ -115,10 +109,8 @@ class Peers:
         timeout = CALL_WAIT + RANGE_WAIT * len(ranges) + _passed_over(ranges, size) / LEAST_RATE
         peer, began, reply = self.to(source, bulk=call.bulk), runtime().monotonic(), None
         try:
-            reply = await peer.call(call, timeout=timeout, large_reply=is_large)
-        except Unavailable:
-            peer.close()  # Its machine may have gone without a word.
-            raise
+            with closing_on_failure(peer):
+                reply = await peer.call(call, timeout=timeout, large_reply=is_large)
         finally:
             now, limit = runtime().monotonic(), hedge_delay(expected, longest_wait())
             if not call.haste:
@@ -355,7 +347,7 @@ class Gatherer:
 
         mark = wanted.stripes[int(wanted.ranges[0, STRIPE])].mark
         key = xxhash.xxh3_128_digest(wanted.ranges.tobytes(), mark)
-        return (await self._peers.shared.get(key, None, (0,), gather))[0]
+        return (await self._peers.shared.get(key, self._peers.own_name, (0,), gather))[0]
 
     async def _gather_again(self, wanted: Wanted) -> Buffer:
         """If every node that is up has checked its shard, and they fall short, they are not asked

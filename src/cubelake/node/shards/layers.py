@@ -16,6 +16,7 @@ from cubelake.flow.hedging import HedgeBudget, Hedging, first_of
 from cubelake.flow.tasks import all_of
 from cubelake.model.arrays import Buffer
 from cubelake.node.calls import DecodedWindow, DecodeWindow, Holders, SourceNode
+from cubelake.node.connections import closing_on_failure
 from cubelake.node.shards.gathering import Gatherer, Peers
 from cubelake.node.shards.reading import PlainRows, WantedLayer, drive, fetching
 from cubelake.node.shards.shared import ByStep
@@ -50,7 +51,7 @@ class LayerDecoder:
     async def serve(self, call: DecodeWindow) -> Reply[DecodedWindow]:
         """The layer's other steps are kept, since they are often asked for next."""
         answer, shared = DecodedWindow([]), self._peers.shared
-        key = (call.mark, Layer(*call.layer), call.verify), call.window
+        key = (self._peers.own_name, call.mark, Layer(*call.layer), call.verify), call.window
         try:
             rows = await shared.get(*key, call.steps, lambda: self._decode(call, answer))
         except _Lost as lost:
@@ -93,11 +94,8 @@ class LayerDecoder:
         if source.name == self._peers.own_name:
             return await self.serve(call)
         peer = self._peers.to(source, bulk=True)
-        try:
+        with closing_on_failure(peer):
             return await peer.call(call, timeout=WINDOW_WAIT)
-        except Unavailable:
-            peer.close()  # Its machine may have gone without a word.
-            raise
 
 
 class _Collection:

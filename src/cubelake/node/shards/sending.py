@@ -8,11 +8,11 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from cubelake import sealed
-from cubelake.errors import Unavailable
 from cubelake.flow.tasks import all_of
 from cubelake.host.buffers import PAGE
 from cubelake.model.arrays import Buffer
 from cubelake.node.calls import BuildStripe, FinishShard, PutShard, ShardInfo, SourceNode
+from cubelake.node.connections import closing_on_failure
 from cubelake.node.shards import file
 from cubelake.node.shards.gathering import Peers, code_of
 from cubelake.transport import Call
@@ -96,8 +96,5 @@ class ShardSender:
         if isinstance(call, PutShard) and target.name == self._peers.own_name:
             return await self._put_own(replace(call, padding=0), memoryview(body[-1]))
         peer = self._peers.to(target, bulk=True)
-        try:
+        with closing_on_failure(peer):
             await peer.call(call, body, CALL_WAIT + reread / LEAST_RATE)
-        except Unavailable:
-            peer.close()
-            raise

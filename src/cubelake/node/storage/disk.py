@@ -16,8 +16,8 @@ from cubelake.model.arrays import Buffer, Ints
 from cubelake.node.calls import digest_volumes
 from cubelake.node.copies.volume import VolumeCopy, address_keys, volume_files
 from cubelake.node.shards.file import Shard
-from cubelake.node.storage.files import lock_folder, sync_folder
-from cubelake.node.storage.recent import Recent, announce
+from cubelake.node.storage.files import LOCK, lock_folder, sync_folder
+from cubelake.node.storage.recent import BUDGET, Recent, announce
 from cubelake.node.storage.room import Largest
 from cubelake.node.table import OFFSET
 from cubelake.protocol.formats import FIRST_FORMAT, NEWEST_FORMAT
@@ -47,12 +47,14 @@ def shard_file(folder: Path, stripe: int) -> Path:
 class Disk:
     """Holds copies and shards. A shard's stripe counts as a volume, but `volume` gives None."""
 
-    def __init__(self, data: Path, capacity: int | None) -> None:
+    def __init__(self, data: Path, capacity: int | None, disks: int = 1) -> None:
+        """`disks` share the node's memory and descriptors."""
         readable = {f"v{number}": number for number in range(FIRST_FORMAT, NEWEST_FORMAT + 1)}
         layouts = [path.name for path in data.glob("v[0-9]*")]
         if others := [name for name in layouts if name not in readable]:
             raise BadRequest(
-                f"{data} has the layout {others[0]}; this release reads up to v{NEWEST_FORMAT}"
+                f"{data.resolve()} has the layout {others[0]};"
+                f" this release reads up to v{NEWEST_FORMAT}"
             )
         self.format = max((readable[name] for name in layouts), default=FIRST_FORMAT)
         self.root = data / LAYOUT
@@ -61,10 +63,10 @@ class Disk:
         for parent in (self.root, data):
             sync_folder(parent)
         with contextlib.suppress(PermissionError):  # Then someone else made the folder, long ago.
-            sync_folder(data.parent)
-        self._claim = lock_folder(self.root)
-        if self._claim is None:
-            raise BadRequest(f"another node is using {data}")
+            sync_folder(data.resolve().parent)
+        if (claim := lock_folder(self.root)) is None:
+            raise BadRequest(f"another node is using {data.resolve()}")
+        self._claim = claim
         self._capacity = capacity
         # A power cut can leave either file of a volume without the other.
         self._sizes = {int(path.stem): 0 for path in self.folder.glob("[0-9]*.table")}
@@ -75,7 +77,9 @@ class Disk:
         self.largest_job = Largest({n: size for n, size in self._sizes.items() if n not in shards})
         self.largest_in_parts = Largest({})  # of those stripes
         self.shard_changes = 0
-        self._open_shards: Recent[int, Shard] = Recent(HEAD_MEMORY, MOST_OPEN_SHARDS, share=1 / 4)
+        self._open_shards: Recent[int, Shard] = Recent(
+            HEAD_MEMORY // disks, MOST_OPEN_SHARDS, share=1 / 4 / disks
+        )
         self.opened_shards = self._open_shards.values  # to look at without the lock
         self.holdings = digest_volumes(self._sizes)
         self.field_bytes = sum(self._sizes.values())
@@ -85,8 +89,28 @@ class Disk:
         self.finished: set[int] = set()  # volumes that a late writer must not add to
         self.whole: set[int] = set()  # closed volumes in which a Fill left nothing lacking
         self._open: weakref.WeakValueDictionary[int, VolumeCopy] = weakref.WeakValueDictionary()
-        self._recent: Recent[int, VolumeCopy] = Recent()
+        self._recent: Recent[int, VolumeCopy] = Recent(BUDGET // disks, share=1 / 8 / disks)
         self._lock = runtime().lock()
+        self.restoring = runtime().lock()
+        self._size = 0  # what it uses and may use, as last measured
+        self.measure_spare()
+
+    def is_in(self, data: Path) -> bool:
+        """Whether that folder still has this disk."""
+        try:
+            there, own = os.stat(data / LAYOUT / LOCK), os.fstat(self._claim.fileno())
+        except OSError:
+            return False
+        return os.path.samestat(there, own)
+
+    def close(self) -> None:
+        """Lets go of its files, so that it can be unmounted or opened again."""
+        with self._lock:
+            last_references = self._recent, self._open_shards
+            self._recent, self._open_shards = Recent(), Recent()
+            self.opened_shards = self._open_shards.values
+        del last_references
+        self._claim.close()
 
     def upgrade(self, newer: int) -> None:
         """Marks the disk as one that may hold what that format adds."""
@@ -117,9 +141,14 @@ class Disk:
         return self.field_bytes + self.aside_bytes
 
     def spare(self) -> int:
-        """Bytes that nothing takes. Negative on a disk that is overfull."""
-        spare = runtime().disk_space(self.root).free - RESERVE_BYTES
-        return spare if self._capacity is None else min(spare, self._capacity - self.used)
+        """Bytes that nothing takes. Negative if it is overfull. It never waits for the disk."""
+        return self._size - self.used
+
+    def measure_spare(self) -> int:
+        """As `spare`, for a thread. Something else may have filled the file system."""
+        size = self.used + runtime().disk_space(self.root).free - RESERVE_BYTES
+        self._size = size if self._capacity is None else min(size, self._capacity)
+        return self.spare()
 
     def volume(self, number: int) -> VolumeCopy | None:
         with self._lock:
@@ -169,7 +198,7 @@ class Disk:
         announce([volume_files(self.folder, number)[1] for number in closed])
 
     def append(self, number: int, entries: Ints, records: memoryview, index: Buffer = b"") -> None:
-        if (size := len(records) + len(index)) > self.spare():
+        if (size := len(records) + len(index)) > self.measure_spare():
             raise StorageFull("the node's disk is full")
         with writing():
             with self._lock:

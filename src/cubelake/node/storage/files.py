@@ -14,6 +14,7 @@ from cubelake.runtime import runtime
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _PUNCH_HOLE_KEEP_SIZE = 0x03
+LOCK = "lock"
 
 
 def write_at(fd: int, data: Buffer, offset: int) -> None:
@@ -55,7 +56,7 @@ def sync_folder(folder: Path) -> None:
 
 def lock_folder(folder: Path) -> IO[str] | None:
     """Held for as long as the result is open. None if another process holds it."""
-    file = (folder / "lock").open("a")
+    file = (folder / LOCK).open("a")
     for lock in (runtime().flock, fcntl.lockf):
         try:
             lock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -69,6 +70,27 @@ def lock_folder(folder: Path) -> IO[str] | None:
     raise BadRequest(
         f"the file system of {folder} has no file locks, which a node needs: use a local disk"
     )
+
+
+class Anchor:
+    """Its `path` leads to the folder that it was made for, whatever is mounted there later.
+
+    A thread that a hung disk lets go at last must not go on with its work on the next disk.
+    """
+
+    def __init__(self, folder: Path) -> None:
+        self._fd = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
+        path = Path(f"/proc/self/fd/{self._fd}")
+        self.path = path if path.is_dir() else folder
+
+    def cut(self) -> None:
+        """The path leads nowhere from now on. Its number stays taken, so no other file gets it."""
+        with open(os.devnull) as nothing:
+            os.dup2(nothing.fileno(), self._fd, inheritable=False)
+
+    def discard(self) -> None:
+        """Only if nothing has the path."""
+        os.close(self._fd)
 
 
 def punch_hole(fd: int, offset: int, length: int) -> None:

@@ -19,7 +19,7 @@ class DiskLabel:
         marks = sorted(path.name for path in root.glob("disk.*.*"))
         if len(marks) > 1:
             raise BadRequest(
-                f"{root.parent} holds the files of two disks, {marks[0]} and {marks[1]}:"
+                f"{root.parent.resolve()} holds the files of two disks, {marks[0]} and {marks[1]}:"
                 " was one copied over the other? Start the node on an empty folder"
             )
         self.lake, self.serial = (
@@ -36,7 +36,9 @@ class DiskLabel:
         mark = self._root / f"site.{site}"
         if others := [path.name for path in self._root.glob("site.*") if path != mark]:
             owner = others[0].removeprefix("site.")
-            raise BadRequest(f"{self._root.parent} belongs to the site {owner}, not {site}")
+            raise BadRequest(
+                f"{self._root.parent.resolve()} belongs to the site {owner}, not {site}"
+            )
         if not mark.exists():
             mark.touch()
             sync_folder(self._root)

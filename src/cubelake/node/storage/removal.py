@@ -185,7 +185,7 @@ class Remover:
     def _copy_aside(self, volume: VolumeCopy, entries: Ints) -> bool:
         """Copies the fields aside. Without room, they stay where they are."""
         with self._lock:
-            fits = table.sizes(entries).sum() < self._disk.spare()
+            fits = table.sizes(entries).sum() < self._disk.measure_spare()
             if not (fits and self._may_go(volume.number, "unnamed")):
                 return False
             with self._new_folder(volume.number, "unnamed") as folder:

@@ -50,7 +50,7 @@ class Reserves(NamedTuple):
     @classmethod
     def of(cls, config: LakeConfig, node: NodeConfig) -> "Reserves":
         section = config.sites[config.locate(node.name).site]
-        holds_all = len(section.nodes) <= section.copies
+        holds_all = len(section.disks()) <= section.copies
         return cls(config.settings.volume_bytes, _repair_share(section, node), holds_all)
 
     def divide(self, used: int, free: int, largest_volume: int, in_parts: int = 0) -> Room:
@@ -66,14 +66,16 @@ class Reserves(NamedTuple):
 
 
 def _repair_share(site: SiteConfig, node: NodeConfig) -> float:
-    """Returns the share of its disk that a node needs to take its part of what others lose.
+    """Returns the share of each disk that a node needs to take its part of what others lose.
 
     A site with a spare failure domain can take over any one domain's data. Without one, a lost
     disk's shards can go only to the other disks of its own domain.
     """
-    disks = Counter(map(site.domain_of, site.nodes))
-    if len(disks) == 1:  # Each node then counts as a domain.
-        return 1 / len(site.nodes) if len(site.nodes) >= SPARE_FROM else 0.0
+    disks = Counter[str]()
+    for one in site.nodes:
+        disks[site.domain_of(one)] += len(one.all_disks())
+    if len(disks) == 1:  # Each disk then counts as a domain.
+        return 1 / disks.total() if disks.total() >= SPARE_FROM else 0.0
     if len(disks) >= SPARE_FROM:
         return 1 / len(disks)
     own = disks[site.domain_of(node)]

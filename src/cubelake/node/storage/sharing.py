@@ -3,15 +3,19 @@
 import asyncio
 from collections import deque
 from collections.abc import Callable
+from concurrent.futures import Executor
+from contextvars import ContextVar
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 from cubelake.flow.disk_queue import INGEST, UPKEEP, DiskQueue, DiskUser, disk_user
 from cubelake.flow.threads import Job, Threads
+from cubelake.host.process import disk_name
 from cubelake.node import calls
 from cubelake.transport.server import Handler
 
 USERS_A_POOL = 4  # that can each keep all their threads waiting for the disk, and delay no other
+_disk_threads = ContextVar[Executor]("disk_threads")
 
 
 def user_of(queue: DiskQueue, call: object) -> DiskUser:
@@ -27,14 +31,31 @@ def user_of(queue: DiskQueue, call: object) -> DiskUser:
     return DiskUser(queue, UPKEEP)
 
 
-def on_behalf(queue: DiskQueue, handler: Handler) -> Handler:
-    """Each call has a task of its own, whose user its threads and further calls inherit."""
+class DiskContext(NamedTuple):
+    """Each call has a task of its own. Its threads and further calls inherit what is set here."""
 
-    def handle(call: Any, body: memoryview) -> Any:
-        disk_user.set(user_of(queue, call))
-        return handler(call, body)
+    name: str  # for the log, if the node has several disks
+    queue: DiskQueue
+    threads: Executor  # for `asyncio.to_thread`
 
-    return handle
+    def enter(self, call: object = None) -> None:
+        disk_name.set(self.name)
+        disk_user.set(user_of(self.queue, call))
+        _disk_threads.set(self.threads)
+
+    def around(self, handler: Handler) -> Handler:
+        def handle(call: Any, body: memoryview) -> Any:
+            self.enter(call)
+            return handler(call, body)
+
+        return handle
+
+
+class ThreadsOfTheDisk(Executor):
+    """A node's default executor. Disks share no threads, since a hung one would take them all."""
+
+    def submit(self, work: Callable[..., Any], /, *arguments: Any, **named: Any) -> Any:
+        return _disk_threads.get().submit(work, *arguments, **named)
 
 
 class SharedPool(Threads):

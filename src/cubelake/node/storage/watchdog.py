@@ -25,6 +25,8 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 LONGEST_GAP = 1.0  # between two looks. Beyond it the whole process was paused, not the disk
 PROBE_PAUSE = 1.0  # With the deadline and two heartbeats, a hang shows within 10 s by default.
+PROBE_BYTES = 64
+WENT_BACK = "its disk has gone back to an earlier state"
 BROKEN = (errno.EIO, errno.EROFS, errno.ENXIO, errno.ENODEV)  # A full disk still serves.
 
 
@@ -44,6 +46,12 @@ class Watchdog:
         self._calls: dict[int, asyncio.Timeout] = {}  # that fail once the disk is in trouble
         self._looked = runtime().monotonic()
         self._failure: str | None = None  # of the last probe
+        self._probed_at = b""  # what the last probe wrote, if it is sure to have
+        self.went_back = False  # The disk has lost what it had synced, as by a rollback.
+
+    @property
+    def is_busy(self) -> bool:
+        return bool(self._running)
 
     def watch(self, kind: str, deadline: float, work: Callable[[], T]) -> T:
         """On a thread. The work counts as hung once it has stood still for `deadline` seconds."""
@@ -77,16 +85,18 @@ class Watchdog:
         return guarded
 
     def probe(self, folder: Path) -> None:
-        """Writes, syncs and reads a file. Run it in one of the pools.
+        """Reads, writes and syncs a file. Run it in one of the pools.
 
         It is written in place, which takes the disk two operations. A new file takes eight.
+        It holds the time twice, so that a flipped bit does not pass for a rollback.
         """
+        last, self._probed_at, now = self._probed_at, b"", b"%.6f;" % runtime().monotonic()
         try:
             with io.FileIO(os.open(folder / "probe", os.O_RDWR | os.O_CREAT, 0o600), "r+") as file:
-                file.write(b"probe")
+                self.went_back |= last not in runtime().pread(file.fileno(), PROBE_BYTES, 0)
+                file.write((2 * now).ljust(PROBE_BYTES))
                 sync_data(file.fileno())
-                runtime().pread(file.fileno(), 1, 0)
-            self._failure = None
+            self._failure, self._probed_at = None, now
         except OSError as error:
             self._failure = f"its disk fails: {error.strerror}" if error.errno in BROKEN else None
 

@@ -1,0 +1,133 @@
+"""One of a node's folders, in which disks come and go while the node runs."""
+
+import asyncio
+import contextlib
+import gc
+import logging
+from pathlib import Path
+
+from cubelake.config import DiskConfig
+from cubelake.errors import BadRequest, Unavailable
+from cubelake.flow.threads import Threads
+from cubelake.host.file_systems import require_fit, require_mounted
+from cubelake.host.process import disk_name, until_tick
+from cubelake.node.calls import Pulse, Vitals
+from cubelake.node.service import Commons, DiskService
+from cubelake.node.storage.files import Anchor
+from cubelake.node.storage.watchdog import WENT_BACK
+from cubelake.transport import Server
+
+log = logging.getLogger(__name__)
+LOOK_EVERY = 1.0  # seconds
+CLOSE_WAIT = 2.0  # A hung disk may never let go, and the next one does not wait for that.
+OPENING = "its disk is being opened"
+
+
+class Bay:
+    def __init__(self, commons: Commons, section: DiskConfig, server: Server, strict: bool) -> None:
+        """With `strict`, it refuses a file system that may lose what was synced."""
+        self.section = section
+        self.service: DiskService | None = None
+        self.trouble = OPENING  # while there is no service
+        self._commons, self._server, self._strict = commons, server, strict
+        self._folder = Path(section.data)
+        self._threads = Threads(None, "bay")  # The service's own may all be hung.
+        self._leaving: set[asyncio.Task[None]] = set()  # for disks that were here before
+        self._is_opening = False
+        server.stop_serving(section.name, OPENING)
+
+    def pulse(self, call: Pulse) -> Vitals | str | None:
+        """As in PulseDisks."""
+        if not self.service:
+            return self.trouble
+        disk_name.set(self.section.name)
+        try:
+            return self.service.pulse_at_once(call)
+        except Unavailable as error:
+            return str(error)
+
+    def may_hang(self) -> str | None:
+        """Why a thread that works for this folder may never end, if so."""
+        if self.service and self.service.watchdog.trouble:
+            return self.service.watchdog.trouble
+        if self._leaving:
+            return "a disk that was replaced has not answered"
+        return None if self.service or not self._is_opening else OPENING
+
+    async def run(self) -> None:
+        """Serves whichever disk is in the folder, until it is cancelled."""
+        if self._commons.section.disks:
+            disk_name.set(self.section.name)
+        while True:
+            if opened := await self._try_to_open():
+                await self._serve(*opened)
+                del opened
+            await asyncio.sleep(until_tick(LOOK_EVERY))
+
+    async def _try_to_open(self) -> tuple[Anchor, DiskService] | None:
+        self._is_opening = True
+        try:
+            return await self._threads.run(self._open)
+        except Exception as error:  # Whatever a bad disk causes, the others go on.
+            self._note_trouble(str(error))
+            return None
+        finally:
+            self._is_opening = False
+
+    def _open(self) -> tuple[Anchor, DiskService]:
+        """A folder that is missing may be on a disk that is not mounted, so it is not made.
+
+        The exception is when a node with one folder starts, since its unit waits for the mount.
+        """
+        if self._strict:
+            require_mounted(self._folder)
+            require_fit(self.section.name, self._folder, self._commons.settings.zfs_syncs)
+        if self.trouble == OPENING and not self._commons.section.disks:
+            self._folder.mkdir(parents=True, exist_ok=True)
+        if not self._folder.is_dir():
+            raise BadRequest(f"there is no folder {self._folder}: mount its disk, or make it")
+        anchor = Anchor(self._folder)
+        try:
+            return anchor, DiskService(self._commons, self.section, anchor.path)
+        except Exception as error:
+            anchor.discard()
+            if isinstance(error, OSError):  # It names the anchor, which no operator knows.
+                raise BadRequest(f"cannot use {self._folder}: {error.strerror}") from error
+            raise
+
+    async def _serve(self, anchor: Anchor, service: DiskService) -> None:
+        self.service, handlers = service, service.handlers()
+        for addressee in (self.section.name, service.addressee):
+            self._server.serve(addressee, handlers)
+        service.background.spawn(service.look_after_disk())
+        log.info("serving %d volumes", len(service.disk.numbers()))
+        why = await self._until_changed(service)
+        self.service = None
+        self._note_trouble(why)
+        self._server.stop_serving(service.addressee, why)
+        service.stop()
+        anchor.cut()
+        self._leaving.add(leaving := asyncio.create_task(self._let_go(service)))
+        leaving.add_done_callback(self._leaving.remove)
+        await asyncio.wait([leaving], timeout=CLOSE_WAIT)
+
+    async def _let_go(self, service: DiskService) -> None:
+        with contextlib.suppress(OSError):
+            await self._threads.run(service.close)
+        while service.watchdog.is_busy:
+            await asyncio.sleep(LOOK_EVERY)
+        # The errors of its last calls hold its files open, in cycles.
+        asyncio.get_running_loop().call_later(LOOK_EVERY, gc.collect)
+
+    async def _until_changed(self, service: DiskService) -> str:
+        while await self._threads.run(service.disk.is_in, self._folder):
+            if service.watchdog.went_back:
+                return WENT_BACK
+            await asyncio.sleep(until_tick(LOOK_EVERY))
+        return f"its disk is no longer in {self._folder}"
+
+    def _note_trouble(self, why: str) -> None:
+        if why != self.trouble:
+            log.warning(why)
+        self.trouble = why
+        self._server.stop_serving(self.section.name, why)
