@@ -75,7 +75,7 @@ class Step:
 
 def versions_in(result):
     fields = (field_of(value) for series in result.series() for value in series.values.ravel())
-    return {key.param: version for key, version in fields}
+    return {key.param: version for key, version in fields if key.member == 1}
 
 
 @contextlib.contextmanager
@@ -214,6 +214,19 @@ def a_read_across_the_withdrawal_has_the_whole_rerun(step):
         with quiet, held(step.extract, SiteReads, "_view_for", is_at("orca")) as read:
             withdrawal.close()
     assert versions_in(read[0]) == RERUN == versions_in(step.extract(as_of=read[0].snapshot))
+
+
+@race(kind=["rerun", "correction"], param=["165", "165/167"])
+def a_read_across_both_calls_has_a_state_that_there_was(step, kind, param):
+    step.lakes["lynx"].ingest(message(step.names, Key(2, 165, 1), 1), "lynx", attempt=2)
+    step.selector["number"], (versions, options) = "1/2", UPLOADS[kind]
+    with held(step.extract, SiteReads, "_view_for", is_at("lynx")) as read:
+        time.sleep(0.05)
+        step.send("orca", versions, **options)
+        step.lakes["orca"].withdraw(step.selector | {"number": 1, "param": param}, "wrong")
+    for result in read[0], step.extract(as_of=read[0].snapshot):
+        assert (got := versions_in(result)) == ({167: 2} if param == "165" else {}), got
+        assert all(gap.reason != "unreachable" for gap in result.missing), result.missing
 
 
 def is_at(site):
