@@ -50,6 +50,7 @@ from cubelake.node.upkeep import DiskUpkeep
 from cubelake.protocol.formats import NEWEST_FORMAT
 from cubelake.runtime import runtime
 from cubelake.transport import Credentials, Reply
+from cubelake.transport.bundles import is_bundled
 from cubelake.transport.server import Handler
 from cubelake.transport.tracing import traced
 
@@ -371,6 +372,8 @@ class DiskService:
                     reply = await pool.submit(count, at_once.on_thread, call)
                 reply = reply or await self._read_long_way(call, pool)
         self.disk.counters["reads"] += 1
+        if is_bundled.get():
+            self.disk.counters["bundled_reads"] += 1
         if reply.value.lacking:
             fields = int(table_of(reply.value.lacking)[:, COUNT].sum())
             log.warning("%d fields of a read are absent or damaged here", fields)

@@ -24,6 +24,8 @@ class MessageKind(IntEnum):
     TRAILER = 6
     SPREAD = 7  # before a call: the names of connections over which its reply may come in parts
     PART = 8
+    BUNDLE = 9  # of calls. For these two, see transport/bundles.py.
+    REPLIES = 10
 
 
 class Message(NamedTuple):

@@ -72,6 +72,7 @@ class Reply(Generic[R]):
 
     value: R
     buffers: Sequence[Buffer] = ()
+    held: float = 0.0  # seconds for which it waited for the others of its bundle
 
     @property
     def body(self) -> memoryview:

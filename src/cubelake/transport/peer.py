@@ -2,7 +2,7 @@
 
 import asyncio
 import itertools
-from collections.abc import Sequence
+from collections.abc import Hashable, Sequence
 from operator import attrgetter
 from typing import Any, Generic, TypeVar
 
@@ -15,6 +15,7 @@ from cubelake.protocol.messages import MessageKind
 from cubelake.runtime import runtime
 from cubelake.security.sessions import Session
 from cubelake.transport.bulk_channel import LEAST_BYTES, BulkChannel, Carriers, Destination
+from cubelake.transport.bundles import Bundle, Bundling, split_replies
 from cubelake.transport.call import (
     Call,
     Credentials,
@@ -32,7 +33,7 @@ NOT_UNDERSTOOD = "ValidationError"  # begins the reply to a call that could not 
 _CALLS = attrgetter("calls")
 
 
-def _reply_to(call: Call[R], peer: str, outcome: Outcome) -> Reply[R]:
+def _reply_to(call: Call[R], peer: str, outcome: Outcome, held: float = 0.0) -> Reply[R]:
     if outcome is None:
         raise Unavailable(f"{peer} cannot be reached")
     kind, head, body = outcome
@@ -43,7 +44,7 @@ def _reply_to(call: Call[R], peer: str, outcome: Outcome) -> Reply[R]:
         if problem.error == PeerBug.code:
             raise PeerBug(problem.message)
         raise CubelakeError.from_problem(problem)
-    return Reply(reply_decoder(type(call)).decode(head), [body])
+    return Reply(reply_decoder(type(call)).decode(head), [body], held)
 
 
 def _distrust(error: HandshakeRefused) -> str:
@@ -60,11 +61,11 @@ class Awaited(msgspec.Struct, Generic[R]):
     parts: Gathering | None = None
     is_answered: bool = False
 
-    def settle(self, outcome: Outcome) -> None:
+    def settle(self, outcome: Outcome, held: float = 0.0) -> None:
         if not self.reply.done():
             self.is_answered = outcome is not None
             try:
-                self.reply.set_result(_reply_to(self.call, self.callee.name, outcome))
+                self.reply.set_result(_reply_to(self.call, self.callee.name, outcome, held))
             except Exception as error:
                 self.reply.set_exception(error.with_traceback(None))
 
@@ -74,8 +75,27 @@ class Asking(Connection):
         super().__init__()
         self.name = b""  # if the server may spread replies over it
         self.waiting: dict[int, Awaited[Any]] = {}
+        self._bundles: dict[Hashable, Bundle] = {}  # that are yet to be sent
+
+    def bundle(self, call_id: int, head: bytes, bundling: Bundling) -> None:
+        if not (bundle := self._bundles.get(bundling.key)):
+            bundle = self._bundles[bundling.key] = Bundle(bundling.hold, {})
+            self.loop.call_soon(self._send_bundle, bundling.key)
+        bundle.hold, bundle.calls[call_id] = min(bundle.hold, bundling.hold), head
+
+    def _send_bundle(self, key: Hashable) -> None:
+        bundle = self._bundles.pop(key)
+        if len(bundle.calls) == 1:
+            self.send(MessageKind.CALL, *bundle.calls.popitem())
+        else:
+            self.send(MessageKind.BUNDLE, 0, msgspec.msgpack.encode(bundle))
 
     def on_message(self, kind: int, call_id: int, head: memoryview, body: memoryview) -> None:
+        if kind == MessageKind.REPLIES:
+            for reply, own in split_replies(head, body):
+                if awaited := self.waiting.get(reply.call_id):
+                    awaited.settle((reply.kind, memoryview(reply.value), own), reply.held)
+            return
         awaited = self.waiting.get(call_id)
         if not awaited or awaited.reply.done():
             return
@@ -133,9 +153,10 @@ class Callee:
         except TimeoutError:
             raise Unavailable(f"{self.name} did not answer in {timeout:g} s") from None
 
-    def begin(self, call: Call[R]) -> asyncio.Future[Reply[R]]:
+    def begin(self, call: Call[R], bundling: Bundling | None = None) -> asyncio.Future[Reply[R]]:
         """As `call`, but it needs no task while it is connected, and so costs less."""
-        return self.peer.send_at_once(self, call) or asyncio.ensure_future(self.call(call))
+        sent = self.peer.send_at_once(self, call, bundling if self.address else None)
+        return sent or asyncio.ensure_future(self.call(call))
 
     def address_as(self, addressee: str) -> None:
         """From now on it reaches only a server that also goes by that name."""
@@ -207,12 +228,14 @@ class Peer(Callee):
     def peer(self) -> "Peer":
         return self
 
-    def send_at_once(self, callee: Callee, call: Call[R]) -> asyncio.Future[Reply[R]] | None:
+    def send_at_once(
+        self, callee: Callee, call: Call[R], bundling: Bundling | None
+    ) -> asyncio.Future[Reply[R]] | None:
         """None if it would have to wait for a connection."""
         line = min(self._lines, key=_CALLS)
         if not (line.connection and line.connection.transport) or line.connection.is_full:
             return None
-        return self._send(line, line.connection, callee, call, ())
+        return self._send(line, line.connection, callee, call, (), bundling)
 
     def address_as(self, addressee: str) -> None:
         self.close()
@@ -281,7 +304,13 @@ class Peer(Callee):
         return await self._send(line, connection, callee, call, body)
 
     def _send(
-        self, line: Line, connection: Asking, callee: Callee, call: Call[R], body: Sequence[Buffer]
+        self,
+        line: Line,
+        connection: Asking,
+        callee: Callee,
+        call: Call[R],
+        body: Sequence[Buffer],
+        bundling: Bundling | None = None,
     ) -> asyncio.Future[Reply[R]]:
         """Cancelling the future cancels the call."""
         call_id, head = next(self._ids) & 0xFFFFFFFF, encode_call(call, callee.address)
@@ -302,6 +331,9 @@ class Peer(Callee):
 
         line.calls += 1
         awaited.reply.add_done_callback(forget)
+        if bundling:
+            connection.bundle(call_id, head, bundling)
+            return awaited.reply
         names = b"".join([one.name for one in spread])
         preface = framed(MessageKind.SPREAD, call_id, names) if names else b""
         connection.send(MessageKind.CALL, call_id, head, body, preface)

@@ -1,6 +1,7 @@
 """Answers calls. A call ends when its caller cancels it or goes away."""
 
 import asyncio
+import contextvars
 from collections.abc import Callable, Collection, Mapping, Sequence
 
 import msgspec
@@ -15,6 +16,7 @@ from cubelake.transport.admission import (
     Handler,
 )
 from cubelake.transport.bulk_server import Sorter
+from cubelake.transport.bundles import Bundle, HeldReplies, decode_bundle, is_bundled
 from cubelake.transport.call import Credentials
 from cubelake.transport.congestion import BURST_BYTES, FILLER_BYTES, LongLink
 from cubelake.transport.connection import Connection
@@ -95,6 +97,7 @@ class Answering(Connection):
         self._grant: Grant | None = None
         self._name = self._spread_over = b""  # the latter for the next call
         self._running: dict[int, asyncio.Task[None]] = {}
+        self._bundled: dict[int, HeldReplies] = {}  # for those of them that came in a bundle
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -117,10 +120,14 @@ class Answering(Connection):
         elif kind == MessageKind.CALL:
             names, self._spread_over = self._spread_over, b""
             self._running[call_id] = self.loop.create_task(self._answer(call_id, head, body, names))
+        elif kind == MessageKind.BUNDLE:
+            self._begin_all(decode_bundle(head))
         elif kind == MessageKind.SPREAD:
             self._spread_over = bytes(head)
         elif kind == MessageKind.CANCEL and call_id in self._running:
             self._running.pop(call_id).cancel()
+            if held := self._bundled.pop(call_id, None):
+                held.end(call_id)
         elif kind == MessageKind.FILLER and self._long_link:
             self._name = bytes(head)
             self._server.named[self._name] = self
@@ -138,6 +145,14 @@ class Answering(Connection):
         else:
             self.abort()
 
+    def _begin_all(self, bundle: Bundle) -> None:
+        held, context = HeldReplies(self, bundle), contextvars.copy_context()
+        for call_id, head in bundle.calls.items():
+            answering = self._answer(call_id, memoryview(head), memoryview(b""), b"")
+            self._running[call_id] = context.run(self.loop.create_task, answering)
+            self._bundled[call_id] = held
+            context.run(is_bundled.set, True)
+
     async def _answer(self, call_id: int, head: memoryview, body: memoryview, names: bytes) -> None:
         assert self._grant
         try:
@@ -147,7 +162,9 @@ class Answering(Connection):
         finally:
             self._running.pop(call_id, None)
         value, size = msgspec.msgpack.encode(reply.value), sum(map(len, reply.buffers))
-        if names and size in BURST_BYTES and (lines := self._lines(names)):
+        if held := self._bundled.pop(call_id, None):
+            held.add(call_id, kind, value, reply.buffers)
+        elif names and size in BURST_BYTES and (lines := self._lines(names)):
             for line, (label, part) in zip(lines, spread(value, reply.buffers), strict=True):
                 line.send_burst(MessageKind.PART, call_id, label, [part], len(part))
         else:

@@ -10,7 +10,7 @@ import pytest
 from checks.promises.faults import disks
 from checks.promises.faults.preloads import Preload
 from cubelake.config import DiskConfig, save_config
-from tests.lake import Simulation, eventually, is_mended
+from tests.lake import BOX, Simulation, eventually, is_mended
 
 NODE = "kestrel-node-1"
 FIRST, SECOND, THIRD = (f"{NODE}-disk-{n}" for n in (1, 2, 3))
@@ -201,3 +201,25 @@ def test_joining_nodes_copies_nothing_and_the_site_outlives_any_of_them(make_clu
     assert not any(disk["counters"].get("written_bytes") for disk in seen(lake).values())
     cluster.kill(NODE)
     check(lake, runs)
+
+
+def test_a_request_bundles_its_reads_of_a_node_and_goes_round_its_one_slow_disk(make_cluster):
+    # No watchdog helps in this time. Each step's two copies are on any two of the four disks.
+    settings = SETTINGS | {"silence": 600, "lane_step_bytes": 1}
+    site = Site(make_cluster(nodes=1, disks=4, copies=2, settings=settings, start=False))
+    lake, runs = site.lake, [Simulation(f"a{n:03}") for n in range(24)]
+    for run in runs:
+        lake.ingest(run.steps([0]))
+    request = runs[0].request([0], feature=BOX) | {"expver": [run.expver for run in runs]}
+
+    def values():
+        return [series.values.tobytes() for series in lake.extract(request).series]
+
+    def counted(name):
+        return sum(disk["counters"].get(name, 0) for disk in seen(lake).values())
+
+    expected = values()
+    eventually(lambda: counted("bundled_reads"))
+    with site.first_disk(disks.DiskState.HUNG_READS):
+        assert values() == expected
+        assert not down(lake)

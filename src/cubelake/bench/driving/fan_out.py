@@ -2,7 +2,7 @@
 
 import contextlib
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 
 import msgspec
 
@@ -29,7 +29,7 @@ class CallMeter:
 
     def lap(self) -> FanOut:
         """Since the last lap."""
-        calls = [own["reads"] for own in self._gains() if own["reads"]]
+        calls = [own["reads"] - own["bundled_reads"] for own in self._gains() if own["reads"]]
         return FanOut(sum(calls), len(calls), max(calls, default=0))
 
     def totals(self) -> Counter[str]:
@@ -42,10 +42,10 @@ class CallMeter:
 
     def _read(self) -> dict[str, Counter[str]]:
         time.sleep(HEARTBEATS)
-        counters = {}
+        counters = defaultdict[str, Counter[str]](Counter)
         with contextlib.suppress(CubelakeError), self._target.connect() as lake:
             for site in lake.sites:
                 with contextlib.suppress(CubelakeError):
-                    for node in lake.status(site)["nodes"]:
-                        counters[node["name"]] = Counter(node["counters"])
+                    for disk in lake.status(site)["nodes"]:
+                        counters[disk.get("node") or disk["name"]].update(disk["counters"])
         return counters

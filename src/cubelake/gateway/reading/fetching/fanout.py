@@ -1,4 +1,4 @@
-"""Reads slices from nodes: one call a node, and another copy if that is slow or lacks some."""
+"""Reads slices from disks, in one call to each node. Another disk stands in for a slow one."""
 
 import asyncio
 import contextlib
@@ -25,7 +25,7 @@ from cubelake.model.slices import COUNT, POSITION, SLOT_POSITIONS, VOLUME, table
 from cubelake.node.calls import Read, Tiles
 from cubelake.query.completeness.gaps import LOST, UNREACHABLE
 from cubelake.runtime import runtime
-from cubelake.transport import Reply
+from cubelake.transport import Bundling, Reply
 
 SEALED_MESSAGE_COST = 10  # times that of a copy: it is gathered from every piece of its grid
 MAP_COST, MAP_STEPS = 1e-3, 8  # A few steps of so costly an area are gathered much like that.
@@ -65,7 +65,7 @@ NOBODY = Asked()
 
 
 class Sent(msgspec.Struct):
-    """One call to a node."""
+    """What one disk is asked."""
 
     node: NodeLink
     slices: Ints
@@ -73,6 +73,7 @@ class Sent(msgspec.Struct):
     volume: Volume | None  # that of its first slice
     cost: float
     queued: float  # that, and the cost of the node's other reads
+    disk_wait: float  # for which a healthy disk may keep it
     budget: HedgeBudget
     began: float
     reply: asyncio.Future[Reply[Tiles]]
@@ -143,7 +144,7 @@ class Fanout:
                 fetched += await self._from_stripes(reason, own)
             groups = self._assign(slices, asked) if len(slices) else {}
         if not asked.tried:
-            self._metrics.fan_out.observe(len(groups))
+            self._metrics.fan_out.observe(len({node.machine or node for node in groups}))
         sent = [self._send(node, own, asked) for node, own in groups.items()]
         try:
             fetched += await self._gather(sent)
@@ -252,9 +253,14 @@ class Fanout:
         )
         budget = self._nodes.rebuilds if stripe and stripe.data_shards > 1 else self._nodes.hedges
         asked, began = Asked(asked.tried | {node}, asked.lacking), runtime().monotonic()
-        reply = (node.bulk if self._bulk else node.reads).begin(call)
+        # Its reply waits for the node's other disks, but never so long that it would be hedged.
+        disk_wait = self._disk_wait(slices)
+        bundling = Bundling(call.request, hedge_delay(self._pace.ratio * cost, disk_wait) / 2)
+        reply = (node.bulk if self._bulk else node.reads).begin(call, bundling)
         node.reading += cost
-        sent = Sent(node, slices, asked, volume, cost, node.reading, budget, began, reply)
+        sent = Sent(
+            node, slices, asked, volume, cost, node.reading, disk_wait, budget, began, reply
+        )
         reply.add_done_callback(functools.partial(self._observe, sent))
         return sent
 
@@ -285,7 +291,7 @@ class Fanout:
             return short[0]
 
     def _hedging(self, sent: Sent) -> Hedging:
-        volume, pace, disk_wait = sent.volume, self._pace.ratio, self._disk_wait(sent.slices)
+        volume, pace, disk_wait = sent.volume, self._pace.ratio, sent.disk_wait
         stripe, is_map = volume and volume.stripe, self._is_map(sent.slices)
         if stripe and self._is_gathered(sent.slices):
             pace = max(pace, COLD_MESSAGE_PACE)
@@ -334,10 +340,11 @@ class Fanout:
         node.reading -= sent.cost
         if finished and reply.exception():
             return
-        took, expected = now - sent.began, self._pace.ratio * sent.queued
+        ended = now - reply.result().held if finished else now
+        took, expected = ended - sent.began, self._pace.ratio * sent.queued
         node.observe(took, expected, finished=finished)
-        limit = hedge_delay(expected, self._disk_wait(sent.slices))
-        self._nodes.stragglers.note(node, sent.began, now, limit, finished=finished)
+        limit = hedge_delay(expected, sent.disk_wait)
+        self._nodes.stragglers.note(node, sent.began, ended, limit, finished=finished)
         if finished:
             node.read_at = now
             self._pace.observe(late=took > expected)
