@@ -1,6 +1,6 @@
 """A bug against each promise, for the tests to plant, and the rules that must catch it."""
 
-# mypy: disable-error-code="assignment, method-assign, return-value"
+# mypy: disable-error-code="assignment, attr-defined, method-assign, return-value"
 
 import contextvars
 from collections.abc import Callable

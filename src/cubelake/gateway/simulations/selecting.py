@@ -13,7 +13,8 @@ from cubelake.catalog.simulations.numbering import numbers_of
 from cubelake.catalog.state.spans import BURIED, Bound
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.veils import ranges_of, sequences_in
-from cubelake.catalog.view import View, asked_of, is_asked
+from cubelake.catalog.view import View
+from cubelake.catalog.views.fields import asked_of, is_asked
 from cubelake.errors import BadRequest
 from cubelake.gateway.simulations.calls import Place, StepCounts, StepQuery
 from cubelake.model.arrays import Ints, distinct, without

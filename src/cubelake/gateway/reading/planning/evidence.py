@@ -3,7 +3,8 @@
 from operator import attrgetter
 
 from cubelake.catalog.state.spans import Streams
-from cubelake.catalog.view import Match, View, asked_of
+from cubelake.catalog.view import View
+from cubelake.catalog.views.fields import Match, asked_of
 from cubelake.gateway.reading.planning.ends import live_ends, reach_beyond
 from cubelake.gateway.reading.planning.selection import Selection
 from cubelake.model.moments import Moment

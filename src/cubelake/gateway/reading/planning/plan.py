@@ -14,7 +14,8 @@ from cubelake.catalog.state.schema import Schema
 from cubelake.catalog.state.spans import Streams
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Known
-from cubelake.catalog.view import Match, View, asked_of
+from cubelake.catalog.view import View
+from cubelake.catalog.views.fields import Match, asked_of
 from cubelake.gateway.reading.planning.cuts import Cutter, check_size
 from cubelake.gateway.reading.planning.ends import packed_ends
 from cubelake.gateway.reading.planning.evidence import RunEvidence

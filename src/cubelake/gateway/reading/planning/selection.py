@@ -1,6 +1,7 @@
 """What a request's keys select at a site, whatever its dates and cells."""
 
-from cubelake.catalog.view import Match, View
+from cubelake.catalog.view import View
+from cubelake.catalog.views.fields import Match
 from cubelake.query import Request
 from cubelake.query.completeness import runs
 from cubelake.query.completeness.members import with_siblings

@@ -8,7 +8,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.view import View, is_asked
+from cubelake.catalog.view import View
+from cubelake.catalog.views.fields import is_asked
 from cubelake.errors import BadRequest
 from cubelake.model.field import SOFT_KEYS, UNDATED_KEY
 from cubelake.query import Request

@@ -1,0 +1,64 @@
+"""The catalog's streams, and which of them a reader may see."""
+
+from collections.abc import Iterable
+
+import numpy as np
+
+from cubelake.catalog.eras import Mark
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.spans import Streams
+from cubelake.catalog.state.stream import EXPIRED, Stream
+from cubelake.catalog.storage_view import StorageView
+from cubelake.security.tokens import Projects, is_member
+from cubelake.simulations.orders import OrderName
+
+
+class StreamView(StorageView):
+    def __init__(self, state: State) -> None:
+        super().__init__(state)
+        self.as_of: int | None = None  # the last entry that counts, for `match` and `locate`
+        self.later_orders: frozenset[OrderName] = frozenset()  # that count all the same
+        self._projects: Projects = None
+
+    def mark(self, index: int | None = None) -> Mark:
+        return self._state.mark(self.as_of if index is None else index)
+
+    def has_passed(self, mark: Mark) -> bool:
+        return self._state.has_passed(mark)
+
+    def may_see(self, simulation: str) -> bool:
+        if self._projects is None or not (known := self._tables.simulations.get(simulation)):
+            return True
+        return known.published or is_member(self._projects, known.project)
+
+    def _visible(self, streams: Streams) -> Streams:
+        return streams.of_sources(filter(self.may_see, streams.sources)) if self.closed else streams
+
+    @property
+    def closed(self) -> frozenset[str]:
+        """The projects with simulations that this reader may not see."""
+        if self._projects is None:
+            return frozenset()
+        return frozenset(
+            one for one in self._state.unpublished if not is_member(self._projects, one)
+        )
+
+    def stream(self, name: str) -> Stream | None:
+        return self._tables.streams.get(name)
+
+    def streams_of(self, variable: int) -> Streams:
+        return self._state.streams_of[variable]
+
+    def streams_holding(self, variables: Iterable[int]) -> list[Stream]:
+        return self._state.streams_holding(variables)
+
+    def count_streams(self) -> int:
+        """How many simulations the reader may see."""
+        hidden = sum(len(self._state.unpublished[project]) for project in self.closed)
+        return len(self._tables.simulations or self._tables.streams) - hidden
+
+    def count_live_steps(self) -> int:
+        streams = map(self._tables.streams.__getitem__, self._state.live_streams)
+        shown = (s for s in streams if self.may_see(s.source)) if self.closed else streams
+        expiries = np.frombuffer(b"".join(stream.expiries for stream in shown), "<f8")
+        return int(np.count_nonzero(expiries != EXPIRED))
