@@ -213,7 +213,7 @@ def test_a_request_bundles_its_reads_of_a_node_and_goes_round_its_one_slow_disk(
     request = runs[0].request([0], feature=BOX) | {"expver": [run.expver for run in runs]}
 
     def values():
-        return [series.values.tobytes() for series in lake.extract(request).series]
+        return [series.values.tobytes() for series in lake.extract(request).series()]
 
     def counted(name):
         return sum(disk["counters"].get(name, 0) for disk in seen(lake).values())
