@@ -89,7 +89,7 @@ def test_a_simulation_has_one_calendar(lake):
     lake.ingest(fields(RUN, model="single"), "kestrel")
     for calendar in "noleap", "proleptic_gregorian":
         other = drawn(calendar, "2031-01-01", 1)
-        with pytest.raises(Conflict, match=f"360_day and in {calendar}"):
+        with pytest.raises(Conflict, match=f"{calendar} and in 360_day"):
             lake.ingest(fields(other, "pr", model="single"), "kestrel")
         with pytest.raises(Conflict, match="one calendar"):
             lake.ingest(fields(other, model="another"), "kestrel", stream="single")

@@ -68,6 +68,15 @@ def test_a_stored_lake_gets_the_schedules_that_its_steps_show(stored_in):
         assert (lacking(kept, "param=3, date=all, time=all") == []) == (stored_in == 2)
 
 
+@pytest.mark.parametrize("stored_in", [1, 4])
+def test_a_calendar_that_was_only_a_label_keeps_its_gregorian_dates(stored_in):
+    state = site(stored_in)
+    write(state, [(variable(calendar="noleap"), every("2000-02-27", 4))])
+    apply(state, records.Upgrade(5))
+    for kept in state, State(0, state.index, state.pack()):
+        assert lacking(kept, "calendar_label=noleap, date=20000227/to/20000302") == [("167", 1)]
+
+
 @pytest.mark.parametrize("stored_in", [2, 3, 5])
 def test_steps_thin_out_only_with_those_of_the_other_parameters(stored_in):
     state, hours = site(stored_in), {1: [0, 6, 12, 18, 24, 36, 48], 2: range(0, 49, 6)}

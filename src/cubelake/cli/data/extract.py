@@ -12,6 +12,7 @@ from cubelake.cli.access import lake_options, open_lake
 from cubelake.cli.display import counted, print_table, size_text, warn_missing
 from cubelake.cli.options import partial_option, request_text
 from cubelake.client.results.filling import Answered, filling_note
+from cubelake.model.moments import iso_time
 from cubelake.protocol.api import Cost
 
 if TYPE_CHECKING:
@@ -175,7 +176,7 @@ def _print_summary(result: "Result") -> None:
         [
             series.name,
             *(series.key.get(key, "") for key in varying),
-            *(str(series.times[end]) for end in (0, -1)),
+            *(iso_time(series.seconds[end]) for end in (0, -1)),
             f"{len(series):,} x {len(series.index):,}",
             " ".join(f"{value:.6g}" for value in series.read(0, 1)[0, :3]),
         ]

@@ -138,6 +138,7 @@ def _print_listing(listed: Simulations) -> None:
 def _rows(simulation: Simulation) -> list[list[str | Text]]:
     """One for each site that holds it."""
     names = [simulation.name, f"param={_some(simulation.params)}"]
+    names += [f"calendar={simulation.calendar}"] * bool(simulation.calendar)
     names += map(access_text, simulation.access)
     names += schedule_lines(simulation.schedules, simulation.name)
     return [

@@ -12,6 +12,7 @@ import pyarrow.parquet
 from cubelake.client.export.table import RowTable
 from cubelake.client.progress import Progress
 from cubelake.client.results.extraction import Extraction
+from cubelake.client.results.times import as_cftime, as_text
 
 if TYPE_CHECKING:
     import pandas
@@ -28,7 +29,10 @@ _TYPES = {
 
 def to_frame(result: Extraction) -> "pandas.DataFrame":
     table = RowTable(result)
-    frame = pa.Table.from_batches(_batches(table, None), _schema(table)).to_pandas()
+    schema = _schema(table, pa.int64())
+    frame = pa.Table.from_batches(_batches(table, schema, None), schema).to_pandas()
+    for name in (name for name, kind in table.columns.items() if kind == "cftime"):
+        frame[name] = as_cftime(frame[name].to_numpy())
     frame.attrs = table.attributes
     return frame
 
@@ -37,10 +41,11 @@ def write_parquet(result: Extraction, path: Path, progress: Progress | None) -> 
     table = RowTable(result)
     # pandas restores `attrs` from this key.
     metadata = table.attributes | {"PANDAS_ATTRS": msgspec.json.encode(table.attributes)}
-    with pyarrow.parquet.ParquetWriter(path, _schema(table).with_metadata(metadata)) as writer:
+    schema = _schema(table, pa.string())  # Parquet's timestamps are Gregorian.
+    with pyarrow.parquet.ParquetWriter(path, schema.with_metadata(metadata)) as writer:
         group: list[pa.RecordBatch] = []
         rows = 0
-        for batch in _batches(table, progress):
+        for batch in _batches(table, schema, progress):
             group.append(batch)
             rows += len(batch)
             if rows >= ROW_GROUP:
@@ -50,12 +55,14 @@ def write_parquet(result: Extraction, path: Path, progress: Progress | None) -> 
             writer.write_table(pa.Table.from_batches(group))
 
 
-def _schema(table: RowTable) -> pa.Schema:
-    return pa.schema({name: _TYPES[kind] for name, kind in table.columns.items()})
+def _schema(table: RowTable, cftime: pa.DataType) -> pa.Schema:
+    types = _TYPES | {"cftime": cftime}
+    return pa.schema({name: types[kind] for name, kind in table.columns.items()})
 
 
-def _batches(table: RowTable, progress: Progress | None) -> Iterator[pa.RecordBatch]:
-    schema = _schema(table)
+def _batches(
+    table: RowTable, schema: pa.Schema, progress: Progress | None
+) -> Iterator[pa.RecordBatch]:
     for block in table.blocks(progress):
         count, width = block.by_value["value"].shape
         places, same = np.tile(np.arange(width), count), np.zeros(count * width, np.int32)
@@ -63,7 +70,14 @@ def _batches(table: RowTable, progress: Progress | None) -> Iterator[pa.RecordBa
             name: pa.DictionaryArray.from_arrays(same, [label])
             for name, label in block.same.items()
         }
-        columns |= {name: own.repeat(width) for name, own in block.by_time.items()}
+        for name, own in block.by_time.items():
+            if table.columns[name] != "cftime":
+                columns[name] = own.repeat(width)
+            elif schema.field(name).type == pa.string():
+                texts = pa.array(as_text(own.view(np.int64)))
+                columns[name] = texts.take(np.arange(count).repeat(width))
+            else:
+                columns[name] = own.view(np.int64).repeat(width)
         for name, own in block.by_place.items():
             is_text = table.columns[name] == "text"
             columns[name] = (

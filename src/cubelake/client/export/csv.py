@@ -12,6 +12,7 @@ from cubelake.client.progress import Progress
 from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.filling import filling_marks
 from cubelake.client.results.ordering import natural
+from cubelake.client.results.times import as_text
 
 ALWAYS = ("model", "experiment", "levelist", "number")  # CSV has no place for attributes.
 FIRST_TIME, LAST_TIME = np.array(["0001", "9999"], "M8[s]")  # of those that orjson writes
@@ -73,6 +74,8 @@ def _spelled(values: NDArray, kind: Kind) -> NDArray:
     """Floats get the shortest digits that read back the same. NaN and NaT are empty."""
     if kind == "text":
         return np.array(list(map(_quoted, values)), object)
+    if kind == "cftime":
+        return as_text(values.view(np.int64), " ").astype(object)
     if kind == "time":
         rare = (values < FIRST_TIME) | (values >= LAST_TIME)
         times = np.where(rare | np.isnat(values), FIRST_TIME, values)

@@ -11,6 +11,7 @@ from cubelake.client.results.ordering import natural
 from cubelake.client.results.series import Series
 from cubelake.errors import BadRequest
 from cubelake.model.arrays import Ints, distinct
+from cubelake.model.calendars import calendar_at
 
 # These are always dimensions when they vary, in this order. Any other key that
 # follows from one of the dimensions, as `activity` does from `experiment`, only labels it.
@@ -42,6 +43,13 @@ class TimeAxes:
         bases = np.concatenate([each.forecast.base for each in series])
         leads = np.concatenate([each.forecast.lead for each in series])
         self.bases, self.leads = distinct(bases), distinct(leads)
+        self.calendar = calendar_at(self.bases[0])
+        if calendar_at(self.bases[-1]) != self.calendar:
+            names = sorted({each.calendar for each in series})
+            raise BadRequest(
+                f"one time axis cannot hold the calendars {' and '.join(names)}. Ask for the runs"
+                " of each by themselves, or take the answer as series, a table, CSV or JSON"
+            )
         self._times, first, position = np.unique(bases + leads, True, True)
         # Monthly means have steps of 28 to 31 days, and yet one each.
         one_run_a_time = bool((bases[first][position] == bases).all())

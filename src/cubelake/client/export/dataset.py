@@ -12,6 +12,7 @@ import xarray as xr
 from numpy.typing import NDArray
 
 from cubelake.client.export import cf
+from cubelake.client.export.calendars import decoded, encoded
 from cubelake.client.export.cube import Cube, KeyAxis
 from cubelake.client.export.labels import (
     Tally,
@@ -37,21 +38,20 @@ SPARSEST, MOST_PADDING = 100, 1 << 26  # a cube that is both this sparse and thi
 CHUNK_VALUES = 1 << 19
 PERIOD_FACTS = {"steps": "steps in the period", "whole": "whether no step or member is lacking"}
 NOT_A_TIME = np.datetime64("NaT", "s")
-# The same units everywhere, as CF asks of bounds.
-TIME_ENCODING = {"units": "seconds since 1970-01-01", "dtype": "int64"}
 A_TIME = {"units_metadata": "leap_seconds: none"}
 
 Filler = Callable[[Cube, list[KeyAxis], list[Series]], Any]  # gives values, with time first
 
 
-def to_dataset(
-    result: Extraction, budget: Budget | None = None, tally: Tally | None = None
-) -> xr.Dataset:
+def to_dataset(result: Extraction) -> xr.Dataset:
+    return decoded(_laid_out(result, Budget(result.memory_limit), Tally(result, None)))
+
+
+def _laid_out(result: Extraction, budget: Budget, tally: Tally) -> xr.Dataset:
     if not result.series():
         return xr.Dataset(attrs=_about_the_file(result))
     cube = cube_of(result)
     places = places_of(result, cube.cells)
-    budget, tally = budget or Budget(result.memory_limit), tally or Tally(result, None)
     fill = functools.partial(_values, places=places, budget=budget, tally=tally)
     return labelled(result, cube, places, fill)
 
@@ -64,6 +64,7 @@ def cube_of(result: Extraction, for_a_view: bool = False) -> Cube:
 
 
 def labelled(result: Extraction, cube: Cube, places: Places, fill: Filler) -> xr.Dataset:
+    """Its times are yet to be `decoded` or `encoded`."""
     coordinates = _time_coordinates(cube) | places.coordinates
     taken = {*coordinates, *places.sizes, "grid", "bounds", "corner"}
     coordinates = _key_coordinates(cube, taken) | coordinates
@@ -137,7 +138,7 @@ def _facts(
 
 
 def write_zarr(result: Extraction, path: Path, progress: Progress | None) -> None:
-    dataset = for_saving(result, progress)
+    dataset = encoded(for_saving(result, progress))
     for variable in dataset.data_vars.values():
         variable.encoding["chunks"] = chunk_shape(variable.shape, CHUNK_VALUES)
     with warnings.catch_warnings():  # about parts of format 3 that are still settling
@@ -155,14 +156,9 @@ def chunk_shape(shape: Sequence[int], room: int) -> tuple[int, ...]:
 
 
 def for_saving(result: Extraction, progress: Progress | None) -> xr.Dataset:
+    """Its times are yet to be `encoded`."""
     limit = WHILE_SAVING if result.memory_limit is None else min(WHILE_SAVING, result.memory_limit)
-    dataset = to_dataset(result, Budget(limit), Tally(result, progress))
-    for variable in dataset.variables.values():
-        if variable.dtype.kind == "M":
-            variable.encoding |= TIME_ENCODING
-            if np.isnat(variable.values).any():
-                variable.encoding["_FillValue"] = np.iinfo(np.int64).min
-    return dataset
+    return _laid_out(result, Budget(limit), Tally(result, progress))
 
 
 def _values(

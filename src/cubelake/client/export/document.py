@@ -12,6 +12,8 @@ from cubelake.client.export.periods import period_bounds
 from cubelake.client.progress import Progress
 from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.series import Series
+from cubelake.client.results.times import are_gregorian, as_text
+from cubelake.model.arrays import Ints
 
 
 def write_document(result: Extraction, path: Path, progress: Progress | None) -> None:
@@ -34,6 +36,13 @@ def write_document(result: Extraction, path: Path, progress: Progress | None) ->
     write_json(head | {"series": series}, path)
 
 
+def _times(seconds: Ints) -> Any:
+    """They count in the calendar that the series' key names, if it names one."""
+    if are_gregorian(seconds):
+        return encoded(seconds.astype("datetime64[s]"))
+    return encoded(np.strings.add(as_text(seconds), "Z").tolist())
+
+
 def _labels(series: Series) -> dict[str, Any]:
     labels = {
         "key": series.key,
@@ -42,14 +51,14 @@ def _labels(series: Series) -> dict[str, Any]:
         "units": series.variable.units,
         "latitude": series.latitude,
         "longitude": series.longitude,
-        "times": encoded(series.times),
+        "times": _times(series.seconds),
     }
     if per := series.measure.per:
         labels["per"] = per
     if series.forecast.lead.any():
-        labels["reference_times"] = encoded(series.forecast.base.astype("datetime64[s]"))
+        labels["reference_times"] = _times(series.forecast.base)
     if (bounds := period_bounds(series)) is not None:
-        labels["periods"] = encoded(bounds)
+        labels["periods"] = _times(bounds.view(np.int64))
     if methods := cell_methods(series):
         labels["cell_methods"] = methods
     if series.interpolation:

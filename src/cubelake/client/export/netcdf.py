@@ -14,12 +14,13 @@ import netCDF4
 import numpy as np
 import xarray as xr
 
-from cubelake.client.export.dataset import A_TIME, TIME_ENCODING, chunk_shape, for_saving
+from cubelake.client.export.calendars import encoded
+from cubelake.client.export.dataset import A_TIME, chunk_shape, for_saving
 from cubelake.client.export.places import HORIZONTAL
 from cubelake.client.progress import Progress
 from cubelake.client.results.extraction import Extraction
 from cubelake.model.arrays import Floats, Ints
-from cubelake.model.moments import duration_text
+from cubelake.model.moments import duration_text, iso_time
 
 BLOCK_VALUES = 1 << 21
 CHUNK_VALUES = 1 << 16
@@ -65,14 +66,14 @@ def write_netcdf(result: Extraction, path: Path, progress: Progress | None) -> N
 def _with_valid_times(dataset: xr.Dataset) -> xr.Dataset:
     valid, position = np.unique(dataset["time"].values, return_inverse=True)
     labels = {"standard_name": "time", "axis": "T"} | A_TIME
-    added = {VALID: xr.Variable(VALID, valid, labels, TIME_ENCODING)}
+    added = {VALID: xr.Variable(VALID, valid, labels)}
     if "time_bounds" in dataset:
         each = dataset["time_bounds"].values
         shared = np.empty((len(valid), 2), each.dtype)
         shared[position] = each
         if (shared[position] == each).all():
             added[VALID].attrs["bounds"] = f"{VALID}_bounds"
-            added[f"{VALID}_bounds"] = xr.Variable((VALID, "bounds"), shared, {}, TIME_ENCODING)
+            added[f"{VALID}_bounds"] = xr.Variable((VALID, "bounds"), shared)
     return dataset.assign_coords(added)
 
 
@@ -170,7 +171,7 @@ def _coordinates_of(whole: xr.DataArray, name: str) -> str:
 def _label(value: object) -> str:
     if isinstance(value, np.timedelta64):
         return duration_text(int(value / np.timedelta64(1, "s")))
-    return str(value)
+    return iso_time(int(value.astype(np.int64))) if isinstance(value, np.datetime64) else str(value)
 
 
 def _write_coordinates(dataset: xr.Dataset, path: Path) -> None:
@@ -190,7 +191,8 @@ def _write_coordinates(dataset: xr.Dataset, path: Path) -> None:
         if name not in for_cdo and "axis" not in variable.attrs:
             variable.attrs |= HIDDEN
     # Of several time axes, CDO takes the one that can grow.
-    frame.to_netcdf(path, engine="netcdf4", unlimited_dims=[time] if time in frame.dims else [])
+    unlimited = [time] if time in frame.dims else []
+    encoded(frame).to_netcdf(path, engine="netcdf4", unlimited_dims=unlimited)
 
 
 def _encoding(coordinate: xr.Variable, time: str) -> dict[str, object]:

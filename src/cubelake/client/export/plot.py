@@ -20,9 +20,12 @@ from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.filling import filling_note
 from cubelake.client.results.ordering import natural
 from cubelake.client.results.series import Series
+from cubelake.client.results.times import are_gregorian
 from cubelake.errors import BadRequest
 from cubelake.geometry import is_points
 from cubelake.model.arrays import Floats
+from cubelake.model.moments import iso_time
+from cubelake.reductions.planning.calendar import years_of
 
 SUFFIXES = (".png", ".svg", ".pdf")
 MAX_PANELS = 12
@@ -125,18 +128,20 @@ def _place(series: Series, point: int, stations: list[str] | None) -> str:
 
 def _lines(axes: Axes, variable: list[Series], stations: list[str] | None) -> int:
     keys, drawn = varying_keys(variable), 0
+    has_dates = all(are_gregorian(each.seconds) for each in variable)
     for each in variable:
+        along = each.times if has_dates else 1970 + years_of(each.seconds)
         points = min(len(each.latitude), MAX_LINES - drawn)
         values = np.concatenate([block[:, :points] for _, block in each.blocks()])
         if each.whole is not None and not each.whole.all():
-            short = each.times[~each.whole].repeat(points), values[~each.whole].ravel()
+            short = along[~each.whole].repeat(points), values[~each.whole].ravel()
             axes.scatter(*short, marker="x", color="firebrick")
             values[~each.whole] = np.nan
         # Break the line at a gap, and between runs, so that it never draws what is missing.
-        strides = np.diff(each.times).astype(np.int64)
+        strides = np.diff(each.seconds)
         usual = np.median(strides) if len(strides) else 0
         gaps = np.flatnonzero((strides <= 0) | (strides > 1.5 * usual)) + 1
-        times = np.insert(each.times, gaps, each.times[gaps])
+        times = np.insert(along, gaps, along[gaps])
         values = np.insert(values, gaps, np.nan, axis=0)
         for point in range(points):
             label = ", ".join([_place(each, point, stations), *_label(each, keys)])
@@ -144,8 +149,12 @@ def _lines(axes: Axes, variable: list[Series], stations: list[str] | None) -> in
             width = 1.3 if len(each) <= 1000 else 0.4
             axes.plot(times, values[:, point], style, linewidth=width, alpha=0.85, label=label)
         drawn += points
-    locator = AutoDateLocator()
-    axes.xaxis.set(major_locator=locator, major_formatter=ConciseDateFormatter(locator))
+    if has_dates:
+        locator = AutoDateLocator()
+        axes.xaxis.set(major_locator=locator, major_formatter=ConciseDateFormatter(locator))
+    else:  # Matplotlib's dates are Gregorian, but all calendars share their years.
+        axes.ticklabel_format(axis="x", useOffset=False)
+        axes.set_xlabel(f"year ({', '.join(sorted({each.calendar for each in variable}))})")
     axes.set(title=_long_name(variable[0]), ylabel=_quantity(variable[0]))
     axes.margins(x=0.01)
     axes.grid(alpha=0.25)
@@ -174,8 +183,8 @@ def _profiles(axes: Axes, variable: list[Series], stations: list[str] | None) ->
 
 def _title(series: Series, keys: list[str]) -> str:
     bounds = period_bounds(series) if series.reduced else None
-    ends = series.times[[0, -1]] if bounds is None else bounds[[0, -1], [0, 1]]
-    when = " to ".join(dict.fromkeys(np.datetime_as_string(ends, "m").tolist()))
+    ends = series.seconds[[0, -1]] if bounds is None else bounds[[0, -1], [0, 1]].view(np.int64)
+    when = " to ".join(dict.fromkeys(iso_time(end)[:-3] for end in ends.tolist()))
     if len(series) > 1:
         which = "mean" if _has_a_mean(series) else "first"
         when = f"{which} of {len(series):,} {'steps' if bounds is None else 'periods'}, {when}"

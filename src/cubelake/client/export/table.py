@@ -22,8 +22,11 @@ from cubelake.client.export.periods import period_bounds
 from cubelake.client.progress import Progress
 from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.series import Series
+from cubelake.client.results.times import are_gregorian
+from cubelake.model.calendars import CALENDAR_KEY
 
-Kind = Literal["text", "time", "float", "count", "flag"]
+# The kind `cftime` has the lake's own numbers as datetime64, and not all of them are Gregorian.
+Kind = Literal["text", "time", "cftime", "float", "count", "flag"]
 
 
 class Block(NamedTuple):
@@ -38,13 +41,13 @@ class Block(NamedTuple):
 
 class RowTable:
     def __init__(self, result: Extraction, always: tuple[str, ...] = ()) -> None:
-        """The keys `always` have columns even if they do not vary."""
+        """The keys `always` and `calendar` have columns even if they do not vary."""
         self._result = result
         series = result.series()
         self._names = {name: np.array(own, object) for name, own in place_labels(result).items()}
         varying, same = (
             varying_keys(series),
-            [name for name in always if name in shared_keys(series)],
+            [name for name in (*always, CALENDAR_KEY) if name in shared_keys(series)],
         )
         own = _time_columns(series)
         own |= dict.fromkeys(self._names, "text")
@@ -80,11 +83,12 @@ class RowTable:
 
 
 def _time_columns(series: list[Series]) -> dict[str, Kind]:
-    columns: dict[str, Kind] = {"time": "time"}
+    time: Kind = "time" if all(are_gregorian(each.forecast.base) for each in series) else "cftime"
+    columns: dict[str, Kind] = {"time": time}
     if is_forecast(series):
-        columns |= {"reference_time": "time", "step_hours": "float"}
+        columns |= {"reference_time": time, "step_hours": "float"}
     if any(period_bounds(each) is not None for each in series):
-        columns |= {"period_start": "time", "period_end": "time"}
+        columns |= {"period_start": time, "period_end": time}
     if any(each.whole is not None for each in series):
         columns |= {"steps": "count", "whole": "flag"}
     if any(each.reduced for each in series):
@@ -112,7 +116,7 @@ def _by_time(series: Series) -> dict[str, np.ndarray]:
     starts, ends = bounds.T
     facts = {"steps": series.steps, "whole": series.whole}
     return {name: own for name, own in facts.items() if own is not None} | {
-        "time": series.times,
+        "time": series.seconds.astype("datetime64[s]"),
         "reference_time": series.forecast.base.astype("datetime64[s]"),
         "step_hours": series.forecast.lead / 3600,
         "period_start": starts,

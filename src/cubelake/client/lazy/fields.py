@@ -19,7 +19,7 @@ from cubelake.model.arrays import Floats, Ints
 from cubelake.model.dating import dating_of
 from cubelake.model.field import Variable, key_text
 from cubelake.model.meaning import meaning_of
-from cubelake.model.moments import DAY, Moments, time_key
+from cubelake.model.moments import DAY, Moments, iso_time, time_key
 from cubelake.protocol.api import Query
 from cubelake.protocol.simulations import Simulations
 from cubelake.query.selection import column
@@ -163,9 +163,7 @@ class Fields(LazyArray):
     def _statistics_of(self, group: list[_Wanted], statistic: str, way: Way) -> list[Floats | None]:
         """Without a window of valid times, a statistic takes dates for whole days."""
         valid = np.concatenate([dating_of(own.variable).valid_times(own.moments) for own in group])
-        window = "/to/".join(
-            f"{np.datetime64(int(end), 's')}" for end in (valid.min(), valid.max())
-        )
+        window = "/to/".join(map(iso_time, (valid.min(), valid.max())))
         how = {"valid": window, "reduce": {"time": statistic, "period": "all"}}
         try:
             result = self._source.extract(_request_for(group) | how, way.keys)

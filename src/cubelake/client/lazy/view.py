@@ -10,6 +10,7 @@ import numpy as np
 import xarray as xr
 from xarray.core.indexing import LazilyIndexedArray
 
+from cubelake.client.export.calendars import decoded
 from cubelake.client.export.cube import Cube, KeyAxis
 from cubelake.client.export.dataset import cube_of, labelled, slot
 from cubelake.client.export.places import Places, places_of
@@ -73,7 +74,7 @@ class LazyView:
             keys = tuple(len(axis.labels) for axis in axes)
             return LazilyIndexedArray(Fields(self._source, ground, tracks, keys, cube.time.shape))
 
-        dataset = labelled(result, cube, places, fill)
+        dataset = decoded(labelled(result, cube, places, fill))
         source = {"source": sha256(repr(self.__dask_tokenize__()).encode()).hexdigest()[:32]}
         lazy = {
             name: Selectable(own.dims, own._data, own.attrs, own.encoding | source)

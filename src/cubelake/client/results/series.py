@@ -25,8 +25,10 @@ from cubelake.client.results.ordering import (
 )
 from cubelake.client.results.regions import Region
 from cubelake.client.results.statistics import Reduced, relabelled
+from cubelake.client.results.times import are_gregorian, as_cftime
 from cubelake.model.arrays import Floats, Ints
 from cubelake.model.caching import cached_property
+from cubelake.model.calendars import shift_to_gregorian
 from cubelake.model.dating import Dating
 from cubelake.model.field import Variable, key_text
 from cubelake.model.meaning import Meaning, meaning_of
@@ -120,9 +122,29 @@ class Series:
         return self._unsorted if self._is_end_to_end else self._unsorted[self._time_order]
 
     @property
-    def times(self) -> NDArray[np.datetime64]:
-        """Valid times, or the starts of reduced periods."""
-        return self._dating.valid_times(self.moments).astype("datetime64[s]")
+    def calendar(self) -> str:
+        """Its name in CF."""
+        return self.variable.calendar.name
+
+    @property
+    def times(self) -> NDArray:
+        """Valid times, or the starts of reduced periods: datetime64 if Gregorian, else cftime's."""
+        seconds = self.seconds
+        return seconds.astype("datetime64[s]") if are_gregorian(seconds) else self._cftimes.copy()
+
+    @cached_property
+    def _cftimes(self) -> NDArray[np.object_]:
+        return as_cftime(self.seconds)
+
+    @property
+    def seconds(self) -> Ints:
+        """`times` as the lake counts them, which takes no object for each."""
+        return self.as_shown(self._dating.valid_times(self.moments))
+
+    def as_shown(self, times: Ints) -> Ints:
+        """As in xarray, a series in `standard` that begins after 1582 has Gregorian times."""
+        shift = shift_to_gregorian(self.moments.base.item(0)) if len(self.moments) else 0
+        return times + shift if shift else times
 
     @cached_property
     def forecast(self) -> Moments:
@@ -132,9 +154,9 @@ class Series:
         """
         moments, dating = self.moments, self._dating
         if dating.is_plain:
-            return moments
+            return Moments(self.as_shown(moments.base), moments.lead)
         starts = dating.run_starts(moments)
-        return Moments(starts, dating.valid_times(moments) - starts)
+        return Moments(self.as_shown(starts), dating.valid_times(moments) - starts)
 
     @property
     def meaning(self) -> Meaning:

@@ -12,7 +12,9 @@ from cubelake.client.export.labels import place_labels, shared_keys, varying_key
 from cubelake.client.result import Result
 from cubelake.client.results.ordering import natural
 from cubelake.client.results.series import BLOCK_VALUES, Series
+from cubelake.errors import BadRequest
 from cubelake.model.arrays import Flags, Floats, Ints
+from cubelake.model.calendars import GREGORIAN
 from cubelake.model.field import FROM_START
 from cubelake.query.parse.spelling import timespan_text
 
@@ -45,6 +47,11 @@ class Arrangement:
         series = result.series()
         self._cube = Cube(series, runs_apart=True)
         self.time = self._cube.time
+        if self.time.calendar != GREGORIAN:
+            raise BadRequest(
+                f"CoverageJSON's readers take its times for Gregorian, and these are in the"
+                f" calendar {self.time.calendar}. Ask for NetCDF, CSV or JSON"
+            )
         self._labels = {"id" if k == "id" else "label": v for k, v in place_labels(result).items()}
         self.keys = {k: v for k, v in shared_keys(series).items() if k not in ("param", *OWN_AXES)}
         stages = series[0].reduced.stages if series and series[0].reduced else ()

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.listing.directory import LiveFields
 from cubelake.gateway.listing.parts import GroupSteps, VariableGroup
+from cubelake.model.calendars import shift_to_gregorian
 from cubelake.model.field import SOFT_KEYS, UNDATED_KEY, Variable
 from cubelake.model.meaning import meaning_of
 from cubelake.model.measures import may_change_units, measure_of
@@ -48,7 +49,8 @@ class Collection:
 
     @property
     def interval(self) -> tuple[int, int]:
-        return min(part.first for part in self.parts), max(part.last for part in self.parts)
+        first, last = min(part.first for part in self.parts), max(part.last for part in self.parts)
+        return first + (shift := shift_to_gregorian(first)), last + shift
 
 
 @dataclass(frozen=True)

@@ -8,6 +8,7 @@ from cubelake.frontends.edr.definition import OPENAPI
 from cubelake.frontends.edr.queries import FEATURES, KILOMETRES, OUTPUT_FORMATS
 from cubelake.gateway.listing.directory import LiveFields
 from cubelake.gateway.listing.summaries import names_of, natural
+from cubelake.model import calendars
 from cubelake.model.field import Variable, key_text
 from cubelake.model.moments import iso_time
 from cubelake.query.window import EARLIEST, LATEST
@@ -99,7 +100,8 @@ def _query_link(url: str, kind: str) -> Json:
 
 def _extent(collection: Collection) -> Json:
     extent: Json = {"spatial": {"bbox": [[-180, -90, 180, 90]], "crs": CRS84}}
-    if collection.dated:
+    # EDR's clients would take the dates of another calendar for Gregorian ones.
+    if collection.dated and calendars.calendar_at(collection.interval[0]) == calendars.GREGORIAN:
         ends = (min(max(end, EARLIEST), LATEST) for end in collection.interval)
         interval = [iso_time(end) + "Z" for end in ends]
         times = {"interval": [interval], "values": ["/".join(interval)]}

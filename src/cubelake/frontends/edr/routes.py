@@ -1,5 +1,7 @@
 """EDR's routes, under /edr. Queries are answered at once, since its clients never poll."""
 
+import functools
+
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -18,6 +20,7 @@ from cubelake.frontends.edr.queries import (
     valid_times,
 )
 from cubelake.gateway.http.common import GATEWAY, refusal, reply
+from cubelake.model.calendars import GREGORIAN, calendar_at
 from cubelake.query.parse.valid import read_window
 
 COLLECTIONS = web.AppKey("edr_collections", Collections)
@@ -93,10 +96,14 @@ async def collections(request: web.Request) -> web.Response:
     given = _options(request, "bbox", "datetime", "limit")
     if "bbox" in given:
         read_box(given["bbox"])  # Every collection's extent is given as the globe.
-    window = read_window(valid_times(given.get("datetime", "..")), None)
+    window_in = functools.cache(
+        functools.partial(read_window, valid_times(given.get("datetime", "..")), None)
+    )
+    window_in(GREGORIAN)
 
     def is_within(each: Collection) -> bool:
         first, last = each.interval
+        window = window_in(calendar_at(first))
         spans = window.spans if window and each.dated else [each.interval]
         return any(start <= last and first <= end for start, end in spans)
 

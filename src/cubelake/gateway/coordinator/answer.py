@@ -99,6 +99,9 @@ class Answer:
         )
         return Cost(total, results, self._ruling.missing)
 
+    def site_results(self) -> list[SiteResult]:
+        return [stream.site_result for stream in self._sites.in_order().values()]
+
     def deliveries(self) -> list[Delivery]:
         return list(deliveries(self._evidence().site_results, self._ruling.omitted))
 

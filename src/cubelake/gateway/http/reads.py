@@ -26,9 +26,12 @@ from cubelake.gateway.http.common import (
 )
 from cubelake.gateway.http.outlet import ResponseOutlet
 from cubelake.gateway.reading.calls import Want
+from cubelake.gateway.reading.packing import calendars_in
 from cubelake.geometry.features import least_effort
-from cubelake.protocol.answer import CONTENT_TYPE, End, Failure, frame_head
+from cubelake.model.calendars import GREGORIAN
+from cubelake.protocol.answer import CONTENT_TYPE, End, Failure, SiteResult, frame_head
 from cubelake.protocol.tiles import (
+    CALENDARS_HEADER,
     FILLED_IN_HEADER,
     FIRST_TILES,
     NEWEST_TILES,
@@ -139,6 +142,14 @@ def _refuse_strays(missing: list[Missing]) -> None:
         )
 
 
+def _refuse_calendars(results: list[SiteResult]) -> None:
+    if names := ", ".join(map(str, sorted(calendars_in(results) - {GREGORIAN}))):
+        raise BadRequest(
+            f"these fields have the calendar {names}, and this client is too old to read their"
+            " dates: upgrade it with pip. Other programs can ask for format=json, csv or netcdf"
+        )
+
+
 def _newest_tiles(request: web.Request) -> int:
     try:
         return min(max(int(request.headers[TILES_HEADER]), FIRST_TILES), NEWEST_TILES)
@@ -168,6 +179,8 @@ async def _answer(request: web.Request, want: Want) -> web.StreamResponse:
             try:
                 if want == "values" and STRAYS_HEADER not in request.headers:
                     _refuse_strays(answer.cost().missing)
+                if CALENDARS_HEADER not in request.headers:
+                    _refuse_calendars(answer.site_results())
                 if (frames := answer.whole()) is not None:  # in one write with its headers
                     body = b"".join([*frames, _last_frame(answer.end())])
                     response = web.Response(body=body, headers=FRAMES)

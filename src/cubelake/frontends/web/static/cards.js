@@ -1,5 +1,6 @@
 // One simulation in the list: what it is, which sites hold which times, and until when.
 
+import { calendarOf, timeOf } from "./calendars.js";
 import { element, swatch } from "./dom.js";
 import { colour } from "./sites.js";
 import * as words from "./words.js";
@@ -17,7 +18,7 @@ export function fullTitle(simulation) {
   return [title(simulation), ...telling.map((key) => words.key(key, simulation.keys))].join(" · ");
 }
 
-const times = (...ends) => [...new Set(ends)].map((seconds) => words.instant(seconds * 1000)).join(" to ");
+const times = (...ends) => [...new Set(ends)].map((seconds) => words.instant(timeOf(seconds), calendarOf(seconds))).join(" to ");
 
 /** A bar from the first time to the last, which is broken where a site has no steps. Sites with the same times get a lane each. */
 function timeline({ first, last, sites }) {
@@ -50,7 +51,7 @@ export function card(simulation, { checked, isGrowing, onchange }) {
   return element("li", {}, element("label", { title: name },
     element("span", { className: "name" }, element("input", { type: "checkbox", name, checked, onchange }),
       title(simulation), isGrowing && element("small", { className: "growing" }, "growing")),
-    element("small", {}, others.map((key) => words.key(key, keys)).join(" · ")),
+    element("small", {}, [...others.map((key) => words.key(key, keys)), simulation.calendar].filter(Boolean).join(" · ")),
     timeline(simulation),
     element("span", { className: "holding" }, ...simulation.sites.flatMap((held) => holding(held, dated))),
     element("small", {}, params.slice(0, 8).join(", "), params.length > 8 && ` and ${params.length - 8} more`),

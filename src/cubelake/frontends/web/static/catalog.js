@@ -1,6 +1,7 @@
 // The list of simulations: reading it, filtering it, and which are ticked.
 
 import * as api from "./api.js";
+import { isoOf } from "./calendars.js";
 import { card, title } from "./cards.js";
 import { $, element, render } from "./dom.js";
 import { silent } from "./sites.js";
@@ -103,7 +104,7 @@ function toggle(simulation) {
   const atOdds = isLeaving ? [] : keysAtOdds([...others, simulation]);
   const kept = isLeaving ? others : atOdds.length ? [simulation] : [...others, simulation];
   unticked = atOdds.length ? `Unticked ${others.map(title).join(", ")}. Simulations share a plot only if they differ in the value of one key, and these differ in ${atOdds.join(", ")}.` : "";
-  const isElsewhen = ({ first, last }) => state.from > words.day(last * 1000) || (state.to && state.to < words.day(first * 1000));
+  const isElsewhen = ({ first, last }) => state.from > isoOf(last).slice(0, 10) || (state.to && state.to < isoOf(first).slice(0, 10));
   choose({ simulations: kept.map(({ name }) => name), ...variableFound(kept.at(-1)), ...(kept.every(isElsewhen) && { from: "", to: "" }) });
   for (const box of $("simulations").querySelectorAll("input")) box.checked = state.simulations.includes(box.name);
 }

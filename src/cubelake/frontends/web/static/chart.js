@@ -1,5 +1,6 @@
 // The plot, by uPlot, with a legend that reads out the values under the pointer or the keyboard.
 
+import { GREGORIAN } from "./calendars.js";
 import { followsGap } from "./curves.js";
 import { $, element, onTheme, swatch, themed } from "./dom.js";
 import { changes } from "./state.js";
@@ -14,6 +15,7 @@ const TIME_LABELS = [
   [words.DAY, "{D} {MMM}", "\n{YYYY}", null, null, null, null, null, 1],
   [1, "{HH}:{mm}", "\n{YYYY}-{MM}-{DD}", null, "\n{D} {MMM}", null, null, null, 1],
 ];
+const TICK_PIXELS = 120;
 
 let plot = null;
 let shown = [];
@@ -32,9 +34,9 @@ function dotsOf(u, series, isSparse) {
 }
 
 /** A curve is its line, its running mean, and the periods that lack steps. */
-function layersOf({ points, means }, stroke, curve) {
+function layersOf({ points, means, along }, stroke, curve) {
   const table = (pick) => {
-    const rows = points.flatMap((point, n) => [...(followsGap(points, n) ? [[point.x - 1, null]] : []), [point.x, pick(point, n)]]);
+    const rows = points.flatMap((point, n) => [...(followsGap(points, n) ? [[along(point) - 1, null]] : []), [along(point), pick(point, n)]]);
     return [rows.map(([x]) => x), rows.map(([, y]) => y)];
   };
   const dots = { fill: stroke, size: 5, space: 6, filter: dotsOf };
@@ -49,12 +51,12 @@ function layersOf({ points, means }, stroke, curve) {
 /** Curves may have periods of different lengths at one time. Each value is then given its own. */
 function readOut(curves, x) {
   const points = curves.map(({ byX }) => byX.get(x));
-  const timeOf = ({ start, end }) => (start === undefined ? words.instant(x) : words.period(start, end));
-  const times = [...new Set(points.filter(Boolean).map(timeOf))];
+  const timeOf = ({ x, start, end }, n) => (start === undefined ? words.instant(x, curves[n].calendar) : words.period(start, end, curves[n].calendar));
+  const times = [...new Set(points.map((point, n) => point && timeOf(point, n)).filter(Boolean))];
   $("when").textContent = times.length === 1 ? times[0] : "";
   $("legend").querySelectorAll("output").forEach((output, n) => {
     const { value, whole } = points[n] ?? {};
-    const notes = points[n] && [!whole && " (part)", times.length > 1 && ` (${timeOf(points[n])})`].filter(Boolean).join("");
+    const notes = points[n] && [!whole && " (part)", times.length > 1 && ` (${timeOf(points[n], n)})`].filter(Boolean).join("");
     output.textContent = points[n] ? `: ${value === null ? "no value" : words.value(value)}${notes}` : "";
   });
 }
@@ -65,8 +67,28 @@ function widthOf(u, labels) {
   return 22 + Math.max(...(labels ?? [""]).map((label) => u.ctx.measureText(label).width)) / devicePixelRatio;
 }
 
-export function show(curves) {
-  shown = curves;
+/** uPlot's ticks are Gregorian. These are the hours, days or months of another calendar. */
+function ticksIn(calendar) {
+  const every = (step, first, last) => Array.from({ length: Math.floor(last / step) - Math.ceil(first / step) + 1 }, (_, n) => step * (Math.ceil(first / step) + n));
+  const splits = (u, _, low, high) => {
+    const least = (TICK_PIXELS * (high - low)) / u.width;
+    const step = [1 / 24, 1 / 4, 1, 2, 5, 10].map((days) => days * words.DAY).find((each) => each >= least);
+    const months = [1, 2, 3, 6, 12, 24, 60, 120, 240, 600, 1200, 6000].find((each) => 30 * words.DAY * each >= least) ?? 24_000;
+    return step ? every(step, low, high) : every(months, calendar.monthOf(low) + 1, calendar.monthOf(high)).map(calendar.start);
+  };
+  const values = (_, ticks) => {
+    const texts = ticks.map((tick) => words.instant(tick, calendar));
+    const ending = ["-01-01", "-01"].find((each) => texts.every((text) => text.endsWith(each))) ?? "";
+    return texts.map((text) => text.slice(0, text.length - ending.length));
+  };
+  return { splits, values };
+}
+
+/** The axis has the first curve's calendar. Curves of others are fitted to it month by month. */
+export function show(given) {
+  shown = given;
+  const calendar = given[0]?.calendar;
+  const curves = given.map((curve) => ({ ...curve, along: ({ x }) => curve.calendar.toward(calendar, x) }));
   plot?.destroy();
   plot = null;
   const colours = curves.map((_, n) => colourOf(n, curves.length));
@@ -76,7 +98,7 @@ export function show(curves) {
   $("legend").replaceChildren(...curves.map(({ label }, n) =>
     element("li", { onpointerenter: pick(n), onpointerleave: pick(null) }, swatch(colours[n]), label, element("output"))));
   if (!curves.length) return;
-  const indexed = curves.map(({ points }) => ({ byX: new Map(points.map((point) => [point.x, point])) }));
+  const indexed = curves.map(({ points, along, calendar }) => ({ calendar, byX: new Map(points.map((point) => [along(point), point])) }));
   const lines = { stroke: themed("line"), width: 1 };
   const axis = { stroke: themed("soft"), font: "12px system-ui", grid: lines, ticks: lines };
   // Periods are shown whole, with no ticks finer than they are.
@@ -97,7 +119,7 @@ export function show(curves) {
     cursor: { y: false, drag: { x: false }, bind: { mouseleave: (_, __, leave) => (event) => isTouched || leave(event) } },
     scales: { x: { range: padded } },
     axes: [
-      { ...axis, values: TIME_LABELS, space, size: 50 },
+      { ...axis, values: TIME_LABELS, space, size: 50, ...(calendar !== GREGORIAN && ticksIn(calendar)) },
       { ...axis, size: widthOf, values: (_, ticks) => ticks.map((tick) => words.value(tick, 8)) },
     ],
     series: [{}, ...layers.map(({ style }) => style)],

@@ -1,5 +1,6 @@
-// An answer's series as curves to draw. A point is { x, value, start, end, whole }, in ms.
+// An answer's series as curves to draw. A point is { x, value, start, end, whole }, in ms of its curve's calendar.
 
+import * as calendars from "./calendars.js";
 import * as words from "./words.js";
 
 const YEAR = 365.25 * words.DAY;
@@ -10,10 +11,11 @@ const distinct = (items, pick) => new Set(items.map(pick)).size;
 
 /** A period is drawn at its middle, and one that runs since the start at its end. */
 function pointsOf(series, cell, areRuns) {
+  const calendar = calendars.named(series.key.calendar);
   return series.times.map((time, row) => {
-    const [start, end] = series.periods?.[row].map(Date.parse) ?? [];
+    const [start, end] = series.periods?.[row].map((text) => calendar.parse(text)) ?? [];
     const isRunning = series.key.timespan === "fs" && !series.whole;
-    const x = start === undefined || isRunning ? Date.parse(time) : (start + end) / 2;
+    const x = start === undefined || isRunning ? calendar.parse(time) : (start + end) / 2;
     const whole = series.whole?.[row] ?? true;
     return { x, start, end, whole, isStatistic: Boolean(series.whole) && start < end, value: series.values[row][cell], key: series.key, run: series.reference_times?.[row] ?? (areRuns && time) };
   });
@@ -25,7 +27,8 @@ function split(points, areRuns) {
   const isEven = lengths.every((length) => Math.abs(length - lengths[0]) <= lengths[0] / 8);
   const overlaps = distinct(points, ({ x }) => x) < points.length;
   const byKey = (name) => ({ key }) => (key[name] ? words.key(name, key) : name === "timespan" ? "instant" : "");
-  const byRun = ({ run }) => (run ? `run of ${words.instant(Date.parse(run))}` : "");
+  const calendar = calendars.named(points[0]?.key.calendar);
+  const byRun = ({ run }) => (run ? `run of ${words.instant(calendar.parse(run), calendar)}` : "");
   const ways = [...(areRuns ? [byRun] : []), ...(isEven ? [] : [byKey("timespan")]), ...(overlaps ? [byRun, ...ALONG_TIME.map(byKey)] : [])];
   const way = ways.find((pick) => distinct(points, pick) > 1);
   if (!way) return [[[], points.sort((a, b) => a.x - b.x)]];
@@ -42,7 +45,8 @@ export function followsGap(points, n) {
 }
 
 /** Over exactly one year around each point, with each value weighed by the time that it stands for. */
-function runningMean(points) {
+function runningMean(points, calendar) {
+  const year = calendar.start(48) / 4;
   const edges = points.map(({ x, start }, n) => start ?? (n ? (x + points[n - 1].x) / 2 : x));
   edges.push(points.at(-1).end ?? points.at(-1).x);
   const [sums, holes] = [[0], [0]];
@@ -53,11 +57,11 @@ function runningMean(points) {
   let [low, high] = [0, 0];
   const sumUntil = (time, n) => sums[n] + points[n].value * (time - edges[n]);
   return points.map(({ x }) => {
-    const [from, to] = [x - YEAR / 2, x + YEAR / 2];
+    const [from, to] = [x - year / 2, x + year / 2];
     if (from < edges[0] || to > edges.at(-1)) return null;
     while (edges[low + 1] < from) low++;
     while (edges[high + 1] < to) high++;
-    return holes[high + 1] > holes[low] ? null : (sumUntil(to, high) - sumUntil(from, low)) / YEAR;
+    return holes[high + 1] > holes[low] ? null : (sumUntil(to, high) - sumUntil(from, low)) / year;
   });
 }
 
@@ -78,12 +82,13 @@ export function curvesOf({ series, stations }, isPoints, most, areRuns) {
   let left = 0;
   for (const alike of Map.groupBy(series, ({ key }) => telling.map((name) => key[name]).join()).values()) {
     const [first] = alike;
+    const calendar = calendars.named(first.key.calendar);
     for (let cell = 0; cell < first.values[0].length; cell++) {
       const where = isPoints ? !isOneCell && (stations?.[cell] || cellOf(first, cell)) : first.regions?.[cell];
       const keys = named.map((name) => first.key[name] && words.key(name, first.key));
       for (const [more, points] of curves.length < most ? split(alike.flatMap((each) => pointsOf(each, cell, areRuns)), areRuns) : [[]]) {
         const label = [...keys, ...more ?? [], where, hasMixedUnits && words.units(first.units)].filter(Boolean).join(" · ") || first.key.model || first.short_name;
-        if (curves.length < most) curves.push({ label, points, means: hasSeasons(points) && runningMean(points) });
+        if (curves.length < most) curves.push({ label, points, calendar, means: hasSeasons(points) && runningMean(points, calendar) });
         else left++;
       }
     }

@@ -1,5 +1,7 @@
 // The choices of "Show", as words of `reduce`. The listing says which of them a variable allows.
 
+import { DAY } from "./words.js";
+
 const STATISTICS = {
   "daily means": "daily-mean",
   "monthly means": "monthly-mean",
@@ -20,10 +22,10 @@ const STATISTICS = {
 const PERIODS = { daily: "day", monthly: "month", seasonal: "season", yearly: "year" };
 
 /** The end of the period that holds the time. Seasons begin in December. */
-function endOf(period, time) {
-  const date = new Date(time);
-  const [year, month, day] = [date.getUTCFullYear(), date.getUTCMonth(), date.getUTCDate()];
-  return Date.UTC(...{ day: [year, month, day + 1], month: [year, month + 1], season: [year, month + 3 - ((month + 1) % 3)], year: [year + 1] }[period]);
+function endOf(period, time, { monthOf, start }) {
+  if (period === "day") return (Math.floor(time / DAY) + 1) * DAY;
+  const [length, first] = { month: [1, 0], season: [3, -1], year: [12, 0] }[period];
+  return start(first + length * (Math.floor((monthOf(time) - first) / length) + 1));
 }
 
 /** Those that the lake answers for every parameter, and of which `span`, if given, holds a whole period. */
@@ -31,7 +33,7 @@ export function offered(parameters, span) {
   return Object.keys(STATISTICS).filter((name) => {
     const periods = STATISTICS[name].split("/").map((word) => PERIODS[word.split("-")[0]]);
     const isAllowed = (each) => STATISTICS[name] in each.statistics && periods.every((period) => each.periods.includes(period));
-    return parameters.every(isAllowed) && (!span || endOf(periods.at(-1), endOf(periods.at(-1), span.start - 1)) <= span.end);
+    return parameters.every(isAllowed) && (!span || endOf(periods.at(-1), endOf(periods.at(-1), span.start - 1, span.calendar), span.calendar) <= span.end);
   });
 }
 

@@ -1,5 +1,7 @@
 // Numbers, times and units as people read them.
 
+import { GREGORIAN } from "./calendars.js";
+
 export const DAY = 86_400_000;
 
 export const count = (number) => number.toLocaleString("en");
@@ -13,17 +15,17 @@ export function bytes(size) {
 
 export const duration = (ms) => (ms < 1000 ? `${Math.round(ms)} ms` : `${(ms / 1000).toFixed(2)} s`);
 
-export const day = (ms) => new Date(ms).toISOString().slice(0, 10);
+export const day = (ms, calendar = GREGORIAN) => calendar.iso(ms).slice(0, 10);
 
-export const instant = (ms) => new Date(ms).toISOString().slice(0, 16).replace("T00:00", "").replace("T", " ");
+export const instant = (ms, calendar) => calendar.iso(ms).slice(0, 16).replace("T00:00", "").replace("T", " ");
 
 export function value(number, digits = 6) {
   const rounded = Number(number.toPrecision(digits));
   return rounded && Math.abs(rounded) < 1e-3 ? rounded.toExponential() : String(rounded);
 }
 
-export const period = (start, end) => {
-  const [from, to] = [start, end].map(instant);
+export const period = (start, end, calendar) => {
+  const [from, to] = [start, end].map((ms) => instant(ms, calendar));
   const whole = [["-01-01", 4, 366], ["-01", 7, 31], ["", 10, 1]].find(([ending, , days]) =>
     [from, to].every((text) => text.length === 10 && text.endsWith(ending)) && end - start <= days * DAY && end - start > 0.9 * days * DAY);
   return whole ? from.slice(0, whole[1]) : `${from} to ${to}`;
