@@ -32,6 +32,7 @@ LIBRARIES = ("aiohttp.web", "eccodes", "numpy", "prometheus_client", "pyproj")  
 @click.option("--timers", help="`short`, `unsealed`, `default-brakes` or `default`. Likewise.")
 @click.option("--bug", help="Take out a fix, by the name of a function in bugs.py.")
 @click.option("--waits", is_flag=True, help="Time points and steps beside silent machines instead.")
+@click.option("--restarts", is_flag=True, help="Start one larger site on harmed disks instead.")
 @click.option("--keep", type=click.Path(path_type=Path), help="Copy disks, logs and records here.")
 def main(
     seed: int,
@@ -43,6 +44,7 @@ def main(
     timers: Any,
     bug: str | None,
     waits: bool,
+    restarts: bool,
     keep: Path | None,
 ) -> None:
     """Run a federation under faults on virtual time, and judge it.
@@ -59,6 +61,7 @@ def main(
     from checks.promises.setups import MACHINES, TIMERS, Setup
     from checks.simulation import bugs, run, stand_ins
     from checks.simulation.faults import KINDS
+    from checks.simulation.restarts import restart_site
     from checks.simulation.waits import measure
 
     _require_known("fault", faults, KINDS)
@@ -78,13 +81,13 @@ def main(
 
     for number in STOPS:
         signal.signal(number, _stop)
-    work, outcomes = measure if waits else simulate, []
+    work, outcomes = measure if waits else restart_site if restarts else simulate, []
     with contextlib.suppress(KeyboardInterrupt):
         for outcome in in_forks(work, range(seed, seed + seeds), jobs, keep):
             outcomes.append(outcome)
             if seeds > 1:
                 verdict = "; ".join(outcome.broken) or "kept"
-                setup = Setup.draw(outcome.seed, machines, timers)
+                setup = "--restarts" if restarts else Setup.draw(outcome.seed, machines, timers)
                 click.echo(f"seed {outcome.seed}: {outcome.digest} {verdict} ({setup})")
             if outcome.broken or seeds == 1 or waits:
                 click.echo(outcome.report)

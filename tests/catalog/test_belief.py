@@ -18,7 +18,7 @@ NODES = {
     "copy": {"up": True, "logged": 9, "restored": True},
     "blank": {"up": True},
     "dead": {"up": False},
-    "retired": {"up": False, "retired": True},
+    "spared": {"up": False, "is_holder": False},
 }
 
 
@@ -55,11 +55,13 @@ def reason(machines):
         ("restarted+restarted dead+dead", False),
         ("running+running+dead", True),
         ("running+dead+dead", False),
-        # No later entry went to a retired node first.
-        ("running running running retired retired", True),
-        ("restarted restarted restarted retired retired", True),
-        ("restarted restarted dead retired", False),
-        ("copy copy restarted retired", False),
+        # The first later entry went to holders only.
+        ("running running running spared spared", True),
+        ("restarted restarted restarted spared spared", True),
+        ("restarted restarted blank spared", True),
+        ("restarted restarted dead spared", False),
+        ("copy copy restarted spared", False),
+        ("blank blank restarted spared", False),
     ],
 )
 def test_what_is_believed(machines, believed):
@@ -67,7 +69,7 @@ def test_what_is_believed(machines, believed):
 
 
 def test_the_doubt_names_only_the_nodes_that_are_awaited():
-    assert reason("restarted restarted dead retired") == (
+    assert reason("restarted restarted dead spared") == (
         "it waits for dead-2-0, which may hold later entries if a machine that has restarted"
         " was set back to a snapshot"
     )

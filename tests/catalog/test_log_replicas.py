@@ -1,16 +1,16 @@
 """Which nodes are asked to sync an entry, and which must, when machines fail."""
 
 import asyncio
-import math
 
 import pytest
 
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.belief import ReplicaStanding
+from cubelake.catalog.log.holders import choose_holders
 from cubelake.catalog.log.log_replicas import LogReplicas
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
-from cubelake.config import NodeConfig, Settings
+from cubelake.config import MemberConfig, NodeConfig, Settings, SiteConfig
 from cubelake.errors import Unavailable
 from cubelake.flow.hedging import HedgeBudget
 from cubelake.gateway.writing.deposits import permit
@@ -19,120 +19,140 @@ from cubelake.membership.nodes import Nodes
 from cubelake.membership.register import Enrolled
 from cubelake.transport import Credentials, Peer
 
-SILENCE = 0.01
+SEVEN = "a1 b1 c1 d1 e1 f1 g1"
 
 
-@pytest.mark.parametrize("lost", [True, False], ids=["lost", "slow"])
-def test_the_nodes_of_one_machine_are_not_awaited_one_after_another(monkeypatch, lost):
-    credentials, settings, asked = Credentials(b"secret"), Settings(silence=SILENCE), []
-    nodes = Nodes("kestrel", credentials, settings, background=None)
-    nodes.log_copies, nodes.log_quorum = 3, 2
-    for machine in "abcd":
-        for disk in range(9):
-            section = NodeConfig(
-                name=f"{machine}{disk}", host="127.0.0.1", port=1, data="", domain=machine
-            )
-            nodes.add(section).up = True
-
-    async def call(peer, *_):
-        asked.append(peer.name)
-        if peer.name.startswith("a"):
-            await asyncio.sleep(2 * SILENCE)
-            for disk in range(9 * lost):
-                nodes.all[f"a{disk}"].close()
-            raise Unavailable("no answer")
-
-    monkeypatch.setattr(Peer, "call", call)
-    for index in (1, 2):
-        asyncio.run(
-            LogReplicas(nodes, lambda: View(State())).save_entry(1, Mark(index - 1, 0), b"entry")
-        )
-    assert asked == ["a0", "b0", "c0", "d0", "b0", "c0", "d0"]
-
-
-def test_a_hung_node_gets_a_stand_in_and_is_then_avoided(monkeypatch):
-    nodes, asked = Nodes("kestrel", Credentials(b"secret"), Settings(), background=None), []
-    nodes.log_copies, nodes.log_quorum = 3, 2
-    for name in "abcd":
-        nodes.add(NodeConfig(name=name, host="127.0.0.1", port=1, data="")).up = True
-
-    async def call(peer, *_):
-        asked.append(peer.name)
-        if peer.name == "a":
-            await asyncio.Event().wait()
-
-    monkeypatch.setattr(Peer, "call", call)
-    for index in (1, 2):
-        asyncio.run(
-            LogReplicas(nodes, lambda: View(State())).save_entry(1, Mark(index - 1, 0), b"entry")
-        )
-    assert asked == ["a", "b", "c", "d", "b", "c", "d"]
-
-
-def site_of(names, down="", retired=""):
-    """A node's first letter is its machine. Those that are down have been so for long."""
+def site_of(names, down="", holders="", retired=""):
+    """A node's first letter is its machine."""
     nodes, state = Nodes("kestrel", Credentials(b"secret"), Settings(), background=None), State()
     nodes.log_copies, nodes.log_quorum = 3, 2
     for name in names.split():
-        node = nodes.add(NodeConfig(name=name, host="127.0.0.1", port=1, data="", domain=name[0]))
-        node.up, node.heard = name not in down.split(), -math.inf
+        node = nodes.add(NodeConfig(name=name, host=name[0], port=1, data="", domain=name[0]))
+        node.up = name not in down.split()
         node.tried.set()
+    state.tables.log_holders = tuple(holders.split())
     state.tables.retired = frozenset(retired.split())
     return LogReplicas(nodes, lambda: View(state)), state
 
 
-@pytest.mark.parametrize(
-    ("names", "down", "retired", "outcome"),
-    [
-        ("a1 a2 a3 b1 c1", "c1", "", "a1 b1 a2"),
-        ("a1 a2 a3 b1 c1", "b1 c1", "", "waits for b1, c1"),
-        ("a1 a2 b1", "b1", "", "waits for b1"),
-        ("a1 a2 a3", "a3", "", "a1 a2"),
-        ("a1 b1 c1 d1", "", "a1", "b1 c1 d1"),
-        ("a1 b1 c1 d1", "b1 c1", "a1", "waits for b1, c1"),
-        ("a1 b1 c1", "", "a1", "a1 b1 c1"),  # The config has shrunk.
-    ],
-)
-def test_an_entry_needs_two_machines_that_are_not_retired(
-    monkeypatch, names, down, retired, outcome
-):
-    asked = []
+@pytest.fixture
+def asked(monkeypatch):
+    """The nodes that are called. Those of machine h hang."""
+    names = []
 
     async def call(peer, *_):
-        asked.append(peer.name)
+        names.append(peer.name)
+        if peer.name.startswith("h"):
+            await asyncio.Event().wait()
+        return bytes(16)
 
     monkeypatch.setattr(Peer, "call", call)
-    saving = site_of(names, down, retired)[0].save_entry(1, Mark(0, 0), b"entry")
+    monkeypatch.setattr(Peer, "ask", call)
+    return names
+
+
+def save(log_replicas):
+    asyncio.run(asyncio.wait_for(log_replicas.save_entry(1, Mark(0, 0), b"entry"), 60))
+
+
+@pytest.mark.parametrize(
+    ("site", "outcome"),
+    [
+        ({"names": "a1 a2 a3 b1 c1", "down": "c1"}, "a1 b1 a2 a3"),
+        ({"names": "a1 a2 a3 b1 c1", "down": "b1 c1"}, "waits for b1, c1"),
+        ({"names": "a1 a2 b1", "down": "b1"}, "waits for b1"),
+        ({"names": "a1 a2 a3", "down": "a3"}, "a1 a2"),
+        ({"names": SEVEN}, "a1 b1 c1 d1 e1"),
+        ({"names": SEVEN, "holders": "b1 f1 g1"}, "b1 f1 g1"),
+        ({"names": SEVEN, "holders": SEVEN}, SEVEN),
+        ({"names": SEVEN, "holders": "b1 f1 g1", "down": "b1 f1"}, "waits for b1, f1"),
+        # The config has shrunk.
+        ({"names": "a1 b1 c1", "holders": "b1 c1 d1"}, "b1 c1"),
+        ({"names": "a1 b1 c1", "holders": "c1 d1 e1"}, "a1 b1 c1"),
+        # Gateways of format 4 rely on these.
+        ({"names": "a1 b1 c1 d1", "retired": "a1"}, "b1 c1 d1"),
+        ({"names": "a1 b1 c1 d1", "retired": "a1", "down": "b1 c1"}, "waits for b1, c1"),
+        ({"names": "a1 b1 c1", "retired": "a1"}, "a1 b1 c1"),
+    ],
+)
+def test_an_entry_goes_to_holders_only_and_needs_two_machines(asked, site, outcome):
+    log_replicas, _ = site_of(**site)
     if outcome.startswith("waits"):
         with pytest.raises(Unavailable, match=f"{outcome}$"):
-            asyncio.run(saving)
+            save(log_replicas)
     else:
-        asyncio.run(saving)
+        save(log_replicas)
         assert asked == outcome.split()
 
 
+def test_the_holders_of_a_hung_machine_are_awaited_together_and_only_once(monkeypatch, asked):
+    log_replicas, _ = site_of("h1 h2 b1 c1 d1")
+    save(log_replicas)
+    assert [node.name for node in log_replicas.holders() if node.is_overdue] == ["h1", "h2"]
+    monkeypatch.setattr("cubelake.catalog.log.log_replicas.lag_limit", lambda _: 3600)
+    save(log_replicas)
+
+
+def doubt_without(silent, names=SEVEN, has_disk_of={}):  # noqa: B006
+    """After a power cut of a site whose holders were a1, b1 and c1."""
+    log_replicas, state = site_of(names, silent, holders="a1 b1 c1")
+    state.tables.disks = {name: Enrolled(name, name, 1) for name in SEVEN.split()}
+    standings = [
+        ReplicaStanding(name, name[0], False)
+        if name in silent
+        else ReplicaStanding(name, name[0], True, logged=9, serial=has_disk_of.get(name, name))
+        for name in names.split()
+    ]
+    return log_replicas.doubt(standings, state) or ""
+
+
+def test_only_holders_are_awaited():
+    assert not doubt_without("d1 e1 f1 g1")
+    assert "waits for c1," in doubt_without("c1 d1")
+
+
+def test_any_node_is_awaited_once_a_holders_disk_has_changed_places():
+    assert "waits for d1," in doubt_without("d1", has_disk_of={"a1": "d1"})
+    assert not doubt_without("d1", has_disk_of={"e1": "d1"})
+
+
+def test_a_new_name_is_awaited_if_a_holders_has_left_the_config():
+    assert "waits for x1," in doubt_without("x1 d1", SEVEN.replace("a1", "x1"))
+    assert not doubt_without("d1", SEVEN.replace("a1", ""))
+    assert not doubt_without("x1", f"{SEVEN} x1")
+
+
+def chosen(names, present="", unfit="", log="", store=""):
+    members = [
+        MemberConfig(name=host, host=host, port=1, peer_port=2, control_port=3, data="")
+        for host in store.split()
+    ]
+    site = SiteConfig(gateways=[], nodes=[], members=members, log=log.split())
+    nodes = [*site_of(names)[0]._nodes.all.values()]
+    return " ".join(choose_holders(site, nodes, present.split(), lambda n: n.name not in unfit))
+
+
 @pytest.mark.parametrize(
-    ("names", "down", "retired", "wanted"),
+    ("site", "holders"),
     [
-        ("a1 b1 c1", "a1", "", ""),
-        ("a1 a2 b1 c1", "a1 a2", "", "a1"),
-        ("a1 b1 c1 d1 e1", "a1 b1", "", "a1 b1"),
-        ("a1 b1 c1 d1", "a1 d1", "d1", "d1"),
-        ("a1 b1 c1 d1", "", "d1", ""),
+        ({"names": SEVEN, "store": "e f g"}, "a1 b1 e1 f1 g1"),
+        ({"names": SEVEN, "present": "c1 d1 e1 f1 g1"}, "c1 d1 e1 f1 g1"),
+        ({"names": SEVEN, "present": "c1 d1 e1 f1 g1", "unfit": "a1 d1"}, "b1 c1 e1 f1 g1"),
+        ({"names": "a1 a2 a3 b1 b2 b3 c1 c2 c3"}, "a1 a2 b1 b2 c1"),
+        ({"names": f"{SEVEN} g2", "log": "b f g2"}, "b1 f1 g2"),
+        ({"names": SEVEN, "log": "b f g", "unfit": "f1"}, "a1 b1 g1"),
+        # Three machines are kept, so that one more can fail.
+        ({"names": "a1 b1 c1", "unfit": "a1"}, "a1 b1 c1"),
+        ({"names": "a1 a2 b1 c1", "present": "a2 b1 c1", "unfit": "a1 a2"}, "a2 b1 c1"),
+        ({"names": "a1 b1 c1 d1 e1", "unfit": "a1 b1"}, "c1 d1 e1"),
+        ({"names": "a1 b1 c1 d1", "present": "b1 c1 d1", "unfit": "a1 d1"}, "b1 c1 d1"),
+        ({"names": "a1 a2 a3 b1 c1 d1", "log": "a1 a2 a3"}, "a1 a2 a3 b1 c1"),
+        ({"names": SEVEN, "log": "g"}, "a1 b1 g1"),
     ],
 )
-def test_silent_nodes_are_retired_while_three_machines_are_left(names, down, retired, wanted):
-    assert site_of(names, down, retired)[0].to_retire() == set(wanted.split())
-
-
-@pytest.mark.parametrize("serial", ["own", "retired"])
-def test_a_retired_node_is_awaited_if_disks_have_changed_places(serial):
-    log_replicas, state = site_of("a1 b1 c1 d1", "d1", "d1")
-    state.tables.disks = {"own": Enrolled("a1", "a1", 1), "retired": Enrolled("d1", "d1", 1)}
-    standings = [ReplicaStanding(name, name[0], True, logged=9) for name in ("b1", "c1")]
-    standings.append(ReplicaStanding("a1", "a", True, logged=9, serial=serial))
-    standings.append(ReplicaStanding("d1", "d", False))
-    assert (log_replicas.doubt(standings, state) is None) == (serial == "own")
+def test_which_holders_are_chosen_and_that_they_then_stay(site, holders):
+    assert chosen(**site) == holders
+    assert chosen(**site | {"present": holders}) == holders
 
 
 @pytest.mark.parametrize(("blank", "is_doubted"), [("d1", False), ("c1 d1", True)])
@@ -146,17 +166,11 @@ def test_a_rebuild_takes_no_blank_node_for_a_new_one(blank, is_doubted):
     assert bool(log_replicas.doubt_rebuild(standings, state)) == is_doubted
 
 
-def test_a_node_whose_heartbeat_is_late_is_asked_for_neither_an_entry_nor_a_permit(monkeypatch):
-    asked = []
-
-    async def call(peer, *_):
-        asked.append(peer.name)
-        return bytes(16)
-
-    monkeypatch.setattr(Peer, "call", call)
-    monkeypatch.setattr(Peer, "ask", call)
-    monkeypatch.setattr(NodeLink, "is_late", lambda node: node.name == "a1")
-    log_replicas, _ = site_of("a1 b1 c1 d1")
-    asyncio.run(log_replicas.save_entry(1, Mark(0, 0), b"entry"))
+def test_a_node_whose_heartbeat_is_late_holds_up_neither_an_entry_nor_a_permit(monkeypatch, asked):
+    monkeypatch.setattr(NodeLink, "is_late", lambda node: node.name == "h1")
+    monkeypatch.setattr("cubelake.catalog.log.log_replicas.lag_limit", lambda _: 3600)
+    log_replicas, _ = site_of("h1 b1 c1 d1")
+    save(log_replicas)
+    asked.clear()
     asyncio.run(permit([*log_replicas._nodes.all.values()], 1, HedgeBudget()))
-    assert asked == ["b1", "c1", "d1", "b1"]
+    assert asked == ["b1"]

@@ -10,7 +10,7 @@ import pytest
 
 from cubelake.catalog.log.log_replicas import Recovered
 from cubelake.catalog.log.replica import FRESH_FOR, Replica
-from cubelake.catalog.records import Drain, Retire
+from cubelake.catalog.records import Drain, NameHolders
 from cubelake.catalog.stores import sqlite
 from cubelake.catalog.stores.base import Checkpoint
 from cubelake.catalog.stores.sqlite import SqliteStore
@@ -423,12 +423,12 @@ def test_a_node_that_the_last_entry_takes_back_is_awaited(tmp_path):
     """The store is a copy from just before that entry was marked as committed."""
 
     async def main():
-        path, log_replicas = tmp_path / "catalog", LogReplicas(format=3)
+        path, log_replicas = tmp_path / "catalog", LogReplicas(format=5)
         async with gateway(path, log_replicas) as replica:
-            await replica.propose(Retire(["d"]))
-            await replica.propose(Retire([]))
+            await replica.propose(NameHolders([*"abc"]))
+            await replica.propose(NameHolders([*"abcd"]))
         set_back(path, "UPDATE state SET shown = shown - 1")
-        log_replicas.doubt = lambda _, state, **__: None if state.tables.retired else "awaits d"
+        log_replicas.doubt = lambda _, state: "d" in state.tables.log_holders and "awaits d"
         async with gateway(path, log_replicas, wait=2) as replica:
             with pytest.raises(Unavailable, match="awaits d"):
                 await replica.sync()

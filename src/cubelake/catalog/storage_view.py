@@ -67,8 +67,13 @@ class StorageView:
 
     @property
     def retired(self) -> Set[str]:
-        """The nodes that are given no entries of the log."""
+        """The nodes that an earlier release has left out of the log."""
         return self._tables.retired
+
+    @property
+    def log_holders(self) -> tuple[str, ...]:
+        """The nodes that the catalog names to hold its log. None are named before format 5."""
+        return self._tables.log_holders
 
     @property
     def clock(self) -> ClockNote | None:

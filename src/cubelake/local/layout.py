@@ -115,6 +115,7 @@ def _site(folder: Path, site: str, shape: Shape, before: SiteConfig | None) -> S
             for m in members
         ],
         copies=shape.copies or old.copies,
+        log=old.log,
     )
     if not config.members:
         config.sqlite = str(folder / "data" / f"{site}-catalog" / "catalog.sqlite")

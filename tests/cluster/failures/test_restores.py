@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 import cubelake
+from cubelake.config import save_config
 from cubelake.node.journal import Journal
 from tests.lake import Simulation, eventually, is_mended
 
@@ -14,6 +15,10 @@ ONE, TWO, THREE = (f"kestrel-node-{n}" for n in (1, 2, 3))
 
 def start_without(cluster, node):
     cluster.start(*[name for name in cluster.names() if name != node], wait=False)
+
+
+def holders(lake):
+    return set(lake.status()["catalog"]["log_holders"])
 
 
 def copy_aside(cluster):
@@ -98,7 +103,7 @@ def test_a_snapshot_that_keeps_inodes_is_not_believed_while_a_node_is_silent(mak
 
 
 def test_an_etcd_that_has_kept_running_is_believed_whichever_nodes_are_silent(make_cluster):
-    """The nodes alone leave doubt: one is dead and cannot be retired, and one has restarted."""
+    """The nodes alone leave doubt: one is dead and cannot be replaced, and one has restarted."""
     cluster = make_cluster(catalog="etcd", gateways=1)
     lake = cluster.connect()
     lake.ingest(RUN.steps([0]), stream="run")
@@ -116,8 +121,7 @@ def test_a_site_starts_and_rebuilds_its_catalog_without_nodes_that_are_long_gone
     lake = cluster.connect()
     lake.ingest(RUN.steps([0]), stream="run")
     cluster.kill(ONE, TWO)
-    log = cluster.folder / "logs" / "kestrel-gateway-1.log"
-    eventually(lambda: f"log: {ONE}, {TWO}" in log.read_text())
+    eventually(lambda: not {ONE, TWO} & holders(lake))
     eventually(lambda: lake.status()["missing_copies"] == 0)
     for day, loses_catalog in (1, False), (2, True):
         cluster.kill(*cluster.names())
@@ -127,7 +131,32 @@ def test_a_site_starts_and_rebuilds_its_catalog_without_nodes_that_are_long_gone
         assert lake.ingest(RUN.steps([day]), stream="run").steps[0].sequence == day + 1
     RUN.check_readable(lake, range(3))
     cluster.start(ONE, TWO)
-    eventually(lambda: "log: no node" in log.read_text())
+    eventually(lambda: {ONE, TWO} <= holders(lake))
+
+
+@pytest.mark.parametrize("catalog", ["embedded", "etcd"])
+def test_after_a_power_cut_a_site_needs_only_the_holders_of_its_log(make_cluster, run_cli, catalog):
+    cluster = make_cluster(catalog=catalog, nodes=6, gateways=1)
+    lake, nodes = cluster.connect(), cluster.names(role="node")
+    lake.ingest(RUN.steps([0]), stream="run")
+    eventually(lambda: holders(lake) == set(nodes[:5]))
+    cluster.kill(*cluster.names())
+    cluster.start(*(name for name in cluster.names() if name != nodes[5]))
+    assert lake.ingest(RUN.steps([1]), stream="run").steps[0].sequence == 2
+
+    cluster.start(nodes[5])
+    config = cluster.config
+    config.sites["kestrel"].log = nodes[3:]
+    save_config(config, cluster.config_path)
+    cluster.reload()
+    eventually(lambda: holders(lake) == set(nodes[3:]) and is_mended(lake))
+    assert f"log:     {', '.join(nodes[3:])}\n" in run_cli("status", cluster).stdout
+    cluster.kill(*cluster.names())
+    for store in (cluster.folder / "data").glob("kestrel-catalog*"):
+        shutil.rmtree(store)
+    cluster.start(*(name for name in cluster.names() if name != ONE))
+    assert lake.ingest(RUN.steps([2]), stream="run").steps[0].sequence == 3
+    RUN.check_readable(lake, range(3))
 
 
 def test_subscribers_and_a_returning_disk_notice_that_the_site_was_restored(make_cluster):

@@ -1,8 +1,9 @@
 """Whether enough nodes have answered to rule out an acknowledged entry past the store's. No I/O.
 
 Suppose that the store is an older copy. The first entry that it lacks was synced on a quorum of
-the nodes that, by the store's own last entry, were not retired. So nothing is missing if those of
-them that cannot vouch for the log are too few to be a quorum.
+the holders that the store's own last entry leaves named. So nothing is missing if all of those
+answer, or if the ones that cannot vouch for the log are too few to be a quorum. If a quorum of
+them shows signs of a loss, that entry may be gone and may have named any node, so all are awaited.
 
 A node vouches only if a gateway has told it since it started how far the log had come. Any other
 may have been set back together with the store, and a snapshot of a disk leaves no sign of that.
@@ -25,10 +26,15 @@ class Quorum(NamedTuple):
     @classmethod
     def of(cls, copies: int, site: Iterable[InDomain]) -> "Quorum":
         """Asks for a domain for each copy, as far as the site has them."""
-        return cls(copies, min(copies, count_domains(site)))
+        domains: set[str] = set()
+        for node in site:
+            domains.add(node.domain)
+            if len(domains) == copies:
+                break
+        return cls(copies, len(domains))
 
     def is_met_by(self, nodes: Sequence[InDomain]) -> bool:
-        return len(nodes) >= self.nodes and count_domains(nodes) >= self.domains
+        return len(nodes) >= self.nodes and len({node.domain for node in nodes}) >= self.domains
 
 
 class ReplicaStanding(NamedTuple):
@@ -42,7 +48,7 @@ class ReplicaStanding(NamedTuple):
     confirmed: bool = False  # since it started, a gateway has told it how far the log had come
     blank: bool = False  # it has no records for a rebuild
     serial: str = ""  # of its disk
-    retired: bool = False
+    is_holder: bool = True
     served: int = 0  # an index that had been committed in its disk's history
 
     @property
@@ -51,27 +57,23 @@ class ReplicaStanding(NamedTuple):
         return self.up and (self.confirmed or (self.logged > 0 and not self.restored))
 
 
-def count_domains(nodes: Iterable[InDomain]) -> int:
-    return len({node.domain for node in nodes})
-
-
 def list_names(names: Sequence[str]) -> str:
     return ", ".join(names[:NAMES_SHOWN]) + (" and more" if names[NAMES_SHOWN:] else "")
 
 
 def doubt(nodes: Sequence[ReplicaStanding], quorum: Quorum) -> str | None:
     """Returns why the log may go further than the nodes that answer know, or None."""
-    members = [node for node in nodes if not node.retired]
-    unsure = [node for node in members if not node.confirmed]
+    holders = [node for node in nodes if node.is_holder]
+    unsure = [node for node in holders if not node.confirmed]
     if all(node.up for node in nodes) or not quorum.is_met_by(unsure):
         return None
-    silent = [node for node in members if not node.up]
+    silent = [node for node in holders if not node.up]
     awaited = list_names([node.name for node in silent or nodes if not node.up])
     waiting = f"it waits for {awaited}, which may hold later entries"
-    if quorum.is_met_by(unsound := [node for node in members if not node.sound]):
+    if quorum.is_met_by(unsound := [node for node in holders if not node.sound]):
         if restored := [node.name for node in unsound if node.restored]:
             return f"{waiting} than the restored disk of {restored[0]}"
-        sound = len(members) - len(unsound)
+        sound = len(holders) - len(unsound)
         return f"{waiting} than the {sound} nodes that answer with their records"
     return doubt_after_restart(waiting) if silent else None
 

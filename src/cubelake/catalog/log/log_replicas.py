@@ -4,28 +4,30 @@ import asyncio
 import contextlib
 from asyncio import FIRST_COMPLETED
 from collections import Counter, defaultdict
-from collections.abc import Callable, Container, Sequence
-from typing import Any, NamedTuple
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.belief import Quorum, ReplicaStanding, doubt, list_names
+from cubelake.catalog.log.holders import HOLDERS, choose_holders, holders_of
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.storage_view import StorageView
 from cubelake.catalog.stores.base import Checkpoint
+from cubelake.config import SiteConfig
 from cubelake.errors import Conflict, Unavailable
 from cubelake.flow.tasks import abandon
 from cubelake.layout.health import WAITED_FOR
 from cubelake.layout.placement import spread
 from cubelake.membership.belonging import FORKED
+from cubelake.membership.link import look_for_restarts
 from cubelake.membership.node_link import NodeLink, lag_limit
 from cubelake.membership.nodes import Nodes
 from cubelake.node.calls import JOURNAL_FAILED, DumpLog, LogDump, Recall, SaveLog, Trim
 
 SAVE_WAIT = 10.0
 DUMP_WAIT = 30.0
-ENTRIES_A_TURN = 4096  # then other nodes take over
 WAY_ON = "If the catalog and those records are lost for good, see `cubelake rescue`"
 WAY_ON_WITH_ROOM = (
     "If its file system is full, make room there, but remove nothing from the node's folder"
@@ -70,6 +72,20 @@ class LogReplicas:
         """The nodes that must have synced an entry before it is acknowledged."""
         return Quorum.of(self._nodes.log_quorum, self._nodes.all.values())
 
+    def holders(self, view: StorageView | None = None) -> list[NodeLink]:
+        """The nodes that may be given the entry after that view, by default this gateway's."""
+        return holders_of(view or self._view(), self._nodes.all, self._nodes.log_quorum)
+
+    def wanted_holders(self, site: SiteConfig) -> list[str]:
+        """Returns the names of the holders, once those that stay silent or leave are replaced."""
+        view = self._view()
+
+        def is_fit(node: NodeLink) -> bool:
+            may_return = node.name in view.log_holders and node.silent_for() < self._patience
+            return (node.up or may_return) and node.name not in view.draining
+
+        return choose_holders(site, list(self._nodes.all.values()), view.log_holders, is_fit)
+
     def highest(self) -> int:
         """An index that the store must have reached, unless it has lost entries."""
         heard = [node.vitals for node in self._nodes.up() if node.vitals]
@@ -91,8 +107,7 @@ class LogReplicas:
 
     def doubt(self, standings: Sequence[ReplicaStanding], state: State) -> str | None:
         """Returns a reason if the log may go further than both the state and those who answered."""
-        standings = self._with_retirements(standings, state)
-        reason = doubt(standings, self.quorum)
+        reason = doubt(self._mark_holders(standings, state), self.quorum)
         refused = [node for node in self._nodes.all.values() if node.refusal and node.reported]
         cause = "".join(f" {node.name} is not used: {node.refusal}." for node in refused[:1])
         for node in self._nodes.all.values():
@@ -104,23 +119,14 @@ class LogReplicas:
 
     def doubt_rebuild(self, standings: Sequence[ReplicaStanding], state: State) -> str | None:
         """As `doubt`, for a state that was made without the store, from the nodes' records."""
-        members = [one for one in self._with_retirements(standings, state) if not one.retired]
-        unheard = [one for one in members if one.blank or not one.up]
+        holders = [one for one in self._mark_holders(standings, state) if one.is_holder]
+        unheard = [one for one in holders if one.blank or not one.up]
         if self.quorum.is_met_by(unheard):
             return (
-                f"{len(members) - len(unheard)} nodes answer with their records, which is too few:"
+                f"{len(holders) - len(unheard)} nodes answer with their records, which is too few:"
                 f" it waits for those of {list_names([one.name for one in unheard])}. {WAY_ON}"
             )
         return self.doubt(standings, state)
-
-    def to_retire(self) -> frozenset[str]:
-        """The nodes that have stayed silent, as far as the log can spare them."""
-        retired, chosen = self._view().retired, frozenset[str]()
-        for node in sorted(self._nodes.all.values(), key=lambda node: node.name not in retired):
-            is_due = node.name in retired or node.silent_for() >= self._patience
-            if not node.up and is_due and self._can_spare(chosen | {node.name}):
-                chosen |= {node.name}
-        return chosen
 
     async def save_entry(self, generation: int, before: Mark, entry: bytes) -> None:
         """Raises Conflict if a node has another entry after that mark."""
@@ -230,92 +236,77 @@ class LogReplicas:
             served=vitals.history[0],
         )
 
-    def _with_retirements(
+    def _mark_holders(
         self, standings: Sequence[ReplicaStanding], state: State
     ) -> Sequence[ReplicaStanding]:
-        """Retirement goes by name, so it proves nothing once disks have changed places."""
-        disks, retired = state.tables.disks, state.tables.retired
-        moved = any(disks[one.serial].node != one.name for one in standings if one.serial in disks)
-        if moved or not self._can_spare(retired):
+        """Holders go by name, so a node that may have a holder's disk by now counts as one."""
+        disks, named = state.tables.disks, set(state.tables.log_holders)
+        holders = named.union(node.name for node in self.holders(StorageView(state)))
+        moves = [{one.name, disks[one.serial].node} for one in standings if one.serial in disks]
+        if any(len(move) > 1 and move & holders for move in moves):
             return standings
-        return [one._replace(retired=one.name in retired) for one in standings]
-
-    def _can_spare(self, names: Container[str]) -> bool:
-        """Whether the other nodes would still be a quorum if one more of them failed."""
-        nodes = self._nodes.all.values()
-        others = [node for node in nodes if node.name not in names]
-        return Quorum.of(self._nodes.log_quorum + 1, nodes).is_met_by(others)
-
-    def _members(self) -> list[NodeLink]:
-        """The nodes that may be given entries. If the config has shrunk, all may be needed."""
-        retired = self._view().retired
-        retired = retired if retired and self._can_spare(retired) else frozenset()
-        return [node for node in self._nodes.all.values() if node.name not in retired]
+        if named - self._nodes.all.keys():  # It may only have been renamed.
+            known = {disk.node for disk in disks.values()}
+            holders |= {one.name for one in standings if not one.up and one.name not in known}
+        return [one._replace(is_holder=one.name in holders) for one in standings]
 
     async def _spread(self, call: SaveLog, body: bytes) -> None:
-        """Syncs it on `log_copies` nodes, or all that answer, but at least the quorum.
+        """Syncs it on every holder that answers, and at least on a quorum.
 
-        A node that lags far behind the fastest gets a stand-in, so a hung disk holds up no commit.
+        Once `log_copies` of them have it, one that lags is left behind, so a hung disk holds up
+        no commit.
         """
         call = replace(call, claim=self._nodes.claim)  # A later one is for a log that is read anew.
-        await self._nodes.recheck()
-        wanted = self._nodes.log_copies
-        candidates = self._in_turn(call.index // ENTRIES_A_TURN)
+        await self._look_for_holders()
         saved: list[NodeLink] = []
-        prompt: list[NodeLink] = []  # asked, and not yet overdue
-        running: dict[asyncio.Future[Any], NodeLink] = {}
         finishes: list[float] = []
+        running = {
+            asyncio.ensure_future(node.race(node.log.call(call, [body], SAVE_WAIT), finishes)): node
+            for node in self._recipients()
+        }
         try:
-            while len(saved) < wanted:
-                counted, best = saved + prompt, self._best_first(candidates)
-                chosen = spread(best, counted, wanted - len(counted))
-                for node in chosen:
-                    saving = node.race(node.log.call(call, [body], SAVE_WAIT), finishes)
-                    running[asyncio.ensure_future(saving)] = node
-                    candidates.remove(node)
-                    prompt.append(node)
-                if not running:
+            while running:
+                is_enough = self._is_enough(saved)
+                if is_enough and all(map(_lags, running.values())):
                     break
-                delay = lag_limit(finishes[0]) if finishes and prompt else None
+                delay = lag_limit(finishes[0]) if is_enough else None
                 done, _ = await asyncio.wait(running, timeout=delay, return_when=FIRST_COMPLETED)
                 for task in [task for task in running if task in done]:
                     node, error = running.pop(task), task.exception()
                     if isinstance(error, Conflict):
                         raise error
                     saved += [] if error else [node]
-                for node in () if done else prompt:
+                for node in () if done else running.values():
                     node.note_overdue()
-                prompt = [node for node in prompt if done and node in running.values()]
         finally:
             abandon(running)
         self._require_quorum(saved)
 
+    def _is_enough(self, nodes: list[NodeLink]) -> bool:
+        return len(nodes) >= self._nodes.log_copies and self.quorum.is_met_by(nodes)
+
+    async def _look_for_holders(self) -> None:
+        """Before settling for fewer copies, looks for one that started since its last heartbeat."""
+        holders = self.holders()
+        if not self._is_enough([node for node in holders if node.up]):
+            await look_for_restarts(holders)
+
+    def _recipients(self) -> list[NodeLink]:
+        """The holders that answer. While every node is one, only a few of them are asked."""
+        answering = sorted((node for node in self.holders() if node.up), key=_lags)
+        return spread(answering, [], max(HOLDERS, len(self._view().log_holders)))
+
     def _require_quorum(self, saved: list[NodeLink]) -> None:
         if not (quorum := self.quorum).is_met_by(saved):
-            others = [node.name for node in self._members() if node not in saved]
+            others = [node.name for node in self.holders() if node not in saved]
             raise Unavailable(
                 f"only {len(saved)} nodes could sync the change, which needs {quorum.nodes} in"
                 f" {quorum.domains} failure domains: it waits for {list_names(others)}"
             )
 
-    def _in_turn(self, turn: int) -> list[NodeLink]:
-        nodes = [node for node in self._members() if node.up]
-        start = turn % max(len(nodes), 1)
-        return nodes[start:] + nodes[:start]
 
-    def _best_first(self, candidates: list[NodeLink]) -> list[NodeLink]:
-        """Nodes of one machine fail or slow down together, and each would cost its own wait."""
-        slow = {node.domain for node in self._nodes.all.values() if node.lag}
-        draining = self._view().draining  # about to leave, with whatever only they have logged
-        return sorted(
-            (node for node in candidates if node.up),
-            key=lambda node: (
-                node.name in draining,
-                node.is_overdue or node.is_late(),
-                node.domain in slow,
-                node.lag,
-            ),
-        )
+def _lags(node: NodeLink) -> bool:
+    return node.is_overdue or node.is_late() or node.lag > 0
 
 
 def longest_history(dumps: list[LogDump]) -> LogHistory:

@@ -22,9 +22,10 @@ async def _give_nodes_a_checkpoint(catalog: Replica) -> None:
         return  # A catalog that is lost may move too.
     await catalog.checkpoint()
     await catalog.log_replicas.refresh()
-    standings = await catalog.log_replicas.hear()
+    holders = {node.name for node in catalog.log_replicas.holders()}
+    standings = [one for one in await catalog.log_replicas.hear() if one.name in holders]
     if lacking := [one.name for one in standings if one.blank or not one.up]:
         raise Conflict(
-            f"a catalog moves only while all nodes answer, and it waits for {list_names(lacking)}."
-            " Bring them back, or take them out of the site first"
+            "a catalog moves only while all holders of its log answer, and it waits for"
+            f" {list_names(lacking)}. Bring them back, or take them out of the site first"
         )

@@ -157,7 +157,7 @@ class Replica:
         if self._is_failing or not self.ready:
             raise self._unavailable()
         if self.tenure:
-            self.tenure.require_current()
+            self.tenure.require_current(self.log_replicas.holders())
 
     def _unavailable(self) -> Unavailable:
         return Unavailable(f"the site's catalog is not available: {self.trouble}")
@@ -205,7 +205,8 @@ class Replica:
         state, page = self.state, self.store.glance() if is_usable else None
         settled = Page(state.generation, state.index, state.index, self.checkpointed)
         sound = state.generation != self._refuted and self.log_replicas.highest() <= state.index
-        return sound and page == settled and (not self.tenure or self.tenure.is_current())
+        has_lease = not self.tenure or self.tenure.is_current(self.log_replicas.holders())
+        return sound and page == settled and has_lease
 
     async def propose(self, record: Record) -> int:
         """The record's outcome, once committed. After Unavailable it may still take effect."""
@@ -434,7 +435,7 @@ class Replica:
             # formats 1 to 3 only once it is migrated. One entry does both.
             if _is_open(state):
                 if self.tenure:
-                    self.tenure.require_current()
+                    self.tenure.require_current(self.log_replicas.holders())
                 return page
             await self._anchor(state, page)
 
@@ -463,7 +464,7 @@ class Replica:
         await self._finish_pending(page)  # An old copy may predate its commit.
         if self.state is not state or state.index < page.head:
             return False
-        self._require_no_doubt(state, standings)  # That entry may have taken a retired node back.
+        self._require_no_doubt(state, standings)  # That entry may have named other holders.
         self.log_replicas.refuse_forked(standings, state)
         if self.creation:
             self.creation.remove()

@@ -2,8 +2,8 @@
 
 Heartbeats carry a claim on behalf of a store. A node keeps the highest that it has seen, and takes
 no entry under a lower one. So a store that takes over ends the old one's changes before it reads
-the nodes' log. The old one's reads end too: a gateway answers only while some node has lately
-accepted its claim, and nodes take the new store's first entry only once that time has passed.
+the nodes' log. The old one's reads end too: a gateway answers only while a holder of the log
+has lately accepted its claim, and nodes take the new store's first entry only after that time.
 
 Only `cubelake catalog move` lets an empty store take over. A config that merely names one does not.
 """
@@ -13,6 +13,7 @@ from collections.abc import Awaitable, Callable
 
 from cubelake.config import LakeConfig
 from cubelake.errors import Unavailable
+from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.node.calls import StoreClaim
 from cubelake.runtime import runtime
@@ -36,18 +37,18 @@ class Tenure:
         highest = self._highest()
         return bool(self._successor or (highest and highest.outranks(self._nodes.claim)))
 
-    def is_current(self) -> bool:
+    def is_current(self, holders: list[NodeLink]) -> bool:
         """Whether no other store can have acknowledged a change by now."""
         since = runtime().monotonic() - self._lease
-        heard = any(node.heard - node.round_trip > since for node in self._nodes.up())
+        heard = any(node.up and node.heard - node.round_trip > since for node in holders)
         return heard and not self.is_contested()
 
-    def require_current(self) -> None:
-        if not self.is_current():
+    def require_current(self, holders: list[NodeLink]) -> None:
+        if not self.is_current(holders):
             self._require_no_successor()
             refused = [node for node in self._nodes.all.values() if node.refusal]
             cause = "".join(f". {node.name} is not used: {node.refusal}" for node in refused[:1])
-            raise Unavailable(f"none of the site's nodes answers this gateway{cause}")
+            raise Unavailable(f"none of the site's nodes with the log answers this gateway{cause}")
         self._has_held = True
 
     async def secure(self, is_filled: IsFilled) -> None:

@@ -184,7 +184,7 @@ async def install(store: LogStore, findings: Findings, now: float, spared_until:
     lost_from, state.index = state.index + 1, max(state.index, findings.known) + LEAP
     state.tables.eras.append(Era(lost_from, new_era()))
     state.tables.rescued = state.index  # A node that returns with lost entries is no stranger.
-    state.tables.retired = frozenset()  # They may be the only nodes that are left.
+    rules.apply(state, records.NameHolders([]))  # They may be the nodes that were lost.
     if not findings.whole:
         _allow_for_lost_entries(state, findings.held, findings.stripes)
         _spare_steps(findings, now, spared_until)

@@ -133,6 +133,7 @@ class Reporter:
             members=members,
             format=self._catalog.format,
             lake=view.lake or None,
+            log_holders=[node.name for node in self._catalog.log_replicas.holders()],
             streams_to_reread=len(view.unread),
             upgrade_waits_for=upgrade_waits_for(self._catalog, self._nodes, self._gateways),
             trouble=None if available else self._catalog.trouble,

@@ -35,6 +35,7 @@ class SiteHosts(Section):
     # etcd's members. An empty list means a SQLite file, and if it is left out they are chosen.
     catalog: list[Word | Host] | None = None
     copies: Annotated[int, Meta(ge=1)] = 3
+    log: list[Word] = []  # as in SiteConfig
 
 
 class Description(Section):

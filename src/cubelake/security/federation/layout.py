@@ -53,6 +53,7 @@ def lay_out(description: Description, earlier: dict[str, SiteConfig]) -> LakeCon
     for name, count in Counter(process.name for process in config.processes()).items():
         if count > 1:
             raise BadRequest(f"{count} processes are named {name!r}")
+    config.check_log()
     return config
 
 
@@ -86,6 +87,7 @@ class _Planner:
             members=members,
             sqlite=None if members else f"{self._description.data}/{name}-catalog.sqlite",
             copies=site.copies,
+            log=site.log,
         )
 
     def _place(self, kind: type, site: str, role: str, entries: list[str | Host]) -> list:

@@ -15,8 +15,12 @@ class Checkpointer:
         self.owed = 0
         self._catalog, self._nodes = catalog, nodes
         self._last_bytes, self._rests_until = 0, 0.0
+        self._holders: tuple[str, ...] = ()
 
     async def take_if_due(self) -> None:
+        if self._holders != self._catalog.view.log_holders:  # A new one lacks the earlier entries.
+            self._holders = self._catalog.view.log_holders
+            self.owed += 1
         catalog, began, owed = self._catalog, runtime().monotonic(), self.owed
         routine = began > self._rests_until and (
             self._nodes.blank()  # It missed the last checkpoint's notice.

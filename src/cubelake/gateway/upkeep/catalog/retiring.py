@@ -1,21 +1,18 @@
-"""Retires nodes that stay silent from the catalog's log, and takes them back when they answer.
-
-A retired node is given no entries. So a starting gateway need not wait for it: see log/belief.py.
-"""
+"""Names the holders of the catalog's log, and replaces those that stay silent or are leaving."""
 
 import logging
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import Retire
+from cubelake.catalog.records import NameHolders
 from cubelake.membership.gateways import Gateways
 
 log = logging.getLogger(__name__)
 
 
 async def retire_silent_nodes(catalog: Replica, gateways: Gateways) -> None:
-    if not (catalog.ready and gateways.leads()):
+    if not (catalog.ready and catalog.format >= 5 and gateways.leads()):
         return
-    wanted = catalog.log_replicas.to_retire()
-    if wanted != catalog.view.retired and gateways.siblings_agree():
-        await catalog.propose(Retire(sorted(wanted)))
-        log.info("retired from the catalog's log: %s", ", ".join(sorted(wanted)) or "no node")
+    wanted = catalog.log_replicas.wanted_holders(gateways.config.sites[gateways.site])
+    if wanted != list(catalog.view.log_holders) and gateways.siblings_agree():
+        await catalog.propose(NameHolders(wanted))
+        log.info("the catalog's log is now held by %s", ", ".join(wanted))

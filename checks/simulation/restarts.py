@@ -1,0 +1,203 @@
+"""One site loses its power, and starts with disks that are dead, emptied, set back or swapped.
+
+One holder of the log keeps its disk, though it may be among the dead. All else may be harmed.
+The site must never go on without an acknowledged step, and must not wait without cause.
+"""
+
+import contextlib
+import logging
+import random
+import tempfile
+import threading
+import time
+from collections import Counter
+from pathlib import Path
+
+import numpy as np
+
+from checks.promises.faults import disks
+from checks.promises.health import await_no_complaint
+from checks.promises.record import Key, date_text
+from checks.promises.workload.fields import PARAMS, SHARED_KEYS, make_field
+from checks.simulation.forks import Outcome
+from checks.simulation.machine.scheduler import Process, Thread, world
+from checks.simulation.rig import SimulatedRig
+from checks.simulation.run import collect_garbage
+from checks.simulation.servers import Logs
+from checks.simulation.waits import POINT
+from cubelake import CubelakeError
+from cubelake.catalog.stores.sqlite import SqliteStore
+from cubelake.config import save_config
+from cubelake.grib import codes
+
+log = logging.getLogger(__name__)
+SITE = "orca"
+REPAIR_AFTER = 6.0  # seconds, after which a silent holder is replaced too
+SERVES_WITHIN = 40.0  # seconds from its start
+
+
+class Trial:
+    def __init__(self, rig: SimulatedRig, seed: int) -> None:
+        self.story: list[str] = []
+        self.broken: list[str] = []
+        self.faults = Counter[str]()
+        self._rig, self._dice = rig, random.Random(f"{seed}/restart")
+        self._first_cells: list[float] = []  # of each acknowledged step
+        self._holders: list[set[str]] = []  # each set that status has shown since the snapshot
+
+    def run(self) -> None:
+        self._start_site()
+        is_cut = threading.Event()
+        writer = threading.Thread(target=self._write_until, args=[is_cut])
+        writer.start()
+        time.sleep(2)
+        self._take_snapshots()
+        stopped = self._disturb()
+        is_cut.set()
+        for name in filter(self._rig.cluster.pid, self._rig.cluster.names()):
+            self._rig.servers.cut_power(name)
+        writer.join()
+        self._restart(stopped)
+
+    def _start_site(self) -> None:
+        rig, dice = self._rig, self._dice
+        machines, disks_each = dice.choice([(6, 1), (8, 1), (3, 3), (6, 2)])
+        shape = {"sites": [SITE], "nodes": machines * disks_each, "gateways": 2}
+        config = rig.cluster.configure(**shape, settings={"repair_after": REPAIR_AFTER}).config
+        for number, node in enumerate(config.sites[SITE].nodes):
+            node.host = node.domain = f"127.0.0.{number // disks_each + 1}"
+        save_config(config, rig.cluster.config_path)
+        self.story.append(f"{machines} machines of {disks_each} disks")
+        rig.up()
+        time.sleep(2)
+        assert not await_no_complaint(lambda: rig.complaint(SITE, repaired=True))
+        self._nodes = rig.cluster.names(SITE, "node")
+        self._store = Path(config.sites[SITE].sqlite or "").parent
+
+    def _take_snapshots(self) -> None:
+        self._note_holders()
+        self._rig.cluster.pause(*self._rig.cluster.names())
+        for folder in (self._store, *map(self._rig.cluster.data, self._nodes)):
+            self._rig.snapshot(folder, self._backup(folder))
+        self._rig.cluster.resume(*self._rig.cluster.names())
+
+    def _disturb(self) -> list[str]:
+        """Stops some holders, or has others named, while the writer goes on."""
+        rig, dice = self._rig, self._dice
+        stopped = self._draw("stopped before", sorted(self._holders[0]), [0, 0, 1, 2, 3])
+        rig.cluster.kill(*stopped)
+        if wishes := self._draw("named in the config", self._nodes, [0, 0, 3]):
+            config = rig.cluster.config
+            config.sites[SITE].log = wishes
+            save_config(config, rig.cluster.config_path)
+            rig.reload(SITE)
+        for _ in range(dice.choice([5, 20, 100])):
+            time.sleep(0.1)
+            self._note_holders()
+        return stopped
+
+    def _restart(self, stopped: list[str]) -> None:
+        rig, dice = self._rig, self._dice
+        holders = set[str]().union(*self._holders)
+        witnesses = {dice.choice(sorted(some - set(stopped))) for some in self._holders}
+        others = [name for name in self._nodes if name not in witnesses]
+        self.story.append(f"holders {[*map(sorted, self._holders)]}, spared {sorted(witnesses)}")
+        if self._draw("store set back", ["the store"], [0, 1]):
+            rig.roll_back(self._backup(self._store), self._store)
+        elif self._draw("store lost", ["the store"], [0, 0, 1]):
+            disks.wipe(self._store)
+        set_back = self._draw("set back", others, [0, 1, 3, len(others), len(others)])
+        for folder in map(rig.disk, set_back):
+            rig.roll_back(self._backup(folder), folder)
+        emptied = self._draw("emptied", others, [0, 0, 1, 2])
+        for name in emptied:
+            disks.wipe(rig.disk(name))
+        aims = dice.choice([self._nodes, sorted(witnesses), sorted({*self._nodes} - holders)])
+        dead = self._draw("dead", aims, [1, 1, 2])
+        if swapped := self._draw("swapped with a dead one", others if dead else [], [0, 0, 0, 1]):
+            folders = list(map(rig.disk, sorted({dead[0], *swapped})))
+            disks.rotate(folders, spare=self._backup(Path("spare")))
+            dead[0] = swapped[0]
+
+        rig.start(*(name for name in rig.cluster.names() if name not in dead))
+        is_whole = len(holders.intersection(emptied)) < 2
+        self._try_a_step(must_serve=is_whole and holders.isdisjoint(dead) and not swapped)
+        rig.start(*dead)
+        self._try_a_step(must_serve=is_whole and not (swapped and len(emptied) > 1))
+        if len({*set_back, *emptied}) < 2 and (complaint := await_no_complaint(self._read_all)):
+            self._fail("an acknowledged step cannot be read", complaint)
+
+    def _try_a_step(self, *, must_serve: bool) -> None:
+        give_up = time.monotonic() + SERVES_WITHIN
+        while (refusal := self._write()) and time.monotonic() < give_up:
+            time.sleep(1)
+        self.story.append(f"it waits: {refusal}" if refusal else "it serves")
+        self.faults["starts that wait" if refusal else "starts that serve"] += 1
+        if refusal and must_serve:
+            self._fail("the site waits without cause", refusal)
+
+    def _write_until(self, is_cut: threading.Event) -> None:
+        while not is_cut.is_set():
+            self._write()
+            time.sleep(0.1)
+
+    def _write(self) -> str | None:
+        """Sends the next step. Returns why it was refused, if it was."""
+        day = len(self._first_cells)
+        key = Key(generation=1, realization=1, param=PARAMS[0], day=day)
+        field = make_field("0001", key, "regular", "grid_simple", np.random.default_rng(day))
+        try:
+            sequence = self._rig.lakes[SITE].ingest([field]).steps[0].sequence
+        except CubelakeError as error:
+            return str(error)
+        self._first_cells.append(codes.decode(field)[0])
+        if sequence != day + 1:
+            self._fail("an acknowledged step is lost", f"step {day + 1} got sequence {sequence}")
+        return None
+
+    def _read_all(self) -> str | None:
+        dates = f"{date_text(0)}/to/{date_text(len(self._first_cells) - 1)}"
+        request = SHARED_KEYS | {"expver": "0001", "param": PARAMS[0], "date": dates}
+        try:
+            [series] = self._rig.lakes[SITE].extract(request, feature=POINT).series()
+        except CubelakeError as error:
+            return str(error)
+        if not np.array_equal(series.values.ravel(), self._first_cells, equal_nan=True):
+            self._fail("a value is wrong", dates)
+        return None
+
+    def _note_holders(self) -> None:
+        with contextlib.suppress(CubelakeError):
+            holders = set(self._rig.lakes[SITE].status()["catalog"]["log_holders"])
+            self._holders += [] if holders in self._holders else [holders]
+
+    def _draw(self, fault: str, among: list[str], counts: list[int]) -> list[str]:
+        if drawn := self._dice.sample(among, min(len(among), self._dice.choice(counts))):
+            self.faults[fault] += 1
+            self.story.append(f"{fault}: {', '.join(drawn)}")
+            log.info(self.story[-1])
+        return drawn
+
+    def _backup(self, folder: Path) -> Path:
+        return self._rig.cluster.folder / "backups" / folder.name
+
+    def _fail(self, rule: str, detail: str) -> None:
+        self.broken.append(rule)
+        self.story.append(f"{rule}: {detail}")
+
+
+def restart_site(seed: int, folder: Path) -> Outcome:
+    """Once in a process."""
+    world.dice.seed(seed)
+    random.seed(seed)
+    SqliteStore.is_remote = bool(seed % 2)
+    tempfile.tempdir = str(folder)
+    logs, began = Logs(), world.now
+    logging.basicConfig(level=logging.INFO, handlers=[logs], force=True)
+    trial = Trial(SimulatedRig(folder / "lake", logs, machines="apart"), seed)
+    collect_garbage()
+    world.run(Thread(Process("operator"), trial.run))
+    logs.save(folder / "logs")
+    broken = sorted(set(trial.broken)) + (["a thread crashed"] if world.crashes else [])
+    report = "\n".join([*trial.story, *world.crashes])
+    return Outcome(seed, report, broken, trial.faults, seconds=world.now - began)

@@ -1,0 +1,48 @@
+# Keeping the log on a few machines
+
+It replaces [retiring nodes](retiring-nodes.md).
+
+## The problem
+
+Any node could be given any entry of the catalog's log. So a site that had restarted as a whole waited for every node, since a silent one might hold the only trace of steps that the rest had lost to a snapshot.
+If one machine in a hundred and one disk in a thousand do not survive a power cut, a site of 60 machines and 720 disks waits for an operator after 73% of them. With five holders that is 5.4%. The rates are guesses, and the ratio is the point.
+
+## The rule
+
+The catalog names the **holders** of its log, which are five disks on as many machines. Every entry and checkpoint goes to all of them. As before, it counts once three have synced it, or two in two failure domains if no more answer.
+An entry that names new holders is itself synced on the old ones.
+
+## The argument
+
+This was written before the code.
+
+**What was promised.** The store and any number of disks may be emptied or set back, with or without a sign. The site still does not go on past an acknowledged entry while one disk that synced it has it, even a silent one.
+
+**Why that still holds.** Let S be the state that a starting gateway has, from the store or replayed from the nodes. Suppose that later entries were acknowledged, and let e be the first entry after S.
+
+1. Whoever synced e had applied exactly S. So e went to a quorum of the holders that S itself names, whatever e or later entries say about holders. No joint quorum is needed, because the store orders the entries, and each is synced before the next is placed.
+2. A disk that has synced e reports an index past S from then on, since trimming leaves a floor. If it answers, the store is seen to be behind, and is rebuilt.
+3. So S is safe once every holder that it names has answered. It is also safe once the holders that have not kept running are too few for a quorum, since then one that kept running has e.
+4. No other disk was given e, so its silence hides nothing about e.
+
+| What else can happen | Why it is safe |
+| --- | --- |
+| A holder is emptied, or leaves the config | As before, that is the operator's word that its disk is lost. Another holder has e |
+| A quorum of holders is blank, silent, or visibly a copy | e may be gone, and may have named other holders. So every node is awaited. A rebuild refuses, and names `rescue` |
+| A holder's disk changes places with another | Holders are names, so the disk with e may now be anywhere. Any answer from a disk that was enrolled under a holder's name, or that answers under one, shows it. Every node is then awaited |
+| A holder is renamed, and is silent | Its name has left the config, and a name that the catalog does not know has come. Every node is awaited |
+| Too few holders are left in the config for a quorum, as when all are renamed | Every node holds the log until new ones are named. Writers and starting gateways use one function for this |
+| The store's last entry names new holders, and is not marked as committed | It is finished on the old ones, and the doubt is weighed again for the new |
+| The store is lost just after a change | A rebuild asks every node that answers, and former holders keep their entries until a checkpoint is on the new ones |
+| Two stores | A gateway's lease now counts only holders' heartbeats. The new store must claim those, and need not reach any other node |
+| Format 4, beside the last release | No holders are named, so all hold but those that the last release has retired. Both releases then write to, and wait for, the same nodes |
+| A rescue | It clears the list, since the holders may be the nodes that were lost |
+
+Every node still gets heartbeats with the log's index, and the floor of each checkpoint. So a node that holds no log and answers still exposes a site whose holders were all set back.
+
+**What is given up.** If the store and all five holders go back to snapshots, and every other node that knew better is set back or silent, the site goes on from the snapshot. Before, it waited for the silent ones, though they had the lost entries only if it had been their turn.
+No design can serve without a dead machine and notice this, since the two look the same. It took the store and three machines to destroy an entry, and now takes the store and five.
+
+## Going on without a dead holder
+
+After a power cut, a site with one dead holder looks exactly like one whose other machines were all restored while that holder was down. The last release loses nothing in the second case, so this one waits in both.

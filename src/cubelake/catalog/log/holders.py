@@ -1,0 +1,72 @@
+"""Which nodes hold the catalog's log, and which should. No I/O.
+
+The log itself names its holders, and each entry goes to those that the entries before it name.
+So a site that starts needs no other node: see belief.py, and journal/log-holders.md.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Container, Mapping, Sequence
+
+from cubelake.catalog.log.belief import Quorum
+from cubelake.catalog.storage_view import StorageView
+from cubelake.config import SiteConfig
+from cubelake.membership.node_link import NodeLink
+
+HOLDERS = 5  # Three may fail at once, as in the widest stripes, and a quorum is left.
+
+
+def holders_of(view: StorageView, nodes: Mapping[str, NodeLink], quorum: int) -> list[NodeLink]:
+    """Returns the nodes that may be given the next entry.
+
+    That is every node if the config has too few of those that the catalog names.
+    """
+    if view.log_holders:
+        named = [nodes[name] for name in view.log_holders if name in nodes]
+    else:  # Format 4 names the others, and ignores its list unless a node is left to spare.
+        named = [node for node in nodes.values() if node.name not in view.retired]
+        quorum += 1
+    return named if Quorum.of(quorum, nodes.values()).is_met_by(named) else list(nodes.values())
+
+
+def choose_holders(
+    site: SiteConfig,
+    nodes: Sequence[NodeLink],
+    present: Container[str],
+    is_fit: Callable[[NodeLink], bool],
+) -> list[str]:
+    """Returns the sorted names of the nodes that should hold the log.
+
+    Those that the config asks for come first. The rest are spread over failure domains and hosts.
+    The store's hosts are preferred, since a site that starts needs those anyway.
+    """
+    store_hosts = {one.host for one in site.members or site.gateways}
+    others = sorted(nodes, key=lambda node: node.name not in present)
+    fit = dict.fromkeys(filter(is_fit, others))
+    chosen: list[NodeLink] = []
+    domains, hosts = Counter[str](), Counter[str]()
+
+    def crowding(node: NodeLink) -> tuple[int, bool, int, bool]:
+        host = node.section.host
+        return domains[node.domain], node not in fit, hosts[host], host not in store_hosts
+
+    def add_one_of(candidates: Sequence[NodeLink]) -> None:
+        if candidates:
+            chosen.append(node := min(candidates, key=crowding))
+            others.remove(node)
+            fit.pop(node, None)
+            domains[node.domain] += 1
+            hosts[node.section.host] += 1
+
+    for wish in site.log:
+        add_one_of([node for node in fit if wish in _names_of(node)])
+    while fit and len(chosen) < (len(site.log) or HOLDERS):
+        add_one_of(list(fit))
+    # Naming a node again needs a quorum. So an unfit one stays if no other could be spared.
+    with_spare = Quorum.of(site.log_quorum + 1, nodes)
+    while others and not with_spare.is_met_by(chosen):
+        add_one_of(others)
+    return sorted(node.name for node in chosen)
+
+
+def _names_of(node: NodeLink) -> tuple[str, str, str]:
+    return node.name, node.section.name, node.section.host
