@@ -46,7 +46,7 @@ Nine of the 28 were the false `mixed`, and 14 agree since the model was correcte
 | 62643 | A snapshot lists fewer gaps once a later restart covers an expired step. Its values are right |
 | 63273 | One call reinstates steps at two sites, and a resumed subscriber hears them out of time order. [Fixed](bugs/1000-reinstated-steps-out-of-order.md) |
 | 64592 | A correction settles two rivals, and the step is withdrawn. A resumed subscriber hears that, and then an expired backfill. [Fixed](bugs/1001-backfill-after-the-last-withdrawal.md) |
-| 64084 | A variable with no number is called `mixed`, though the attempt behind the cut sent only the bytes of a withdrawn field |
+| 64084 | A variable with no number is called `mixed`, though the attempt behind the cut sent only the bytes of a withdrawn field. [Fixed since](bugs/992-withdrawn-bytes-mix-a-step.md) |
 | 63009 | One attempt sends a step's parts to two sites, and the last part at the second gets a `Conflict` that the manual does not give. [Fixed](bugs/997-last-part-refused-for-another-member.md) |
 
 ## Wrong guesses
