@@ -6,6 +6,7 @@ A scene is a function in the module's `SCENES`. It is given a cluster that has n
 fails by raising. The last line that is printed has each scene's failure, if any, as JSON.
 """
 
+import functools
 import importlib
 import json
 import logging
@@ -18,6 +19,18 @@ from pathlib import Path
 from checks.histories.__main__ import ENVIRONMENT, LIBRARIES
 
 LONGEST = 1000.0  # simulated seconds
+
+
+def scene_in(scenes, *variants):
+    """Decorates a scene, which is played once for each variant, given as `how`."""
+
+    def add(play):
+        for variant in variants:
+            scenes[f"{play.__name__} {variant}"] = functools.partial(play, how=variant)
+        if not variants:
+            scenes[play.__name__] = play
+
+    return add
 
 
 def failures_of(module):

@@ -10,20 +10,12 @@ import pytest
 import cubelake
 from cubelake.errors import BadRequest, Conflict, Incomplete
 from tests.lake import BOX, Simulation
+from tests.simulation.scenes import scene_in
 
 POINT = {"type": "timeseries", "points": [[50, 10]]}
 DAYS, RUN = range(4), Simulation("0001", nside=2)
 SCENES = {}
-
-
-def scene(*variants):
-    def add(play):
-        for variant in variants:
-            SCENES[f"{play.__name__} {variant}"] = functools.partial(play, how=variant)
-        if not variants:
-            SCENES[play.__name__] = play
-
-    return add
+scene = functools.partial(scene_in, SCENES)
 
 
 def start(cluster, sites=("kestrel", "orca", "lynx"), **shape):

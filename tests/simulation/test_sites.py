@@ -1,10 +1,13 @@
-"""One site's trouble is its own. The scenes are in site_scenes.py."""
+"""One site's trouble is its own. A copy is read once, and stands in for its original."""
+
+import pytest
 
 from tests.simulation.scenes import failures_of
 
 
-def test_each_scene_of_sites_in_trouble():
-    failures = failures_of("tests.simulation.site_scenes")
+@pytest.mark.parametrize("module", ["site_scenes", "copy_scenes"])
+def test_each_scene(module):
+    failures = failures_of(f"tests.simulation.{module}")
     assert failures
     assert not any(failures.values()), "\n".join(
         f"{n}: {why}" for n, why in failures.items() if why

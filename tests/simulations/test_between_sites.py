@@ -13,6 +13,7 @@ from cubelake.gateway.coordinator import agreement, rivals, site_streams
 from cubelake.gateway.coordinator.admission import Admission
 from cubelake.gateway.coordinator.histories import Lag
 from cubelake.gateway.coordinator.judging import Judge
+from cubelake.gateway.coordinator.shared import Shared
 from cubelake.gateway.coordinator.site_stream import SiteOrder
 from cubelake.gateway.following.calls import Followed
 from cubelake.gateway.following.follower import Follower
@@ -36,7 +37,6 @@ from cubelake.gateway.writing.committing.parts import Parts
 from cubelake.gateway.writing.committing.replacing import Replacer
 from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField
 from cubelake.model.moments import DAY, Moments
-from cubelake.protocol.answer import SeriesRows, SiteResult
 from cubelake.query import parse_request
 from cubelake.simulations.attempts import member_of
 from tests.gateway.holders import Holder
@@ -185,6 +185,12 @@ def test_answers_wait_for_a_claim_only_if_another_site_has_that_members_steps(th
     assert [one.urgent for one in replacer.decide({run: [field]}).facts] == [theirs == 0]
 
 
+def shared_with(routes):
+    return Shared(
+        routes, None, Judge(None, None), Admission(), SimpleNamespace(guess=lambda *_: {})
+    )
+
+
 def test_a_site_that_dies_before_it_has_passed_on_its_news_is_the_one_left_out(monkeypatch):
     dead = set()
 
@@ -208,7 +214,7 @@ def test_a_site_that_dies_before_it_has_passed_on_its_news_is_the_one_left_out(m
     routes = Routes([Site("orca"), Site("lynx")])
     request, routes.here = parse_request({"expver": NAME}), "orca"
     order = SiteOrder(request, "keys", "ana", partial=True)
-    sites = site_streams.SiteStreams(routes, None, Judge(None, None), Admission(), order)
+    sites = site_streams.SiteStreams(shared_with(routes), order)
     asyncio.run(sites.open())
     asyncio.run(sites.catch_up(at_first=True))
     assert list(sites.in_order()) == ["lynx"]
@@ -232,17 +238,15 @@ def test_two_attempts_are_rivals_only_once_their_sites_surely_share_one_record(
     routes = Routes([Site("orca"), Site("lynx")])
     routes.here, routes.ask = "orca", lambda site, *_, **__: asyncio.sleep(0, [site.encode()])
     order = SiteOrder(parse_request({"expver": NAME}), "messages", "ana", partial=True)
-    asked = site_streams.SiteStreams(routes, None, Judge(None, None), Admission(), order)
+    asked = site_streams.SiteStreams(shared := shared_with(routes), order)
     history = ResultHistory(runs=[RunHistory(RUN._replace(project=project), {"orca": 1.0}, b"")])
     asked._streams = {
         site: SimpleNamespace(opened=SimpleNamespace(history=own), reread=None)
         for site, own in (("orca", history), ("lynx", ResultHistory()))
     }
-    series = SeriesRows(VARIABLES[0], NAME, 0, 0, 0, 0)
-    result = SiteResult("orca", [series], [Moments.of([(DAY, 0)]).pack()])
-    both = SimpleNamespace(site_a="orca", site_b="lynx", series_a=0, rows_a=slice(None))
+    compare = rivals.Rivals(shared, asked, is_fixed=False).compare
     with pytest.raises(error):
-        asyncio.run(rivals.Rivals(routes, asked, is_fixed=False).compare(both, [result]))
+        asyncio.run(compare(("orca", "lynx"), VARIABLES[0], Moments.of([(DAY, 0)])))
 
 
 def follower_of(routes):

@@ -15,6 +15,7 @@ from cubelake.flow.threads import Threads
 from cubelake.flow.workshop import Workshop
 from cubelake.gateway.coordinator.admission import Admission
 from cubelake.gateway.coordinator.judging import Judge
+from cubelake.gateway.coordinator.shared import Shared
 from cubelake.gateway.following.crowd import Crowd
 from cubelake.gateway.following.cursors import Cursors
 from cubelake.gateway.following.logs import Logs
@@ -26,6 +27,7 @@ from cubelake.gateway.operations.status import Reporter
 from cubelake.gateway.operations.token_list import SPREAD_EVERY, TokenLister
 from cubelake.gateway.other_sites.asking import Asker
 from cubelake.gateway.other_sites.keeping import SummaryKeeper
+from cubelake.gateway.other_sites.nearest import Nearest
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.other_sites.summarizing import Summarizer
@@ -117,6 +119,8 @@ class Gateway:
 
         # Requests and subscriptions.
         self.admission, self.judge = Admission(), Judge(threads, summaries)
+        nearest = Nearest(catalog, gateways, summaries)
+        self.coordinator = Shared(routes, threads, self.judge, self.admission, nearest)
         self.directory = Directory(threads, summaries)
         reads = SiteReads(site, section, catalog, reader, settings, threads)
         self._logs, self.crowd = Logs(site, catalog, settings), Crowd()
@@ -188,7 +192,7 @@ class Gateway:
             grid_files,
             self.declarer,
             self.publisher,
-            Summarizer(catalog),
+            Summarizer(catalog, site),
             self._keeper,
             source,
         ):

@@ -12,16 +12,16 @@ from cubelake import query
 from cubelake.errors import BadRequest, NodesSilent, PeerBug, Unavailable
 from cubelake.flow.fair_queue import Turn
 from cubelake.flow.tasks import all_of
-from cubelake.flow.workshop import Workshop
-from cubelake.gateway.coordinator.admission import Admission, Slots
+from cubelake.gateway.coordinator.admission import Slots
 from cubelake.gateway.coordinator.histories import refuse_two_owners
-from cubelake.gateway.coordinator.judging import Evidence, Judge, Ruling
+from cubelake.gateway.coordinator.judging import Evidence, Ruling
 from cubelake.gateway.coordinator.rivals import Rivals
+from cubelake.gateway.coordinator.shared import Shared
 from cubelake.gateway.coordinator.site_stream import Outlet, SiteOrder, SiteStream
 from cubelake.gateway.coordinator.site_streams import SiteStreams, sites_asked
+from cubelake.gateway.coordinator.skipping import wrongly_skipped
 from cubelake.gateway.coordinator.strays import stray_places
 from cubelake.gateway.coordinator.unopened import unopened_parts
-from cubelake.gateway.other_sites.routes import Routes
 from cubelake.model.arrays import Buffer
 from cubelake.protocol.answer import End, SiteResult
 from cubelake.protocol.api import Cost, SiteCost, with_address
@@ -42,14 +42,7 @@ class Answer:
     `wait_for_place` and `relay` it, and add its `end`. Once it is open, always `close` it.
     """
 
-    def __init__(
-        self,
-        routes: Routes,
-        threads: Workshop,
-        judge: Judge,
-        admission: Admission,
-        order: SiteOrder,
-    ) -> None:
+    def __init__(self, shared: Shared, order: SiteOrder) -> None:
         request = order.request
         if order.want == "values" and request.feature is None:
             raise BadRequest(
@@ -58,11 +51,10 @@ class Answer:
             )
         if order.want == "messages" and request.feature is not None:
             raise BadRequest("a download gives whole fields; `extract` takes a feature")
-        self._routes, self._threads = routes, threads
-        self._judge = judge
-        self._admission = admission
+        self._shared, self._routes, self._threads = shared, shared.routes, shared.threads
+        self._judge, self._admission = shared.judge, shared.admission
         self._order = order
-        self._names = sites_asked(routes, request)
+        self._names = sites_asked(shared.routes, request)
         self._sites: SiteStreams
         self._changing = asyncio.Lock()  # which results it has
         self._breaks = Counter[str]()  # of each site's stream
@@ -128,10 +120,11 @@ class Answer:
 
     def end(self) -> End:
         streams, ruling, marks = self._sites.in_order(), self._ruling, self.marks()
+        told = [name for name, stream in streams.items() if not stream.is_spare]
         return End(
-            list(streams),
+            told,
             ruling.missing,
-            ruling.omitted,
+            [one for one in ruling.omitted if one.site in told],
             sum(stream.site_bytes for stream in streams.values()),
             sum(stream.read_bytes for stream in streams.values()),
             snapshot_text(marks) if all(marks.values()) else None,
@@ -150,8 +143,7 @@ class Answer:
         self._place = None
 
     def _new_streams(self, *, eager: bool = False) -> SiteStreams:
-        parts = self._routes, self._threads, self._judge, self._admission
-        return SiteStreams(*parts, self._order, eager=eager)
+        return SiteStreams(self._shared, self._order, eager=eager)
 
     async def _refuse_if_ambiguous(self) -> None:
         """A grid that cannot be cut is beside the point if it may not be meant."""
@@ -193,7 +185,7 @@ class Answer:
                     self._sites.withdraw(name)
 
     def _evidence(self) -> Evidence:
-        streams = self._sites.in_order()
+        streams = self._sites.nearest_first()
         return Evidence(
             self._order.request,
             self._order.want == "keys",
@@ -231,9 +223,15 @@ class Answer:
         if ruling.missing and not self._order.partial:
             hints = [with_address(hint, self._routes.url) for hint in ruling.hints]
             raise query.incomplete(ruling.missing, hints)
+        if wanted := wrongly_skipped(streams, ruling.omitted):
+            if not (self._ruled_on or any(evidence.gaps.values())):
+                self._shared.nearest.note_wanted(evidence.request, set().union(*wanted.values()))
+            for name, variables in wanted.items():
+                await sites.read_skipped(name, variables)
+            return None
         if ruling.duplicates and self._order.want in ("values", "messages"):
-            rivals = Rivals(self._routes, sites, is_fixed=bool(evidence.request.as_of))
-            await all_of([rivals.compare(one, evidence.site_results) for one in ruling.duplicates])
+            rivals = Rivals(self._shared, sites, is_fixed=bool(evidence.request.as_of))
+            await rivals.refuse(ruling.duplicates)
         return ruling
 
     async def _with_lone_steps(self, evidence: Evidence) -> Evidence:

@@ -159,10 +159,7 @@ class ReducedAnswer(Answer):
         order = replace(
             self._order, request=request, want="messages", partial=False, guess=None, size="small"
         )
-        answer, outlet = (
-            Answer(self._routes, self._threads, self._judge, self._admission, order),
-            Collector(),
-        )
+        answer, outlet = Answer(self._shared, order), Collector()
         await answer.open()
         with contextlib.closing(answer):
             fields = sum(len(own.rows) for own in answer.deliveries())

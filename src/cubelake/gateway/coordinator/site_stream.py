@@ -19,6 +19,7 @@ from cubelake.gateway.reading.calls import (
     Guess,
     HoldResult,
     IsHeld,
+    Nearer,
     Opened,
     OpenResult,
     ReadBatch,
@@ -73,6 +74,7 @@ class SiteOrder:
     whole: bool = False  # a listing of keys is judged as an extraction is
     size: Size = "small"  # of its work at a site
     reread: Reread | None = None
+    nearer: Nearer | None = None
     may_fill_in: bool = False  # Its client shows which keys were, while a site is silent.
 
     @property
@@ -164,6 +166,12 @@ class SiteStream:
     @property
     def reread(self) -> Reread | None:
         return self._order.reread
+
+    @property
+    def is_spare(self) -> bool:
+        """Whether nearer sites send all its fields, so that the client need not hear of it."""
+        opened = self.opened
+        return bool(opened.copied) and not (opened.cost.fields or opened.gaps)
 
     def start_early(self, inputs: ReductionInputs) -> None:
         """Has another site plan a reduction while this one does."""
@@ -260,6 +268,7 @@ class SiteStream:
             order.projects,
             order.newest_tiles,
             order.reread,
+            order.nearer,
         )
         self._opened = await self._route.call(call, bulk=order.size != "small")
         self.site_result = unpack(self.opened.site_result)
@@ -300,7 +309,8 @@ class SiteStream:
 
     def _result_once(self) -> list[Buffer]:
         announced, self._announced = self._announced, True
-        frame = [] if announced else result_frame(self.opened.site_result, self._cells)
+        is_told = announced or self.is_spare
+        frame = [] if is_told else result_frame(self.opened.site_result, self._cells)
         self._counted(0, [part for part in frame if id(part) not in map(id, self._cells.values())])
         self._cells = {}
         return frame

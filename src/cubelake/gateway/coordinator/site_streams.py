@@ -9,17 +9,16 @@ import msgspec
 from cubelake import query
 from cubelake.errors import Missing, NodesSilent, PeerBug, Unavailable
 from cubelake.flow.tasks import all_of
-from cubelake.flow.workshop import Workshop
-from cubelake.gateway.coordinator.admission import Admission
 from cubelake.gateway.coordinator.agreement import Agreement
 from cubelake.gateway.coordinator.gathering import gather
 from cubelake.gateway.coordinator.histories import marks_of, uncompared
-from cubelake.gateway.coordinator.judging import Judge
 from cubelake.gateway.coordinator.orders import Lacking, lacking_orders
+from cubelake.gateway.coordinator.shared import Shared
 from cubelake.gateway.coordinator.site_stream import FetchedCells, SiteOrder, SiteStream
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.reading.calls import (
     STRAYS,
+    Nearer,
     Opened,
     Reread,
     ResultHistory,
@@ -47,22 +46,24 @@ def sites_asked(routes: Routes, request: query.Request) -> list[str]:
 class SiteStreams:
     """With `eager`, the first batches are asked for together with each result."""
 
-    def __init__(
-        self,
-        routes: Routes,
-        threads: Workshop,
-        judge: Judge,
-        admission: Admission,
-        order: SiteOrder,
-        *,
-        eager: bool = False,
-    ) -> None:
+    def __init__(self, shared: Shared, order: SiteOrder, *, eager: bool = False) -> None:
+        routes, threads, judge, admission = (
+            shared.routes,
+            shared.threads,
+            shared.judge,
+            shared.admission,
+        )
         self.names = sites_asked(routes, order.request)
+        is_read = order.want in ("values", "messages")
+        self._nearer = shared.nearest.guess(order.request, self.names) if is_read else {}
+        for name in self._nearer if order.request.reduce else ():  # Its plan reads each field once.
+            self._skip_nothing(name)
         self.passed_over: list[str] = []  # late sites, which were not known to be needed
         self.uncompared: list[Missing] = []
         self._routes, self._summaries, self._admission = routes, judge.summaries, admission
         self._order, self._eager, self._then = order, eager, order.request.as_of or {}
         self._streams: dict[str, SiteStream] = {}
+        self._corrected: set[str] = set()  # the sites that have skipped too much
         self._agreement = Agreement(
             routes, threads, judge.known, self.listing, is_fixed=bool(self._then)
         )
@@ -70,6 +71,11 @@ class SiteStreams:
 
     def in_order(self) -> dict[str, SiteStream]:
         return {name: self._streams[name] for name in self.names if name in self._streams}
+
+    def nearest_first(self) -> dict[str, SiteStream]:
+        """Of a field's copies, an answer takes the first."""
+        names = self._nearer or self.names
+        return {name: self._streams[name] for name in names if name in self._streams}
 
     def get(self, name: str) -> SiteStream | None:
         return self._streams.get(name)
@@ -113,7 +119,7 @@ class SiteStreams:
             self._withdraw_if_orders_are_unknown()
 
     async def resume(self, name: str, *, last_try: bool) -> None:
-        """Replaces a result that broke off. Others are on their way, so it keeps to their orders.
+        """Replaces a result. Others may be on their way, so it keeps to their orders.
 
         If it has other news that they lack, they are replaced too.
         """
@@ -125,6 +131,19 @@ class SiteStreams:
             reread = Reread(before.mark, before.orders)
             await self._open_stream(name, last_try=last_try, reread=reread)
         await self.catch_up()
+
+    async def read_skipped(self, name: str, variables: set[int]) -> None:
+        """Has a site send these after all, and all the rest too if it is wrong a second time."""
+        if name in self._corrected:
+            self._skip_nothing(name)
+        nearer = self._nearer[name]
+        self._nearer[name] = Nearer(nearer.spans, nearer.wanted | variables)
+        self._corrected.add(name)
+        if name in self._streams:
+            await self.resume(name, last_try=False)
+
+    def _skip_nothing(self, name: str) -> None:
+        self._nearer[name] = Nearer(dict.fromkeys(self._nearer[name].spans, ()))
 
     async def withdraw_outdated(self) -> None:
         """Gives up the results that catching up has not brought to agree."""
@@ -164,7 +183,9 @@ class SiteStreams:
         Fields on silent nodes are given up last, since another gateway may reach them.
         """
         tolerated = [LOST, UNCOVERED] + [UNREACHABLE] * last_try + [STRAYS] * self._order.partial
-        order = replace(self._order, reread=reread) if reread else self._order
+        order, nearer = self._order, self._nearer.get(name)
+        if reread or nearer:
+            order = replace(order, reread=reread, nearer=nearer)
         terms = self._routes, name, order, self._admission, tolerated, self._cells
         try:
             opening = functools.partial(SiteStream.open, *terms, eager=self._eager)

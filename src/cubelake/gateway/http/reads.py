@@ -105,7 +105,7 @@ async def _open_answer(request: web.Request, want: Want) -> Answer:
             if size != "small" and request.content.total_bytes <= LARGE_BODY_BYTES:
                 opening.step_aside()  # It waits among its own size, and its analyst goes on.
             order = replace(order, size=size)
-            answer = kind(gateway.routes, gateway.threads, gateway.judge, gateway.admission, order)
+            answer = kind(gateway.coordinator, order)
             with contextlib.suppress(Outgrown):
                 await answer.open()
                 break

@@ -77,7 +77,8 @@ class Heard(msgspec.Struct):
         """The latest base that each variable may be live at, or minus infinity if there is none."""
         by_schema: dict[bytes, float] = {}
         for name in (name for name, stream in self.streams.items() if stream.steps):
-            last = self.reaches[name].bases[-1] if name in self.reaches else math.inf
+            reach = self.reaches.get(name)
+            last = reach.live[1][0] if reach and reach.live else math.inf
             by_schema[self.members[name]] = max(last, by_schema.get(self.members[name], last))
         lasts = np.full(len(numbers), -math.inf)
         for members, last in by_schema.items():

@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from typing import cast
 
 from cubelake.catalog.view import View
+from cubelake.gateway.other_sites.summarizing import StreamReach, has_copies
 from cubelake.model.run_names import SIMULATION_KEYS, words_for, words_in
 from cubelake.query import Request
 from cubelake.query.parse.spelling import fold
@@ -17,10 +18,10 @@ from cubelake.security.tokens import Projects, is_member
 
 
 class _HeldRuns:
-    """Those of one site, by their default names."""
+    """By their default names."""
 
     def __init__(self) -> None:
-        self.summarized: set[str] = set()
+        self.summarized: dict[str, set[str]] = {}  # each one's streams
         self.only_recorded: dict[str, int] = {}  # an entry here by which its record named the site
         self._all: set[str] = set()
         self._by_word: defaultdict[str, set[str]] = defaultdict(set)
@@ -32,7 +33,8 @@ class _HeldRuns:
                 self._by_word[word].add(name)
 
     def fitting(self, request: Request) -> set[str]:
-        found = self._all
+        if not (found := self._all):
+            return found
         for words in words_for({k: own.listed for k, own in request.keys.items() if not own.spans}):
             found = set[str]().union(*(found & self._by_word.get(word, set()) for word in words))
         return found
@@ -49,25 +51,35 @@ def _spellings(word: str) -> set[str]:
 class Holders:
     """It only grows, since a site that once had a run does not announce it again."""
 
-    def __init__(self) -> None:
+    def __init__(self, here: str) -> None:
+        self._here = here
+        self._copied = _HeldRuns()  # of which any site has a copy
         self._by_site: defaultdict[str, _HeldRuns] = defaultdict(_HeldRuns)
         self._readers: defaultdict[str, set[str]] = defaultdict(set)  # projects, by default name
         self._view: View | None = None
         self._index = -1
         self._last_writer: tuple[str, str] | None = None
 
-    def note_summarized(self, site: str, name: str, project: str) -> None:
-        """`project` is empty if everyone may read the run."""
+    def note_summarized(self, site: str, stream: str, reach: StreamReach, project: str) -> None:
+        """`project` is empty if everyone may read the stream."""
         held = self._by_site[site]
-        held.add(name)
-        held.summarized.add(name)
-        held.only_recorded.pop(name, None)
-        self._readers[name].add(project)
+        for name in reach.runs:
+            held.add(name)
+            held.summarized.setdefault(name, set()).add(stream)
+            held.only_recorded.pop(name, None)
+            self._readers[name].add(project)
+            if reach.has_copies:
+                self._copied.add(name)
 
     def follow(self, view: View) -> None:
         """Takes in what the catalog has learnt since the last call."""
         if view is not self._view:
             self._view, self._index, self._last_writer = view, -1, None
+        if view.index == self._index:
+            return
+        for stream in view.streams_changed_since(self._index):
+            for name in stream.default_names if has_copies(stream, self._here) else ():
+                self._copied.add(name)
         for run in view.records_changed_since(self._index):
             record = view.record(run)
             for site in record.sites:
@@ -86,6 +98,13 @@ class Holders:
         for name in self._by_site[site].fitting(request):
             if any(is_member(projects, project) for project in self._readers.get(name, ())):
                 yield name
+
+    def copied(self, request: Request) -> set[str]:
+        """The runs that the request may mean, and of which some site has had a copy."""
+        return self._copied.fitting(request)
+
+    def streams(self, site: str, run: str) -> set[str]:
+        return self._by_site[site].summarized.get(run, set())
 
     def begun_since(self, site: str, entry: int) -> set[str]:
         """The runs that no summary of the site has had, and that it is said to have since then."""

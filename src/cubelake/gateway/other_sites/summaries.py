@@ -67,7 +67,7 @@ class Summaries:
         self._heard: defaultdict[str, Heard] = defaultdict(Heard)
         self._remembered: dict[str, Heard] = {}
         self._searchable: dict[str, _Searchable] = {}
-        self._holders = Holders()
+        self._holders = Holders(self.here)
         self._asked_at: dict[str, float] = {}  # when the last refresh that succeeded began
         self._next_look: dict[str, float] = {}
         self._refreshing: dict[str, asyncio.Task[None]] = {}
@@ -267,8 +267,8 @@ class Summaries:
     ) -> None:
         for stream, reach in reaches.items():
             owner = owners.get(stream, OPEN)
-            for run in reach.runs:
-                self._holders.note_summarized(site, run, "" if owner.published else owner.project)
+            project = "" if owner.published else owner.project
+            self._holders.note_summarized(site, stream, reach, project)
 
 
 def unpack_variables(packed: PackedVariables) -> list[LastKnownVariable]:

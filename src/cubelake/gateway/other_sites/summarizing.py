@@ -16,6 +16,7 @@ from cubelake.catalog.summaries.listing import StreamKeys, Tally, keys_of, list_
 from cubelake.catalog.summaries.times import TimeExtent, extents_of, is_uniform, pack_members
 from cubelake.catalog.view import View
 from cubelake.host.process import Pacer
+from cubelake.model.moments import Moment
 from cubelake.model.run_names import is_operational_forecast
 from cubelake.protocol.api import LastKnownVariable, StreamListing
 from cubelake.transport import Call
@@ -36,7 +37,18 @@ class Shaped(NamedTuple):
 
 class StreamReach(NamedTuple):
     runs: tuple[str, ...]  # by their default names
-    bases: tuple[int, ...]  # the first and the last that can be read, if any can
+    live: tuple[Moment, Moment] | None  # the first and the last step that can be read
+    has_copies: bool  # of versions that another site saved first
+
+
+def has_copies(stream: Stream, site: str) -> bool:
+    return any(origin.site != site or origin.untraced for origin in stream.versions.origins)
+
+
+def reach_of(stream: Stream, site: str) -> StreamReach:
+    steps = stream.readable(None, np.arange(stream.first_kept, stream.last + 1))
+    live = stream.moments(steps[[0, -1]]).ends() if len(steps) else None
+    return StreamReach(stream.default_names, live, has_copies(stream, site))
 
 
 class Summary(msgspec.Struct):
@@ -68,8 +80,8 @@ class Summarize(Call[Summary]):
 class Summarizer:
     """Answers `Summarize`. What it works out is cached for all who ask."""
 
-    def __init__(self, catalog: Replica) -> None:
-        self._catalog = catalog
+    def __init__(self, catalog: Replica, site: str) -> None:
+        self._catalog, self._site = catalog, site
         self._described: View | None = None
         self._shapes = weakref.WeakKeyDictionary[Schema, Shaped]()
         self._pages: dict[tuple[int, frozenset[str]], tuple[int, bytes]] = {}
@@ -124,8 +136,7 @@ class Summarizer:
         keys, summary.members[name], by_run, same_axes = self._shape(view, stream)
         listed = list_streams(name, view.last_change(name), [counted := tally(stream)], keys)
         summary.streams.append(listed)
-        bases = tuple(int(at.real) for at in (*counted.shown[:1], *counted.shown[-1:]))
-        summary.reaches[name] = StreamReach(stream.default_names, bases)
+        summary.reaches[name] = reach_of(stream, self._site)
         if len(siblings := view.streams_in(stream.source)) > 1:
             summary.simulation_of |= dict.fromkeys((siblings[0].name, name), stream.source)
         if listed.steps and not (same_axes and is_uniform(stream, counted.shown)):

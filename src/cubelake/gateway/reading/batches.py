@@ -136,16 +136,20 @@ class Batcher:
         site_result, request = plan.site_result, call.request
         reads, total, gaps, work = {}, SiteCost(whole_bytes=site_result.whole_bytes), [], 0
         held: dict[str, Encoded] = {}
-        for name in plan.slices:
-            grid, rows = self._catalog.view.grids[name], site_result.rows[name]
+        counts = {name: int(slices[:, COUNT].sum()) for name, slices in plan.slices.items()}
+        for name, slices in plan.slices.items():
+            grid, rows = self._catalog.view.grids[name], counts[name]
             try:
                 reads[name] = read = await self._read_of(grid, plan, call, as_of, held)
             except geometry.OffGrid as error:
                 if UNCOVERED not in call.tolerated:
                     raise
                 site_result.off_grid[name] = str(error)
-                gaps.append(Gap(name, np.array([0, rows]).tobytes(), UNCOVERED))
+                gaps.append(Gap(name, np.array([0, site_result.rows[name]]).tobytes(), UNCOVERED))
                 continue
+            if rows < site_result.rows[name] and not read.by_stripe:  # A nearer site has the rest.
+                in_stripes = Located(self._catalog.view, slices).slices
+                reads[name] = read = replace(read, by_stripe=ByStripe(slices, in_stripes))
             read.call.grid_cells = grid.size
             read.call.analyst = call.analyst
             total.values += rows * read.values
@@ -157,7 +161,7 @@ class Batcher:
                 total.node_seconds += rows * read.expected.seconds
             if call.want == "cost":
                 self._add_cold_cost(total, plan.slices[name], read, request.feature)
-        sizes = [(name, site_result.rows[name], read) for name, read in reads.items()]
+        sizes = [(name, counts[name], read) for name, read in reads.items()]
         return Batches(reads, [] if request.reduce else _fill_batches(sizes), total, gaps, held)
 
     def _add_cold_cost(

@@ -9,6 +9,7 @@ import xxhash
 from cubelake.errors import Missing
 from cubelake.flow.effort import ALLOWANCE, Size
 from cubelake.model.field import Variable
+from cubelake.model.moments import Moment
 from cubelake.protocol.answer import PackedResult
 from cubelake.protocol.api import SiteCost
 from cubelake.protocol.tiles import FIRST_TILES
@@ -71,6 +72,21 @@ class ResultHistory(msgspec.Struct):
     mixed: list[Missing] = []  # what it delivers of steps that a higher attempt replaced in part
 
 
+TimeSpan = tuple[Moment, Moment]  # the first and the last
+
+
+class Nearer(msgspec.Struct, forbid_unknown_fields=True):
+    """What sites that are nearer to the entry gateway are thought to have of the same runs."""
+
+    spans: dict[str, tuple[TimeSpan, ...]]  # by default name. The nearest site has none for it.
+    wanted: frozenset[int] = frozenset()  # the codes of variables that are to be sent all the same
+
+
+class CopiedSeries(NamedTuple):
+    versions: bytes  # a hash of each field's origin, and its number there, packed like moments
+    skipped: bytes | None  # spans of the rows that are not sent, within the series. None for all
+
+
 class Opened(msgspec.Struct):
     site_result: PackedResult = msgspec.field(name="share")
     cost: SiteCost
@@ -79,6 +95,7 @@ class Opened(msgspec.Struct):
     gaps: list[Gap] = []
     history: ResultHistory = msgspec.field(default_factory=ResultHistory)
     held_cells: dict[str, bytes] = {}  # by grid, a digest of those that `ReadCells` gives
+    copied: dict[int, CopiedSeries] = {}  # the series of the runs in `nearer`, by their places
 
 
 class ShortBatch(msgspec.Struct):
@@ -99,6 +116,7 @@ class OpenResult(Call[Opened], tag="OpenShare"):
     projects: Projects = ()  # A gateway that knows nothing of projects gets only open data.
     newest_tiles: int = FIRST_TILES  # The encoding. An older gateway sends an older one.
     reread: Reread | None = None
+    nearer: Nearer | None = None
 
     @property
     def size(self) -> Size | None:
@@ -106,7 +124,7 @@ class OpenResult(Call[Opened], tag="OpenShare"):
         return next((size for size in ALLOWANCE if size in self.tolerated), None)
 
     def needs_format(self) -> int:
-        return 5 if self.reread or self.request.only else 4
+        return 5 if self.reread or self.nearer or self.request.only else 4
 
 
 class HoldResult(Call[None], tag="HoldShare"):

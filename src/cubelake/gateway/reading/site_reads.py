@@ -24,6 +24,7 @@ from cubelake.flow.turnstile import Turnstile
 from cubelake.flow.workshop import Workshop, analyst
 from cubelake.gateway.reading.batches import Batch, Batcher, Batches, RowRange
 from cubelake.gateway.reading.calls import (
+    CopiedSeries,
     Digests,
     FirstHeeded,
     HoldResult,
@@ -37,6 +38,7 @@ from cubelake.gateway.reading.calls import (
     RunHistory,
     ShortBatch,
 )
+from cubelake.gateway.reading.copies import copied_in
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.reading.packing import pack
 from cubelake.gateway.reading.planning.history import history_of, later_orders
@@ -129,6 +131,9 @@ class SiteReads:
                 if view.as_of is None and run.name not in plan.past.names
             ]
             history.orders = call.reread.orders if call.reread else history.orders
+            copied: dict[int, CopiedSeries] = {}
+            if call.nearer:
+                copied, plan.slices = copied_in(view, plan, call.nearer)
             if call.want != "keys":
                 batches = await self._batcher.divide(plan, call, view.as_of)
             else:  # A lazy view places its cells by these.
@@ -137,29 +142,27 @@ class SiteReads:
                     plan.site_result.cells[name] = Cells(0, b"", b"", b"", grid=view.grids[name])
             deadline = runtime().monotonic() + self._settings.request_deadline
             snapshot, cost = Snapshot(plan, call, batches, deadline), batches.cost
+            opened = partial(Opened, pack(plan.site_result), cost, history=history, copied=copied)
             count = len(batches.row_ranges)
             if call.request.reduce and batches.reads:
                 # What to read is known only once the entry gateway has judged all results.
                 snapshot.reducer, count = self._new_reducer(plan, call, batches), 1
             if call.want == "cost" or not count:
-                return Reply(Opened(pack(plan.site_result), cost, 0, 0, batches.gaps, history))
+                return Reply(opened(0, 0, batches.gaps))
             # An entry gateway cannot see this, if it is one of many and has few requests.
             if self._reader.is_behind(bulk=count > 1 or bool(snapshot.reducer)):
                 raise Overloaded(f"the nodes of {self._site_name} are too busy", retry_after=2.0)
             if len(batches.row_ranges) == 1 and not batches.held_cells:
                 batch = await self._read(snapshot, 0)
                 gaps = batches.gaps + batch.gaps
-                return Reply(
-                    Opened(pack(plan.site_result), cost, 0, batch.read_bytes, gaps, history),
-                    batch.frames,
-                )
+                return Reply(opened(0, batch.read_bytes, gaps), batch.frames)
             snapshot.pin = pin.pop_all()
         snapshot.lapse = asyncio.get_running_loop().call_later(HOLD_WAIT, self._drop, call.ticket)
         self._held[call.ticket] = snapshot
         self._opened.set()
         self._opened = asyncio.Event()
         held = {grid: encoded.digest for grid, encoded in batches.held_cells.items()}
-        return Reply(Opened(pack(plan.site_result), cost, count, 0, batches.gaps, history, held))
+        return Reply(opened(count, 0, batches.gaps, held_cells=held))
 
     async def _view_for(self, as_of: str | None, reread: Reread | None) -> View:
         view = await self._view(reread.mark if reread else as_of)

@@ -65,7 +65,8 @@ class RowLedger:
             kept = np.ones(len(self._timelines.moments(holding.timeline)), bool)
             for rows in copied.get(at, []):
                 kept[rows] = False
-            self._some.append((case[:, holding.place], series_rows(holding, np.flatnonzero(kept))))
+            if len(rows := np.flatnonzero(kept)):
+                self._some.append((case[:, holding.place], series_rows(holding, rows)))
         self._whole[case[:, whole]] = True
 
     def omissions(self) -> list[Omission]:

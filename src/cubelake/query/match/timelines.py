@@ -46,6 +46,9 @@ class Timelines:
         ends = sorted(map(ends_of, filter(None, packed)))
         if all(earlier[1] < later[0] for earlier, later in pairwise(ends)):
             return []
+        if len(set(packed)) == 1:  # as for whole copies
+            rows = np.arange(len(self.moments(packed[0])))
+            return [(0, rows, copy, rows) for copy in range(1, len(packed))]
         parts = [self.moments(p) for p in packed]
         order, fresh = _sort(_concatenate(parts))
         counts = [len(part) for part in parts]

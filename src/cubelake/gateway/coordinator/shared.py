@@ -1,0 +1,28 @@
+"""What all of a gateway's answers share."""
+
+from dataclasses import dataclass, field
+
+from cachetools import LRUCache
+
+from cubelake.flow.workshop import Workshop
+from cubelake.gateway.coordinator.admission import Admission
+from cubelake.gateway.coordinator.judging import Judge
+from cubelake.gateway.other_sites.nearest import Nearest
+from cubelake.gateway.other_sites.routes import Routes
+from cubelake.model.arrays import Ints
+from cubelake.model.field import Identity
+
+SAME_BYTES_KEPT = 16 << 20
+
+
+@dataclass(frozen=True, slots=True)
+class Shared:
+    routes: Routes
+    threads: Workshop
+    judge: Judge
+    admission: Admission
+    nearest: Nearest
+    # By variable, a hash of each pair of versions whose digests were found equal.
+    same_bytes: LRUCache[Identity, Ints] = field(
+        default_factory=lambda: LRUCache(SAME_BYTES_KEPT, lambda pairs: 1000 + pairs.nbytes)
+    )

@@ -1,0 +1,110 @@
+"""A result's part of runs that other sites have too: its versions, and the rows that need no read.
+
+See journal/reading-copies-once.md.
+"""
+
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import xxhash
+from cachetools import LRUCache, cached
+
+from cubelake.catalog.state.stream import Stream
+from cubelake.catalog.state.versions import StreamVersions
+from cubelake.catalog.view import View
+from cubelake.gateway.reading.calls import CopiedSeries, Nearer, TimeSpan
+from cubelake.gateway.reading.planning.plan import Plan
+from cubelake.model.arrays import Ints
+from cubelake.model.moments import Moments, ends_of
+from cubelake.model.run_names import simulation_name
+from cubelake.model.slices import picked, rows_of, spans_of
+from cubelake.simulations.orders import code_of
+
+KEPT_BYTES = 16 << 20
+
+
+class Copied(NamedTuple):
+    series: dict[int, CopiedSeries]  # by their places in the result
+    slices: dict[str, Ints]  # by grid, of the rows that are left to read
+
+
+def copied_in(view: View, plan: Plan, nearer: Nearer) -> Copied:
+    result, found = plan.site_result, {}
+    alike: dict[object, CopiedSeries] = {}
+    for place, (series, (number, name)) in enumerate(
+        zip(result.series, _sources(view, plan), strict=True)
+    ):
+        if not (series.timeline and (stream := view.stream(name))):
+            continue
+        variable, names = view.variable(number), stream.default_names
+        run = names[0] if len(names) == 1 else simulation_name(variable)
+        if run in nearer.spans:
+            spans = (
+                () if nearer.wanted and code_of(variable) in nearer.wanted else nearer.spans[run]
+            )
+            kind = stream.name, series.timeline, spans, *stream.versions.groups_of(number)
+            if kind not in alike:
+                timeline = result.timelines[series.timeline]
+                versions = _versions(stream, number, timeline)
+                alike[kind] = CopiedSeries(versions, _rows_within(timeline, spans))
+            found[place] = alike[kind]
+    return Copied(found, _slices_left(plan, found))
+
+
+def _sources(view: View, plan: Plan) -> list[tuple[int, str]]:
+    """Each series' variable and stream, where its name shows which that is."""
+    found = []
+    for series in plan.site_result.series:
+        number, streams = view.numbers.get(series.variable.identity), view.streams_in(series.stream)
+        is_plain = number is not None and len(streams) == 1 and not series.own_keys
+        found.append((number or 0, streams[0].name if is_plain else ""))
+    return found
+
+
+def _versions(stream: Stream, variable: int, timeline: bytes) -> bytes:
+    first, last = map(stream.first_from, ends_of(timeline))
+    of_variable = variable if any(stream.versions.groups_of(variable)) else None
+    versions = _by_sequence(stream.versions, of_variable, stream.last)
+    if sum(memoryview(timeline).cast("q")[::5]) == last + 1 - first:  # It has every step.
+        versions = versions[first : last + 1]
+    else:
+        between = stream.moments(np.arange(first, last + 1)).sortable()
+        versions = versions[first + between.searchsorted(Moments.unpack(timeline).sortable())]
+    return versions.pack() if versions.base.all() else b""  # Before format 5 there are none.
+
+
+@cached(LRUCache(KEPT_BYTES, lambda versions: 2 * versions.base.nbytes))
+def _by_sequence(versions: StreamVersions, variable: int | None, last: int) -> Moments:
+    origins, numbers = np.zeros((2, last + 1), np.int64)
+    for origin, sequences, own in versions.of(variable, np.arange(last + 1)):
+        origins[sequences] = xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(origin)) >> 2 | 1
+        numbers[sequences] = own
+    return Moments(origins, numbers)
+
+
+def _rows_within(timeline: bytes, spans: tuple[TimeSpan, ...]) -> bytes | None:
+    first, last = ends_of(timeline)
+    if not (reaching := [(low, high) for low, high in spans if low <= last and first <= high]):
+        return b""
+    if any(low <= first and last <= high for low, high in reaching):
+        return None
+    times = Moments.unpack(timeline).sortable()
+    inside = np.any(
+        [(times >= complex(*low)) & (times <= complex(*high)) for low, high in reaching], 0
+    )
+    return None if inside.all() else spans_of(np.flatnonzero(inside))
+
+
+def _slices_left(plan: Plan, copied: dict[int, CopiedSeries]) -> dict[str, Ints]:
+    result = plan.site_result
+    skipped = {place: own.skipped for place, own in copied.items() if own.skipped != b""}
+    if not skipped:
+        return plan.slices
+    rows: dict[str, list[Ints]] = {}
+    for place, series in enumerate(result.series):
+        if series.timeline and (spans := skipped.get(place, b"")) is not None:
+            count = len(Moments.unpack(result.timelines[series.timeline]))
+            left = np.delete(np.arange(series.row, series.row + count), rows_of(spans))
+            rows.setdefault(series.variable.key["gridspec"], []).append(left)
+    return {grid: picked(plan.slices[grid], np.concatenate(own)) for grid, own in rows.items()}
