@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 from cubelake.errors import BadRequest
-from cubelake.host.file_systems import unfit_for_data
+from cubelake.host.file_systems import require_mounted, unfit_for_data
 from cubelake.local import LocalCluster
 from cubelake.node.storage.disk import Disk
 
@@ -148,3 +148,13 @@ def test_in_memory_a_deployed_process_refuses_and_a_local_cluster_warns(run_cli)
         (node,) = cluster.up().connect().status()["nodes"]
         assert node["unfit_file_system"].startswith("tmpfs")
         assert "NOT SAFE: data is on tmpfs" in run_cli("status", cluster).stdout
+
+
+def test_a_folder_whose_disk_is_not_mounted_is_refused(tmp_path):
+    (fstab := tmp_path / "fstab").write_text(
+        f"/dev/a / ext4 defaults\n/dev/b {tmp_path}/b ext4 nofail\n#/dev/c {tmp_path}/c ext4\n"
+    )
+    require_mounted(tmp_path / "c", fstab)
+    require_mounted(tmp_path / "bb", fstab)
+    with pytest.raises(BadRequest, match="not mounted"):
+        require_mounted(tmp_path / "b" / "lake", fstab)

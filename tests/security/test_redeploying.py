@@ -106,3 +106,50 @@ def test_a_deploy_moves_no_catalog(tmp_path, first, then):
     with pytest.raises(BadRequest, match="cubelake catalog move HOSTS DIR orca"):
         init(tmp_path, hosts(orca=site(list("abc")) | then))
     assert load_config(tmp_path / "out" / "lake.yaml") == before
+
+
+def with_nodes(tmp_path, *nodes):
+    return init(tmp_path, hosts(orca=site(list("abc")) | {"nodes": [*nodes, "b", "c"]}))
+
+
+def test_a_machine_s_nodes_are_joined_under_one_name_port_and_unit(tmp_path):
+    folders = ["/mnt/x", "/mnt/y/lake"]
+    apart = with_nodes(tmp_path, *({"host": "a", "data": one} for one in folders)).config
+    made = with_nodes(tmp_path, {"host": "a", "disks": folders[::-1]})
+    before, after = (config.sites["orca"].nodes[0] for config in (apart, made.config))
+    assert (after.name, after.port, after.domain) == (before.name, before.port, "a")
+    assert [disk.name for disk in after.disks] == ["orca-node-a-mnt-y-lake", "orca-node-a-mnt-x"]
+    assert made.config.revisions["orca"]
+    (unit,) = (made.bundles["a"] / "systemd").glob("*node*")
+    assert "/mnt" not in unit.read_text()
+
+    (tmp_path / "out/installed").mkdir()
+    shutil.copy(tmp_path / "out/lake.yaml", tmp_path / "out/installed/a.yaml")
+    more = with_nodes(tmp_path, {"host": "a", "disks": ["/mnt/w", *folders]}).config
+    assert more.revisions == made.config.revisions
+    fewer = with_nodes(tmp_path, {"host": "a", "disks": folders[:1]}).config
+    assert fewer.revisions["orca"] > more.revisions["orca"]
+    assert fewer.sites["orca"].nodes[0].disks == after.disks[1:]
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "complaint"),
+    [
+        ("a", [{"host": "a", "disks": ["/x"]}], "not among its `disks`"),
+        ({"host": "a", "disks": ["/x"]}, ["a"], "would start empty"),
+        ("d", ["d", {"host": "a", "disks": ["/x"]}, {"host": "a", "data": "/x"}], "would use /x"),
+        ("d", ["d", {"host": "a", "disks": ["/x", {"data": "/x/", "name": "y"}]}], "two disks in"),
+        ("d", ["d", {"host": "a", "disks": ["/x"], "data": "/y"}], "cannot have `disks`"),
+        (
+            "d",
+            ["d", {"host": "a", "disks": [{"data": "/x", "name": "orca-node-b"}]}],
+            "the name of",
+        ),
+    ],
+)
+def test_a_list_of_disks_that_would_lose_or_share_one_is_refused(
+    tmp_path, before, after, complaint
+):
+    with_nodes(tmp_path, before)
+    with pytest.raises(BadRequest, match=complaint):
+        with_nodes(tmp_path, *after)

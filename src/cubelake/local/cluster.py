@@ -141,6 +141,7 @@ class LocalCluster:
         with self.locked():
             before = self.config if self.config_path.exists() else None
             self.configure(**shape)
+            self.processes.end(self._with_new_disks(before))
             old_gateways = self._running_gateways()
             names = self.names()
             down = [name for name in names if self.pid(name) is None]
@@ -257,6 +258,12 @@ class LocalCluster:
     def reload(self) -> None:
         """Have every running gateway read the config again."""
         self._reload(self._running_gateways())
+
+    def _with_new_disks(self, before: LakeConfig | None) -> list[str]:
+        """A node reads its list of disks only when it starts."""
+        had = {one.disk.name for one in before.disks()} if before else set()
+        nodes = (node.name for _, node, disk in self.config.disks() if disk.name not in had)
+        return list(filter(self.pid, dict.fromkeys(nodes)))
 
     def _reload(self, gateways: list[GatewayConfig]) -> None:
         config = self.config

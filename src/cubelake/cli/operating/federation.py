@@ -31,7 +31,10 @@ def init(hosts: Path, folder: Path) -> None:
         sites:
           kestrel:
             gateways: [k1.example.org]
-            nodes: [k1.example.org, k2.example.org, {host: k3.example.org, data: /mnt/lake}]
+            nodes:
+              - k1.example.org
+              - {host: k2.example.org, data: /mnt/lake}
+              - {host: k3.example.org, disks: [/mnt/a, /mnt/b]}
     """
     from cubelake.security.certificates import AUTHORITY
     from cubelake.security.federation import init_federation, read_description

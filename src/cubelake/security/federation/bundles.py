@@ -39,13 +39,10 @@ UNIT = """\
 Description=cubelake {name}
 Wants=network-online.target
 After=network-online.target
-RequiresMountsFor={disks}
-
+{mounts}
 [Service]
 User={user}
-ExecStartPre=+/usr/bin/mkdir -p -m 0700 {root} {data}
-ExecStartPre=+/usr/bin/chown {user} {root} {data}
-ExecStart={command} serve {config}/lake.yaml {name}
+{preparation}ExecStart={command} serve {config}/lake.yaml {name}
 Restart=always
 RestartSec=2
 OOMPolicy=continue
@@ -55,6 +52,12 @@ ProtectSystem=full
 
 [Install]
 WantedBy=multi-user.target
+"""
+# A node with `disks` has neither, since one dead disk must not keep it from serving the others.
+MOUNTS = "RequiresMountsFor={disks}\n"
+PREPARATION = """\
+ExecStartPre=+/usr/bin/mkdir -p -m 0700 {root} {data}
+ExecStartPre=+/usr/bin/chown {user} {root} {data}
 """
 
 
@@ -134,11 +137,14 @@ def _bundle(
             shutil.copy(path, bundle / "tls")
         site, role, _ = config.locate(process.name)
         catalog = config.sites[site].sqlite if role == "gateway" else None
+        mounts = MOUNTS.format(disks=f"{process.data} {catalog}" if catalog else process.data)
+        preparation = PREPARATION.format(
+            root=description.data, data=process.data, user=description.user
+        )
         unit = UNIT.format(
-            disks=f"{process.data} {catalog}" if catalog else process.data,
             name=process.name,
-            data=process.data,
-            root=description.data,
+            mounts=mounts if process.data else "",
+            preparation=preparation if process.data else "",
             user=description.user,
             command=description.command,
             config=description.config,

@@ -12,7 +12,16 @@ from cubelake.errors import BadRequest
 
 # These end up in file names and systemd units, so nothing that needs quoting is let in.
 Word = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9._-]*\Z", max_length=120)]
+DiskName = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9._+-]*\Z", max_length=4096)]
 AbsolutePath = Annotated[str, Meta(pattern=r"\A/[A-Za-z0-9._/+-]*\Z")]
+
+
+class HostDisk(Section):
+    """One of a node's folders. A bare path is short for this, with nothing else set."""
+
+    data: AbsolutePath
+    name: DiskName | None = None  # the node's name and then the path, if unset
+    capacity: int | None = None
 
 
 class Host(Section):
@@ -23,7 +32,15 @@ class Host(Section):
     bind: Word | None = None
     data: AbsolutePath | None = None
     domain: str | None = None  # nodes only; the host if unset
-    capacity: int | None = None  # nodes only
+    capacity: int | None = None  # nodes only; of each disk
+    disks: list[AbsolutePath | HostDisk] = []  # nodes only, in place of `data`
+
+    def listed_disks(self) -> list[HostDisk]:
+        return [HostDisk(one) if isinstance(one, str) else one for one in self.disks]
+
+    def folders(self) -> list[str]:
+        """Those that it names."""
+        return [disk.data for disk in self.listed_disks()] + ([self.data] if self.data else [])
 
 
 Hosts = Annotated[list[Word | Host], Meta(min_length=1)]

@@ -44,7 +44,7 @@ def _load_fetched(path: Path) -> LakeConfig:
     config = load_config(path)
     try:
         for process in config.processes():
-            msgspec.convert(process, Host, from_attributes=True)
+            msgspec.convert(replace(process, data=process.data or None), Host, from_attributes=True)
     except msgspec.ValidationError as error:
         raise BadRequest(f"cannot use the config {path}: {error}") from error
     return config

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from cubelake.config import (
     FORMAT_VERSION,
+    DiskConfig,
     GatewayConfig,
     LakeConfig,
     MemberConfig,
@@ -53,6 +54,8 @@ def lay_out(description: Description, earlier: dict[str, SiteConfig]) -> LakeCon
     for name, count in Counter(process.name for process in config.processes()).items():
         if count > 1:
             raise BadRequest(f"{count} processes are named {name!r}")
+    config.check_disks()
+    _refuse_shared_folders(config)
     config.check_log()
     return config
 
@@ -70,9 +73,10 @@ class _Planner:
 
     def site(self, name: str, site: SiteHosts) -> SiteConfig:
         gateways = self._place(GatewayConfig, name, "gateway", site.gateways)
-        if len(site.nodes) < site.copies:
-            raise BadRequest(f"{name} has {len(site.nodes)} nodes for {site.copies} copies")
         nodes = self._place(NodeConfig, name, "node", site.nodes)
+        if (disks := sum(len(node.all_disks()) for node in nodes)) < site.copies:
+            kind = "disks" if disks > len(nodes) else "nodes"
+            raise BadRequest(f"{name} has {disks} {kind} for {site.copies} copies")
         if site.catalog is not None:
             members = self._place(MemberConfig, name, "catalog", site.catalog)
         elif name in self._earlier:  # Members cannot move without a pause of the site.
@@ -100,13 +104,16 @@ class _Planner:
         placed = []
         for name, wish in wishes:
             domain = wish.domain or domains.get(wish.host, wish.host)
-            storage = {"domain": domain, "capacity": wish.capacity}
+            if wish.disks and (wish.data or kind is not NodeConfig):
+                raise BadRequest(f"{name} cannot have `disks`: they are for a node without `data`")
+            storage = {"domain": domain, "capacity": wish.capacity, "disks": _disks(name, wish)}
+            folder = wish.data or inherited.get(name) or f"{self._description.data}/{name}"
             placed.append(
                 kind(
                     name=name,
                     host=wish.host,
                     bind=wish.bind,
-                    data=wish.data or inherited.get(name) or f"{self._description.data}/{name}",
+                    data="" if wish.disks else folder,
                     **self._ports(kind, name, wish.host),
                     **(storage if kind is NodeConfig else {}),
                 )
@@ -121,7 +128,7 @@ class _Planner:
             names |= _hand_on_names(
                 f"{site}-node-{host}",
                 PurePath(self._description.data),
-                {node.name: node.data for node in earlier if node.host == host},
+                {node.name: node.all_disks()[0].data for node in earlier if node.host == host},
                 {at: one for at, one in enumerate(wishes) if one[1].host == host},
             )
         return [(names[at], wish) for at, (_, wish) in enumerate(wishes)]
@@ -152,6 +159,25 @@ class _Planner:
         return port
 
 
+def _disks(node: str, wish: Host) -> list[DiskConfig]:
+    """Named by their paths, so that a name does not shift when the list changes."""
+    return [
+        DiskConfig(
+            one.name or "-".join([node, *PurePath(one.data).parts[1:]]), one.data, one.capacity
+        )
+        for one in wish.listed_disks()
+    ]
+
+
+def _refuse_shared_folders(config: LakeConfig) -> None:
+    """As when nodes are joined, and the entry of one of them is left in."""
+    users: dict[tuple[str, PurePath], NodeConfig] = {}
+    for _, node, disk in config.disks():
+        first = users.setdefault((node.host, PurePath(disk.data)), node)
+        if first is not node and (first.disks or node.disks):
+            raise BadRequest(f"both {first.name} and {node.name} would use {disk.data}")
+
+
 def _hand_on_names(
     first: str, root: PurePath, before: dict[str, str], wanted: dict[int, tuple[str, Host]]
 ) -> dict[int, str]:
@@ -166,10 +192,11 @@ def _hand_on_names(
         if re.fullmatch(rf"{re.escape(first)}(-\d+)?", name) and name not in names.values()
     }
     for at, (_, wish) in wanted.items():
-        if wish.data and (name := by_folder.pop(PurePath(wish.data), None)):
-            names.setdefault(at, name)
+        # Nodes that are joined take the first of their names.
+        if had := [name for one in wish.folders() if (name := by_folder.pop(PurePath(one), None))]:
+            names.setdefault(at, min(had))
     left = [name for folder, name in by_folder.items() if folder.parent == root]
-    bare = [at for at, (_, wish) in wanted.items() if not (wish.name or wish.data)]
+    bare = [at for at, (_, wish) in wanted.items() if not (wish.name or wish.folders())]
     new = [at for at in wanted if names.get(at) not in before]
     if len(bare) >= len(left):
         names |= zip(bare, left, strict=False)
@@ -186,7 +213,7 @@ def _hand_on_names(
 
 def _hand_on_folders(host: str, before: dict[str, str], wanted: dict[str, Host]) -> dict[str, str]:
     """On one host, a node that stays keeps its folder, and new nodes get those of nodes that go."""
-    claimed = {wish.data for wish in wanted.values()}
+    claimed = {folder for wish in wanted.values() for folder in wish.folders()}
     kept, left = {}, []
     for name, folder in before.items():
         if folder in claimed:
@@ -195,7 +222,7 @@ def _hand_on_folders(host: str, before: dict[str, str], wanted: dict[str, Host])
             kept[name] = folder
         else:
             left.append(folder)
-    new = [name for name, wish in wanted.items() if name not in kept and not wish.data]
+    new = [name for name, wish in wanted.items() if name not in kept and not wish.folders()]
     if new and left and len(new) != len(left):
         raise BadRequest(
             f"{host} gains the nodes {', '.join(new)} and loses those in {', '.join(left)}:"
