@@ -122,12 +122,15 @@ class Siblings:
         catalog.apply_committed(mark.entry + 1, news)
 
     async def _tell(self, call: AskNews, body: memoryview) -> list[bytes] | None:
+        return self.news_after(call.generation, call.mark)
+
+    def news_after(self, generation: int, mark: Mark) -> list[bytes] | None:
         """Only a ready gateway answers, since one that has just started may lack entries."""
         catalog, state = self._catalog, self._catalog.state
-        parted = call.mark.entry <= state.index and not state.has_passed(call.mark)
-        if parted or not catalog.ready or call.generation != state.generation:
+        parted = mark.entry <= state.index and not state.has_passed(mark)
+        if parted or not catalog.ready or generation != state.generation:
             return None
-        if (after := call.mark.entry) >= state.index:
+        if (after := mark.entry) >= state.index:
             return []
         later = [e for own, at, e in self._recent if at > after and own == state.generation]
         return later if len(later) == state.index - after else None
