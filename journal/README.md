@@ -156,4 +156,5 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Uploads behind a cut](uploads-behind-a-cut.md) | The rest of a half replaced step is listed as mixed, and nothing is hidden before its bytes are compared |
 | [Repeated fields](repeated-fields.md) | An upload's unchanged fields count as saved by it, for a racing withdrawal and for a retry |
 | [Breaking the explicit rules](breaking-the-explicit-rules.md) | What racing calls and faults did to attempts, versions and subscriptions on real processes |
+| [Calendars](calendars.md) | A time shows its calendar, and a request is read again in that of each run |
 | [A reference model](reference-model.md) | Random histories against the new manual: what they found, and five that still disagree |

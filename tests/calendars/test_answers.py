@@ -2,6 +2,7 @@
 
 import io
 import json
+from pathlib import Path
 
 import numpy as np
 import pandas as pd
@@ -10,6 +11,7 @@ import xarray as xr
 
 from cubelake.errors import BadRequest, Incomplete
 from cubelake.grib import FieldWriter
+from tests import gribs
 from tests.calendars.runs import CALENDARS, CELL, GRID, POINT, drawn, fields, texts
 from tests.frontends.conftest import Http
 
@@ -189,6 +191,25 @@ def test_no_cftime_object_is_made_for_a_file(lake, monkeypatch, tmp_path):
     result = lake.extract(ask("noleap"))
     for name in "a.nc", "a.zarr", "a.csv", "a.json", "a.parquet":
         assert result.save(tmp_path / name).exists()
+
+
+def test_a_forecast_in_plain_grib_counts_its_steps_in_the_calendar_that_is_set(lake, tmp_path):
+    run = {"paramId": 167, "dataDate": 20200228, "dataTime": 0}
+    steps = [gribs.message(run | {"step": step}, grid="global_ll") for step in (0, 24)]
+    lake.ingest(b"".join(steps), "lynx", set={"model": "grib", "calendar": "365_day"})
+    result = lake.extract(ask("grib", param=167, date="20200228", step="all"))
+    for dataset in result.to_xarray(), xr.load_dataset(result.save(tmp_path / "a.nc")):
+        assert texts(dataset.time.values) == ["2020-02-28T00:00:00", "2020-03-01T00:00:00"]
+        assert texts(dataset.reference_time.values) == ["2020-02-28T00:00:00"]
+
+
+def test_the_manuals_example_saves_its_field(lake):
+    manual = (Path(__file__).parents[2] / "docs" / "calendars.md").read_text()
+    values = np.random.default_rng(0).normal(size=12 * 64**2)
+    exec(manual.partition("```python")[2].partition("```")[0], {"lake": lake, "values": values})
+    [series] = lake.extract({"model": "ukesm1", "date": "20300230"}, feature=POINT).series()
+    assert series.values.item() == values[series.index.item()]
+    assert abs(series.latitude.item() - 48) < 1
 
 
 def test_a_constant_needs_no_date(lake):

@@ -109,6 +109,15 @@ def test_what_cannot_be_placed_or_named_is_refused():
         describe(writer().field(ONES, DAY).replace(b'"name"', b'"nom!"'))
 
 
+def test_no_override_passes_a_field_that_a_node_could_not_read():
+    with pytest.raises(BadRequest, match="GRIB's tables"):
+        describe(writer("167").field(ONES, DAY), {"param": "tas"})
+    leap_day = writer(calendar="julian").field(ONES, datetime(2020, 2, 29))
+    assert key_of(leap_day, calendar="all_leap")["date"] == "20200229"
+    with pytest.raises(BadGrib, match="noleap has no 2020-02-29"):
+        describe(leap_day.replace(b"julian", b"noleap"), {"calendar": "all_leap"})
+
+
 def test_plain_grib_is_dated_in_the_calendar_that_is_set():
     def on(day):
         message = bytearray(climate_field("icon", "2t", DAY, nside=1))

@@ -18,7 +18,7 @@ def as_cftime(times: Ints) -> NDArray[np.object_]:
     """Each in its own calendar, with None for NO_TIME. Equal times share one object."""
     import cftime
 
-    distinct, places = np.unique(times, return_inverse=True)
+    distinct, places = np.unique(times.ravel(), return_inverse=True)
     dates, known = np.full(len(distinct), None, object), distinct != NO_TIME
     for calendar in calendars_among(distinct[known]):
         own = known & calendar.holds(distinct)

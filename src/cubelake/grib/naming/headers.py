@@ -18,7 +18,7 @@ from cubelake.grib.naming.time_octets import TimeOctets
 from cubelake.grib.naming.times import base_of
 from cubelake.grib.values.packing import read_packing
 from cubelake.model.arrays import Buffer
-from cubelake.model.calendars import Calendar
+from cubelake.model.calendars import GREGORIAN, Calendar
 from cubelake.model.dating import dating_of
 from cubelake.model.field import FieldHeader, GridSpec, Packing, Variable
 from cubelake.model.run_names import is_operational_forecast, run_name, simulation_name
@@ -44,6 +44,7 @@ class _Series(NamedTuple):
     own_axes: tuple[str, ...]  # before the overrides
     follows_clock: bool  # False if only ecCodes can tell the key at another time
     has_two_ends: bool  # and its writer has not said which holds
+    stated_calendar: Calendar = GREGORIAN  # before the overrides
 
     def at(self, base: int, lead: int) -> "_Named":
         if self.overrides.times:
@@ -52,7 +53,11 @@ class _Series(NamedTuple):
         return self, stream, base, lead
 
     def at_reference_time(self, field: Sections) -> "_Named":
-        return self.at(base_of(self.own_axes, reference_time(field), self.overrides.calendar), 0)
+        """The date must also be one of the calendar that the field states."""
+        when, calendar = reference_time(field), self.overrides.calendar
+        if calendar != self.stated_calendar:
+            base_of(self.own_axes, when, self.stated_calendar)
+        return self.at(base_of(self.own_axes, when, calendar), 0)
 
 
 _Named = tuple[_Series, str, int, int]  # with a field's stream, base and lead
@@ -153,6 +158,7 @@ class HeaderCache:
             grid = self._keep(
                 self._grids, name, _reader.call(read_grid_only, without_values(field))
             )
+        alone = statement.variable(grid.name)  # Nodes read a stored field without its overrides.
         variable = statement.variable(grid.name, pairs)
         series = _Series(
             variable=variable,
@@ -164,6 +170,7 @@ class HeaderCache:
             own_axes=statement.axes,
             follows_clock=True,
             has_two_ends=False,
+            stated_calendar=alone.calendar,
         )
         return self._keep(self._series, _stated_name(field, pairs), series)
 
