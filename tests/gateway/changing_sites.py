@@ -9,7 +9,8 @@ from cubelake.gateway.writing.committing.owners import Owners
 from cubelake.gateway.writing.committing.steps import appends_for, number_steps
 from cubelake.gateway.writing.fields import Terms, UploadedField
 from cubelake.model.field import Variable
-from cubelake.model.moments import DAY
+from cubelake.model.moments import DAY, Moments
+from cubelake.query import Schedule
 from cubelake.query.parse.schedules import declarations_for, read_schedule
 from cubelake.sealed.head import WHOLE_GRID
 from cubelake.simulations.record import RunName, RunRecord
@@ -17,7 +18,7 @@ from tests.gateway.holders import Holder
 from tests.simulations.paper import NAME
 
 DISKS, PROJECT, PRIVATE, BRIEF = "abcde", "ocean", "0002", "0003"
-KINDS = [(NAME, "167"), (NAME, "151"), (PRIVATE, "167"), (BRIEF, "228")]
+KINDS = [(NAME, "167"), (NAME, "151"), (PRIVATE, "167"), (BRIEF, "228"), ("0004", "130")]
 VARIABLES = [
     Variable({"expver": name, "number": member, "param": param, "gridspec": "g"}, ("date",))
     for name, param in KINDS
@@ -63,6 +64,7 @@ class ChangingSite(Holder):
         self.write(name, variables, range(first, self.next_day[name]), **terms)
 
     def ingest(self, count=None):
+        self._backup = self.state.index, self.state.pack()
         self._go_on(NAME, self._written, count, expires=self.now + self.dice.choice([90, 1e8]))
 
     def ingest_in_part(self):
@@ -77,10 +79,11 @@ class ChangingSite(Holder):
 
     def ingest_privately(self):
         self._go_on(PRIVATE, [4, 5], owner=PROJECT)
+        self.write("0004", [8], [self.first], owner=PROJECT)  # This one is never published.
 
     def ingest_briefly(self):
-        self.apply(records.Define(VARIABLES[6:], []))
-        numbers = [self.view.numbers[variable.identity] for variable in VARIABLES[6:]]
+        self.apply(records.Define(VARIABLES[6:8], []))
+        numbers = [self.view.numbers[variable.identity] for variable in VARIABLES[6:8]]
         self._go_on(BRIEF, numbers, expires=self.now)
 
     def publish(self):
@@ -122,6 +125,18 @@ class ChangingSite(Holder):
         declared = declarations_for(schedule, VARIABLES[0], self.state.index)
         self.apply(records.Declare(self._written, declared.pack()))
 
+    def copy_a_spacing(self):
+        original = Schedule.of(Moments.of([(0, 0), (DAY // 2, 0)]))
+        self.apply(records.CopySpacing(self._written, original.pack()))
+
+    def backfill_briefly(self):
+        """Its side stream can be forgotten while the run goes on."""
+        self.roll()
+        self.write(NAME, self._written, [self.first - 1], expires=self.now)
+        self.roll()
+        self.apply(records.Expire(self.now))
+        self.ingest()
+
     def seal(self):
         """Some volumes may have been in another stripe."""
         self.roll()
@@ -136,15 +151,18 @@ class ChangingSite(Holder):
         self.apply(records.Place(number, volume.placed, self.dice.sample(DISKS, len(volume.disks))))
 
     def reload(self):
-        """As from a checkpoint."""
-        self.state = State(0, self.state.index, self.state.pack())
+        """As from a checkpoint. Just after an ingest, another entry has taken its place."""
+        index, packed = self._backup
+        packed = packed if self.state.index == index + 1 > 5 else self.state.pack()
+        self.state = State(0, self.state.index, packed)
         self.view = View(self.state)
 
     def _day(self):
         return self.dice.randrange(self.first, self.next_day[NAME])
 
 
-HARMLESS = ["ingest"] * 4 + ["roll", "seal", "repair", "reload", "publish", "ingest_privately"]
+HARMLESS = ["ingest"] * 4 + ["roll", "seal", "repair", "publish", "ingest_privately"]
 HARMLESS += ["ingest_briefly", "forget"]
 HARMFUL = ["ingest_in_part", "skip_a_step", "backfill", "expire", "free", "restart_the_run"]
 HARMFUL += ["declare", "withdraw_a_step", "reinstate_all", "release_a_step"]
+HARMFUL += ["copy_a_spacing", "backfill_briefly", "reload"]

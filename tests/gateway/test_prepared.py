@@ -1,13 +1,17 @@
 """What a gateway keeps between requests gives the answers of one that has kept nothing."""
 
 import asyncio
+import gc
+import tracemalloc
 from random import Random
 
 import pytest
 from msgspec.structs import replace
 
 from cubelake.errors import BadRequest
+from cubelake.gateway.coordinator import judging
 from cubelake.gateway.coordinator.judging import Evidence, Judge
+from cubelake.gateway.reading.planning import plans
 from cubelake.gateway.reading.planning.history import history_of
 from cubelake.gateway.reading.planning.plans import Plans
 from cubelake.model.slices import expand
@@ -36,20 +40,22 @@ class Gateways:
     """One at each site, as far as they keep anything."""
 
     def __init__(self, sites):
-        self._plans = {site: Plans(site.name, 10**6) for site in sites}
-        self._judge = Judge(Inline(), None)
+        self.plans = {site: Plans(site.name, 10**6) for site in sites}
+        self.judge = Judge(Inline(), None)
 
-    async def answer(self, request, projects, marks):
+    async def answer(self, request, projects, marks, with_later_orders=False):
         results, histories, addresses = [], {}, []
-        for site, plans in self._plans.items():
+        for site, kept in self.plans.items():
             view = site.view.narrowed(projects, marks.get(site))
-            plan = await plans.plan(view, request)
+            if marks and with_later_orders:
+                view.later_orders = frozenset(order.name for order in view.orders("0001"))
+            plan = await kept.plan(view, request)
             results.append(result := plan.site_result)
             histories[site.name] = history_of(view, view.mark(), request, result, plan.past)
             addresses += [expand(slices).addresses() for slices in plan.slices.values()]
         try:
             evidence = Evidence(request, False, results, [], {}, histories, projects)
-            ruling = await self._judge.rule(evidence)
+            ruling = await self.judge.rule(evidence)
             verdict = ruling.missing, ruling.omitted, ruling.hints, ruling.inferred
         except BadRequest as error:
             verdict = str(error)
@@ -75,9 +81,10 @@ async def compare(seed):
         getattr(running if change == "ingest" else dice.choice(sites), change)()
         if turn == 6:
             earlier = {site: site.state.index for site in sites}
+        snapshots = [[earlier], [earlier, True]]
         for keys, form in asked:
             times = draw_times(dice, form, running.next_day["0001"] - 1)
-            reader = dice.choice([(), (), (PROJECT,)]), dice.choice([{}, {}, {}, earlier])
+            reader = dice.choice([(), (), (PROJECT,)]), *dice.choice([[{}]] * 4 + snapshots)
             request = parse_request(f"{keys}, {times}")
             fresh = await Gateways(sites).answer(request, *reader)
             assert await kept.answer(request, *reader) == fresh, (turn, change, keys, times)
@@ -86,3 +93,37 @@ async def compare(seed):
 @pytest.mark.parametrize("seed", range(24))
 def test_a_kept_answer_is_the_fresh_one_after_every_kind_of_change(seed):
     asyncio.run(compare(seed))
+
+
+def test_new_dates_new_steps_and_changes_elsewhere_leave_a_selection_prepared():
+    site = ChangingSite("orca", Random(1), 0)
+    site.ingest(SHARE)
+    kept = Gateways([site])
+    changes = ["ingest_briefly", "seal", "ingest", "expire", "repair", "ingest_briefly", "ingest"]
+    for day, change in enumerate(changes):
+        getattr(site, change)()
+        asyncio.run(kept.answer(parse_request(f"{SELECTIONS[0]}, valid={date(day)}/to/.."), (), {}))
+    assert kept.plans[site].outcomes == {"new": 1, "extended": 2, "kept": 4}
+    assert kept.judge.outcomes == {"new": 1, "kept": 6}
+
+
+def test_selections_that_never_repeat_take_no_more_than_their_bound(monkeypatch):
+    bound, site = 200_000, ChangingSite("orca", Random(1), 0)
+    site.ingest(SHARE)
+    for module in plans, judging:
+        monkeypatch.setattr(module, "KEPT_BYTES", bound)
+    kept = Gateways([site])
+
+    async def ask(count):
+        for number in range(count):
+            text = f"{SELECTIONS[0]}, date=all, source=0001/{number}"
+            await kept.answer(parse_request(text), (), {})
+
+    asyncio.run(ask(1))
+    tracemalloc.start()
+    try:
+        asyncio.run(ask(200))
+        gc.collect()
+        assert bound // 2 < tracemalloc.get_traced_memory()[0] < 2 * bound
+    finally:
+        tracemalloc.stop()

@@ -123,6 +123,7 @@ class Gateway:
         self.coordinator = Shared(routes, threads, self.judge, self.admission, nearest)
         self.directory = Directory(threads, summaries)
         reads = SiteReads(site, section, catalog, reader, settings, threads)
+        self.metrics.selections = {"plan": reads.plans.outcomes, "verdict": self.judge.outcomes}
         self._logs, self.crowd = Logs(site, catalog, settings), Crowd()
         self._cursors = Cursors(catalog, gateways, routes)
 

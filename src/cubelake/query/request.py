@@ -24,6 +24,8 @@ from cubelake.query.window import Window
 
 SURFACE_LEVEL_TYPES = ("sfc", "o2d")
 CALENDAR_AXES = ("year", "month")  # Of a variable that has dates, these select by valid time.
+_SOME_DATES = Axis(spans=((1, 1),))
+_SOME_TIMES, _ALL_TIMES = Window(((0, 0),)), Window((GREGORIAN.seconds,))
 
 
 class StepPart(msgspec.Struct, frozen=True, array_like=True):
@@ -92,6 +94,31 @@ class Request(msgspec.Struct, omit_defaults=True):
         same["date"] &= "date" in axes or same["valid"]
         written = {key: text for key, text in self.written.items() if same[key]}
         return replace(self, axes=axes, valid=valid, written=written, windows={})
+
+    @property
+    def packed_times(self) -> bytes:
+        """All that it says of its dates, which `keys_only` leaves out."""
+        times = self.axes, self.valid, self.calendar_name, self.written, self.windows
+        return msgspec.msgpack.encode(times)
+
+    def keys_only(self) -> "Request":
+        """Without its cells and stages, and with stand-ins for its dates. Open ones stay open."""
+        axes = {
+            name: replace(axis) if name in ("time", "step") or axis.every else _SOME_DATES
+            for name, axis in self.axes.items()
+        }
+        return replace(
+            self,
+            axes=axes,
+            valid=self.valid and (_SOME_TIMES if self.valid.is_closed else _ALL_TIMES),
+            calendar_name=GREGORIAN.name,
+            written={},
+            windows={},
+            feature=None,
+            interpolation=None,
+            reduce=None,
+            format=None,
+        )
 
     def _as_written(self) -> dict[str, str]:
         written = dict(self.written)

@@ -13,6 +13,7 @@ from cubelake.query.parse.spelling import DAY
 OPEN = ".."
 EARLIEST, LATEST = GREGORIAN.seconds
 CALENDAR_SLACK = 62 * DAY  # by which months can bend the distance from a base to a valid time
+Offsets = tuple[int, int]  # the fewest and the most seconds from a base to its valid times
 
 
 class Window(msgspec.Struct, frozen=True, array_like=True, dict=True):
@@ -53,15 +54,12 @@ class Window(msgspec.Struct, frozen=True, array_like=True, dict=True):
 
     def base_spans(self, dating: Dating, leads: Ints) -> list[tuple[int, int]]:
         """Only runs with a base in these can reach into the window, by any of their `leads`."""
-        earliest, latest = self.calendar.seconds
-        if dating.run_day is not None or not len(leads):
-            return [(earliest, latest)]
-        runs = np.full(2, self.calendar.origin * DAY)
-        near, far = (dating.valid_times(Moments(runs, leads[[0, -1]])) - runs).tolist()
-        slack = 0 if dating.is_plain else CALENDAR_SLACK
+        return self.bases_at(valid_offsets(dating, leads, self.calendar))
+
+    def bases_at(self, offsets: Offsets) -> list[tuple[int, int]]:
+        (earliest, latest), (near, far) = self.calendar.seconds, offsets
         return [
-            (max(first - far - slack, earliest), min(last - near + slack, latest))
-            for first, last in self.spans
+            (max(first - far, earliest), min(last - near, latest)) for first, last in self.spans
         ]
 
     def text(self) -> str:
@@ -70,6 +68,16 @@ class Window(msgspec.Struct, frozen=True, array_like=True, dict=True):
     @cached_property
     def _edges(self) -> Ints:
         return (np.array(self.spans, np.int64).reshape(-1, 2) + np.array([0, 1])).ravel()
+
+
+def valid_offsets(dating: Dating, leads: Ints, calendar: Calendar) -> Offsets:
+    if dating.run_day is not None or not len(leads):
+        earliest, latest = calendar.seconds
+        return earliest - latest, latest - earliest
+    runs = np.full(2, calendar.origin * DAY)
+    near, far = (dating.valid_times(Moments(runs, leads[[0, -1]])) - runs).tolist()
+    slack = 0 if dating.is_plain else CALENDAR_SLACK
+    return near - slack, far + slack
 
 
 def time_text(seconds: int) -> str:

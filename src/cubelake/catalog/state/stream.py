@@ -289,6 +289,10 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
             return self.last + 1
         if moment <= self.begins:
             return 1
+        first, base, lead, stride, lead_stride = self._stretch(self.last)
+        if stride and moment[0] > base:  # in its last stretch, which is mostly its only one
+            steps = int(moment[0] - base) // stride
+            return first + steps + ((base + steps * stride, lead + steps * lead_stride) < moment)
         return bisect.bisect_left(range(self.last + 1), moment, lo=1, key=self.moment)
 
     def accepts(self, moment: Moment) -> bool:

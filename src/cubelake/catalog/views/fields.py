@@ -89,16 +89,17 @@ class FieldView(StreamView):
         """The stored values of a key, including those that the reader may not see."""
         return self._state.searchable.values_of(key)
 
-    def version_of(self, variables: list[int]) -> object:
-        """A value that stays equal while `match` and `alternatives` would give the same again.
+    @property
+    def version_of_keys(self) -> object:
+        """It stays equal while `numbers_matching` and `alternatives` would give the same again."""
+        return self._state.searchable.edition, self._state.projects_changed
 
-        That includes all that their streams hold.
-        """
+    def version_of(self, variables: list[int]) -> object:
+        """It stays equal while their schedules, their streams and all that those hold do."""
         knowns, streams = self._tables.variables.__getitem__, self._state.streams_of.__getitem__
-        edition = self._state.searchable.edition + self._state.projects_changed
         groups = list(map(streams, variables))
         changed = max((group.last_changed for group in set(groups)), default=0)
-        return edition, list(map(knowns, variables)), groups, changed
+        return list(map(knowns, variables)), groups, changed
 
     def alternatives(self, request: Request) -> dict[str, list[str]]:
         hidden = projects.variables_behind(self._state, self.closed) if self.closed else frozenset()

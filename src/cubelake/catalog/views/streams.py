@@ -37,7 +37,7 @@ class StreamView(StorageView):
     @property
     def closed(self) -> frozenset[str]:
         """The projects with simulations that this reader may not see."""
-        if self._projects is None:
+        if self._projects is None or not self._state.unpublished:
             return frozenset()
         return frozenset(
             one for one in self._state.unpublished if not is_member(self._projects, one)

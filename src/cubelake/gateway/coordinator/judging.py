@@ -1,10 +1,12 @@
 """What is missing from an answer and what is left out of it, given what the sites said."""
 
+from collections import Counter
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import msgspec
 from cachetools import LRUCache
+from msgspec.structs import replace
 
 from cubelake import query
 from cubelake.errors import BadRequest, Missing
@@ -13,18 +15,19 @@ from cubelake.gateway.coordinator import moves
 from cubelake.gateway.coordinator.histories import doubts, seams
 from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.reading.calls import ResultHistory
-from cubelake.gateway.reading.packing import pack
-from cubelake.gateway.reading.planning.plans import selection_key
 from cubelake.model.reduction import UNCOVERED
 from cubelake.protocol.answer import Omission, SiteResult
 from cubelake.protocol.api import LastKnownVariable
 from cubelake.protocol.delivery import deliveries
 from cubelake.protocol.snapshot import is_unheard, last_heard_in
 from cubelake.query.completeness.gaps import Gap, with_gaps
+from cubelake.query.completeness.proof import Proof, shape_of
 from cubelake.query.completeness.reasons import only_expired, with_reasons
 from cubelake.security.tokens import Projects
 
-KEPT_BYTES = 16 << 20
+KEPT_BYTES = 32 << 20
+LEAST_BYTES, SERIES_BYTES = 4096, 1500  # about the memory of each selection, and each series in it
+PROOFS_KEPT = 4  # of one selection, since other dates may lie in other streams
 
 
 class Evidence(msgspec.Struct, frozen=True):
@@ -49,6 +52,7 @@ class Ruling:
     heard: dict[str, float] = field(default_factory=dict)  # when each of those last was
     inferred: list[str] = field(default_factory=list, compare=False)  # A whole answer may have any.
     filled_in: list[str] = field(default_factory=list)
+    proof: Proof | None = field(default=None, compare=False)
 
 
 WHOLE = Ruling()
@@ -78,7 +82,7 @@ def rule(
     for site in evidence.silent:
         if not any(entry.site == site for entry in missing):
             missing = missing + seams(results, list(histories.values()), site, heard[site])
-    named = first.inferred, first.filled_in
+    named = first.inferred, first.filled_in, first.proof
     return Ruling(missing, verdict.omitted, first.duplicates, hints, last_known, heard, *named)
 
 
@@ -92,31 +96,37 @@ def _off_grid(verdict: query.Verdict, results: list[SiteResult]) -> list[str]:
     return [f"{reason[0].upper()}{reason[1:]}." for reason in dict.fromkeys(reasons)]
 
 
-class _Whole(NamedTuple):
-    said: bytes  # by the sites
-    unsaid: object  # all that it rests on of the silent ones
-    size: int
+class _Kept(NamedTuple):
+    """A selection's last whole answer, and how its latest shapes were proved whole."""
+
+    times: bytes
+    results: list[SiteResult]  # without their cells
+    beside: object  # all else that the ruling rests on
     ruling: Ruling
+    proofs: list[Proof]
+    size: int
 
 
 class Judge:
-    """Remembers which evidence made a whole answer, since the next place asked for has the same."""
+    """It counts in `outcomes` how many rulings were `kept`, and how many were `new`."""
 
     def __init__(self, threads: Workshop, summaries: Summaries) -> None:
         self._threads = threads
         self.summaries = summaries
         self.known: moves.Known = {}
-        self._whole: LRUCache[bytes, _Whole] = LRUCache(KEPT_BYTES, lambda whole: whole.size)
+        self.outcomes = Counter[str]()
+        self._kept = LRUCache[bytes, _Kept](KEPT_BYTES, lambda kept: kept.size)
 
-    def last_whole(self, request: query.Request, projects: Projects) -> bytes | None:
-        """The encoded SiteResults, without cells, of the last whole answer for these keys."""
-        whole = self._whole.get(_key(request, projects))
-        return whole.said if whole else None
+    def last_whole(self, request: query.Request, projects: Projects) -> list[SiteResult] | None:
+        """The results, without cells, if the last whole answer for these keys had these dates."""
+        kept, wanted = (
+            self._kept.get(selection_key(request, projects)),
+            (request.packed_times, WHOLE),
+        )
+        return kept.results if kept and (kept.times, kept.ruling) == wanted else None
 
     async def rule(self, evidence: Evidence) -> Ruling:
-        flawed = any(one.lapsed or one.mixed for one in evidence.histories.values())
-        key = _key(evidence.request, evidence.projects, evidence.listing, evidence.whole)
-        said = b"" if flawed or any(evidence.gaps.values()) else _said(evidence)
+        request, histories = evidence.request, evidence.histories.values()
         by_site, heard, unsaid = {}, {}, None
         if evidence.silent:
             asked = evidence.request, evidence.projects
@@ -125,15 +135,41 @@ class Judge:
             }
             heard = {name: self._last_heard(name, evidence.request) for name in evidence.silent}
             if not all(self.summaries.can_fill_in(name, *asked) for name in evidence.silent):
-                evidence = msgspec.structs.replace(evidence, may_fill_in=False)
+                evidence = replace(evidence, may_fill_in=False)
             unsaid = by_site, evidence.may_fill_in, _pasts(evidence, heard)
-        if (known := self._whole.get(key)) and (known.said, known.unsaid) == (said, unsaid):
-            return known.ruling
-        ruling = await self._threads.run_mostly_short(rule, evidence, by_site, heard)
-        is_whole = not (ruling.missing or ruling.omitted or ruling.duplicates)
-        if said and is_whole and (size := len(key) + len(said)) < KEPT_BYTES // 4:
-            self._whole[key] = _Whole(said, unsaid, size, ruling)
+        if any(evidence.gaps.values()) or any([own.lapsed or own.mixed for own in histories]):
+            return await self._rule_anew(evidence, by_site, heard)
+        key = selection_key(request, evidence.projects, evidence.listing, evidence.whole)
+        results = [replace(own, cells={}, reach={}, whole_bytes=0) for own in evidence.site_results]
+        facts = request.packed_times, results, (unsaid, [own.gone for own in histories])
+        if (kept := self._kept.get(key)) and kept[:3] == facts:
+            self.outcomes["kept"] += 1
+            return kept.ruling
+        proofs = kept.proofs if kept else []
+        if evidence.silent or not (ruling := await self._by_proof(proofs, request, results)):
+            ruling = await self._rule_anew(evidence, by_site, heard)
+            proofs = [ruling.proof, *proofs][:PROOFS_KEPT] if ruling.proof else proofs
+        size = len(key) + len(facts[0]) + _size_of(results, ruling, proofs)
+        if not ruling.missing and size < KEPT_BYTES // 2:
+            self._kept[key] = _Kept(*facts, ruling, proofs, size)
         return ruling
+
+    async def _by_proof(
+        self, proofs: list[Proof], request: query.Request, results: list[SiteResult]
+    ) -> Ruling | None:
+        shape = proofs and shape_of(results)
+        for proof in proofs:
+            if proof.shape == shape:
+                inferred = await self._threads.run_mostly_short(proof.check, request, results)
+                if inferred is not None:
+                    self.outcomes["kept"] += 1
+                    duplicates = proof.duplicates(results) if proof.copies else []
+                    return Ruling([], proof.omitted, duplicates, inferred=inferred)
+        return None
+
+    async def _rule_anew(self, evidence: Evidence, *of_silent: object) -> Ruling:
+        self.outcomes["new"] += 1
+        return await self._threads.run_mostly_short(rule, evidence, *of_silent)
 
     def _last_heard(self, site: str, request: query.Request) -> float:
         """What a site has told since a snapshot that lacks it is no part of that snapshot."""
@@ -141,10 +177,12 @@ class Judge:
         return last_heard_in(mark) if is_unheard(mark) else self.summaries.last_heard(site)
 
 
-def _key(
+def selection_key(
     request: query.Request, projects: Projects, listing: bool = False, whole: bool = False
 ) -> bytes:
-    return msgspec.msgpack.encode((selection_key(request), projects, listing, whole))
+    """Equal for requests that differ only in their dates, their feature and their stages."""
+    keys = request.keys_only(), request.infers_times
+    return msgspec.msgpack.encode((keys, projects, listing, whole))
 
 
 def _pasts(evidence: Evidence, heard: dict[str, float]) -> object:
@@ -154,9 +192,12 @@ def _pasts(evidence: Evidence, heard: dict[str, float]) -> object:
     return [own.rivals for own in histories], restarted and (restarted, heard)
 
 
-def _said(evidence: Evidence) -> bytes:
-    results = [
-        msgspec.structs.replace(pack(result), cells={}, reach={}, whole_bytes=0)
-        for result in evidence.site_results
-    ]
-    return msgspec.msgpack.encode(results)
+def _size_of(results: list[SiteResult], ruling: Ruling, proofs: list[Proof]) -> int:
+    size, series = LEAST_BYTES, len(ruling.last_known) + sum([proof.series for proof in proofs])
+    for result in results:
+        size, series = size + sum(map(len, result.timelines)), series + len(result.series)
+    for duplicate in ruling.duplicates:
+        size += 2 * duplicate.rows_a.nbytes
+    for omission in ruling.omitted:
+        size += len(omission.rows or b"")
+    return size + SERIES_BYTES * series

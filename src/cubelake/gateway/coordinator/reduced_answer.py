@@ -14,12 +14,11 @@ from cubelake import query
 from cubelake.errors import BadRequest, Missing, Unavailable
 from cubelake.flow.tasks import all_of
 from cubelake.gateway.coordinator.answer import Answer
-from cubelake.gateway.coordinator.judging import WHOLE, Evidence, Ruling
+from cubelake.gateway.coordinator.judging import WHOLE, Evidence, Ruling, selection_key
 from cubelake.gateway.coordinator.site_stream import Outlet
 from cubelake.gateway.coordinator.strays import lacks_fields
 from cubelake.gateway.reading.calls import FIRST_WINDOW, Guess, ReductionInputs
 from cubelake.gateway.reading.masks import Collector, pack_ranges
-from cubelake.gateway.reading.planning.plans import selection_key
 from cubelake.geometry import is_points
 from cubelake.model.reduction import Mask, Reduction
 from cubelake.protocol.answer import Basis, End, Format4Basis, Format5Basis, SiteResult, frame_head
@@ -33,7 +32,6 @@ from cubelake.reductions.planning.portions import work_of
 from cubelake.reductions.planning.shortfalls import incomplete_results, uncovered_regions
 
 ROUNDS = 8
-_decode = msgspec.msgpack.Decoder(list[SiteResult]).decode
 
 
 @dataclass(frozen=True, slots=True)
@@ -95,7 +93,9 @@ class ReducedAnswer(Answer):
     async def _open_with_guess(self) -> None:
         request = self._order.request
         stages = msgspec.msgpack.encode(request.reduce)
-        self._key = xxhash.xxh3_64_intdigest(selection_key(request) + stages)
+        self._key = xxhash.xxh3_64_intdigest(
+            selection_key(request, ()) + request.packed_times + stages
+        )
         if self._order.want == "values":
             guess = self._admission.guesses.get(self._key) or await self._guess_from_keys()
             self._order = replace(self._order, guess=guess)
@@ -108,9 +108,7 @@ class ReducedAnswer(Answer):
         results = self._judge.last_whole(request, self._order.projects)
         if not results or _mask_of(request.reduce):
             return None
-        packed = await self._threads.run(
-            lambda: pack_basis(_basis(request, _decode(results), WHOLE))
-        )
+        packed = await self._threads.run(lambda: pack_basis(_basis(request, results, WHOLE)))
         return Guess(ReductionInputs(packed), dict.fromkeys(self._names, FIRST_WINDOW))
 
     async def _amend(self, ruling: Ruling, evidence: Evidence) -> Ruling:

@@ -1,7 +1,7 @@
 """Prometheus metrics. A request costs a few additions; all else is worked out when scraped."""
 
 import functools
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 
 from prometheus_client import (
     CollectorRegistry,
@@ -12,7 +12,7 @@ from prometheus_client import (
     disable_created_metrics,
     generate_latest,
 )
-from prometheus_client.core import GaugeMetricFamily, Metric
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
 from cubelake.protocol.status import NodeStatus, SiteStatus
 
@@ -47,6 +47,8 @@ class Metrics:
             "Nodes of this site asked for a small answer, or for one batch of a large one",
             buckets=FAN_OUT_BUCKETS,
         )
+        self.selections: dict[str, Mapping[str, int]] = {}  # by stage, each outcome's count
+        registry.register(self)
         self._worst_stall = 0.0
         gauge("loop_worst_stall_seconds", "The latest timer since the last scrape").set_function(
             lambda: self._worst_stall
@@ -63,6 +65,14 @@ class Metrics:
     def count_stall(self, late: float) -> None:
         self._stalls.observe(late)
         self._worst_stall = max(self._worst_stall, late)
+
+    def collect(self) -> Iterator[Metric]:
+        meaning = "Selections that were kept from earlier requests, extended by new steps, or new"
+        counts = CounterMetricFamily("cubelake_selections", meaning, labels=["stage", "outcome"])
+        for stage, outcomes in self.selections.items():
+            for outcome, count in outcomes.items():
+                counts.add_metric([stage, outcome], count)
+        yield counts
 
     def render(self, status: SiteStatus) -> bytes:
         text = generate_latest(self.registry) + generate_latest(SiteCollector(status))

@@ -32,9 +32,7 @@ class Copied(NamedTuple):
 def copied_in(view: View, plan: Plan, nearer: Nearer) -> Copied:
     result, found = plan.site_result, {}
     alike: dict[object, CopiedSeries] = {}
-    for place, (series, (number, name)) in enumerate(
-        zip(result.series, _sources(view, plan), strict=True)
-    ):
+    for place, (series, (number, name)) in enumerate(zip(result.series, plan.sources, strict=True)):
         if not (series.timeline and (stream := view.stream(name))):
             continue
         variable, names = view.variable(number), stream.default_names
@@ -50,16 +48,6 @@ def copied_in(view: View, plan: Plan, nearer: Nearer) -> Copied:
                 alike[kind] = CopiedSeries(versions, _rows_within(timeline, spans))
             found[place] = alike[kind]
     return Copied(found, _slices_left(plan, found))
-
-
-def _sources(view: View, plan: Plan) -> list[tuple[int, str]]:
-    """Each series' variable and stream, where its name shows which that is."""
-    found = []
-    for series in plan.site_result.series:
-        number, streams = view.numbers.get(series.variable.identity), view.streams_in(series.stream)
-        is_plain = number is not None and len(streams) == 1 and not series.own_keys
-        found.append((number or 0, streams[0].name if is_plain else ""))
-    return found
 
 
 def _versions(stream: Stream, variable: int, timeline: bytes) -> bytes:

@@ -8,6 +8,7 @@ from cubelake.model.calendars import CALENDAR_KEY, Calendar
 from cubelake.protocol.answer import PackedResult, SeriesRows, SiteResult, decode_series
 
 KEPT_BYTES = 4 << 20  # encoded; a tenth of what they take in memory
+FEW_BYTES = 16 << 10  # are quicker to decode than to keep
 
 
 class _Series(list[SeriesRows]):
@@ -22,7 +23,7 @@ _kept = LRUCache[bytes, _Series](KEPT_BYTES, lambda series: len(series.packed))
 def keep_packed(series: list[SeriesRows], packed: bytes = b"") -> list[SeriesRows]:
     kept = _Series(series)
     kept.packed = packed or msgspec.msgpack.encode(series)
-    if len(kept.packed) < KEPT_BYTES // 2:
+    if FEW_BYTES < len(kept.packed) < KEPT_BYTES // 2:
         _kept[kept.packed] = kept
     return kept
 
@@ -41,4 +42,6 @@ def calendars_in(results: list[SiteResult]) -> set[Calendar]:
 
 
 def unpack(result: PackedResult) -> SiteResult:
+    if len(result.series) <= FEW_BYTES:
+        return result.unpacked(decode_series)
     return result.unpacked(lambda raw: _kept.get(raw) or keep_packed(decode_series(raw), raw))

@@ -92,7 +92,7 @@ class SiteReads:
         self._site_name, self._catalog, self._reader = site_name, catalog, reader
         self._settings = settings
         self._held: dict[str, Snapshot] = {}
-        self._plans = Plans(site_name, settings.most_fields)
+        self.plans = Plans(site_name, settings.most_fields)
         self._batcher = Batcher(site_name, catalog, reader, settings, threads)
         self.grid_files = self._batcher.grid_files
         self._opened, self._turnstile = asyncio.Event(), Turnstile()
@@ -122,7 +122,7 @@ class SiteReads:
             )
             view = view.narrowed(call.projects, view.as_of)
             mark, stamp = view.mark(), view.last_stamp
-            plan = await self._plans.plan(view, call.request, listing=call.want == "keys")
+            plan = await self.plans.plan(view, call.request, listing=call.want == "keys")
             history = history_of(view, mark, call.request, plan.site_result, plan.past)
             history.stamp = stamp
             history.restarted = [

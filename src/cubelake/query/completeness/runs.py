@@ -5,8 +5,8 @@ runs that a request reaches, even if it holds none of the variables asked for.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
-from functools import cache, lru_cache
+from collections.abc import Callable, Iterable
+from functools import lru_cache
 from hashlib import blake2b
 from typing import NamedTuple
 
@@ -34,6 +34,7 @@ _FIXED = frozenset(map(str, [*range(26, 31), 43, 74, 129, *range(160, 164), 172,
 
 # A variable, its packed schedule, and its first and last live step if it has any.
 Held = tuple[Variable, bytes, tuple[Moment, Moment] | None]
+Ensemble = tuple[bytes, ...]  # the digests of runs that differ only in their members
 
 
 class LiveSpan(NamedTuple):
@@ -67,6 +68,11 @@ class RunExtent(NamedTuple):
     steps: tuple[RunSteps, ...] = ()
 
 
+class Reaching(NamedTuple):
+    extent: RunExtent
+    ensembles: tuple[Ensemble, ...]  # all those of an answer that have it
+
+
 _decode_steps = msgspec.msgpack.Decoder(tuple[bytes, RunSteps]).decode
 _decode_lone = msgspec.msgpack.Decoder(Lone).decode
 _decode = msgspec.msgpack.Decoder(tuple[bytes, list[LiveSpan]]).decode
@@ -89,21 +95,12 @@ def told(request: Request, held: Iterable[Held]) -> list[tuple]:
     """
     found: defaultdict[bytes, set[LiveSpan]] = defaultdict(set)
     lone = []
-
-    @cache
-    def shown_by(cadence: bytes) -> tuple[bool, bool]:
-        schedule = Schedule.unpack(cadence)
-        if not schedule.only_step:
-            return False, False
-        [outputs] = schedule.declared.in_force(np.array([schedule.first // DAY]))
-        return True, any(one.gives_bases and not one.irregular for one in outputs)
-
     for stored, cadence, ends in held:
         variable = joined(request, stored).variable
         spans = found[run := _run_of(variable)]
         if ends:
             span = LiveSpan(digest(dating_of(stored)), *ends)
-            has_one_step, is_declared = shown_by(cadence)
+            has_one_step, is_declared = _shown_by(cadence)
             if has_one_step and (not is_declared or _is_fixed(stored)):
                 lone.append((run, span, variable))
             else:
@@ -117,6 +114,16 @@ def told(request: Request, held: Iterable[Held]) -> list[tuple]:
         if widest[run] and not _is_within(span, widest[run])
     }
     return entries + [(_ALONE, msgspec.msgpack.encode(one)) for one in sorted(outside)]
+
+
+@lru_cache(1024)
+def _shown_by(cadence: bytes) -> tuple[bool, bool]:
+    """Whether it has only one step, and whether regular output is declared there."""
+    schedule = Schedule.unpack(cadence)
+    if not schedule.only_step:
+        return False, False
+    [outputs] = schedule.declared.in_force(np.array([schedule.first // DAY]))
+    return True, any(one.gives_bases and not one.irregular for one in outputs)
 
 
 def asks_for_steps(request: Request) -> bool:
@@ -162,18 +169,20 @@ def untold(result: SiteResult) -> SiteResult:
     )
 
 
-def run_extents(table: SeriesTable, results: list[SiteResult]) -> Column[RunExtent]:
-    """For each row, what all the sites have told of its run, and of the other members asked for."""
+def run_extents(table: SeriesTable, results: list[SiteResult]) -> Column[Reaching]:
+    """For each row, how far its ensemble reaches."""
     if not (table.size and any(result.contexts for result in results)):
-        return Column(np.zeros(table.size, np.int64), [RunExtent()])
-    spans, constants, steps = _spans_in(results), defaultdict(set), defaultdict(set)
-    for tag, packed in (entry for result in results for entry in result.contexts):
-        if tag == _ALONE:
-            one = _decode_lone(packed)
-            constants[one.run].add(one.span)
-        elif tag == _STEPS:
-            run, own = _decode_steps(packed)
-            steps[run].add(own)
+        return Column(np.zeros(table.size, np.int64), [Reaching(RunExtent(), ((),))])
+    ensembles = _ensembles_in(table)
+    codes, extents = encode(map(extents_of(results), ensembles.values))
+    alike = [list[Ensemble]() for _ in extents]
+    for code, ensemble in zip(codes.tolist(), ensembles.values, strict=True):
+        alike[code].append(ensemble)
+    return Column(codes[ensembles.codes], list(map(Reaching, extents, map(tuple, alike))))
+
+
+def _ensembles_in(table: SeriesTable) -> Column[Ensemble]:
+    """For each row, its run and those of the other members asked for."""
     names = set(table.names) - WITHIN_A_RUN
     runs, ensembles = (
         table.alike(own, table.shapes.codes) for own in (names, names.difference(MEMBER_KEYS))
@@ -181,14 +190,33 @@ def run_extents(table: SeriesTable, results: list[SiteResult]) -> Column[RunExte
     members: defaultdict[int, list[bytes]] = defaultdict(list)
     for row in np.unique(runs, return_index=True)[1].tolist():
         members[int(ensembles[row])].append(_run_of(table.variables[row]))
+    return Column(ensembles, [tuple(members[at]) for at in range(len(members))])
 
-    def of(ensemble: int, by_run: Mapping[bytes, Iterable]) -> tuple:
-        return tuple(sorted({one for run in members[ensemble] for one in by_run[run]}))
 
-    codes, values = encode(
-        RunExtent(of(at, spans) or of(at, constants), of(at, steps)) for at in range(len(members))
-    )
-    return Column(codes[ensembles], values)
+def extents_of(results: list[SiteResult]) -> Callable[[Ensemble], RunExtent]:
+    """Gives what all the sites have told of an ensemble's runs."""
+    told: dict[tuple[bytes, bytes], tuple] = {}
+    for result in results:
+        for tag, packed in result.contexts:
+            run, facts = _read(tag, packed)
+            told[tag, run] = told.get((tag, run), ()) + facts
+
+    def of(ensemble: Ensemble, tag: bytes) -> tuple:
+        return tuple(sorted({one for run in ensemble for one in told.get((tag, run), ())}))
+
+    return lambda runs: RunExtent(of(runs, _TAG) or of(runs, _ALONE), of(runs, _STEPS))
+
+
+@lru_cache(1024)
+def _read(tag: bytes, packed: bytes) -> tuple[bytes, tuple]:
+    """The run that an entry of SiteResult.contexts tells of, and what it tells."""
+    if tag == _TAG:
+        run, spans = _decode(packed)
+        return run, tuple(spans)
+    if tag in (_ALONE, _STEPS):
+        run, fact = _decode_lone(packed)[:2] if tag == _ALONE else _decode_steps(packed)
+        return run, (fact,)
+    return b"", ()
 
 
 def _spans_in(results: Iterable[SiteResult]) -> defaultdict[bytes, list[LiveSpan]]:

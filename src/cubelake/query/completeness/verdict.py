@@ -24,9 +24,10 @@ from cubelake.query.completeness.advice import MOST_COMMANDS, commands, declarat
 from cubelake.query.completeness.compact import key_products, merge_missing
 from cubelake.query.completeness.coverage import Coverage, cover
 from cubelake.query.completeness.halves import expired_halves, lapsed_steps, with_gone_runs
-from cubelake.query.completeness.members import Families, holes
+from cubelake.query.completeness.members import Families, holes, inferred_keys
+from cubelake.query.completeness.proof import Kind, Proof, overlap_in_part, shape_of
 from cubelake.query.completeness.reasons import Place
-from cubelake.query.completeness.runs import RunExtent, run_extents
+from cubelake.query.completeness.runs import Reaching, run_extents
 from cubelake.query.completeness.timetable import Timetable
 from cubelake.query.completeness.unbroken import is_unbroken
 from cubelake.query.completeness.undeclared import undeclared_keys
@@ -73,6 +74,7 @@ class Verdict:
     hints: list[str] = field(default_factory=list)  # for `incomplete`
     inferred: list[str] = field(default_factory=list)  # keys whose due values nobody declared
     filled_in: list[str] = field(default_factory=list)  # left-out keys, while a site is silent
+    proof: Proof | None = field(default=None, compare=False)  # of a plain, whole answer
 
 
 def _effort(request: Request, results: list[SiteResult], unheard_series: int) -> float:
@@ -151,7 +153,8 @@ def judge(
         elif unreachable:
             filled_in |= judged.left_out
     left_out = set(SIBLING_KEYS).difference(asked.keys, asked.pooled)  # One value is no `all`.
-    undeclared -= {name for name in left_out & undeclared if len(table.column(name).values) == 1}
+    singled_out = {name for name in left_out if len(table.column(name).values) == 1}
+    undeclared -= singled_out
     absent = any(entry.reason == "absent" for entry in missing)
     hints = near_misses(asked, results) + [INFERRED] * inferred if absent else []
     hints += commands(declarations) if declarations else []
@@ -161,7 +164,11 @@ def judge(
     if not (unreachable or any(any(result.rows.values()) for result in results)):
         check_days_exist(asked, {variable.calendar for variable in table.variables})
     named = sorted(undeclared), sorted(filled_in)
-    return Verdict(merge_missing(missing), omitted, ledger.duplicates, hints, *named)
+    verdict = Verdict(merge_missing(missing), omitted, ledger.duplicates, hints, *named)
+    is_plain = not (listing or unreachable or asked.join) and asked.parts == (StepPart(),)
+    if is_plain and not missing:
+        verdict.proof = judged.proof(results, singled_out, omitted)
+    return verdict
 
 
 class _PartJudge:
@@ -173,7 +180,7 @@ class _PartJudge:
         part: StepPart,
         sorting: RowCodes,
         families: Families,
-        runs: Column[RunExtent],
+        runs: Column[Reaching],
         silent: list[str],
         timelines: Timelines,
         ledger: RowLedger,
@@ -184,7 +191,7 @@ class _PartJudge:
         self.sorting, self.families, self.table = sorting, families, sorting.table
         self.timelines, self.ledger, self.runs = timelines, ledger, runs
         self.axes = request.axes_of(part)
-        self.coverages: dict[object, tuple[Coverage, str | None]] = {}
+        self.coverages: dict[tuple, tuple[Coverage, str | None]] = {}
         self.declarations: list[tuple[dict[str, str], str]] = []  # that would close holes
         dated = DATING_KEYS + RUN_KEYS * request.by_valid_time
         datings = self.table.alike(dated, self.table.attribute("step_type").codes)
@@ -192,6 +199,7 @@ class _PartJudge:
         self.halves = self.lapsed = Column(np.zeros(self.table.size, np.int64), [b""])
         self.missing: list[Missing] = []
         self.undeclared = set[str]()
+        self.all_deliver = True
         self.inferred = False  # whether something is missing that the request did not spell out
         self.left_out = set[str]()  # keys of the answer, if a site is silent
         # Whether the other keys asked for are the same whatever the silent sites hold.
@@ -232,6 +240,30 @@ class _PartJudge:
                     answered.update(self.sorting.combinations(case[:, 0]))
         self._report_unanswered(answered, selector)
 
+    def proof(
+        self, results: list[SiteResult], singled_out: set[str], omitted: list[Omission]
+    ) -> Proof | None:
+        """For an answer that lacks nothing. None unless every series that was judged delivers."""
+        table, (codes, stocks) = self.table, self.table.stocks
+        sites = {result.site: at for at, result in enumerate(results)}
+        has_gaps = any(stock.expired or stock.site not in sites for stock in stocks)
+        if has_gaps or not (self.all_deliver and self.coverages):
+            return None
+        series = dict(zip(codes.tolist(), table.numbers.tolist(), strict=True))
+        places = {key: at for at, stock in enumerate(stocks) for key in (stock, stock.timeline)}
+        kinds = []
+        for timing, dating, own, (family, run, beside), *_ in self.coverages:
+            if overlap_in_part(own, self.timelines):
+                return None
+            named = own, self.families.stocks.values[family], self.families.beside.values[beside]
+            own, family, beside = ([places[one] for one in some] for some in named)
+            kinds.append(Kind(timing, dating, own, family, beside, self.runs.values[run].ensembles))
+        held = [(sites[stock.site], series[at]) for at, stock in enumerate(stocks)]
+        is_open = bool(inferred_keys(self.request))
+        copies = [(d.site_a, d.series_a, d.site_b, d.series_b) for d in self.ledger.duplicates]
+        keys = table.names, is_open, singled_out
+        return Proof(shape_of(results), table.size, held, kinds, *keys, omitted, copies)
+
     def _rivals(self, case: Ints) -> list[Candidate]:
         rivals = self.sorting.rivals(case[0])
         for rival in rivals if self.part != StepPart() else ():
@@ -262,6 +294,7 @@ class _PartJudge:
         return sorted({site for site, held in spans if held.first <= high and held.last >= low})
 
     def _account_for(self, candidate: Candidate, case: Ints, *, only_holes: bool = False) -> bool:
+        self.all_deliver &= delivers(candidate) and not only_holes
         holdings = settle_precedence(candidate.holdings, self.timelines)
         if len(holdings) > 1 and not self.listing and len({h.soft for h in holdings}) > 1:
             holdings = settle_soft_keys(holdings, self.request, self.part, self.timelines)
@@ -281,7 +314,11 @@ class _PartJudge:
         shared = codes[row], self.runs.codes[row], beside.codes[row]
         facts = timing, dating, stocks, shared, only_holes, halves, lapsed
         if facts not in self.coverages:
-            others = families[shared[0]], self.runs.values[shared[1]], beside.values[shared[2]]
+            others = (
+                families[shared[0]],
+                self.runs.values[shared[1]].extent,
+                beside.values[shared[2]],
+            )
             series = Timetable(variable.axes, dating, stocks, self.timelines, *others)
             asked = replace(self.request, axes=self.axes).in_calendar(timing.calendar)
             if asked.names_no_day:  # so nothing is due

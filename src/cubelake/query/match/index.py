@@ -55,6 +55,7 @@ class VariableIndex:
                 self._add_alike(names, some, [variables[id] for id in some])
 
     def remove_all(self, variables: Mapping[int, Variable]) -> None:
+        self.edition += bool(variables)
         leaving = VariableIndex()
         leaving.add_all(variables)
         for name, by_value in leaving._postings.items():

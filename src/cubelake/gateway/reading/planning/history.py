@@ -138,19 +138,21 @@ class Historian:
         self._past = past
         self._as_of = as_of
         self._lapsed: set[tuple[str, bytes]] = set()  # those of `_splits` that the snapshot had
-        self._veiled: dict[tuple[int, ...], list[Stream]] = {}
+        self._copies: dict[tuple[int, ...], list[Stream]] = {}
         self._gone: dict[tuple[str, str], Gone] = {}
         self._splits: dict[tuple[str, bytes], list[tuple[Gone, bytes]]] = {}
 
-    def veil(self, streams: list[Stream], variable: int) -> list[Stream]:
+    def with_hidden_as_expired(self, streams: list[Stream], variable: int) -> list[Stream]:
         """Returns copies in which the steps that are hidden for this variable have expired."""
         covered = [covers for stream in streams for covers in stream.veiled_with(variable)]
-        if (kind := (id(streams), *covered)) not in self._veiled:
-            self._veiled[kind] = [_veiled(stream, variable) for stream in streams]
-        return self._veiled[kind]
+        if (kind := (id(streams), *covered)) not in self._copies:
+            self._copies[kind] = [_hidden_as_expired(stream, variable) for stream in streams]
+        return self._copies[kind]
 
     def note_gone(self, place: int, variable: Variable, stream: Stream, gone: bytes) -> None:
         """Notes why the series at that place in the result lacks the moments `gone`."""
+        if not self.is_needed:
+            return self.note_entry(stream.expired_at)
         if (stream.name, gone) not in self._splits:
             self._splits[stream.name, gone] = self._split(stream, gone)
         for reason, moments in self._splits[stream.name, gone]:
@@ -176,10 +178,9 @@ class Historian:
         """Notes one that hid or expired fields which are asked for."""
         self._past.last_gone = max(self._past.last_gone, entry)
 
-    def finish(self) -> PlannedHistory:
+    def finish(self) -> None:
         if self._gone.keys() - {("expired", "")}:
             self._past.gone = list(self._gone.values())
-        return self._past
 
     def _holds_everywhere(self, hiding: Hiding) -> bool:
         """Whether all results get its order, and no other site can have the fields instead."""
@@ -187,7 +188,7 @@ class Historian:
         return bool(hiding.order) and (hiding.kind == "withdrawn" or is_added)
 
     def _split(self, stream: Stream, packed: bytes) -> list[tuple[Gone, bytes]]:
-        """Sorts the moments that a veiled stream lacks by their reasons."""
+        """Sorts the moments that such a copy lacks by their reasons."""
         gone = Moments.unpack(packed)
         steps = stream.steps_between(*gone.ends())
         steps = steps[np.searchsorted(stream.moments(steps).sortable(), gone.sortable())]
@@ -218,13 +219,13 @@ def _cause(hiding: Hiding | None) -> tuple[str, str]:
     return "expired", hiding.reason if hiding else ""
 
 
-def _veiled(stream: Stream, variable: int) -> Stream:
+def _hidden_as_expired(stream: Stream, variable: int) -> Stream:
     """Returns a copy with hidden steps expired. It is renamed, as the cutter caches by name."""
     if not stream.veils:
         return stream
-    veiled, codes = copy.copy(stream), stream.veil_codes(variable, np.arange(stream.last + 2))
+    shown, codes = copy.copy(stream), stream.veil_codes(variable, np.arange(stream.last + 2))
     hidden = codes[stream.first_kept : stream.last + 1] % KINDS != SHOWN
-    veiled.name, veiled.simulation = f"{stream.name}\n{stream.veiled_with(variable)}", stream.source
-    veiled.expiries = np.where(hidden, EXPIRED, stream.expiry_array()).tobytes()
-    veiled.veils = ((None, codes.astype("<i4").tobytes()),)
-    return veiled
+    shown.name, shown.simulation = f"{stream.name}\n{stream.veiled_with(variable)}", stream.source
+    shown.expiries = np.where(hidden, EXPIRED, stream.expiry_array()).tobytes()
+    shown.veils = ((None, codes.astype("<i4").tobytes()),)
+    return shown

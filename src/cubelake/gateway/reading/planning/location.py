@@ -1,42 +1,54 @@
-"""Where a plan's fields lie: the slices behind its rows."""
+"""Where a plan's fields lie: from the extents of tracks to the slices behind its rows."""
 
+import bisect
 from collections.abc import Iterator
 
 import numpy as np
 
-from cubelake.catalog.state.extents import AT, IN_COLUMN, IN_VOLUME
+from cubelake.catalog.state.extents import AT, EXTENT, FIRST, IN_COLUMN, IN_VOLUME, LENGTH, SPACING
 from cubelake.model.arrays import Ints
-from cubelake.model.slices import COLUMN, POSITION, ROW, VOLUME, table_of
+from cubelake.model.slices import COLUMN, COUNT, ROW, WIDTH, table_of
 
-BYTES_A_TURN = 400_000  # of slices and extents
-ROW_BYTES = 6 * 8  # of a slice, and of an extent
-Taker = tuple[bytes, bytes, int, int]  # a series' cut slices, extents, column and first row
+BYTES_A_TURN = 400_000  # of extents
+_AS_SLICES = np.array([IN_VOLUME, IN_COLUMN, AT, LENGTH, SPACING, FIRST])
+Taker = tuple[bytes, int, int]  # the extents of a series' Cut, its column, and its first row
+
+
+def within(track: bytes, start: int, stop: int) -> bytes:
+    """The track's extents, clipped to the steps [start, stop). Only the outer two are decoded."""
+    firsts = memoryview(track).cast("q")[FIRST::WIDTH]
+    head = max(bisect.bisect_right(firsts, start) - 1, 0) * EXTENT.size
+    tail = (bisect.bisect_left(firsts, stop) - 1) * EXTENT.size
+    if tail <= head:
+        return _clipped(track, head, start, stop) if tail == head else b""
+    inner = track[head + EXTENT.size : tail]
+    return b"".join([_clipped(track, head, start, stop), inner, _clipped(track, tail, start, stop)])
+
+
+def _clipped(track: bytes, offset: int, start: int, stop: int) -> bytes:
+    first, length, spacing, volume, column, at = EXTENT.unpack_from(track, offset)
+    skipped = max(-((first - start) // spacing), 0)
+    if (count := min(-((first - stop) // spacing), length) - skipped) <= 0:
+        return b""
+    first += skipped * spacing
+    return EXTENT.pack(first, count, spacing if count > 1 else 1, volume, column, at + skipped)
 
 
 def slices_in_parts(takers: list[Taker]) -> Iterator[Ints]:
     """In row order. Each part is a short turn's work."""
-    return map(_slices, _turns(takers))
-
-
-def _turns(takers: list[Taker]) -> Iterator[list[Taker]]:
     start = size = 0
-    for at, (slices, extents, _, _) in enumerate(takers, 1):
-        size += len(slices) + len(extents)
+    for at, (extents, _, _) in enumerate(takers, 1):
+        size += len(extents)
         if size > BYTES_A_TURN or at == len(takers):
-            yield takers[start:at]
+            yield _slices(takers[start:at])
             start, size = at, 0
 
 
 def _slices(takers: list[Taker]) -> Ints:
-    cuts, tracks, columns, rows = zip(*takers, strict=True)
-    slices = table_of(b"".join(cuts)).copy()
-    counts, lengths = np.array([list(map(len, cuts)), list(map(len, tracks))]) // ROW_BYTES
-    first_extents, column, row = np.array([lengths.cumsum() - lengths, columns, rows]).repeat(
-        counts, 1
-    )
-    extents = table_of(b"".join(tracks))[first_extents + slices[:, VOLUME]]
-    slices[:, VOLUME] = extents[:, IN_VOLUME]
-    slices[:, COLUMN] = extents[:, IN_COLUMN] + column
-    slices[:, POSITION] += extents[:, AT]
-    slices[:, ROW] += row
+    extents, columns, rows = zip(*takers, strict=True)
+    slices = table_of(b"".join(extents)).take(_AS_SLICES, axis=1)
+    if any(columns):
+        slices[:, COLUMN] += np.array(columns).repeat([len(own) // EXTENT.size for own in extents])
+    slices[0, ROW], slices[1:, ROW] = rows[0], slices[:-1, COUNT]
+    slices[:, ROW] = slices[:, ROW].cumsum()
     return slices

@@ -1,62 +1,47 @@
-"""Plans that are used again, since analysts ask for the same fields at one place after another."""
+"""Keeps selections prepared, since analysts ask for the same keys at other places and dates.
 
+Each part lasts until what it rests on changes. The variables last until the site gains or forgets
+one, what is told of their runs until one of their streams changes, and a plan until other dates are
+asked for. See journal/prepared-selections.md.
+"""
+
+from collections import Counter
 from dataclasses import dataclass
 
 import msgspec
-from cachetools import TTLCache
+from cachetools import LRUCache
 
 from cubelake.catalog.view import View
 from cubelake.errors import BadRequest
 from cubelake.gateway.reading.packing import keep_packed
 from cubelake.gateway.reading.planning.plan import Plan, Planner
+from cubelake.gateway.reading.planning.prepared import Prepared
+from cubelake.gateway.reading.planning.selection import Selection
 from cubelake.gateway.reading.planning.undated import refuse_passing_over
 from cubelake.query import Request
-from cubelake.runtime import runtime
 
 KEPT_BYTES = 32 << 20
-KEPT_FOR = 300.0  # seconds after its last use. Most are used once, and would pile up for hours.
-SERIES_BYTES, LEAST_BYTES = 200, 4096
-
-
-def selection_key(request: Request) -> bytes:
-    """Equal for requests that differ only in their feature and their stages."""
-    keys = msgspec.structs.replace(request, feature=None, reduce=None)
-    return msgspec.msgpack.encode((keys, request.infers_times))
-
-
-class Sources:
-    """The version of all that a plan reads of the catalog. It is compared mostly by identity."""
-
-    def __init__(self, view: View, variables: list[int]) -> None:
-        self._variables = variables
-        self._index = view.index
-        self._version = view.version_of(variables)
-
-    def are_unchanged(self, view: View) -> bool:
-        if view.index != self._index:
-            if self._version != view.version_of(self._variables):
-                return False
-            self._index = view.index
-        return True
-
-    def __len__(self) -> int:
-        return len(self._variables)
+# About the memory of each selection, of each series and variable in it, and of each stream.
+LEAST_BYTES, SERIES_BYTES, VARIABLE_BYTES, STREAM_BYTES = 8192, 600, 100, 400
+KEY_GROWS = 32  # from its encoded bytes to its objects
 
 
 @dataclass(slots=True)
 class _Kept:
-    plan: Plan
-    sources: Sources
+    prepared: Prepared
+    times: bytes  # of the latest request
+    plan: Plan  # for those
     size: int
 
 
 class Plans:
+    """It counts in `outcomes` how many selections were `kept`, `extended` and `new`."""
+
     def __init__(self, site: str, most_fields: int) -> None:
+        self.outcomes = Counter[str]()
         self._site, self._most_fields = site, most_fields
         self._view: View | None = None
-        self._kept: TTLCache[bytes, _Kept] = TTLCache(
-            KEPT_BYTES, KEPT_FOR, lambda: runtime().monotonic(), lambda kept: kept.size
-        )
+        self._kept = LRUCache[bytes, _Kept](KEPT_BYTES, lambda kept: kept.size)
 
     async def plan(self, view: View, request: Request, *, listing: bool = False) -> Plan:
         """The catalog must be pinned. The caller may replace the result's members only."""
@@ -64,30 +49,46 @@ class Plans:
         if view.whole is not self._view:
             self._view = view.whole
             self._kept.clear()
-        key = selection_key(request) + bytes([listing]) + " ".join(sorted(view.closed)).encode()
-        if view.as_of is not None:
-            key += msgspec.msgpack.encode((view.as_of, sorted(view.later_orders)))
-        kept = self._kept.get(key)
-        if not (kept and kept.sources.are_unchanged(view)):
-            planner = Planner(view, self._site, request, self._most_fields, listing=listing)
-            sources = Sources(view, planner.variables)
+        keys, times = request.keys_only(), request.packed_times
+        reader = sorted(view.closed), view.as_of, sorted(view.later_orders)
+        kept = self._kept.get(key := msgspec.msgpack.encode((keys, listing, reader)))
+        prepared = self._prepare(view, keys, kept.prepared if kept else None, listing=listing)
+        if kept and kept.prepared is prepared and kept.times == times:
+            plan = kept.plan
+        else:
+            planner = Planner(view, self._site, request, self._most_fields, prepared=prepared)
             plan = await planner.plan_in_turns()
             plan.site_result.series = keep_packed(plan.site_result.series)
-            size = sum(slices.nbytes for slices in plan.slices.values()) + len(key) + LEAST_BYTES
-            size += sum(map(len, plan.site_result.timelines))
-            kept = _Kept(
-                plan, sources, size + SERIES_BYTES * (len(plan.site_result.series) + len(sources))
-            )
-        if view.whole is self._view and kept.size < KEPT_BYTES // 4:
-            self._kept[key] = kept
-        if kept.plan.undated and request.feature is not None:
+            size = _size_of(plan, prepared, view) + KEY_GROWS * len(key) + len(times)
+            if view.whole is self._view and size < KEPT_BYTES // 2:
+                self._kept[key] = _Kept(prepared, times, plan, size)
+        if plan.undated and request.feature is not None:
             raise BadRequest(
-                f"fields such as undated={kept.plan.undated} have a date or a step that cannot be"
+                f"fields such as undated={plan.undated} have a date or a step that cannot be"
                 " put on the calendar, so they can only be downloaded. A list in `date` leaves"
                 " them out"
             )
-        return Plan(
-            msgspec.structs.replace(kept.plan.site_result, cells={}, off_grid={}, reach={}),
-            kept.plan.slices,
-            kept.plan.past,
-        )
+        result = msgspec.structs.replace(plan.site_result, cells={}, off_grid={}, reach={})
+        return Plan(result, plan.slices, plan.past, sources=plan.sources)
+
+    def _prepare(
+        self, view: View, keys: Request, before: Prepared | None, *, listing: bool
+    ) -> Prepared:
+        if not (before and before.selection.is_current(view)):
+            self.outcomes["new"] += 1
+            return Prepared(view, Selection(view, keys, listing=listing))
+        is_current = before.is_current(view)
+        self.outcomes["kept" if is_current else "extended"] += 1
+        return before if is_current else Prepared(view, before.selection)
+
+
+def _size_of(plan: Plan, prepared: Prepared, view: View) -> int:
+    result = plan.site_result
+    size = LEAST_BYTES + sum(map(len, result.timelines))
+    size += SERIES_BYTES * (len(result.series) + len(prepared.variables) + len(result.holes))
+    size += VARIABLE_BYTES * len(prepared.selection.variables)
+    for slices in plan.slices.values():
+        size += slices.nbytes
+    if view.as_of is not None or view.closed or prepared.selection.request.streams:
+        size += STREAM_BYTES * sum(len(group.streams) for group in prepared.groups)  # its own
+    return size

@@ -1,7 +1,6 @@
 """What a request's keys select at a site, whatever its dates and cells."""
 
 from cubelake.catalog.view import View
-from cubelake.catalog.views.fields import Match
 from cubelake.query import Request
 from cubelake.query.completeness import runs
 from cubelake.query.completeness.members import with_siblings
@@ -12,6 +11,7 @@ class Selection:
     """The numbers of the variables that are asked for, and of those that they are judged beside."""
 
     def __init__(self, view: View, request: Request, *, listing: bool) -> None:
+        """`request` is as `Request.keys_only` gives it."""
         self.request = request
         self.asked = view.numbers_matching(request)
         if request.runs:
@@ -23,11 +23,8 @@ class Selection:
         whole_runs = runs.whole_runs(request, listing=listing or self.is_open_to_steps)
         self.in_runs = view.numbers_matching(whole_runs) if whole_runs else []
         self.alternatives = view.alternatives(request)
+        self.variables = (self.siblings or self.asked) + self.in_runs  # all that a plan reads of
+        self._version = view.version_of_keys
 
-    @property
-    def variables(self) -> list[int]:
-        """All that a plan reads of."""
-        return (self.siblings or self.asked) + self.in_runs
-
-    def matches(self, view: View) -> list[Match]:
-        return view.matches(self.asked)
+    def is_current(self, view: View) -> bool:
+        return self._version == view.version_of_keys
