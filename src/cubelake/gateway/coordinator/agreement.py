@@ -16,7 +16,7 @@ from cubelake.gateway.coordinator import moves
 from cubelake.gateway.coordinator.histories import Lag, lagging
 from cubelake.gateway.coordinator.site_stream import SiteStream
 from cubelake.gateway.other_sites.routes import Routes
-from cubelake.gateway.reading.calls import FirstHeeded
+from cubelake.gateway.reading.calls import FirstHeeded, ResultHistory
 from cubelake.gateway.simulations.spreading import relay
 
 Streams = Mapping[str, SiteStream]  # by site
@@ -41,14 +41,11 @@ class Agreement:
         self._known_then: dict[tuple[str, str], moves.Known] = {}  # by a result's site and mark
         self._agreed: dict[str, str] = {}  # the marks of results whose lags do no harm
 
-    async def reading(self, name: str, opening: Callable[[], Awaitable[SiteStream]]) -> SiteStream:
-        """Every result of the answer is opened through here."""
-        known = dict(self._known)
-        stream = await opening()
-        self._known_then[name, stream.opened.history.mark] = known
+    def note(self, name: str, history: ResultHistory, known: moves.Known) -> None:
+        """Of every result. `known` is from before its site began to bring itself up to date."""
+        self._known_then[name, history.mark] = known
         if not self._is_fixed:
-            moves.learn(self._known, name, stream.opened.history)
-        return stream
+            moves.learn(self._known, name, history)
 
     def lags(self, streams: Streams) -> dict[str, list[Lag]]:
         if self._agreed and _marks(streams).items() <= self._agreed.items():

@@ -208,10 +208,11 @@ class Answer:
     async def _try_to_rule(self, evidence: Evidence) -> Ruling | None:
         """Returns None if that has changed which results there are."""
         sites, streams = self._sites, self._sites.in_order()
-        await sites.withdraw_outdated()
-        if streams != sites.in_order():
-            return None
-        refuse_two_owners(sites.opened(), self._order.request)
+        if sites.may_disagree:
+            await sites.withdraw_outdated()
+            if streams != sites.in_order():
+                return None
+            refuse_two_owners(sites.opened(), self._order.request)
         judged = await self._with_lone_steps(evidence)
         if streams != sites.in_order():
             return None
@@ -261,5 +262,5 @@ class Answer:
         more = await self._threads.run_mostly_short(stray_places, *facts)
         uncompared = self._sites.uncompared
         more += [one for one in uncompared if all(m.site != one.site for m in ruling.missing)]
-        more += unopened_parts(self._sites.opened())
+        more += unopened_parts(self._sites.opened()) if self._sites.may_disagree else []
         return replace(ruling, missing=ruling.missing + more) if more else ruling

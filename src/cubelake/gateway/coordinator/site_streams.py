@@ -12,10 +12,12 @@ from cubelake.flow.tasks import all_of
 from cubelake.gateway.coordinator.agreement import Agreement
 from cubelake.gateway.coordinator.gathering import gather
 from cubelake.gateway.coordinator.histories import marks_of, uncompared
+from cubelake.gateway.coordinator.moves import Known
 from cubelake.gateway.coordinator.orders import Lacking, lacking_orders
 from cubelake.gateway.coordinator.shared import Shared
 from cubelake.gateway.coordinator.site_stream import FetchedCells, SiteOrder, SiteStream
 from cubelake.gateway.other_sites.routes import Routes
+from cubelake.gateway.reading.arrival import arrival
 from cubelake.gateway.reading.calls import (
     STRAYS,
     Nearer,
@@ -67,7 +69,7 @@ class SiteStreams:
         self._agreement = Agreement(
             routes, threads, judge.known, self.listing, is_fixed=bool(self._then)
         )
-        self._cells = FetchedCells()
+        self._known, self._cells = judge.known, FetchedCells()
 
     def in_order(self) -> dict[str, SiteStream]:
         return {name: self._streams[name] for name in self.names if name in self._streams}
@@ -86,6 +88,15 @@ class SiteStreams:
     def histories(self) -> dict[str, ResultHistory]:
         return {name: stream.opened.history for name, stream in self.in_order().items()}
 
+    @property
+    def may_disagree(self) -> bool:
+        """Seldom: only if a result tells of attempts, projects, orders or fields that have gone."""
+        for stream in self._streams.values():
+            past = stream.opened.history
+            if past.runs or past.restarted or past.last_gone or any(past.orders.values()):
+                return True
+        return False
+
     def unheard(self) -> list[str]:
         return [name for name in self.names if name not in self._streams]
 
@@ -99,7 +110,13 @@ class SiteStreams:
     async def open(self) -> None:
         heard = (name for name in self.names if not is_unheard(self._then.get(name, "")))
         far_first = sorted(heard, key=self._routes.here.__eq__)
-        self.passed_over = await gather(self._summaries, self._order, far_first, self._open_stream)
+        arrived = arrival.get()
+        ask = functools.partial(self._open_stream, known=arrived.known if arrived else None)
+        try:
+            self.passed_over = await gather(self._summaries, self._order, far_first, ask)
+        finally:
+            if arrived:
+                arrived.close()
 
     async def open_passed_over(self) -> None:
         names, self.passed_over = self.passed_over, []
@@ -109,6 +126,8 @@ class SiteStreams:
     async def catch_up(self, *, at_first: bool = False) -> None:
         """Reads sites again until their results can stand side by side."""
         for done in range(CATCH_UPS):
+            if not self.may_disagree:
+                break
             stale = await self._agreement.outdated(self.in_order(), at_first=at_first and not done)
             if not (stale := stale or await self._share_orders()):
                 break
@@ -176,7 +195,12 @@ class SiteStreams:
         )
 
     async def _open_stream(
-        self, name: str, *, last_try: bool = False, reread: Reread | None = None
+        self,
+        name: str,
+        *,
+        last_try: bool = False,
+        reread: Reread | None = None,
+        known: Known | None = None,
     ) -> bool:
         """Returns whether the site answered.
 
@@ -187,16 +211,17 @@ class SiteStreams:
         if reread or nearer:
             order = replace(order, reread=reread, nearer=nearer)
         terms = self._routes, name, order, self._admission, tolerated, self._cells
+        known = dict(self._known) if known is None else known
         try:
-            opening = functools.partial(SiteStream.open, *terms, eager=self._eager)
-            self._streams[name] = await self._agreement.reading(name, opening)
+            stream = self._streams[name] = await SiteStream.open(*terms, eager=self._eager)
+            self._agreement.note(name, stream.opened.history, known)
         except PeerBug:
             raise
         except NodesSilent as error:
             if last_try:
                 log.warning("%s is left out of an answer: %s", name, error)
             else:
-                await self._open_stream(name, last_try=True, reread=reread)
+                await self._open_stream(name, last_try=True, reread=reread, known=known)
         except Unavailable as error:
             log.warning("%s is left out of an answer: %s", name, error)
         return name in self._streams

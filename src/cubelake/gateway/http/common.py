@@ -13,6 +13,7 @@ from cubelake.errors import BadRequest, CubelakeError, TooLarge, Unauthorized, U
 from cubelake.flow.workshop import analyst
 from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.http.bodies import decode_json
+from cubelake.gateway.reading.arrival import Arrival, arrival
 from cubelake.protocol.moves import MOVE_PATH
 from cubelake.security import tokens
 from cubelake.security.tokens import Identity, Role
@@ -29,6 +30,7 @@ NO_TOKEN = "send a token, as `Authorization: Bearer TOKEN`"
 # An operator needs these most when a gateway cannot catch up, so they wait only briefly for that.
 FOR_REPAIRS = {"/v1/status", "/metrics", "/v1/sites", "/v1/admin/reload", MOVE_PATH}
 REPAIRS_WAIT = 1.0
+READS = {"/v1/extract", "/v1/download", "/v1/keys", "/v1/cost"}  # which take a snapshot
 facts: ContextVar[dict[str, object]] = ContextVar("facts")
 _behind: ContextVar[str | None] = ContextVar("behind")  # why this gateway could not catch up
 _caller: ContextVar[tuple[str, Identity] | None] = ContextVar("caller")  # and their token
@@ -48,16 +50,27 @@ async def catch_up_first(request: web.Request, handler: Handler) -> web.StreamRe
     """Comes before every route, so that the routes can check a token without waiting."""
     _behind.set(None)
     _caller.set(None)
-    if "Authorization" in request.headers:
-        gateway, is_for_repairs = request.app[GATEWAY], request.path in FOR_REPAIRS
+    if "Authorization" not in request.headers:
+        return await handler(request)
+    gateway, is_for_repairs = request.app[GATEWAY], request.path in FOR_REPAIRS
+    is_read = request.raw_path in READS
+    arrival.set(arrived := Arrival(gateway.catalog, gateway.judge.known) if is_read else None)
+    try:
         try:
-            if not is_for_repairs:  # Its client should go elsewhere now, and not wait for nodes.
-                gateway.isolation.require_over()
-            async with asyncio.timeout(REPAIRS_WAIT if is_for_repairs else None):
+            if is_for_repairs:
+                async with asyncio.timeout(REPAIRS_WAIT):
+                    await gateway.access.catch_up()
+            else:
+                gateway.isolation.require_over()  # Its client should go elsewhere, and not wait.
                 await gateway.access.catch_up()
+            if arrived:
+                arrived.note_caught_up()
         except (Unavailable, TimeoutError) as error:
             _behind.set(str(error) or "the site's catalog does not answer")
-    return await handler(request)
+        return await handler(request)
+    finally:
+        if arrived:
+            arrived.close()
 
 
 def identify(request: web.Request, token: str | None) -> Identity:

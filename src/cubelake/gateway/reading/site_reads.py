@@ -22,6 +22,7 @@ from cubelake.flow.fair_queue import FairQueue
 from cubelake.flow.tasks import all_of
 from cubelake.flow.turnstile import Turnstile
 from cubelake.flow.workshop import Workshop, analyst
+from cubelake.gateway.reading.arrival import arrival
 from cubelake.gateway.reading.batches import Batch, Batcher, Batches, RowRange
 from cubelake.gateway.reading.calls import (
     CopiedSeries,
@@ -171,6 +172,8 @@ class SiteReads:
         return view
 
     async def _view(self, as_of: str | None) -> View:
+        if as_of is None and (arrived := arrival.get()) and (view := arrived.take()):
+            return view
         view = await self._catalog.current()
         if as_of is None:
             return view
