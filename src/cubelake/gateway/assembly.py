@@ -51,8 +51,8 @@ from cubelake.gateway.transfer.target import Copier
 from cubelake.gateway.upkeep.catalog.editions import record_edition
 from cubelake.gateway.upkeep.catalog.enrolment import enrol_disks
 from cubelake.gateway.upkeep.catalog.forgetting import forget_spent_streams
+from cubelake.gateway.upkeep.catalog.log_holders import name_log_holders
 from cubelake.gateway.upkeep.catalog.rereading import reread_stored_fields
-from cubelake.gateway.upkeep.catalog.retiring import retire_silent_nodes
 from cubelake.gateway.upkeep.catalog.scrubbing import scrub_catalog
 from cubelake.gateway.upkeep.catalog.timekeeping import keep_time
 from cubelake.gateway.upkeep.catalog.upgrade import site_reads_format, upgrade_when_ready
@@ -215,7 +215,7 @@ class Gateway:
         repeat(self._probe_loop, 0)
         repeat(lambda: enrol_disks(catalog, nodes, gateways, settings), 0)
         repeat(lambda: keep_time(catalog, nodes.clock, gateways), beat)
-        repeat(lambda: retire_silent_nodes(catalog, gateways), beat)
+        repeat(lambda: name_log_holders(catalog, gateways), beat)
         if not catalog.store.is_remote:  # etcd's supervisors check their own members.
             repeat(lambda: scrub_catalog(catalog, gateways, settings), 0)
         repeat(self.ingest.volumes.close_unused, beat)

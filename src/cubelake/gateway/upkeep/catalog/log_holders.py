@@ -9,7 +9,7 @@ from cubelake.membership.gateways import Gateways
 log = logging.getLogger(__name__)
 
 
-async def retire_silent_nodes(catalog: Replica, gateways: Gateways) -> None:
+async def name_log_holders(catalog: Replica, gateways: Gateways) -> None:
     if not (catalog.ready and catalog.format >= 5 and gateways.leads()):
         return
     wanted = catalog.log_replicas.wanted_holders(gateways.config.sites[gateways.site])
