@@ -29,6 +29,7 @@ from cubelake.grib.synthetic import climate_field
 from cubelake.local import LocalCluster
 
 SITE, FIRST_DAY = "kestrel", datetime(2020, 1, 1)
+DAYS_APART = 1000  # between the writers' first dates
 DATE_AT = 12  # in section 1
 WARM_UP = 8.0  # seconds, in which each writer begins its simulation
 FIELD = climate_field("icon", "t", FIRST_DAY, nside=4)
@@ -108,9 +109,9 @@ class Trial:
         url = f"{self._urls[writer % len(self._urls)]}/v1/ingest"
         options, dice = {"set": f"expver={writer:04}"}, random.Random(writer)
         for day in itertools.takewhile(lambda _: not self._is_over, itertools.count()):
-            began = time.perf_counter()
+            began, step = time.perf_counter(), step_of(DAYS_APART * writer + day)
             while True:
-                async with session.post(url, params=options, data=step_of(day)) as reply:
+                async with session.post(url, params=options, data=step) as reply:
                     receipt = await reply.json()
                 if reply.status != 503:
                     break

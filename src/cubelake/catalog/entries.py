@@ -1,7 +1,7 @@
 """Records as the bytes of a log entry."""
 
 import zlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import msgspec
 
@@ -11,7 +11,9 @@ from cubelake.errors import CubelakeError
 from cubelake.protocol.formats import FIRST_FORMAT, NEWEST_FORMAT
 from cubelake.runtime import runtime
 
+RANDOM_BYTES = 12  # that make each entry unique. Its label follows them.
 _decode = msgspec.msgpack.Decoder(tuple[bytes, list[r.AnyRecord]]).decode
+_split = msgspec.msgpack.Decoder(tuple[bytes, list[msgspec.Raw]]).decode
 
 
 def compress(plain: bytes, version: int) -> bytes:
@@ -27,12 +29,32 @@ def decompress(stored: bytes) -> bytes:
     return zlib.decompress(memoryview(stored)[1:])
 
 
-def encode_entry(records: Iterable[r.Record], version: int = NEWEST_FORMAT) -> bytes:
-    """Random bytes make each entry unique, so a proposer that lost its reply can find it."""
+def encode_entry(
+    records: Iterable[r.Record], version: int = NEWEST_FORMAT, label: bytes = b""
+) -> bytes:
+    """The label has no effect on the catalog. It lets proposers find their records."""
     records = list(records)
     version = max([version, *(one.format for one in records if isinstance(one, r.Upgrade))])
-    plain = runtime().random.randbytes(12), as_written_in(version, records)
-    return compress(msgspec.msgpack.encode(plain), version)
+    return _encode(label, as_written_in(version, records), version)
+
+
+def join_entries(entries: Sequence[bytes]) -> bytes:
+    """Returns one entry with the records and labels of all, in their order."""
+    if len(entries) == 1:
+        return entries[0]
+    parts = [_split(decompress(entry)) for entry in entries]
+    label = b"".join(head[RANDOM_BYTES:] for head, _ in parts)
+    records = [record for _, own in parts for record in own]
+    return _encode(label, records, max(entry[0] for entry in entries))
+
+
+def label_of(entry: bytes) -> bytes:
+    return _split(decompress(entry))[0][RANDOM_BYTES:]
+
+
+def _encode(label: bytes, records: object, version: int) -> bytes:
+    head = runtime().random.randbytes(RANDOM_BYTES) + label
+    return compress(msgspec.msgpack.encode((head, records)), version)
 
 
 def decode_entry(entry: bytes) -> list[r.AnyRecord]:

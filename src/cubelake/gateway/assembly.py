@@ -6,6 +6,7 @@ import logging
 from pathlib import Path
 
 from cubelake.catalog.log.creating import CreationOrder
+from cubelake.catalog.log.forwarding import Forwarder
 from cubelake.catalog.log.lockout import Lockout
 from cubelake.catalog.log.siblings import STORE_READ_EVERY, Siblings
 from cubelake.catalog.log.tenure import Tenure
@@ -111,6 +112,8 @@ class Gateway:
         self._siblings = siblings = Siblings(catalog, gateways)
         if catalog.store.is_remote:
             catalog.shortcut = siblings
+        forwarder = Forwarder(catalog, gateways, siblings)
+        catalog.forward = forwarder.place
         self.routes = routes = Routes(gateways)
         locator = Locator(catalog, nodes, gateways)
         self.reader = reader = FieldReader(catalog, nodes, gateways, locator, self.metrics)
@@ -182,6 +185,7 @@ class Gateway:
         source = CopySource(site, catalog, reader)
         for part in (
             *answering,
+            forwarder,
             self._cursors,
             self._reconciler,
             learner,

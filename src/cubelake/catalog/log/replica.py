@@ -17,15 +17,16 @@ from typing import NoReturn, Protocol
 import msgspec
 
 from cubelake.catalog import records
-from cubelake.catalog.entries import decode_entry, encode_entry
-from cubelake.catalog.eras import new_era
+from cubelake.catalog.entries import decode_entry, encode_entry, join_entries
+from cubelake.catalog.eras import Mark, new_era
+from cubelake.catalog.log.batches import SHARED_ENTRY_BYTES, Batch, Batches
 from cubelake.catalog.log.belief import ReplicaStanding
 from cubelake.catalog.log.creating import CreationOrder
 from cubelake.catalog.log.lockout import Lockout
 from cubelake.catalog.log.log_replicas import LogReplicas
 from cubelake.catalog.log.rebuilding import rebuild_store, replay, snapshot
 from cubelake.catalog.log.tenure import Tenure
-from cubelake.catalog.log.waiting import Waiter, WaitingLine, still_waiting
+from cubelake.catalog.log.waiting import Waiter, WaitingLine, answer_all, still_waiting
 from cubelake.catalog.older_formats import format_needed
 from cubelake.catalog.records import Record
 from cubelake.catalog.rules.apply import HalfApplied, apply_entry
@@ -53,6 +54,7 @@ FRESH_FOR = 1.0
 PRELOAD_WAIT = 0.5
 PROPOSAL_WAIT = 20.0
 BATCH_RECORDS = 64
+MOVED_ON = "the catalog moved on before the change was settled"
 
 
 class Shortcut(Protocol):
@@ -94,6 +96,8 @@ class Replica:
         self.log_replicas = log_replicas
         self.store_read_at = -math.inf  # when the last read of it that succeeded began
         self.shortcut: Shortcut | None = None
+        self.batches = Batches()
+        self.forward: Callable[[Batch], Awaitable[object]] = self.place  # See forwarding.py.
         self.witness: Witness | None = None
         self.tenure: Tenure | None = None
         self.lockout: Lockout | None = None
@@ -111,8 +115,8 @@ class Replica:
         self._current_at = -math.inf  # when the last read that succeeded began
         self._readers = WaitingLine[None, None]()
         self._proposals = WaitingLine[Record, int]()
-        self._may_be_placed = False  # the entry in flight, which a rebuilt store might then hide
-        self._outcomes: dict[bytes, list[int] | None] = {}  # of this gateway's entries in flight
+        self._unplaced = WaitingLine[Batch, bool]()
+        self._loaded_at = 0  # the index of the checkpoint that the state began as
         self._loading = asyncio.Lock()
         self._pins: Counter[int] = Counter()
 
@@ -127,6 +131,7 @@ class Replica:
     def start(self, background: Background) -> None:
         background.repeat(self._serve_readers, 0)
         background.repeat(self._serve_proposals, 0)
+        background.repeat(self._serve_batches, 0)
 
     @property
     def ready(self) -> bool:
@@ -297,84 +302,102 @@ class Replica:
             reader.answer.set_result(None)
 
     async def _serve_proposals(self) -> None:
-        """The oldest proposals share one entry, as many as fit."""
-        batch = (await self._proposals.unanswered())[:BATCH_RECORDS]
-        opening = self._opening() if self._owes_era else []
+        """The oldest proposals share one batch, as many as fit in an entry."""
+        waiters = (await self._proposals.unanswered())[:BATCH_RECORDS]
         while True:
-            entry = encode_entry([*opening, *(one.request for one in batch)], self.format)
-            if len(entry) <= ENTRY_LIMIT or len(batch) == 1:
+            batch = self.batches.make([one.request for one in waiters], self.format)
+            if len(batch.entry) <= ENTRY_LIMIT or len(waiters) == 1:
                 break
-            batch = batch[: len(batch) // 2]
-        del self._proposals.waiters[: len(batch)]  # Whatever happens, none is proposed twice.
-        try:
-            outcomes = await self._decide(entry, batch)
-        except CubelakeError as error:
-            for one in still_waiting(batch):
-                one.answer.set_exception(error)
-        else:
-            self._owes_era &= not opening
-            for one, outcome in zip(batch, outcomes[len(opening) :], strict=True):
-                if not one.answer.done():
-                    one.answer.set_result(outcome)
+            waiters = waiters[: len(waiters) // 2]
+        del self._proposals.waiters[: len(waiters)]  # Whatever happens, none is proposed twice.
+        await answer_all(waiters, self._decide(batch))
 
     def _opening(self) -> list[Record]:
         """Returns the records that begin this gateway's first entry. They migrate an old lake."""
         era = records.BeginEra(new_era())
         return [era] if self.format >= OLDEST_FORMAT else [records.Upgrade(OLDEST_FORMAT), era]
 
-    async def _decide(self, entry: bytes, batch: list[Waiter[Record, int]]) -> list[int]:
-        """Appends the entry to the log, and returns the outcome of each record.
-
-        It tries a later index only once another entry has been seen at the earlier one.
-        """
-        if len(entry) > ENTRY_LIMIT:
+    async def _decide(self, batch: Batch) -> list[int]:
+        """Gets the batch into the log, and returns the outcome of each record."""
+        if len(batch.entry) > ENTRY_LIMIT:
             raise TooLarge("too many fields for one commit: send fewer steps at a time")
         if not self.ready:
             await self.sync()
-        state = self.state
-        self._outcomes[entry], self._may_be_placed = None, False
-        try:
-            while (outcomes := self._outcomes[entry]) is None:
-                state = state if self._may_be_placed else self.state
-                if self.state is not state or not still_waiting(batch):
-                    raise Unavailable("the catalog moved on before the change was settled")
-                try:
-                    await self._try_append(state, entry)
-                except Unavailable as error:
-                    await self._note(error)
-            return outcomes
-        finally:
-            del self._outcomes[entry]
+        is_plain = len(batch.entry) <= SHARED_ENTRY_BYTES and self.format >= 5
+        is_own_job = not is_plain or self._doubt_if_restarted() or self._owes_era
+        await (self.place if is_own_job else self.forward)(batch)
+        return self.batches.outcomes(batch)
 
-    async def _try_append(self, state: State, entry: bytes) -> None:
+    async def place(self, batch: Batch) -> bool:
+        """Waits until the batch is committed and applied. Returns whether this gateway did that."""
+        return await self._unplaced.ask(batch, None)
+
+    def has_seen_all_since(self, generation: int, mark: Mark) -> bool:
+        """Whether the state came from that mark by entries that were applied here."""
+        is_same = generation == self.state.generation and self.state.has_passed(mark)
+        return is_same and mark.entry >= self._loaded_at
+
+    async def _serve_batches(self) -> None:
+        """Tries for the next index, with an entry of the batches that the log still lacks."""
+        waiters, state = await self._unplaced.unanswered(), self.state
+        parts = [encode_entry(self._opening(), self.format)] if self._owes_era else []
+        opens_era, chosen = bool(parts), list[Waiter[Batch, bool]]()
+        for waiter in waiters:
+            if self.batches.is_settled(batch := waiter.request):
+                waiter.answer.set_result(False)
+            elif batch.state not in (None, state):
+                waiter.answer.set_exception(Unavailable(MOVED_ON))
+            elif not parts or sum(map(len, [*parts, batch.entry])) <= SHARED_ENTRY_BYTES:
+                parts.append(batch.entry)
+                chosen.append(waiter)
+        if not still_waiting(waiters):
+            return
+        try:
+            if await self._try_append(state, join_entries(parts), [one.request for one in chosen]):
+                self._owes_era &= not opens_era
+                for waiter in still_waiting(chosen):
+                    waiter.answer.set_result(True)
+        except Unavailable as error:
+            await self._note(error)
+        except CubelakeError as error:
+            for waiter in still_waiting(waiters):
+                waiter.answer.set_exception(error)
+
+    async def _try_append(self, state: State, entry: bytes, batches: list[Batch]) -> bool:
+        """Returns whether the entry is now applied. Otherwise it may or may not be in the log."""
         index = state.index + 1
         taken = self.log_replicas.highest() >= index  # even if the store has forgotten that
-        appended = self.ready and not taken and await self._append(state.generation, index, entry)
+        appended = self.ready and not taken and await self._append(state, index, entry, batches)
         if appended and not self._doubt_if_restarted():
-            await self._commit(state, index, entry)
-        else:
-            await self._finish_pending(await self._catch_up())
+            return await self._commit(state, index, entry)
+        await self._finish_pending(await self._catch_up())
+        return False
 
-    async def _append(self, generation: int, index: int, entry: bytes) -> bool:
-        before, self._may_be_placed = self._may_be_placed, True
+    async def _append(self, state: State, index: int, entry: bytes, batches: list[Batch]) -> bool:
+        """A batch that may be in the log is bound to this state, since another could hide it."""
+        may_be_placed = True
         try:
-            appended = await self.store.append(generation, index, entry)
+            appended = await self.store.append(state.generation, index, entry)
+            may_be_placed = appended or self.store.is_remote  # which may be asked twice
         except StoreLocked:
-            self._may_be_placed = before
+            may_be_placed = False
             raise
-        self._may_be_placed = before or appended or self.store.is_remote  # which may be asked twice
+        finally:
+            for batch in batches if may_be_placed else ():
+                batch.state = state
         return appended
 
-    async def _commit(self, state: State, index: int, entry: bytes) -> None:
+    async def _commit(self, state: State, index: int, entry: bytes) -> bool:
         try:
             await self.log_replicas.save_entry(state.generation, state.mark(index - 1), entry)
         except Conflict as error:
             page = await self.store.read(index)
             if page.generation == state.generation and page.committed < index:
                 self._refute(state.generation, str(error))
-            return  # Another gateway finished it long ago, and a checkpoint covers it.
-        if await self.store.commit(state.generation, index):
+            return False  # Another gateway finished it long ago, and a checkpoint covers it.
+        if is_committed := await self.store.commit(state.generation, index):
             self._apply(state, index, [entry])
+        return is_committed
 
     async def _finish_pending(self, page: Page) -> None:
         state = self.state
@@ -520,8 +543,7 @@ class Replica:
                 self.trouble = "it did not answer in time"  # Earlier reasons no longer hold.
                 if state.appended == index:
                     self.last_step = runtime().monotonic()
-                if entry in self._outcomes:
-                    self._outcomes[entry] = outcomes
+                self.batches.note_applied(entry, outcomes)
                 self.changed.set()
                 self.changed = asyncio.Event()
 
@@ -537,7 +559,7 @@ class Replica:
         async with self._loading:
             if self.state is outdated:
                 self.state = await asyncio.to_thread(replay, await self.store.load_checkpoint())
-                self.view = View(self.state)
+                self.view, self._loaded_at = View(self.state), self.state.index
                 self._believed = self.state if self._trusted else None
 
     async def _anchor(self, state: State, page: Page) -> None:

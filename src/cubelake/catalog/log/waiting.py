@@ -1,8 +1,11 @@
 """Callers that wait for one background loop, which serves many of them at a time."""
 
 import asyncio
-from collections.abc import Iterable
-from typing import Generic, NamedTuple, TypeVar
+from collections.abc import Awaitable, Iterable
+from typing import Any, Generic, NamedTuple, TypeVar
+
+from cubelake.errors import CubelakeError
+from cubelake.flow.tasks import abandon
 
 T = TypeVar("T")
 R = TypeVar("R")
@@ -18,7 +21,7 @@ class WaitingLine(Generic[T, R]):
         self.waiters: list[Waiter[T, R]] = []
         self._joined = asyncio.Event()
 
-    async def ask(self, request: T, seconds: float) -> R:
+    async def ask(self, request: T, seconds: float | None) -> R:
         """Waits for the loop's answer. Raises TimeoutError."""
         self.waiters.append(waiter := Waiter(request, asyncio.Future[R]()))
         self._joined.set()
@@ -33,6 +36,23 @@ class WaitingLine(Generic[T, R]):
             await self._joined.wait()
         self.waiters = waiting
         return list(waiting)
+
+
+async def answer_all(waiters: list[Waiter[T, R]], work: Awaitable[list[R]]) -> None:
+    """Gives each its part of the work's result, or its error. It ends once all have given up."""
+    task = asyncio.ensure_future(work)
+    answers = (waiter.answer for waiter in waiters)
+    gone: asyncio.Future[Any] = asyncio.gather(*answers, return_exceptions=True)
+    try:
+        await asyncio.wait([task, gone], return_when=asyncio.FIRST_COMPLETED)
+        for waiter, result in zip(waiters, task.result(), strict=True) if task.done() else ():
+            if not waiter.answer.done():
+                waiter.answer.set_result(result)
+    except CubelakeError as error:
+        for waiter in still_waiting(waiters):
+            waiter.answer.set_exception(error)
+    finally:
+        abandon([task])
 
 
 def still_waiting(waiters: Iterable[Waiter[T, R]]) -> list[Waiter[T, R]]:
