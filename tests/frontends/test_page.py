@@ -382,7 +382,8 @@ def test_a_site_that_is_down_and_a_partial_answer_are_unmistakable(page, cluster
     expect(page.locator("#outage")).to_contain_text("no answer came from the gateway")
     expect(page.locator("#sites small")).to_have_text(["unknown", "unknown"])
     cluster.start("kestrel-gateway-1")
-    page.get_by_label("Filter simulations").fill("enfo")
+    expect(card(page, *DAILY)).to_contain_text("orca (down)")  # It is remembered.
+    page.get_by_label("Filter simulations").fill("no such run")
     expect(card(page)).to_have_text(["Nothing matches, but orca may hold data."])
     cluster.start(*cluster.names(site="orca"))
     expect(page.locator("#outage")).to_be_hidden()

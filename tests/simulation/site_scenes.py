@@ -122,9 +122,8 @@ def a_late_site_is_waited_for_once_it_may_hold_a_field(cluster):
     orca.ingest(RUN.steps(DAYS))
     time.sleep(1)
     trouble(cluster, "lynx", "slow")
-    first = point(orca)
+    first = orca.extract(NO_RUN_NAMED)
     assert first.unheard == ["lynx"]
-    RUN.check(point(orca, as_of=first.snapshot), DAYS)
     assert point(orca, date="all").unheard == point(orca, site="orca/lynx").unheard == []
     lacking = orca.extract(RUN.request(range(5), feature=POINT), partial=True).missing
     assert {entry.reason for entry in lacking} == {"absent"}
@@ -134,6 +133,8 @@ def a_late_site_is_waited_for_once_it_may_hold_a_field(cluster):
     with pytest.raises(BadRequest, match="expver"):  # at once
         orca.extract(NO_RUN_NAMED)
     assert point(orca).unheard == ["lynx"]
+    time.sleep(2)
+    RUN.check(orca.extract(NO_RUN_NAMED, as_of=first.snapshot), DAYS)
     lynx.ingest(RUN.steps([9]))
     assert point(orca).unheard == []
 
@@ -216,6 +217,20 @@ def keys_are_filled_in_from_what_a_dead_site_last_held(cluster, how):
         {"expver": "0001/0003", "join": "expver"},
     ):
         assert unreachable_for(orca, NO_RUN_NAMED | asked) == {"kestrel"}, asked
+
+
+@scene()
+def a_time_is_not_filled_in_if_a_dead_site_has_another_of_the_same_series(cluster):
+    kestrel, orca = start(cluster, ["kestrel", "orca"])
+    orca.ingest(RUN.steps([0]) + OTHER.steps([0]))
+    kestrel.ingest(RUN.steps([0.5]) + OTHER.steps([1]))
+    time.sleep(2)
+    trouble(cluster, "kestrel", "kill")
+    with pytest.raises((BadRequest, Incomplete)):
+        orca.extract(RUN.request([0], feature=POINT))
+    with pytest.raises(Incomplete):
+        orca.extract({"expver": OTHER.expver, "param": "2t", "feature": POINT})
+    RUN.check(orca.extract(RUN.request([0], feature=POINT, time=0)), [0])
 
 
 @scene("never heard", "announced")

@@ -24,6 +24,15 @@ def last_heard_in(mark: str) -> float:
     return int(mark.removeprefix(NOT_HEARD) or 0) / 1000
 
 
+def with_filling_in(mark: str) -> str:
+    """The mark of an unheard site whose summary had no other value for the keys left out."""
+    return f"{NOT_HEARD}0{mark.removeprefix(NOT_HEARD)}"
+
+
+def allows_filling_in(mark: str) -> bool:
+    return mark.startswith(f"{NOT_HEARD}0")
+
+
 def with_later_orders(mark: str) -> str:
     """The mark of a result that took orders from other results. A leading zero says so."""
     return f"0{mark}"

@@ -27,7 +27,9 @@ from cubelake.protocol.answer import End, SiteResult
 from cubelake.protocol.api import Cost, SiteCost, with_address
 from cubelake.protocol.delivery import Delivery, deliveries
 from cubelake.protocol.snapshot import (
+    is_unheard,
     snapshot_text,
+    with_filling_in,
 )
 from cubelake.query.completeness import runs
 from cubelake.query.completeness.gaps import UNREACHABLE
@@ -135,7 +137,9 @@ class Answer:
 
     def marks(self) -> dict[str, str]:
         """Its snapshot, by site."""
-        return self._sites.marks(self._ruling.heard)
+        marks = self._sites.marks(self._ruling.heard)
+        silent = self._sites.unheard() if self._ruling.filled_in else []
+        return marks | {n: with_filling_in(marks[n]) for n in silent if is_unheard(marks[n])}
 
     def close(self) -> None:
         self._sites.close()

@@ -10,7 +10,7 @@ from typing import Any
 
 from cubelake.flow.tasks import abandon, all_of
 from cubelake.gateway.coordinator.site_stream import SiteOrder
-from cubelake.gateway.other_sites.summaries import GRACE, Summaries
+from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.protocol.snapshot import has_later_orders
 
 Ask = Callable[[str], Coroutine[Any, Any, bool]]  # It returns whether the site answered.
@@ -28,14 +28,14 @@ async def gather(summaries: Summaries, order: SiteOrder, names: list[str], ask: 
     asked = [name for name in names if name not in summaries.late or is_needed(name)]
     tasks = {name: asyncio.create_task(ask(name)) for name in asked}
     try:
-        await _wait(tasks.values(), GRACE)
+        await _wait(tasks.values(), summaries.grace)
         if len(tasks) < len(names) or not all(task.done() for task in tasks.values()):
             # Reading its own site has brought the catalog up to date, and so the holders.
             knows_holders = summaries.here in tasks and await tasks[summaries.here]
             needed = [name for name in names if not knows_holders or is_needed(name)]
             tasks |= {name: asyncio.create_task(ask(name)) for name in needed if name not in tasks}
             await _wait(map(tasks.__getitem__, needed))
-            await _wait(tasks.values(), GRACE)
+            await _wait(tasks.values(), summaries.grace)
         summaries.late.update(
             name for name in asked if not (tasks[name].done() and tasks[name].result())
         )

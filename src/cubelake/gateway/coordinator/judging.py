@@ -19,7 +19,7 @@ from cubelake.model.reduction import UNCOVERED
 from cubelake.protocol.answer import Omission, SiteResult
 from cubelake.protocol.api import LastKnownVariable
 from cubelake.protocol.delivery import deliveries
-from cubelake.protocol.snapshot import is_unheard, last_heard_in
+from cubelake.protocol.snapshot import allows_filling_in, is_unheard, last_heard_in
 from cubelake.query.completeness.gaps import Gap, with_gaps
 from cubelake.query.completeness.proof import Proof, shape_of
 from cubelake.query.completeness.reasons import only_expired, with_reasons
@@ -129,12 +129,9 @@ class Judge:
         request, histories = evidence.request, evidence.histories.values()
         by_site, heard, unsaid = {}, {}, None
         if evidence.silent:
-            asked = evidence.request, evidence.projects
-            by_site = {
-                name: await self.summaries.last_live(name, *asked) for name in evidence.silent
-            }
-            heard = {name: self._last_heard(name, evidence.request) for name in evidence.silent}
-            if not all(self.summaries.can_fill_in(name, *asked) for name in evidence.silent):
+            by_site = {name: await self._last_live(name, evidence) for name in evidence.silent}
+            heard = {name: self._last_heard(name, request) for name in evidence.silent}
+            if not all(self._can_fill_in(name, evidence) for name in evidence.silent):
                 evidence = replace(evidence, may_fill_in=False)
             unsaid = by_site, evidence.may_fill_in, _pasts(evidence, heard)
         if any(evidence.gaps.values()) or any([own.lapsed or own.mixed for own in histories]):
@@ -170,6 +167,16 @@ class Judge:
     async def _rule_anew(self, evidence: Evidence, *of_silent: object) -> Ruling:
         self.outcomes["new"] += 1
         return await self._threads.run_mostly_short(rule, evidence, *of_silent)
+
+    async def _last_live(self, site: str, evidence: Evidence) -> list[LastKnownVariable]:
+        if allows_filling_in((evidence.request.as_of or {}).get(site, "")):
+            return []
+        return await self.summaries.last_live(site, evidence.request, evidence.projects)
+
+    def _can_fill_in(self, site: str, evidence: Evidence) -> bool:
+        if is_unheard(mark := (evidence.request.as_of or {}).get(site, "")):
+            return allows_filling_in(mark)
+        return self.summaries.can_fill_in(site, evidence.request, evidence.projects)
 
     def _last_heard(self, site: str, request: query.Request) -> float:
         """What a site has told since a snapshot that lacks it is no part of that snapshot."""

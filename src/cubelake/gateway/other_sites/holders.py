@@ -43,8 +43,12 @@ class _HeldRuns:
 @functools.lru_cache(4096)
 def _spellings(word: str) -> set[str]:
     """The words by which a request may ask for it, whichever key it is the value of."""
-    forms = SIMULATION_KEYS.items()
-    values = {key: [fold(key, word.removeprefix(form.format("")))] for key, form in forms}
+    values = {
+        key: [
+            fold(key, one.removeprefix(form.format(""))) for one in (word, word.replace("-", "_"))
+        ]
+        for key, form in SIMULATION_KEYS.items()
+    }
     return {word}.union(*words_for(values))
 
 

@@ -4,13 +4,10 @@ import asyncio
 import contextlib
 import functools
 import math
-import zlib
 from collections import defaultdict
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
-from msgspec.structs import replace
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import OPEN, Owner
@@ -21,19 +18,19 @@ from cubelake.errors import Unavailable
 from cubelake.gateway.other_sites.heard import Heard
 from cubelake.gateway.other_sites.holders import Holders
 from cubelake.gateway.other_sites.routes import Routes
+from cubelake.gateway.other_sites.searching import SummarySearch, read_page
 from cubelake.gateway.other_sites.summarizing import StreamReach, Summarize
 from cubelake.host.process import Background
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes
 from cubelake.protocol.api import Access, LastKnownVariable, Listing, SiteListing, StreamListing
-from cubelake.query import Request, Schedule, VariableIndex
+from cubelake.query import Request
 from cubelake.runtime import runtime
 from cubelake.security.tokens import Projects
 
 REFRESH_PAUSE = 2.0
-GRACE = 0.1  # seconds that a request waits for a site which it does not need, after those it does
-PROMPT = 1.5 * GRACE  # A late site that answers so soon is waited for again.
-_decode_page = msgspec.msgpack.Decoder(dict[int, LastKnownVariable]).decode
+GRACE_SHARE = 1 / 50  # of `site_deadline`, for which a request waits for a site that it can spare
+PROMPT = 1.5  # times that. A late site that answers so soon is waited for again.
 
 
 class PackedVariables(NamedTuple):
@@ -50,23 +47,17 @@ class StreamSummary(NamedTuple):
     source: str  # the name that users know it by
 
 
-class _Searchable(NamedTuple):
-    heard: Heard
-    pages_taken: int
-    built: asyncio.Future[tuple[VariableIndex, dict[int, LastKnownVariable]]]
-
-
 class Summaries:
     def __init__(
         self, catalog: Replica, nodes: Nodes, gateways: Gateways, routes: Routes, settings: Settings
     ) -> None:
         self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
         self._routes, self._settings = routes, settings
-        self.here = routes.here
+        self.here, self.grace = routes.here, GRACE_SHARE * settings.site_deadline
         self.late: set[str] = set()  # sites that a request missed, until they answer promptly
         self._heard: defaultdict[str, Heard] = defaultdict(Heard)
         self._remembered: dict[str, Heard] = {}
-        self._searchable: dict[str, _Searchable] = {}
+        self._searches: dict[str, SummarySearch] = {}
         self._holders = Holders(self.here)
         self._asked_at: dict[str, float] = {}  # when the last refresh that succeeded began
         self._next_look: dict[str, float] = {}
@@ -137,26 +128,10 @@ class Summaries:
     async def last_live(
         self, name: str, request: Request, projects: Projects
     ) -> list[LastKnownVariable]:
-        """Those of `last_known` that had live steps. Their schedules go on to the last of those.
-
-        A site tells a growing run's schedule only now and then, but its last step at once.
-        """
+        """Those of `last_known` that had live steps."""
         if next(self.holders.runs_at(name, request, projects), None) is None:
             return []
-
-        @functools.cache
-        def lengthened(cadence: bytes, last: float) -> bytes:
-            schedule = Schedule.unpack(cadence)
-            last = max(schedule.last, min(last, request.base_bounds()[1]))
-            return cadence if schedule.empty else replace(schedule, last=int(last)).pack()
-
-        found = await self._matching(heard := self.heard(name), name, request, projects)
-        lasts = heard.last_bases(list(found)).tolist() if found else []
-        return [
-            LastKnownVariable(one.variable, lengthened(one.cadence, last))
-            for one, last in zip(found.values(), lasts, strict=True)
-            if last > -math.inf
-        ]
+        return await self._search(name).live(request, projects)
 
     async def listing(self, projects: Projects) -> Listing:
         names, sites = list(self._routes.sites), []
@@ -169,27 +144,12 @@ class Summaries:
     async def last_known(
         self, name: str, request: Request, projects: Projects
     ) -> list[LastKnownVariable]:
-        return list((await self._matching(self.heard(name), name, request, projects)).values())
+        return list((await self._search(name).known(request, projects)).values())
 
-    async def _matching(
-        self, heard: Heard, name: str, request: Request, projects: Projects
-    ) -> dict[int, LastKnownVariable]:
-        kept = self._searchable.get(name)
-        if not (kept and kept.heard is heard and kept.pages_taken == heard.pages_taken):
-            # It is built only when a site is lost, as it is large.
-            work = asyncio.to_thread(_search_index, list(heard.last_known.values()))
-            kept = _Searchable(heard, heard.pages_taken, asyncio.ensure_future(work))
-            self._searchable[name] = kept
-        index, last_known = await asyncio.shield(kept.built)
-        schemas = {heard.members[stream] for stream in heard.hidden_from(projects)}
-        hidden = {number for members in schemas for number in unpack_members(members).tolist()}
-        # A variable can come in an earlier reply than the stream that would hide it.
-        known = (
-            {n for own in set(heard.members.values()) for n in unpack_members(own).tolist()}
-            if heard.unfinished
-            else last_known
-        )
-        return {n: last_known[n] for n in index.match(request) if n in known and n not in hidden}
+    def _search(self, name: str) -> SummarySearch:
+        if name not in self._searches or self._searches[name].heard is not self.heard(name):
+            self._searches[name] = SummarySearch(self.heard(name))
+        return self._searches[name]
 
     def hidden(self, name: str, projects: Projects) -> set[str]:
         return self.heard(name).hidden_from(projects)
@@ -258,7 +218,7 @@ class Summaries:
                 more = summary.more
             heard.when, heard.own_entry, self._asked_at[name] = self._nodes.now(), own_entry, began
             self._remembered.pop(name, None)
-            if runtime().monotonic() - began < PROMPT:
+            if runtime().monotonic() - began < PROMPT * self.grace:
                 self.late.discard(name)
         return not more
 
@@ -272,16 +232,5 @@ class Summaries:
 
 
 def unpack_variables(packed: PackedVariables) -> list[LastKnownVariable]:
-    near = {n: s for page in packed.pages for n, s in _decode_page(zlib.decompress(page)).items()}
+    near = {n: s for page in packed.pages for n, s in read_page(page).items()}
     return [near[number] for number in unpack_members(packed.members).tolist() if number in near]
-
-
-def _search_index(pages: list[bytes]) -> tuple[VariableIndex, dict[int, LastKnownVariable]]:
-    index = VariableIndex()
-    last_known = {
-        number: LastKnownVariable(seen.variable.with_shared_texts(), seen.cadence)
-        for page in pages
-        for number, seen in _decode_page(zlib.decompress(page)).items()
-    }
-    index.add_all({number: seen.variable for number, seen in last_known.items()})
-    return index, last_known
