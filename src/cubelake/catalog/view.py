@@ -1,6 +1,5 @@
 """The one way to read the catalog. Its tables and indexes are known only inside this folder."""
 
-import copy
 import math
 from collections.abc import Mapping
 from itertools import product
@@ -37,8 +36,8 @@ class View(ProjectView):
 
     def narrowed(self, member_of: Projects = None, as_of: int | None = None) -> "View":
         """The view of a reader in only these projects, or as of an earlier entry."""
-        view = copy.copy(self)
-        view._projects, view.as_of = member_of, as_of
+        view = View.__new__(View)  # A tenth of the cost of `copy.copy`, for every request.
+        vars(view).update(vars(self), _projects=member_of, as_of=as_of)
         return view
 
     @property

@@ -17,6 +17,7 @@ from cubelake.node.calls import Holders, Origin
 from cubelake.runtime import runtime
 
 ORIGINS = 2  # of a stripe's nodes, any of which can give all of it
+Disks = tuple[str | None, ...]  # of a stripe's shards
 
 
 class Located:
@@ -58,23 +59,27 @@ class Locator:
         self, stripes: list[int], disks: Sequence[str | None], late: Container[NodeLink] = ()
     ) -> Holders:
         """Tells a node where the other shards of these stripes are."""
-        holders = Holders(stripes, [], [])
-        by_disk, straggler = self._nodes.by_disk, self._nodes.straggler()
-        for at, disk in enumerate(disks):
-            node = by_disk.get(disk or "")
-            holders.sources.append(node.source if node and node.up else None)
-            if node and (node is straggler or node in late):
-                holders.slow.append(at)
-        return holders
+        return self._holders({tuple(disks): stripes}, late)[0]
 
     def pack_holders(self, numbers: Iterable[int], late: Container[NodeLink] = ()) -> bytes:
         """For those of these volumes that are stripes. Empty if none is."""
-        volumes, alike = self._catalog.view.volumes, dict[tuple[str, ...], list[int]]()
+        volumes = self._catalog.view.volumes
+        alike: dict[Disks, list[int]] = {}
         for number in numbers:
             if (volume := volumes.get(number)) and volume.stripe:
                 alike.setdefault(volume.disks, []).append(number)
-        holders = [self.holders_of(stripes, disks, late) for disks, stripes in alike.items()]
-        return msgspec.msgpack.encode(holders) if holders else b""
+        return msgspec.msgpack.encode(self._holders(alike, late)) if alike else b""
+
+    def _holders(self, alike: dict[Disks, list[int]], late: Container[NodeLink]) -> list[Holders]:
+        by_disk, straggler, found = self._nodes.by_disk, self._nodes.straggler(), []
+        for disks, stripes in alike.items():
+            found.append(holders := Holders(stripes, [], []))
+            for at, disk in enumerate(disks):
+                node = by_disk.get(disk or "")
+                holders.sources.append(node.source if node and node.up else None)
+                if node and (node is straggler or node in late):
+                    holders.slow.append(at)
+        return found
 
     def sealed_origins(self, number: int, first: NodeLink | None = None) -> list[Origin]:
         """Where a node can fetch the volume's fields from its stripe, if it is in one."""

@@ -8,15 +8,24 @@ from cubelake.catalog.state.tables import Volume
 from cubelake.model.arrays import Ints
 from cubelake.model.slices import POSITION, SLOT_POSITIONS, VOLUME
 
+# The last two are added to a slice's position and volume, to give the address at which it is read.
 FACTS = np.dtype(
-    [("stripe", "<i8"), ("field_bytes", "<f8"), ("slot", "<i4"), ("has_copies", "?")], align=True
+    [
+        ("stripe", "<i8"),
+        ("field_bytes", "<f8"),
+        ("slot", "<i4"),
+        ("shift", "<i4"),
+        ("onward", "<i8"),
+    ]
 )
-UNKNOWN = 0, 0.0, 0, False
+UNKNOWN = 0, 0.0, 0, 0, 0
 UNUSED = np.iinfo(np.int64).max  # the number in each spare row, of which there is always one
 
 
-def _facts(volume: Volume) -> tuple[int, float, int, bool]:
-    return volume.sealed_in, volume.bytes / (volume.fields or 1), volume.slot, bool(volume.disks)
+def _facts(number: int, volume: Volume) -> tuple[int, float, int, int, int]:
+    stripe, slot = volume.sealed_in, volume.slot
+    move = (slot * SLOT_POSITIONS, stripe - number) if stripe and not volume.disks else (0, 0)
+    return stripe, volume.bytes / (volume.fields or 1), slot, *move
 
 
 class Whereabouts:
@@ -28,7 +37,7 @@ class Whereabouts:
     def __init__(self, volumes: Mapping[int, Volume]) -> None:
         self._volumes = volumes
         numbers = sorted(volumes)
-        facts = np.fromiter((_facts(volumes[number]) for number in numbers), FACTS, len(numbers))
+        facts = np.fromiter((_facts(n, volumes[n]) for n in numbers), FACTS, len(numbers))
         self._fill(np.array(numbers, np.int64), facts)
 
     def note(self, number: int) -> None:
@@ -37,7 +46,7 @@ class Whereabouts:
         if self._numbers[at] not in (number, UNUSED):
             self._numbers = np.insert(self._numbers, at, number)
             self._facts = np.insert(self._facts, at, UNKNOWN)
-        self._numbers[at], self._facts[at] = number, _facts(volume) if volume else UNKNOWN
+        self._numbers[at], self._facts[at] = number, _facts(number, volume) if volume else UNKNOWN
         if at == len(self._numbers) - 1:
             kept = self._facts != np.array(UNKNOWN, FACTS)
             self._fill(self._numbers[kept], self._facts[kept])
@@ -45,14 +54,18 @@ class Whereabouts:
     def of(self, numbers: Ints) -> np.ndarray:
         """FACTS for each. A volume that has been dropped is UNKNOWN."""
         at = self._numbers.searchsorted(numbers)
-        at[self._numbers[at] != numbers] = -1
+        at[self._numbers.take(at) != numbers] = -1
         return self._facts.take(at)
 
     def into_stripes(self, slices: Ints, *, despite_copies: bool) -> Ints:
         moved, facts = slices.copy(), self.of(slices[:, VOLUME])
-        moves = (facts["stripe"] != 0) & (despite_copies | ~facts["has_copies"])
-        np.copyto(moved[:, VOLUME], facts["stripe"], where=moves)
-        moved[:, POSITION] += moves * facts["slot"].astype(np.int64) * SLOT_POSITIONS
+        numbers, positions = moved[:, VOLUME], moved[:, POSITION]
+        if despite_copies:
+            np.copyto(numbers, facts["stripe"], where=(are_sealed := facts["stripe"] != 0))
+            positions += are_sealed * facts["slot"] * SLOT_POSITIONS
+        else:
+            numbers += facts["onward"]
+            positions += facts["shift"]
         return moved
 
     def _fill(self, numbers: Ints, facts: np.ndarray) -> None:

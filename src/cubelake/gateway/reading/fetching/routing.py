@@ -6,6 +6,7 @@ each unsealed field, so there all its copies share the work.
 
 import bisect
 import heapq
+import itertools
 from collections import defaultdict
 
 import msgspec
@@ -51,15 +52,22 @@ def route(
     """
     portion = PORTION / min(pace, 1.0)
     slices, which, numbers = located.slices, located.which, located.numbers
-    held = _bundles(nodes, located, call, cost, tried, portion)
-    shares = _cover(held, xxhash.xxh32_intdigest(call.ranges), portion)
+    owned, held = _bundles(nodes, located, call, cost, tried, portion)
+    if held:
+        for node, bundle in owned.items():
+            held[node].insert(0, bundle)
+        shares = _cover(held, xxhash.xxh32_intdigest(call.ranges), portion)
+    else:
+        shares = {node: bundle.places for node, bundle in owned.items()}
     if len(shares) == 1:
         return dict.fromkeys(shares, slices)
-    takers = np.empty(len(numbers), np.int16)
+    of_volumes = [0] * len(numbers)
     for taker, places in enumerate(shares.values()):
-        takers[places] = taker
-    takers = takers[which]
-    grouped, stops = slices[takers.argsort(kind="stable")], np.bincount(takers).cumsum().tolist()
+        for place in places:
+            of_volumes[place] = taker
+    takers = np.array(of_volumes, np.int16).take(which)
+    grouped = slices.take(takers.argsort(kind="stable"), axis=0)
+    stops = list(itertools.accumulate(np.bincount(takers).tolist()))
     return {node: grouped[a:b] for node, a, b in zip(shares, [0, *stops], stops, strict=False)}
 
 
@@ -99,7 +107,7 @@ def share_among_copies(
             parts[node].append(sealed)
     for disks, numbers in alike.items():
         fields = expand(located.slices[np.isin(located.slices[:, VOLUME], numbers)])
-        usable = _usable(nodes, numbers[0], disks, None, tried)
+        usable = _usable(nodes, numbers[0], disks, tried)
         usable = [node for node in usable if node is not nodes.straggler()] or usable
         takers = (fields.column + fields.position // STEPS_TOGETHER) % len(usable)
         for at, node in enumerate(usable):
@@ -125,39 +133,36 @@ def _bundles(
     field_cost: float,
     tried: frozenset[NodeLink],
     portion: float,
-) -> dict[NodeLink, list[Bundle]]:
-    """Those that each node could serve."""
+) -> tuple[dict[NodeLink, Bundle], defaultdict[NodeLink, list[Bundle]]]:
+    """For each sound node, the stripes whose shard it has, and what else it could serve."""
     on_grid = _place_of(call.ranges, call.grid_cells)
     sealed_cost = field_cost * (SEALED_COST if call.ranges and not call.reduce else 1)
-    filling: dict[tuple[tuple[str, ...], int | None], Bundle] = {}
+    by_disk, straggler = nodes.by_disk, nodes.straggler()
+    filling: dict[tuple[str, ...], Bundle] = {}
+    owned: defaultdict[NodeLink, Bundle] = defaultdict(Bundle)
     held: defaultdict[NodeLink, list[Bundle]] = defaultdict(list)
-    for place, number in enumerate(located.numbers):
-        volume, shard = located.volumes[place], None
-        holders, stripe = (volume.disks, volume.stripe) if volume else ((), None)
+    for place, volume in enumerate(located.volumes):
+        holders, stripe, owner = volume.disks if volume else (), volume and volume.stripe, None
         cost = located.fields[place] * (sealed_cost if stripe else field_cost)
-        if volume and stripe and (shard := _shard(volume, on_grid)) is not None and call.shards:
-            shard = min(call.shards[0], len(stripe.cuts))
-        bundle = filling.get((holders, shard))
-        if bundle is None or bundle.cost + cost > portion:
-            bundle = filling[holders, shard] = Bundle()
-            for node in _usable(nodes, number, holders, shard, tried):
+        if volume and stripe and (shard := _shard(volume, on_grid)) is not None:
+            shard = min(call.shards[0], len(stripe.cuts)) if call.shards else shard
+            owner = by_disk.get(holders[shard])
+        if owner and owner.up and owner is not straggler and owner not in tried:
+            bundle = owned[owner]  # Any other node would have to rebuild its bytes.
+        elif holders in filling and filling[holders].cost + cost <= portion:
+            bundle = filling[holders]
+        else:
+            bundle = filling[holders] = Bundle()
+            for node in _usable(nodes, located.numbers[place], holders, tried):
                 held[node].append(bundle)
         bundle.cost += cost
         bundle.places.append(place)
-    return held
+    return owned, held
 
 
 def _usable(
-    nodes: Nodes,
-    number: int,
-    holders: tuple[str, ...],
-    shard: int | None,
-    tried: frozenset[NodeLink],
+    nodes: Nodes, number: int, holders: tuple[str, ...], tried: frozenset[NodeLink]
 ) -> list[NodeLink]:
-    """The shard's own node if it is well. Any other has to rebuild its bytes."""
-    owner = None if shard is None else nodes.by_disk.get(holders[shard])
-    if owner and owner.up and owner not in tried and owner is not nodes.straggler():
-        return [owner]
     usable = [node for node in nodes.holding(holders) if node.up and node not in tried]
     if not usable:
         raise Unavailable(f"no node of {nodes.site} can serve volume {number}")
