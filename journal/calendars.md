@@ -56,4 +56,5 @@ The Gregorian request makes 1,253 calls after the change, and made 1,195 before.
 ## Wrong guesses
 
 - Calendars sorted by name. A statistic of local days over four calendars then had its spans out of order, and gave an empty answer with nothing missing. A test found that before any such run could be saved. They now sort as their times do.
+- cftime was first a plain dependency. That took the plain install to 143 MiB, past its limit, so it is an extra.
 - `--set` can make a statement valid that is not so by itself, but nodes read stored messages without it. A message must now be valid both ways.

@@ -16,6 +16,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from cubelake.host.extras import naming_extras
 from cubelake.model.arrays import Flags, Ints
 
 CALENDAR_KEY = "calendar"  # A variable that lacks this key is Gregorian.
@@ -199,6 +200,7 @@ def _all_days(calendar: Calendar) -> tuple[int, int]:
     return calendar.day(1, 1, 1), calendar.nearest_days(9999, 12, 31)[1]
 
 
+@naming_extras()
 def _days_since_1970(name: str, year: int, month: int, day: int) -> int:
     import cftime  # Gregorian runs do not need it.
 

@@ -3,6 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from cubelake.host.extras import naming_extras
 from cubelake.model.arrays import Ints
 from cubelake.model.calendars import DAY, GREGORIAN, calendar_at, calendars_among, dates_of
 
@@ -14,6 +15,7 @@ def are_gregorian(times: Ints) -> bool:
     return not times.size or calendar_at(times.max()) == GREGORIAN
 
 
+@naming_extras()
 def as_cftime(times: Ints) -> NDArray[np.object_]:
     """Each in its own calendar, with None for NO_TIME. Equal times share one object."""
     import cftime

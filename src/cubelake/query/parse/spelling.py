@@ -10,6 +10,7 @@ from functools import lru_cache
 from typing import TypeVar
 
 from cubelake.errors import BadRequest
+from cubelake.host.extras import MissingExtra
 from cubelake.model.calendars import BY_NAME, CALENDAR_KEY, DAYS_360, GREGORIAN, Calendar
 from cubelake.model.moments import DAY, duration_text, time_key
 from cubelake.query.parse.synonyms import SYNONYMS
@@ -158,7 +159,7 @@ def in_some_calendar(read: Callable[[Calendar], T]) -> T:
     except BadRequest as refusal:
         try:
             return read(DAYS_360)
-        except BadRequest:
+        except (BadRequest, MissingExtra):
             raise refusal from None
 
 
