@@ -15,6 +15,7 @@ from cubelake.transport import Call
 
 Epoch = tuple[int, float]  # the two parts of an attempt's rank
 Passed = tuple[str, str, str, CursorPart]  # with its subject, stream and name
+GONE_KEPT = 64  # sources in a position that their site no longer has
 
 
 def epoch_of(rank: complex) -> Epoch:
@@ -119,6 +120,15 @@ class SiteSource(msgspec.Struct):
     same_bytes: list[SameBytes] = []
 
 
+class Focus(msgspec.Struct):
+    """What a site says of the sources that it leaves out of a look."""
+
+    runs: set[str]  # It leaves out none of these: see `sources.merged_as`.
+    has_more: bool  # whether any has unheard changes
+    heard: dict[str, Bookmark]  # where a named cursor or a forgotten withdrawal has moved one
+    gone: list[str]  # bookmarks to drop, once more than GONE_KEPT are of no source
+
+
 class Looked(msgspec.Struct):
     sources: list[SiteSource]
     mark: str
@@ -130,6 +140,7 @@ class Looked(msgspec.Struct):
     forgotten: dict[str, int] = {}  # by source: its last withdrawal that the site has forgotten
     rescued: bool = False  # whether a rescue may have lost changes
     kept: dict[LogName, CursorPart] = {}  # of the named cursor, for other sites
+    focus: Focus | None = None
 
 
 class Look(Call[Looked]):
@@ -142,9 +153,18 @@ class Look(Call[Looked]):
     limit: int  # of all entries
     in_full: bool = False
     cursor: tuple[str, str] | None = None  # a subject and a name, to start from as well
+    runs: set[str] | None = None  # The site may leave out others. If empty, it chooses them.
 
     def needs_format(self) -> int:
-        return 5 if self.followed.request and self.followed.request.only else 4
+        has_only = self.followed.request and self.followed.request.only
+        return 5 if has_only or self.runs is not None else 4
+
+
+class ListRuns(Call[dict[str, set[str]]]):
+    """Returns the default name of each followed run, and the sites that have written it."""
+
+    followed: Followed
+    projects: Projects
 
 
 class AwaitChange(Call[None]):

@@ -57,7 +57,8 @@ class Follower:
                 return batch
             self._refuse_if_ended(logs)
             held = bool(self.lookout.silence.sites) or not all(log.is_heard for log in logs)
-            longest = self._longest_wait(wait, has_begun=bool(logs) or isinstance(after, Position))
+            has_begun = bool(self.lookout.holders) or isinstance(after, Position)
+            longest = self._longest_wait(wait, has_begun=has_begun)
             if (left := began + longest - runtime().monotonic()) > 0:
                 self.quiet = None if held else batch
                 woken = await self.lookout.wait(min(left, RETRY_PAUSE) if held else left)
@@ -129,8 +130,7 @@ class Follower:
                 exchanges = exchanges + 1 if exchanged else 0
                 if exchanged or lookout.look_further(unread):
                     continue
-            notice = None if logs else self._notice()
-            sites = sorted({log.site for log in logs})
+            notice = None if (sites := lookout.holders) else self._notice()
             return Events(start, events, position.text(), notice, self._start, sites), logs
 
     async def _look(self, position: Position, cursor: str | None, asked: list[str]) -> Simulations:
@@ -218,7 +218,7 @@ class Follower:
 
     async def _look_back(self, position: Position) -> Simulations:
         """Returns logs to count in. What a subscriber has heard was settled when it did."""
-        simulations = await self.lookout.look(position, None)
+        simulations = await self.lookout.look(position, None, every=True)
         logs = [log for own in simulations for log in own]
         self._insist_on_all(logs)
         for log in logs:
@@ -239,8 +239,8 @@ class Follower:
 
     def _insist_on_all(self, logs: list[Log]) -> None:
         """Raises if a silent site may have had some events, as they cannot be counted then."""
-        began = [log.source.began for log in logs] or [None]
-        if not all(map(self.lookout.silence.spares, began)):
+        began = [] if self.lookout.is_narrowed else [log.source.began for log in logs]
+        if not all(map(self.lookout.silence.spares, began or [None])):
             raise self._unavailable()
 
     def _refuse_if_ended(self, logs: list[Log]) -> None:

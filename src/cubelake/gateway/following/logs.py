@@ -2,19 +2,21 @@
 
 import asyncio
 import contextlib
+from collections import defaultdict
 from collections.abc import Callable
 
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.simulations import cursors
-from cubelake.catalog.simulations.bookmarks import Bookmark, CursorPart
+from cubelake.catalog.simulations.bookmarks import CursorPart
 from cubelake.catalog.simulations.whole_log import LogName
 from cubelake.catalog.view import View
 from cubelake.config import Settings
 from cubelake.errors import Conflict
 from cubelake.flow.turnstile import Turnstile
-from cubelake.gateway.following.calls import AwaitChange, Look, Looked
-from cubelake.gateway.following.sources import SourceReader, names_of
+from cubelake.gateway.following.calls import AwaitChange, ListRuns, Look, Looked
+from cubelake.gateway.following.choosing import Choice
+from cubelake.gateway.following.sources import SourceReader, names_of, runs_in
 from cubelake.host.process import Pacer, until_tick
 from cubelake.runtime import runtime
 from cubelake.transport.server import Handlers
@@ -27,13 +29,6 @@ def past_the_head(after: int, name: str, last: int) -> Conflict:
         f"step {after} is past the head of {name}, which has {last} steps. Either the position is"
         " of another simulation, or a site was restored from an older copy"
     )
-
-
-def _cursor_parts(view: View, names: list[str], call: Look) -> dict[str, CursorPart]:
-    if not call.cursor:
-        return {}
-    subject, cursor = call.cursor
-    return {name: view.cursor(subject, name, cursor) for name in names}
 
 
 def _kept_for_others(view: View, call: Look) -> dict[LogName, CursorPart]:
@@ -52,7 +47,11 @@ class Logs:
         self._waiting = 0
         self._turnstile = Turnstile()
         self._awaited = asyncio.Event()
-        self.handlers: Handlers = {Look: self._look, AwaitChange: self._await_change}
+        self.handlers: Handlers = {
+            Look: self._look,
+            ListRuns: self._list_runs,
+            AwaitChange: self._await_change,
+        }
 
     async def follow_catalog(self) -> None:
         """Keeps this gateway's catalog near the head, and nearer while subscribers wait."""
@@ -67,40 +66,34 @@ class Logs:
         current = await self._catalog.current()
         await self._turnstile.enter()
         view = current.narrowed(call.projects)
-        pacer = Pacer()
-        for name in names_of(view, call.followed) if call.in_full else ():
-            while not view.whole_log(name)[1]:  # A gateway's first look at a long log takes turns.
-                await pacer.rest()
-        names = names_of(view, call.followed)
-        self._check_position(view, call)
-        bookmarks = {name: call.bookmarks.get(name, Bookmark()) for name in names}
-        kept = _cursor_parts(view, names, call)
-        bookmarks |= {name: bookmarks[name].union(part.bookmark) for name, part in kept.items()}
-        forgotten = view.forgotten_withdrawals({*names, *call.bookmarks})
-        bookmarks |= {
-            n: bookmarks[n].union(Bookmark(forgotten[n])) for n in names if n in forgotten
-        }
+        pacer, choice = Pacer(), Choice(view, call)
+        if call.in_full and not all(view.whole_log(name)[1] for name in choice.sent):
+            for name in choice.sent:
+                while not view.whole_log(name)[1]:  # The first look at a long log takes turns.
+                    await pacer.rest()
+            choice = Choice(view, call)
+        self._check_position(view, call, choice.lasts)
         reader = SourceReader(view, call.followed, in_full=call.in_full)
-        unread = sum(heard.after < view.last_change(name) for name, heard in bookmarks.items())
-        limit = max(1, call.limit // max(unread, 1))
-        changed = [view.streams_in(name).last_changed for name in names]
+        limit = max(1, call.limit // max(len(choice.unheard.intersection(choice.sent)), 1))
+        request, parts = call.followed.request, choice.cursor_parts
         return Looked(
-            [reader.read(name, heard, limit) for name, heard in bookmarks.items()],
-            str(view.mark(max(changed))) if any(changed) else "",
+            [reader.read(name, choice.heard(name), limit) for name in choice.sent],
+            choice.mark(),
             view.index,
-            view.alternatives(call.followed.request) if call.followed.request and not names else {},
-            max((part.sequence for part in kept.values()), default=0),
-            {name: part.begun for name, part in kept.items() if part.begun},
+            view.alternatives(request) if request and not choice.lasts else {},
+            max((part.sequence for part in parts.values()), default=0),
+            {name: part.begun for name, part in parts.items() if part.begun},
             view.format,
-            forgotten,
+            choice.forgotten,
             view.may_lack_runs,
             _kept_for_others(view, call),
+            choice.focus,
         )
 
-    def _check_position(self, view: View, call: Look) -> None:
+    def _check_position(self, view: View, call: Look, lasts: dict[str, int]) -> None:
         """Raises Conflict if the subscriber has heard changes that this site does not have."""
         for name, heard in call.bookmarks.items():
-            last = view.last_change(name)
+            last = lasts.get(name) or view.last_change(name)
             if heard.furthest > last and (last or name == call.followed.name):
                 raise past_the_head(heard.furthest, f"{name!r} at {self._site_name}", last)
         if call.mark and not view.has_passed(Mark.parse(call.mark)):
@@ -108,6 +101,14 @@ class Logs:
                 f"{self._site_name} was restored from an older copy since this position was given,"
                 " so it may now name other steps: subscribe again from an earlier one"
             )
+
+    async def _list_runs(self, call: ListRuns, body: memoryview) -> dict[str, set[str]]:
+        view = (await self._catalog.current()).narrowed(call.projects)
+        writers = defaultdict[str, set[str]](set)
+        for name in names_of(view, call.followed):
+            for run in runs_in(view, name):
+                writers[run.name] |= view.record(run).sites
+        return writers
 
     async def _await_change(self, call: AwaitChange, body: memoryview) -> None:
         seen, unrelated = call.index, set[tuple[str, int]]()

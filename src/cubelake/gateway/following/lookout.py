@@ -14,10 +14,19 @@ from cubelake.catalog.simulations.bookmarks import Bookmark
 from cubelake.config import Settings
 from cubelake.errors import Conflict, Unavailable
 from cubelake.flow.tasks import abandon, all_of
-from cubelake.gateway.following.calls import AwaitChange, CompareSteps, Followed, Look, Looked
+from cubelake.gateway.following.calls import (
+    GONE_KEPT,
+    AwaitChange,
+    CompareSteps,
+    Followed,
+    ListRuns,
+    Look,
+    Looked,
+)
 from cubelake.gateway.following.merging import Silence, differing_records
 from cubelake.gateway.following.position import Position
 from cubelake.gateway.following.site_log import Log
+from cubelake.gateway.following.sources import merged_as
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.simulations.spreading import relay
@@ -29,7 +38,6 @@ R = TypeVar("R")
 FURTHER = 8  # times as many changes are asked for, if the next event is not among them
 SILENT_WAIT = 2.0  # Then the client tries another gateway, which may be beyond the cut.
 COMPARING = 5.0  # seconds that a site is expected to need for the steps of one look
-GONE_KEPT = 64  # sources in a position that their site no longer has
 Simulations = list[list[Log]]
 
 
@@ -55,6 +63,8 @@ class Lookout:
         self.silence = Silence()
         self.limit = 1  # of the changes that each site sends
         self._in_full = False
+        self._runs = set[str]()  # as in Look
+        self._position = Position()  # of the last look
         self._compared = defaultdict[tuple[str, str], set[int]](set)  # as in each Log
         # By site: how far all logs were known to go when it was last asked.
         self._known: dict[str, dict[tuple[str, str], int]] = {}
@@ -64,11 +74,26 @@ class Lookout:
         names = dict.fromkeys(map(self.routes.check_site, asked or self.routes.sites))
         return sorted(names, key=lambda name: name != self.named_site)
 
-    async def look(
-        self, position: Position, cursor: str | None, only: Collection[str] = ()
-    ) -> Simulations:
-        """Returns each simulation's logs, from the position on.
+    @property
+    def holders(self) -> list[str]:
+        """The sites that answered, and have had any of what is followed."""
+        return sorted(site for site, own in self.looks.items() if own.sources or own.focus)
 
+    @property
+    def is_narrowed(self) -> bool:
+        return any(looked.focus for looked in self.looks.values())
+
+    async def look(
+        self,
+        position: Position,
+        cursor: str | None,
+        only: Collection[str] = (),
+        *,
+        every: bool = False,
+    ) -> Simulations:
+        """Returns simulations' logs, from the position on.
+
+        Unless asked for `every` one, it may leave some out, though never all with unheard changes.
         With `only`, the last replies of the other sites are used again. The position must not have
         moved since then.
         """
@@ -77,19 +102,31 @@ class Lookout:
         asked = [site for site in self.sites if site in only or not only]
         known = {(site, s.name): s.last for site, own in self.looks.items() for s in own.sources}
         self._known |= dict.fromkeys(asked, known)
+        may_narrow = self.followed.request and not every and self._catalog.view.format >= 5
+        runs, self._position = self._runs if may_narrow else None, position
         async with self._turn(self.reader.subject):
             self.has_looked = True
-            replies = await all_of([self._look_at(site, position, cursor) for site in asked])
+            replies = await all_of([self._look_at(site, cursor, runs) for site in asked])
         latest = self.looks | dict(zip(asked, replies, strict=True))
         self.looks = {site: looked for site in self.sites if (looked := latest.get(site))}
         await self._weigh_silence(position)
         self._refuse_if_forgotten(position)
         simulations = self._group()
-        if not self._in_full and self._needs_whole_logs(simulations, position):
-            self._in_full = True
-            return await self.look(position, cursor)
+        lacks_logs = not self._in_full and self._needs_whole_logs(simulations, position)
+        if self._refocus(simulations) or lacks_logs:
+            self._in_full |= lacks_logs
+            return await self.look(position, cursor, every=every)
         self._take_bookmarks(position)
         return simulations
+
+    def _refocus(self, simulations: Simulations) -> bool:
+        """Keeps to the runs with unheard changes. Says whether sites have left out too much."""
+        if not (focuses := [looked.focus for looked in self.looks.values() if looked.focus]):
+            return False
+        unread = (logs for logs in simulations if not all(log.is_heard for log in logs))
+        sources = (log.source for logs in unread for log in logs)
+        self._runs = {run for one in sources for run in merged_as(one.name, one.default_names)}
+        return any(self._runs - one.runs if self._runs else one.has_more for one in focuses)
 
     def look_further(self, logs: list[Log]) -> bool:
         """Has the next look bring more changes, if one that must go first has not been sent."""
@@ -129,6 +166,7 @@ class Lookout:
 
     async def wait(self, seconds: float) -> list[str]:
         """Waits until any site that answered has news, or fails. Returns those that have."""
+        self._runs = set()  # Those that are held back must not hold up the others.
         waits = {site: asyncio.create_task(self._await_news(site, seconds)) for site in self.looks}
         pause = seconds if len(waits) == len(self.sites) else min(seconds, SILENT_WAIT)
         tasks = [*waits.values(), asyncio.create_task(asyncio.sleep(pause))]
@@ -145,22 +183,31 @@ class Lookout:
         if site == self.named_site or any(site in source.written_at for source in sources):
             return True
         defaults = {name for source in sources for name in source.default_names}
+        if self.named_site and self.is_narrowed:  # Otherwise it is waited for anyway.
+            call = ListRuns(followed, projects)
+            for runs in await all_of([self._ask(other, call, 0.0) for other in self.holders]):
+                if runs is None or any(site in writers for writers in runs.values()):
+                    return True
+                defaults.update(runs)
         if any(self._catalog.view.is_written_at(name, site) for name in defaults):
             return True
         if followed.request:
             return bool(await self._summaries.last_known(site, followed.request, projects))
         return self._summaries.holds(site, followed.name or "", projects)
 
-    async def _look_at(self, site: str, position: Position, cursor: str | None) -> Looked | None:
-        heard, mark = position.bookmarks.get(site, {}), position.marks.get(site)
+    async def _look_at(self, site: str, cursor: str | None, runs: set[str] | None) -> Looked | None:
+        heard, mark = self._position.bookmarks.get(site, {}), self._position.marks.get(site)
         call = Look(self.followed, self.reader.sees, heard, mark or "", self.limit, self._in_full)
+        call.runs = runs
         if cursor and mark is None:
             call.cursor = self.reader.subject, self.followed.cursor_name(cursor)
         return await self._ask(site, call, 0.0)
 
     async def _await_news(self, site: str, seconds: float) -> None:
         looked = self.looks[site]
-        lasts = {source.name: source.last for source in looked.sources}
+        left_out = self._position.bookmarks.get(site, {}) if looked.focus else {}
+        lasts = {name: heard.after for name, heard in left_out.items()}
+        lasts |= {source.name: source.last for source in looked.sources}
         call = AwaitChange(self.followed, self.reader.sees, looked.index, lasts, seconds)
         await self._ask(site, call, seconds)
 
@@ -183,12 +230,12 @@ class Lookout:
         if any(log.entries for logs in simulations if len(logs) > 1 for log in logs):
             return True
         # The originals of copies may have been heard in a log that is no longer there.
-        heard = {(site, name) for site, own in position.bookmarks.items() for name in own}
-        heard = heard.union(*(looked.kept for looked in self.looks.values()))
         every = [log for logs in simulations for log in logs]
-        gone = heard.difference(log.place for log in every)
-        if any(gone & log.source.origins for log in every):
-            return True
+        gone = {place for log in every for place in log.source.origins}
+        for site, name in gone.difference(log.place for log in every):
+            is_kept = any((site, name) in looked.kept for looked in self.looks.values())
+            if is_kept or name in position.bookmarks.get(site, ()):
+                return True
         # A backfill may be the latest step that a selector has, and a key must spare other fields.
         entries = (entry for log in every for entry in log.entries)
         return any(
@@ -220,16 +267,21 @@ class Lookout:
         """Starts the position where the sites say that it is, which a named cursor moves."""
         for site, looked in self.looks.items():
             marked = position.bookmarks.pop(site, {})
+            heard = {source.name: source.heard for source in looked.sources}
+            heard |= looked.focus.heard if looked.focus else {}
             if not looked.sequence:  # A cursor's has counted the changes that were passed over.
-                new = (one.name for one in looked.sources if not marked.get(one.name, (0,))[0])
+                new = (name for name in heard if not marked.get(name, (0,))[0])
                 position.sequence += sum(looked.forgotten.get(name, 0) for name in new)
-            if len(marked) > len(looked.sources) + GONE_KEPT:
+            if looked.focus:
+                for name in looked.focus.gone:
+                    marked.pop(name, None)
+            elif len(marked) > len(heard) + GONE_KEPT:
                 marked = {}
-            if marked := marked | {s.name: s.heard for s in looked.sources if s.heard.furthest}:
+            if marked := marked | {name: own for name, own in heard.items() if own.furthest}:
                 position.bookmarks[site] = marked
-            for source in (one for one in looked.sources if one.name in looked.begun):
-                begun = position.begun_in(site, source.name) + looked.begun[source.name]
-                position.begin(site, source.name, source.heard.unfinished(begun))
+            for name in looked.begun.keys() & heard.keys():
+                begun = position.begun_in(site, name) + looked.begun[name]
+                position.begin(site, name, heard[name].unfinished(begun))
             for (other, name), part in looked.kept.items():
                 if other not in self.routes.sites:
                     own = position.bookmarks.setdefault(other, {})

@@ -35,6 +35,12 @@ def runs_in(view: View, name: str) -> list[RunName]:
     return sorted({RunName(own, owner.project) for one in kinds for own in one.default_names})
 
 
+def merged_as(name: str, defaults: list[str]) -> list[str]:
+    """A selector merges the sources that share one of these names. Each forecast stands alone."""
+    is_forecast = any(name.startswith(default + "_") for default in defaults)
+    return defaults if defaults and not is_forecast else [name]
+
+
 class Selection:
     """The fields that a subscriber follows."""
 
@@ -44,7 +50,7 @@ class Selection:
         self._numbers: Numbers | None = None
         self.keys: Key = {}
         if request := followed.request:
-            self._numbers = frozenset(match.number for match in view.match(request))
+            self._numbers = frozenset(view.numbers_matching(request))
             keys = request.selector(request.parts[0]).items()
             self.keys = {name: text for name, text in keys if name not in (*TIME_AXES, "valid")}
 
@@ -107,9 +113,8 @@ class SourceReader:
     def _describe(self, name: str, heard: Bookmark) -> SiteSource:
         view, runs = self._view, runs_in(self._view, name)
         defaults, project = [run.name for run in runs], (view.owner_by_name(name) or OPEN).project
-        is_forecast = any(name.startswith(default + "_") for default in defaults)
-        by_keys = self._selection.request and defaults and not is_forecast
-        simulation, in_doubt = "+".join(defaults) if by_keys else name, doubt.is_stand_in(project)
+        simulation = "+".join(merged_as(name, defaults)) if self._selection.request else name
+        in_doubt = doubt.is_stand_in(project)
         return SiteSource(
             name,
             f"{simulation} of {project}" if project and not in_doubt else simulation,

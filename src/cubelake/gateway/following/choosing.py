@@ -1,0 +1,89 @@
+"""Which of its sources a site sends a subscriber, and from where on. No I/O.
+
+If a selector fits many, it sends only some runs with unheard changes. A run is merged from all its
+logs, so the subscriber's gateway then asks every site for those. See journal/many-runs.md.
+"""
+
+import heapq
+from collections.abc import Collection, Iterator
+
+from cubelake.catalog.eras import Mark
+from cubelake.catalog.simulations.bookmarks import Bookmark, CursorPart
+from cubelake.catalog.view import View
+from cubelake.gateway.following.calls import GONE_KEPT, Focus, Look
+from cubelake.gateway.following.sources import merged_as, names_of, runs_in
+
+FEW = 32  # sources are all sent
+SHARE = 16  # Of more, one in so many is. Sending those costs about as much as finding them.
+START = Bookmark()
+
+
+class Choice:
+    def __init__(self, view: View, call: Look) -> None:
+        self._view, self._call = view, call
+        self.lasts = lasts = {
+            name: view.last_change(name) for name in names_of(view, call.followed)
+        }
+        self.cursor_parts = _cursor_parts(view, lasts, call)
+        self.forgotten = view.forgotten_withdrawals({*lasts, *call.bookmarks})
+        self._moved: dict[str, Bookmark] = {}
+        for name, part in self.cursor_parts.items():
+            self._moved[name] = self.heard(name).union(part.bookmark)
+        for name in self.forgotten.keys() & lasts.keys():
+            self._moved[name] = self.heard(name).union(Bookmark(self.forgotten[name]))
+        heard = call.bookmarks | self._moved
+        self.unheard = {name for name, last in lasts.items() if heard.get(name, START).after < last}
+        self.sent: Collection[str] = lasts
+        self.focus: Focus | None = None
+        if call.runs is not None and len(lasts) > FEW:
+            runs, sent = _narrowed(view, call, lasts, self.unheard)
+            is_stale = len(call.bookmarks) > len(lasts) + GONE_KEPT
+            gone = [*call.bookmarks.keys() - lasts.keys()] if is_stale else []
+            self.sent, self.focus = (
+                sorted(sent),
+                Focus(runs, not self.unheard <= sent, self._moved, gone),
+            )
+
+    def heard(self, name: str) -> Bookmark:
+        return self._moved.get(name) or self._call.bookmarks.get(name, START)
+
+    def mark(self) -> str:
+        """Of the catalog, once it had all the changes that the subscriber may now hear or have."""
+        view, given = self._view, self._call.mark
+        changed = [view.streams_in(name).last_changed for name in {*self.sent, *self._moved}]
+        if self.focus and given:
+            changed.append(Mark.parse(given).entry)
+        return str(view.mark(max(changed))) if any(changed) else ""
+
+
+def _cursor_parts(view: View, names: Collection[str], call: Look) -> dict[str, CursorPart]:
+    if not call.cursor:
+        return {}
+    subject, cursor = call.cursor
+    return {name: view.cursor(subject, name, cursor) for name in names}
+
+
+def _narrowed(
+    view: View, call: Look, names: Collection[str], unheard: Collection[str]
+) -> tuple[set[str], set[str]]:
+    """Returns the names of some runs, and all the followed sources that are part of them."""
+    runs, sources = set(call.runs or _first_runs(view, call, len(names), unheard)), set[str]()
+    waiting = list(runs)
+    while waiting:
+        run = waiting.pop()
+        for name in {run, *view.streams_by_default_name(run).sources} - sources:
+            if name in names and run in (own := _runs_of(view, name)):
+                sources.add(name)
+                waiting += set(own) - runs
+                runs.update(own)
+    return runs, sources
+
+
+def _first_runs(view: View, call: Look, followed: int, unheard: Collection[str]) -> Iterator[str]:
+    count = max(FEW, min(followed // SHARE, call.limit))
+    for _, name in heapq.nsmallest(count, ((view.stamps(name).first, name) for name in unheard)):
+        yield from _runs_of(view, name)
+
+
+def _runs_of(view: View, name: str) -> list[str]:
+    return merged_as(name, [run.name for run in runs_in(view, name)])
