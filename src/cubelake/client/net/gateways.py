@@ -212,8 +212,9 @@ class Endpoints:
         body: bytes,
         kind: str = "application/json",
         lateness: Lateness | None = None,
+        headers: dict[str, str] | None = None,
     ) -> Exchange:
-        headers = self._authorization() | {"Content-Type": kind}
+        headers = self._authorization() | {"Content-Type": kind} | (headers or {})
         if self._may_fill_in:
             headers[FILLED_IN_HEADER] = "1"
         return Exchange(endpoint, method, path, headers, body, lateness)

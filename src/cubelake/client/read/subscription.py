@@ -16,6 +16,7 @@ from cubelake.client.net.gateways import Endpoints, target
 from cubelake.client.result import Result
 from cubelake.errors import BadRequest, CubelakeError, NotFound, Overloaded, Unavailable
 from cubelake.protocol.api import CursorMove, Event, EventKind, Events
+from cubelake.protocol.positions import LINK, LINKS_HEADER
 from cubelake.query import parse_request
 from cubelake.query.events import (
     Extraction,
@@ -40,9 +41,14 @@ class StepEvent:
     expired: bool
     kind: EventKind
     reason: str | None  # of a withdrawal
-    position: str  # to resume from, as `after`
+    _links: tuple[str, ...] = field(repr=False)  # of its position, which other events share
     result: Result | None = field(compare=False)
     _subscription: "Subscription" = field(repr=False, compare=False)
+
+    @property
+    def position(self) -> str:
+        """Where to resume from, as `after`."""
+        return "".join(self._links)
 
     def ack(self) -> None:
         """Move the named cursor past this step and all before it."""
@@ -92,7 +98,8 @@ class Subscription(Iterator[StepEvent]):
         self._timeout = math.inf if timeout is None else timeout
         self._waiting: deque[Event] = deque()
         self._fetched = after  # where the next batch starts
-        self._taken = after  # where the waiting events start
+        self._began = after  # where the last batch did
+        self._links: tuple[str, ...] = ()  # of the position of its last event that was taken
         self._sites: list[str] = []  # of their batch
         self._doubted: object = None
         self._acknowledged: tuple[int, str | None] = -1, None
@@ -126,13 +133,15 @@ class Subscription(Iterator[StepEvent]):
             raise BadRequest("ack() moves a named cursor: subscribe with cursor=NAME")
         followed, (reached, since) = self._followed, self._acknowledged
         move = CursorMove(self._cursor, followed.stream, followed.selector, followed.site)
-        if position and not position.isdigit():
+        if position and since and position.startswith(since + LINK):
+            move.position = position.removeprefix(since + LINK)
+        elif position and not position.isdigit():
             move.position, move.since = position, since
         else:
             move.sequence, move.site = sequence, followed.site or site or self._gateways.entry
         self._gateways.json(object, "PUT", "/v1/cursors", move)
         if sequence >= reached:
-            self._acknowledged = sequence, move.position
+            self._acknowledged = sequence, move.position and position
 
     def _take(self) -> StepEvent | None:
         """None if the events must be fetched again, since their fields may have moved meanwhile."""
@@ -142,12 +151,14 @@ class Subscription(Iterator[StepEvent]):
             check_reached(missing := found.missing if found is not None else [])
             is_short = extraction.falls_short(event, len(found or ()), missing)
             if is_short and whereabouts(event) != self._doubted:
-                self._doubted, self._fetched = whereabouts(event), self._taken
+                self._doubted = whereabouts(event)
+                self._fetched = "".join(self._links) or self._began
                 self._waiting.clear()
                 return None
             result, gone = (found, False) if len(found or ()) else (None, lists_gone(missing))
         self.after = self._waiting.popleft().sequence
-        self._taken = event.position or event.sequence
+        text = event.position or str(event.sequence)
+        self._links = (*self._links, text) if text.startswith(LINK) else (text,)
         return StepEvent(
             event.sequence,
             event.key,
@@ -156,7 +167,7 @@ class Subscription(Iterator[StepEvent]):
             event.expired or gone,
             event.kind,
             event.reason,
-            event.position or str(event.sequence),
+            self._links,
             result,
             self,
         )
@@ -185,7 +196,7 @@ class Subscription(Iterator[StepEvent]):
             if len(call[1]) > LONGEST_URL:
                 given = {name: value for name, value in query.items() if value is not None}
                 call = "POST", "/v1/events", msgspec.json.encode(given)
-            with self._gateways.open(endpoint, *call) as exchange:
+            with self._gateways.open(endpoint, *call, headers={LINKS_HEADER: "1"}) as exchange:
                 return exchange.read_json(Events)
 
         batch = self._gateways.call(poll, retry=0, relayed=True)
@@ -201,5 +212,5 @@ class Subscription(Iterator[StepEvent]):
         if start is None and batch.start:
             self._acknowledged = batch.after, batch.start
         self._fetched = batch.position or last + len(fresh)
-        self._sites = batch.sites
+        self._sites, self._began, self._links = batch.sites, start, ()
         self._waiting.extend(fresh)

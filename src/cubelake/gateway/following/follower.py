@@ -1,6 +1,5 @@
 """One subscriber at its entry gateway: merges the sites' logs into events, and waits for more."""
 
-import itertools
 from collections.abc import Hashable
 
 import msgspec
@@ -14,7 +13,7 @@ from cubelake.gateway.following.counting import Count, check_single
 from cubelake.gateway.following.logs import past_the_head
 from cubelake.gateway.following.lookout import SILENT_WAIT, Lookout, Simulations
 from cubelake.gateway.following.merging import Silence, changes, merge
-from cubelake.gateway.following.position import Position
+from cubelake.gateway.following.position import Position, Trail
 from cubelake.gateway.following.site_log import Log
 from cubelake.protocol.api import Cursor, Event, Events
 from cubelake.query.match.index import KEY_NAMES
@@ -22,7 +21,7 @@ from cubelake.runtime import runtime
 
 EVENTS_A_CALL = 1000
 RETRY_PAUSE = 0.25  # while something is held back
-NUMBERS_A_REPLY = 20_000  # Every event has a position, with a number for each source.
+POSITIONS_A_POLL = 512 << 10  # characters
 EXCHANGES = 2  # of records in a row. The second passes on what the first made a site find.
 MOVES_AT_ONCE = 256  # of the parts of one cursor
 UNHEARD_ATTEMPT = "a site has yet to hear of an attempt, or of another's steps: try again"
@@ -149,17 +148,16 @@ class Follower:
         self, simulations: Simulations, position: Position, most: int, exchanged: bool
     ) -> tuple[list[Event], bool]:
         """Returns the events, and whether the position moved at all."""
-        size = max(sum(map(len, simulations)), position.size(), 1)
-        most = min(most, max(1, NUMBERS_A_REPLY // size))
         events, moved, silence = list[Event](), False, self.lookout.silence
-        merged = (merge(logs, position, silence, exchanged=exchanged) for logs in simulations)
-        for event in itertools.chain.from_iterable(merged):
-            moved = True
-            if event:
-                event.position = position.text()
-                events.append(event)
-                if len(events) == most:
-                    break
+        trail, room = Trail(position, may_link=self.lookout.is_upgraded), POSITIONS_A_POLL
+        for logs in simulations:
+            for event in merge(logs, position, silence, exchanged=exchanged, moved=trail.moved):
+                moved = True
+                if event:
+                    event.position = trail.text()
+                    events.append(event)
+                    if (room := room - len(event.position)) < 0 or len(events) == most:
+                        return events, moved
         return events, moved
 
     async def _find(self, sequence: int) -> Position:

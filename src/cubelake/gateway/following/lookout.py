@@ -80,6 +80,11 @@ class Lookout:
         return sorted(site for site, own in self.looks.items() if own.sources or own.focus)
 
     @property
+    def is_upgraded(self) -> bool:
+        """Format 4 has no `only`, no links in positions, and no notes of equal versions."""
+        return all(looked.format >= 5 for looked in self.looks.values())
+
+    @property
     def is_narrowed(self) -> bool:
         return any(looked.focus for looked in self.looks.values())
 
@@ -295,8 +300,7 @@ class Lookout:
         defaults = {name for source in at_named_site for name in source.default_names}
         known = [source.simulation for looked in self.looks.values() for source in looked.sources]
         named_logs = list[tuple[list[str], Log]]()
-        # A site of format 4 knows no `only`, and cannot note that two versions are the same.
-        is_upgraded = all(looked.format >= 5 for looked in self.looks.values())
+        is_upgraded = self.is_upgraded
         for site, looked in self.looks.items():
             if self.followed.name and at_named_site and site != self.named_site:
                 # A namesake with other keys is no part of the run that was asked for.

@@ -13,6 +13,7 @@ from typing import NamedTuple
 import msgspec
 import xxhash
 
+from cubelake.catalog.simulations.whole_log import LogName
 from cubelake.gateway.following.calls import Entry, Epoch
 from cubelake.gateway.following.naming import Key, listing, narrowed, split
 from cubelake.gateway.following.position import Position
@@ -47,14 +48,22 @@ class Change(NamedTuple):
 
 
 def merge(
-    logs: list[Log], position: Position, silence: Silence, *, exchanged: bool = False
+    logs: list[Log],
+    position: Position,
+    silence: Silence,
+    *,
+    exchanged: bool = False,
+    moved: set[LogName] | None = None,
 ) -> Iterator[Event | None]:
     """Moves `position` over the changes of one simulation that can be told now, one at a time.
 
-    It yields None for one that is not told.
+    It yields None for one that is not told. The logs that it moves in are added to `moved`.
     """
     for change in changes(logs, position, silence, exchanged=exchanged):
-        yield from move(position, change)
+        for event in move(position, change):
+            if moved is not None:
+                moved.add(change.log.place)
+            yield event
 
 
 def changes(

@@ -3,15 +3,19 @@
 import base64
 import binascii
 import zlib
+from collections.abc import Iterable
 
 import msgspec
 
 from cubelake.catalog.simulations.bookmarks import Begun, Bookmark, Count
+from cubelake.catalog.simulations.whole_log import LogName
 from cubelake.errors import BadRequest, TooLarge
+from cubelake.protocol.positions import LINK
 
 PLAIN, COMPRESSED = "p", "z"
 MOST_PLAIN_BYTES, MOST_BYTES = 300, 4 << 20
 MOST_NUMBERS = 50_000  # sources, and ranges and events that were heard ahead
+SHORT = 500  # characters of a position that is always written whole
 _URL_SAFE = bytes.maketrans(b"+/", b"-_")
 
 
@@ -33,8 +37,11 @@ class Position(msgspec.Struct, array_like=True, omit_defaults=True):
         return self.begun.get(site, {}).get(source, ())
 
     def begin(self, site: str, source: str, begun: Begun) -> None:
-        own = self.begun.pop(site, {}) | {source: begun}
-        if own := {name: one for name, one in own.items() if one}:
+        own = self.begun.pop(site, {})
+        own[source] = begun
+        if not begun:
+            del own[source]
+        if own:
             self.begun[site] = own
 
     def parts(self) -> dict[tuple[str, str], tuple[Bookmark, Begun]]:
@@ -59,21 +66,60 @@ class Position(msgspec.Struct, array_like=True, omit_defaults=True):
     @classmethod
     def parse(cls, text: str) -> "Position":
         try:
-            checked = base64.urlsafe_b64decode(text[1:] + "==")
-            packed = checked[:-4]
-            if zlib.crc32(packed).to_bytes(4, "big") == checked[-4:]:
-                if text[0] == COMPRESSED:
-                    packed = zlib.decompressobj().decompress(packed, MOST_BYTES)
-                return msgspec.msgpack.decode(packed, type=cls)._checked()
+            first, *links = text.split(LINK)
+            position = cls._decoded(first, compressed=first.startswith(COMPRESSED))
+            for link in map(cls._decoded, links):
+                position.take(link, link.parts())
+            return position._checked()
         except (ValueError, zlib.error, msgspec.MsgspecError):
-            pass
-        raise BadRequest(f"{text[:40]!r} is neither a sequence nor the whole position of an event")
+            said = f"{text[:40]!r} is neither a sequence nor the whole position of an event"
+            raise BadRequest(said) from None
+
+    def take(self, later: "Position", logs: Iterable[LogName]) -> None:
+        """Moves to where another position stands in these logs."""
+        self.sequence = later.sequence
+        self.marks |= later.marks
+        for site, source in logs:
+            if heard := later.bookmarks.get(site, {}).get(source):
+                self.bookmarks.setdefault(site, {})[source] = heard
+            self.begin(site, source, later.begun_in(site, source))
+
+    @classmethod
+    def _decoded(cls, text: str, *, compressed: bool = False) -> "Position":
+        checked = base64.urlsafe_b64decode(text[1:] + "==")
+        if zlib.crc32(packed := checked[:-4]).to_bytes(4, "big") != checked[-4:]:
+            raise ValueError
+        if compressed:
+            packed = zlib.decompressobj().decompress(packed, MOST_BYTES)
+        return msgspec.msgpack.decode(packed, type=cls)
 
     def _checked(self) -> "Position":
         if self.size() > MOST_NUMBERS:
             raise TooLarge(
                 f"a position can keep {MOST_NUMBERS:,} simulations: subscribe to fewer at once"
             )
-        if not all(one.is_in_order for own in self.bookmarks.values() for one in own.values()):
+        with_gaps = (one for own in self.bookmarks.values() for one in own.values() if one.ahead)
+        if not all(one.is_in_order for one in with_gaps):
             raise ValueError
         return self
+
+
+class Trail:
+    """Writes a position as it moves: a long one in links, as in protocol/positions.py."""
+
+    def __init__(self, position: Position, *, may_link: bool) -> None:
+        self._position, self._may_link = position, may_link
+        self.moved = set[LogName]()  # since the last text
+        self._room = 0  # for links, so that they never add more than half to a position's length
+
+    def text(self) -> str:
+        moved = sorted(self.moved)
+        self.moved.clear()
+        if self._room:
+            (link := Position()).take(self._position, moved)
+            if (text := link.text()).startswith(PLAIN) and len(text) < self._room:
+                self._room -= len(LINK + text)
+                return LINK + text
+        text = self._position.text()
+        self._room = len(text) // 2 if self._may_link and len(text) > SHORT else 0
+        return text

@@ -30,12 +30,14 @@ from cubelake.gateway.http.common import (
 from cubelake.gateway.http.reads import NO_TURN, body_turn, is_quick_to_parse
 from cubelake.gateway.writing.ingest import check_name
 from cubelake.protocol.api import CursorMove, Event, Events, Query
+from cubelake.protocol.positions import LINK, LINKS_HEADER
 from cubelake.query import jsonable, parse_request
 from cubelake.query.events import Extraction, has_too_few, lists_gone, split_selector, whereabouts
 
 routes = web.RouteTableDef()
 SSE_WAIT = 15.0
 RESULTS_A_CALL = 8
+POSITIONS_A_REPLY = 2 << 20  # characters
 
 
 class Extracted(NamedTuple):
@@ -92,15 +94,18 @@ async def _send_events(
     extraction: Extraction | None,
 ) -> web.StreamResponse:
     crowd = request.app[GATEWAY].crowd
+    is_stream = "text/event-stream" in request.headers.get("Accept", "")
+    joins_links = LINKS_HEADER in request.headers and not (is_stream or extraction)
 
     async def look(after: int | Position, wait: float, most: int) -> Events:
         # Made each time, since a token can end while a stream is open.
         follower = _follower(request, followed, query.site)
         try:
-            return await crowd.poll(follower, after, query.cursor, wait, most)
+            batch = await crowd.poll(follower, after, query.cursor, wait, most)
         except CubelakeError:
             await crowd.turnstile.enter(subject)
             raise
+        return batch if joins_links else _with_whole_positions(batch)
 
     async def extract(asked: dict[str, Any]) -> Extracted:
         async with crowd.results.turn(subject):
@@ -138,7 +143,7 @@ async def _send_events(
         await confirm(request)
         return batch
 
-    if "text/event-stream" not in request.headers.get("Accept", ""):
+    if not is_stream:
         return reply(await poll(query.after, query.wait))
     after = request.headers.get("Last-Event-ID", query.after)
     response = web.StreamResponse(headers={"Content-Type": "text/event-stream"})
@@ -240,6 +245,19 @@ def _start(after: int | str) -> int | Position:
     if text.isascii() and text.isdigit() and len(text) < 19:
         return int(text)
     return Position.parse(text)
+
+
+def _with_whole_positions(batch: Events) -> Events:
+    """Joins their links, and leaves for the next call the events that there is no room for."""
+    events, position, room = list[Event](), "", POSITIONS_A_REPLY
+    for event in batch.events:
+        if room < 0:
+            return replace(batch, events=events, position=position)
+        own = event.position or ""
+        position = position + own if own.startswith(LINK) else own
+        events.append(replace(event, position=position))
+        room -= len(position)
+    return replace(batch, events=events)
 
 
 def _server_sent(batch: Events, noticed: bool) -> bytes:
