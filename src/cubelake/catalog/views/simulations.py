@@ -118,8 +118,8 @@ class SimulationView(FieldView):
 
     def select(self, request: Request) -> list[str]:
         """The simulations that have a variable which its keys select."""
-        groups = {id(match.streams): match.streams for match in self.match(request)}
-        return sorted({name for own in groups.values() for name in asked_of(request, own).sources})
+        groups = self.groups_of(self.numbers_matching(request))
+        return sorted({name for own in groups for name in asked_of(request, own).sources})
 
     def streams_in(self, name: str) -> Streams:
         """A simulation's streams, if the reader may see it."""
