@@ -105,7 +105,42 @@ def what_a_second_writer_adds_to_the_new_step_is_whole(stage):
     assert read(lynx) == ({NEW.field(0), NEW.field(0, "msl")}, [])
 
 
+def a_field_that_was_saved_in_doubt_is_compared_too(stage):
+    orca, lynx = stage.connect("orca"), stage.connect("lynx")
+    lynx.ingest(Simulation("0002").field(0), project="ice")
+    openly = stage.cluster.connect("lynx", token=lynx.issue_token("job", "write", "lynx")["token"])
+    stage.cut("orca")
+    stage.cut("kestrel")  # The doubt lasts until every site has answered.
+    orca.ingest(OLD.steps([0]), attempt=1)
+    openly.ingest(OLD.field(0) + NEW.field(0, "msl"), attempt=2, expires="5s")
+    time.sleep(20)
+    stage.cluster.links.heal("lynx", "orca")
+    time.sleep(20)
+    stage.heal("kestrel")
+    time.sleep(20)
+    fields, gaps = read(orca, site="orca")
+    assert fields == {OLD.field(0)}, gaps
+
+
+def a_site_that_ends_a_doubt_says_who_uploaded(stage):
+    """Lynx restates Orca's claims under the project, and Kestrel hears of them only so."""
+    orca, lynx, kestrel = map(stage.connect, ["orca", "lynx", "kestrel"])
+    lynx.ingest(Simulation("0002").field(0), project="ice")
+    stage.cut("kestrel")
+    kestrel.ingest(OLD.steps([0]), attempt=1, project="ice")
+    orca.ingest(NEW.steps([0]), attempt=2)
+    lynx.ingest(NEW.steps([1]), attempt=2)
+    time.sleep(stage.catching_up)
+    stage.cut("orca")
+    stage.cluster.links.heal("lynx", "kestrel")
+    time.sleep(20)
+    stage.heal("orca")
+    assert read(kestrel) == ({NEW.field(0), NEW.field(0, "msl")}, [])
+
+
 SCENARIOS = {
+    "in doubt": a_field_that_was_saved_in_doubt_is_compared_too,
+    "restated": a_site_that_ends_a_doubt_says_who_uploaded,
     "expired": partial(a_repeated_field_outlasts_the_uploaders_copy, expire),
     "released": partial(a_repeated_field_outlasts_the_uploaders_copy, release),
     "uncompared": a_field_that_cannot_be_compared_stays_and_is_not_whole,

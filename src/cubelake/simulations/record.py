@@ -234,6 +234,19 @@ def stamped(
     )
 
 
+def with_uploaders(record: RunRecord, here: str) -> RunRecord:
+    """Returns it with scopes that name the other sites, so that `here` can state their claims."""
+    claims, scopes = claims_in(record.claims).copy(), dict(record.scopes)
+    uploads = {code: scope for code, scope in scopes.items() if scope.variables}
+    for site in sorted(record.seen.keys() - {here}):
+        is_theirs = claims["site"] == attempts.code_of(site)
+        for code in sorted(uploads.keys() & set(claims["scope"][is_theirs].tolist())):
+            named = replace(uploads[code], uploader=site)
+            scopes[named.code] = named
+            claims["scope"][is_theirs & attempts.has_scope(claims, [code])] = named.code
+    return replace(record, claims=claims.tobytes(), scopes=scopes)
+
+
 def without_own_claims(record: RunRecord, site: str) -> RunRecord:
     """Returns the record of a run that has wholly gone. One claim keeps its highest attempt."""
     highest = attempts.highest_of_run(claims_in(record.claims), None)

@@ -45,6 +45,7 @@ class Scope(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=
     # Whether each step had a field with other bytes. With no variables, a site has found so later.
     changes: bool = False
     unchanged: frozenset[int] = frozenset()  # variables for which a site has found the same bytes
+    uploader: str = ""  # the site that took the upload, if another has stated its claim again
 
     @property
     def code(self) -> int:

@@ -37,7 +37,7 @@ def contests(
             restarts = attempts.chosen(told, attempts.is_open_ended(told))
             restarted = overtaking.overtaken(state, before, restarts, scopes)
             if fields := _unexpired(state, overtaking.apart_from(taken, restarted)):
-                yield Contest(site, attempt, scope, fields)
+                yield Contest(scope.uploader or site, attempt, scope, fields)
 
 
 def _unexpired(state: State, selections: list[FieldSelection]) -> list[FieldSelection]:

@@ -32,6 +32,7 @@ from cubelake.simulations.record import (
     is_news,
     merge,
     stamped,
+    with_uploaders,
 )
 from cubelake.simulations.scopes import scopes_of
 
@@ -87,14 +88,25 @@ def hidden_by(
 
 
 def contested_by(state: State, before: RunRecord, news: RunRecord) -> list[Contest]:
-    """Returns the fields whose bytes must be compared with those of the uploads in the news."""
+    """Returns the fields whose bytes must be compared with those of the uploads in the news.
+
+    Fields in doubt are among them if they may be of its run, since nobody asks when a doubt ends.
+    """
     if state.tables.format < 5 or news.run.name not in state.by_default_name:
         return []
+    if doubtful := _may_become(state, before.run):
+        before = replace(record_of(state.tables, doubtful), seen=before.seen)
     known, found = claims_in(before.claims), list[Contest]()
     for site in sorted(news.seen):
         new = _unheard(known, news, site, before.seen.get(site, 0.0))
         found += findings.contests(state, before, news, site, new)
     return found
+
+
+def _may_become(state: State, run: RunName) -> RunName | None:
+    streams = state.by_default_name.get(run.name)
+    here = state.tables.simulations[streams[0].source].project if streams else ""
+    return RunName(run.name, here) if doubt.may_become(here, run.project) else None
 
 
 def add_facts(state: State, added: AddFacts) -> None:
@@ -110,13 +122,18 @@ def add_facts(state: State, added: AddFacts) -> None:
 
 def take_news(state: State, told: Learn) -> None:
     """Takes facts that other sites have stated. A field that could not be compared stays."""
-    contests = contested_by(state, record_of(state.tables, told.news.run), told.news)
+    contests = contested_by(state, record_of(state.tables, run := told.news.run), told.news)
     if told.different is not None:
         judged = told.same + told.uncompared + told.different
         if any(overtaking.apart_from(one.fields, judged) for one in contests):
             return  # A field has been saved since the comparison.
-    found = findings.stated(state, told.news.run, contests, told.same)
     spared = hiding.readable_among(state, told.same + told.uncompared)
+    if contests and _may_become(state, run):
+        earlier = state.tables.spared_in_doubt.get(run, ())
+        kept = overtaking.apart_from(earlier, told.different or ()) + spared
+        state.tables.spared_in_doubt[run], found = tuple(kept), RunRecord(run)
+    else:
+        found = findings.stated(state, run, contests, told.same)
     _learn(state, told.news, spared, found, told.at)
     for one in contests if told.uncompared else ():
         left = hiding.readable_among(state, overtaking.apart_from(one.fields, told.same))
@@ -246,10 +263,11 @@ def _hide_what_lost(state: State, doubtful: RunRecord, record: RunRecord) -> Non
     """Hides the steps in doubt that higher attempts had claimed under the run's real owner."""
     theirs, both = claims_in(record.claims), merge(doubtful, record, state.tables.format)
     contests = contested_by(state, replace(doubtful, seen={}), record)
-    found = findings.stated(state, doubtful.run, contests, ())
+    spared = state.tables.spared_in_doubt.pop(record.run, ())
+    found = findings.stated(state, doubtful.run, contests, spared)
     for site in sorted(record.seen):
         news = attempts.chosen(theirs, theirs["site"] == attempts.code_of(site))
-        _hide_overtaken(state, doubtful, news, both, site, ())
+        _hide_overtaken(state, doubtful, news, both, site, spared)
     both = replace(both, scopes=both.scopes | found.scopes)
     _note_half_steps(state, both, claims_in(record.claims + found.claims))
 
@@ -258,7 +276,8 @@ def _join(state: State, doubtful: RunRecord, record: RunRecord) -> None:
     """Makes one simulation of the two, as if this site had known all along."""
     projects.reassign(state, doubtful.run, record)
     here = state.tables.site
-    facts = replace(doubtful, run=record.run, sites=frozenset([here]), withdrawals={})
+    facts = with_uploaders(doubtful, here)
+    facts = replace(facts, run=record.run, sites=frozenset([here]), withdrawals={})
     now = max(doubtful.seen.values(), default=0.0)
     news = stamped(record, facts, here, now, urgent=True)
     _store(state, joined := merge(record, news, state.tables.format))

@@ -201,6 +201,8 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     # The last order of each site that had been applied to a run, from each of some entries on.
     orders_applied: dict[RunName, tuple[tuple[int, Versions], ...]] = {}
     kept_digests: dict[str, bytes] = {}  # by default name: see kept_digests.py
+    # By a run that fields in doubt may turn out to be of, those that its claims must then not hide.
+    spared_in_doubt: dict[RunName, tuple[FieldSelection, ...]] = {}
 
     def snapshot(self) -> "Tables":
         """A copy that later entries leave alone."""
