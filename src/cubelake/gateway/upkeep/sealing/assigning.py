@@ -26,10 +26,12 @@ class Round:
         self, view: View, nodes: Nodes, backlog: Backlog, settings: Settings, *, cubes: bool
     ) -> None:
         self.view, self._nodes, self._backlog = view, nodes, backlog
-        self.cubes = cubes
+        self.cubes, self._settings = cubes, settings
         self.health = health = nodes.health()
         self.code = site_code(health, nodes.copies)
-        self.is_full = room.is_nearly_full(health, nodes.copies)
+        self.room_left = room.room_left(health, nodes.copies)
+        self.is_full = self.room_left <= 1  # or nearly
+        self.is_hurried = False  # by `cubelake seal`
         self.most_bytes = health.volume_bytes(settings.volume_bytes)  # of a stripe
         self._heirs = heirs_of(view, health)
         self._left = after_repair(view, health, self._heirs)
@@ -49,14 +51,30 @@ class Round:
         )
         is_too_large = _bytes_of(units) >= self.refused_bytes
         waits = is_small and any(job.is_small and job.family == family for job in jobs)
+        is_paced, pace = not (self.is_hurried or (self.is_full and will_wait)), self._backlog.pace
+        waits |= is_paced and not pace.allows(by_copying=self.can_copy(units))
         if are_busy or waits or is_too_large or not (job := self._job_for(family, units)):
             self.waiting.append(volumes[0])
             return
+        if is_paced:
+            pace.note_begun(job.bytes, by_copying=job.by_copying)
         job.volumes, job.is_small = volumes, is_small
         job.fields = sum(unit.fields for unit in units)
         jobs.append(job)
         self._backlog.busy.update(volumes)
         self.assigned.append(job)
+
+    def grace(self, stripe: Unit) -> float:
+        """The seconds for which an expiry is worth waiting, in place of rewriting the stripe."""
+        size = stripe.bytes * self.view.volumes[stripe.number].fields / stripe.fields
+        return max(1, size / self._settings.volume_bytes) * self._settings.abandon_after
+
+    def is_expiring(self, stripe: Unit) -> bool:
+        """Whether some of its steps have expired, and the next will soon."""
+        if stripe.fields == self.view.volumes[stripe.number].fields:
+            return False
+        soon = self._nodes.now() + self.grace(stripe)
+        return any(self.view.first_expiry(number) <= soon for number in stripe.volumes)
 
     def has_room(self, units: list[Unit]) -> bool:
         """Work that only makes reads quicker is not worth a narrower code, or an alarm."""
@@ -98,7 +116,8 @@ class Round:
         if not (disks and idle):
             self._note_no_room(code, size)
             return None
-        builder = min(idle, key=lambda disk: (loads[nodes[disk]], -held[disk]))
+        machines = Counter(node.section.name for node in loads.elements())
+        builder = min(idle, key=lambda disk: (machines[nodes[disk].section.name], -held[disk]))
         job = SealJob(family, [], size, SealedLayout(disks, code.data), nodes[builder], builder)
         job.cubes, job.by_copying = self.cubes, by_copying
         return job

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from cubelake.catalog.log.replica import Replica
 from cubelake.errors import Conflict, CubelakeError, PeerBug
 from cubelake.gateway.upkeep.sealing.job import SealJob
+from cubelake.gateway.upkeep.sealing.pacing import SitePace
 from cubelake.gateway.upkeep.sealing.plan import Unit
 from cubelake.host.process import Failures
 from cubelake.runtime import runtime
@@ -82,6 +83,7 @@ class Backlog:
     def __init__(self, catalog: Replica, status: Failures) -> None:
         self._catalog = catalog
         self.setbacks = Setbacks(status)
+        self.pace = SitePace()
         self.jobs: list[SealJob] = []  # that are running
         self.busy: set[int] = set()  # their volumes
         self.families: dict[int, int] = {}  # of the closed volumes that wait

@@ -24,6 +24,8 @@ class Merger:
         self.families = Rota()  # that may have stripes to merge
         self._last_sealed: dict[int, float] = {}  # of those
         self._of_records = Rota()  # stripes
+        self._open: dict[int, int] = {}  # the family of each open volume that has fields
+        self._being_written: set[int] = set()  # those families
 
     def take_over(self, view: View) -> None:
         self.families = Rota(dict.fromkeys(view.stripes_of))
@@ -38,16 +40,29 @@ class Merger:
             self._of_records[job.stripe] = None
 
     def assign_jobs(self, site: Round, *, is_hurried: bool) -> None:
+        self._note_writers(site.view)
         for family in self.families.next_few(FAMILIES_A_LOOK):
             self._merge(site, family, is_hurried=is_hurried)
         if site.cubes and not site.is_full and not site.waiting:
             self._rewrite_as_cubes(site)
+
+    def _note_writers(self, view: View) -> None:
+        """A slow run takes longer than `abandon_after` to fill a layer, and has not ended."""
+        known = self._open
+        self._open = {
+            number: known[number] if number in known else view.first_variable(number)
+            for number in view.open_volumes
+            if view.volumes[number].spans
+        }
+        self._being_written = {*self._open.values()}
 
     def _merge(self, site: Round, family: int, *, is_hurried: bool) -> None:
         """Small stripes merge first. Once there are none to merge, shallow ones make a deep one."""
         backlog, most_bytes = self._backlog, site.most_bytes
         units = map(backlog.stripe_unit, sorted(site.view.stripes_of.get(family, ())))
         sound = [unit for unit in units if unit.volumes and not self._is_stuck(unit)]
+        if not is_hurried:  # What is merged with an expiring stripe would soon be rewritten too.
+            sound = [unit for unit in sound if not site.is_expiring(unit)]
         free = list(filter(self._is_free, sound))
         small = [unit for unit in free if plan.is_small(unit, most_bytes, cubes=unit.depth > 0)]
         rule = plan.IN_A_HURRY if is_hurried else plan.USUALLY
@@ -62,11 +77,13 @@ class Merger:
     ) -> None:
         # Layers that are merged out of order would have a series' reads go back and forth.
         first_unsealed = self._first_unsealed(family)
+        is_quiet &= first_unsealed == math.inf
         shallow = [unit for unit in free if unit.depth and min(unit.volumes) < first_unsealed]
         shallow = shallow if site.can_copy(shallow) else []
         now, most_bytes, data_shards = runtime().monotonic(), site.most_bytes, site.code.data
         quiet_for = now - self._last_sealed.setdefault(family, now)
-        has_ended = is_quiet and (is_hurried or quiet_for > self._settings.abandon_after)
+        is_idle = quiet_for > self._settings.abandon_after and family not in self._being_written
+        has_ended = is_quiet and (is_hurried or is_idle)
         small_disks = most_bytes < self._settings.volume_bytes
         choose = partial(plan.to_deepen, shallow, most_bytes, data_shards, small_disks=small_disks)
         if chosen := choose(has_ended=has_ended):

@@ -11,6 +11,7 @@ MOST_FIELDS = 1 << 16  # to which small volumes are merged
 SMALL = 1 / 4  # of those fields, and of `volume_bytes`
 MOST_DEAD = 1 / 4  # of a stripe
 CHEAP_BYTES = 64 << 20  # A smaller stripe is sealed again for any dead bytes, after a pause.
+LAST_ROOM = 1 / 4  # as `room_left` counts it: about one volume on each disk
 
 # In place of SHARD_ROOM, for whole copies on small disks, which would else keep a quarter free.
 SMALL_COPY_ROOM = 2.5
@@ -110,6 +111,7 @@ class Decay(NamedTuple):
     bytes: int
     dead_for: float  # seconds since the first was noticed
     lives_for: float  # until the last of the others expires
+    is_expiring: bool = False  # The next of them expires soon.
 
 
 def is_decayed(dead: float, size: int, *, site_is_full: bool = False) -> bool:
@@ -117,9 +119,15 @@ def is_decayed(dead: float, size: int, *, site_is_full: bool = False) -> bool:
 
 
 def is_worth_rewriting(
-    decay: Decay, pause: float, grace: float, *, site_is_full: bool = False
+    decay: Decay, pause: float, grace: float, *, site_is_full: bool = False, room_left: float = 1.0
 ) -> bool:
-    """Not if all of it will be gone within `grace` anyway, unless the site needs the room."""
+    """Not if all of it will be gone within `grace` anyway, unless the site needs the room.
+
+    A stripe whose steps expire one by one would be rewritten again and again, so it is left to
+    end. Only as the last room runs out are such stripes taken, the deadest first.
+    """
+    if decay.is_expiring and decay.dead < room_left / LAST_ROOM:
+        return False
     has_waited = decay.dead >= MOST_DEAD or decay.dead_for >= pause
     lives_on = decay.lives_for > (pause if site_is_full else grace)
     return (

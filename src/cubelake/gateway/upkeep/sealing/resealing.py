@@ -84,14 +84,15 @@ class Reviewer:
             return False
         settings, stored = self._settings, site.view.volumes[unit.number].fields
         lives_for = max(map(site.view.last_expiry, unit.volumes)) - self._nodes.now()
-        decay = Decay(
-            1 - unit.fields / stored, unit.bytes, runtime().monotonic() - since, lives_for
+        dead, dead_for = 1 - unit.fields / stored, runtime().monotonic() - since
+        is_expiring = not is_hurried and site.is_expiring(unit)
+        return plan.is_worth_rewriting(
+            Decay(dead, unit.bytes, dead_for, lives_for, is_expiring),
+            0 if is_hurried else CHEAP_PAUSE * settings.seal_after,
+            site.grace(unit),
+            site_is_full=site.is_full,
+            room_left=site.room_left,
         )
-        pause = 0 if is_hurried else CHEAP_PAUSE * settings.seal_after
-        # A deep stripe took longer to write, so in a rolling window it takes longer to expire.
-        depth = max(1, unit.bytes * stored / unit.fields / settings.volume_bytes)
-        grace = depth * settings.abandon_after
-        return plan.is_worth_rewriting(decay, pause, grace, site_is_full=site.is_full)
 
     def _goes_in_parts(self, site: Round, live: Unit) -> bool:
         """A deep stripe is too large to seal again. So is its rest, beside the parts that left."""

@@ -5,6 +5,7 @@ there. So a full site can always seal a stripe again without its expired fields.
 in parts frees nothing before its last one, so only one such stripe at a time may borrow.
 """
 
+import math
 from collections import Counter
 from collections.abc import Iterable, Mapping
 from dataclasses import replace
@@ -72,7 +73,7 @@ def without_lost_disks(code: StripeCode, health: SiteHealth, least_copies: int) 
     return StripeCode(1, left - 1) if least_copies <= left < code.shards else code
 
 
-def is_nearly_full(health: SiteHealth, copies: int) -> bool:
-    """Whether ingest will soon find too few disks with room."""
-    up = health.up()
-    return sum(disk.for_ingest > disk.for_sealing for disk in up) < min(copies, len(up))
+def room_left(health: SiteHealth, copies: int) -> float:
+    """What ingest may still put on enough disks, in units of the room kept there for sealing."""
+    rooms = sorted(max(0, disk.for_ingest) / max(1, disk.for_sealing) for disk in health.up())
+    return min(rooms[-copies:], default=math.inf)

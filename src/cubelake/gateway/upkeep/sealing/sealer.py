@@ -13,6 +13,7 @@ from collections.abc import Iterator
 from cubelake.catalog.log.replica import Replica
 from cubelake.config import Settings
 from cubelake.errors import CubelakeError
+from cubelake.flow.disk_queue import BYTES_A_READ
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.scheduler import Scheduler
@@ -36,6 +37,7 @@ log = logging.getLogger(__name__)
 VOLUMES_A_LOOK = 1024
 LOOK_GAP = 0.05  # The end of a job brings a look forward, but no closer to the last than this.
 HURRY_LASTS = 5.0
+QUICKEST_READ = 1e-5  # seconds
 NO_ROOM = "finding room to seal"  # the job that status shows as failing
 
 
@@ -136,7 +138,8 @@ class Sealer:
         return site
 
     def _assign_jobs(self, site: Round) -> None:
-        is_hurried = runtime().monotonic() < self._hurried_until
+        site.is_hurried = is_hurried = runtime().monotonic() < self._hurried_until
+        self._observe_ingest()
         # Stripes that the order itself made are not hurried, or a rolling window would never end.
         again = list(self._reviewer.due_again(site, self._order if is_hurried else 0))
         due: defaultdict[int, list[Unit]] = defaultdict(list)
@@ -151,6 +154,16 @@ class Sealer:
         for family, units in due.items():
             self._assign_family(site, family, units)
         self._merger.assign_jobs(site, is_hurried=is_hurried)
+
+    def _observe_ingest(self) -> None:
+        nodes = self._nodes
+        written = {
+            node.name: node.vitals.counters.get("written_bytes", 0) / nodes.copies
+            for node in nodes.all.values()
+            if node.vitals
+        }
+        speed = BYTES_A_READ / max(nodes.usual_disk.seconds_a_read, QUICKEST_READ)
+        self._backlog.pace.observe(runtime().monotonic(), written, speed)
 
     def _closed_volumes(self) -> Iterator[tuple[int, Unit]]:
         view, backlog = self._catalog.view, self._backlog
