@@ -40,6 +40,7 @@ def main() -> None:
 @click.option("--setting", "settings", multiple=True, metavar="NAME=VALUE")
 @click.option("--catalog", type=click.Choice(["etcd", "embedded"]), default="etcd")
 @click.option("--nodes", default=4, show_default=True, help="Of each site, at the start.")
+@click.option("--disks", default=1, show_default=True, help="Of each node.")
 @click.option("--machines", type=click.Choice(MACHINES), help="By default the seed chooses.")
 @click.option("--timers", type=click.Choice(TIMERS), help="By default the seed chooses.")
 @click.option("--tls", is_flag=True)
@@ -53,6 +54,7 @@ def run_command(
     settings: tuple[str, ...],
     catalog: str,
     nodes: int,
+    disks: int,
     machines: Machines | None,
     timers: Timers | None,
     tls: bool,
@@ -65,7 +67,7 @@ def run_command(
     changes = dict(setting.partition("=")[::2] for setting in settings)
     shape = {"tls": tls, "catalog": catalog, "nodes": nodes}
     plan = Plan(seed, seconds, analysts, faults or KINDS, isolate, shape, changes)
-    plan.setup = Setup.draw(seed, machines, timers)
+    plan.setup = Setup.draw(seed, machines, timers, disks)
     click.echo(plan.setup)
     _conclude(check_locally(folder, plan))
 

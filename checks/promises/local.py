@@ -45,8 +45,13 @@ class Plan:
 def check_locally(folder: Path, plan: Plan) -> Verdict:
     """Leaves `folder/record` and `folder/lake/logs`."""
     records = folder / "record"
-    machines = plan.setup.machines
-    rig = Rig(folder / "lake", plan.environment, isolated=plan.isolated, machines=machines)
+    rig = Rig(
+        folder / "lake",
+        plan.environment,
+        isolated=plan.isolated,
+        machines=plan.setup.machines,
+        disks=plan.setup.disks,
+    )
     recorder, target = record.Recorder(records, "faults"), Target(str(rig.cluster.folder))
     workload = multiprocessing.get_context("spawn").Process(
         target=run_workload,
@@ -83,7 +88,7 @@ def inspect_disks(rig: Rig, records: Path, setup: Setup, patience: float) -> Non
     Default timers must restore every copy as they are. They take an hour to give space back, so
     for that the operator shortens them for a while.
     """
-    disks = {name: rig.disk(name) for name in rig.cluster.names(role="node")}
+    disks = {name: rig.disk(name) for name in rig.cluster.disks()}
     if setup.timers != "default":
         prepare = rig.finish_cleanup if setup.timers == "default-brakes" else lambda: None
         return add_censuses(records, disks, patience, prepare)

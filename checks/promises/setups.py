@@ -3,6 +3,7 @@
 import random
 from dataclasses import dataclass
 from itertools import chain, count
+from pathlib import Path
 from typing import Any, Literal, Self, get_args
 
 from cubelake.config import LakeConfig
@@ -37,15 +38,19 @@ NO_BRAKES = {"repair_after": 4.0, "keep_aside": 5.0, "cleanup_share": 1.0}
 class Setup:
     machines: Machines = "apart"
     timers: Timers = "short"
+    disks: int = 1  # of each node. With more, each node is a machine.
 
     @classmethod
-    def draw(cls, seed: int, machines: Machines | None, timers: Timers | None) -> Self:
+    def draw(
+        cls, seed: int, machines: Machines | None, timers: Timers | None, disks: int = 1
+    ) -> Self:
         """The seed chooses whatever is None."""
         dice = random.Random(f"{seed}/setup")
         shares = dice.choice([False, True])
         (drawn_timers,) = dice.choices(TIMERS, weights=[4, 1, 3, 2])
         drawn_machines: Machines = dice.choice(MACHINES[1:]) if shares else "apart"
-        return cls(machines or drawn_machines, timers or drawn_timers)
+        machines = "apart" if disks > 1 else machines or drawn_machines
+        return cls(machines, timers or drawn_timers, disks)
 
     def settings(self) -> dict[str, Any]:
         changes: dict[Timers, dict[str, Any]] = {
@@ -57,7 +62,25 @@ class Setup:
         return SETTINGS | changes[self.timers]
 
     def __str__(self) -> str:
-        return f"--machines {self.machines} --timers {self.timers}"
+        layout = f"--disks {self.disks}" if self.disks > 1 else f"--machines {self.machines}"
+        return f"{layout} --timers {self.timers}"
+
+
+def gather_disks(config: LakeConfig) -> None:
+    """Puts the disks of each new node in one folder, which a fault can strike as a whole."""
+    for node in (node for site in config.sites.values() for node in site.nodes):
+        for number, disk in enumerate(node.disks, start=1):
+            if (folder := Path(disk.data)).name == disk.name:
+                folder.with_name(node.name).mkdir(exist_ok=True)
+                disk.data = str(folder.rename(folder.with_name(node.name) / f"disk-{number}"))
+
+
+def folder_of(config: LakeConfig, name: str) -> Path:
+    """Of a process, with all its disks, or of one such disk."""
+    for _, node, disk in config.disks():
+        if node.disks and name in (node.name, disk.name):
+            return Path(disk.data) if name == disk.name else Path(disk.data).parent
+    return Path(config.locate(name).section.data)
 
 
 def share_machines(config: LakeConfig, machines: Machines) -> None:

@@ -30,6 +30,7 @@ LIBRARIES = ("aiohttp.web", "eccodes", "numpy", "prometheus_client", "pyproj")  
 @click.option("--fault", "faults", multiple=True, help="Only these. By default the seed chooses.")
 @click.option("--machines", help="`apart`, `shared` or `crowded`. By default the seed chooses.")
 @click.option("--timers", help="`short`, `unsealed`, `default-brakes` or `default`. Likewise.")
+@click.option("--disks", default=1, show_default=True, help="Of each node.")
 @click.option("--bug", help="Take out a fix, by the name of a function in bugs.py.")
 @click.option("--waits", is_flag=True, help="Time points and steps beside silent machines instead.")
 @click.option("--restarts", is_flag=True, help="Start one larger site on harmed disks instead.")
@@ -42,6 +43,7 @@ def main(
     faults: tuple[str, ...],
     machines: Any,
     timers: Any,
+    disks: int,
     bug: str | None,
     waits: bool,
     restarts: bool,
@@ -76,7 +78,7 @@ def main(
 
     def simulate(seed: int, folder: Path) -> Outcome:
         with contextlib.redirect_stdout(io.StringIO() if seeds > 1 else sys.stdout):
-            print(setup := Setup.draw(seed, machines, timers))
+            print(setup := Setup.draw(seed, machines, timers, disks))
             return run.simulate(seed, seconds, faults, setup, folder)
 
     for number in STOPS:
@@ -87,7 +89,9 @@ def main(
             outcomes.append(outcome)
             if seeds > 1:
                 verdict = "; ".join(outcome.broken) or "kept"
-                setup = "--restarts" if restarts else Setup.draw(outcome.seed, machines, timers)
+                setup = (
+                    "--restarts" if restarts else Setup.draw(outcome.seed, machines, timers, disks)
+                )
                 click.echo(f"seed {outcome.seed}: {outcome.digest} {verdict} ({setup})")
             if outcome.broken or seeds == 1 or waits:
                 click.echo(outcome.report)

@@ -71,15 +71,16 @@ class Watch:
         for site, counts in self._counts.items():
             files: dict[Place, tuple[int, ...]] = defaultdict(tuple)
             shards: list[tuple[str, Shard]] = []
-            for disk in self._folder.glob(f"{site}-node-*"):
-                for folder, _, names in os.walk(disk):
+            for node in self._folder.glob(f"{site}-node-*"):
+                for folder, _, names in os.walk(node):
+                    disk = os.path.relpath(folder, self._folder).partition("/v1")[0]
                     for path in (f"{folder}/{name}" for name in names):
                         if not (named := OF_A_VOLUME.fullmatch(path)):
                             continue
                         if not path.endswith(SUFFIX):
-                            files[Place(disk.name, named[1])] += self._parsed(path, _digests)
+                            files[Place(disk, named[1])] += self._parsed(path, _digests)
                         elif shard := self._parsed(path, shard_in):
-                            shards.append((disk.name, shard))
+                            shards.append((disk, shard))
             counts.append(Count(world.now, files, list(self._stripes.kept(shards))))
         if not self._stopped:
             world.after(PAUSE, self._count)

@@ -2,18 +2,21 @@
 
 import random
 
+from checks.promises.faults.bays import DISK_FAULTS
 from checks.promises.faults.blow import (
+    DISK,
     GATEWAY,
     MACHINE,
     NODE,
     NODES,
     ONE_OF_EACH,
     SITE,
+    TWO_DISKS,
     TWO_NODES,
     Blow,
     Kind,
 )
-from checks.promises.faults.kinds import LAST_FAULTS, LINK_FAULTS, SITE_FAULTS
+from checks.promises.faults.kinds import LAST_FAULTS, LINK_FAULTS, SITE_FAULTS, full_disk
 from checks.simulation.rig import SimulatedRig
 
 
@@ -31,6 +34,8 @@ SITE_FAULTS += [
     Kind("power-cut-machine", power_cut, [MACHINE]),
     Kind("power-cut-site", power_cut, [NODES, SITE]),
 ]
+# Real nodes have one file system for all their disks, so only here can one alone be full.
+DISK_FAULTS += [Kind("full-disk", full_disk, [DISK, TWO_DISKS], mild=True)]
 KINDS = [kind.name for kind in SITE_FAULTS + LINK_FAULTS + LAST_FAULTS if kind.catalog != "etcd"]
 DESTROYING = {kind.name for kind in SITE_FAULTS if kind.destroys}
 WRITING_TO_DISKS = DESTROYING | {"swap-disks", "power-cut", "power-cut-machine", "power-cut-site"}

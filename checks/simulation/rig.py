@@ -56,8 +56,8 @@ class Cluster(LocalCluster):
 class SimulatedRig(Rig):
     network: Any
 
-    def __init__(self, folder: Path, logs: Logs, *, machines: Machines) -> None:
-        self.machines = machines
+    def __init__(self, folder: Path, logs: Logs, *, machines: Machines, disks: int = 1) -> None:
+        self.machines, self.disks = machines, disks
         self.cluster = Cluster(folder, logs)
         self.cluster.folder.mkdir(parents=True)
         self.servers: Servers = self.cluster.processes
@@ -68,9 +68,12 @@ class SimulatedRig(Rig):
         self._identities: dict[Path, dict[Path, FileIdentity]] = {}  # in each disk's last snapshot
 
     def start(self, *names: str) -> None:
-        for folder in map(self.cluster.data, names):
-            if folder in self._handled:
-                self._handled.remove(folder)
+        for name in names:
+            self._make_folders(name)
+            folder = super().disk(name)
+            is_new = self.disks > 1 and folder.exists() and not self.servers.knows(folder)
+            if folder in self._handled or is_new:
+                self._handled.discard(folder)
                 self.servers.disk(folder).settle()
         for name in names:
             self._hand_out_keys(name)
@@ -100,9 +103,12 @@ class SimulatedRig(Rig):
     def leave_room(self, folder: Path, room: int) -> None:
         self.servers.disk(folder).room = room
 
+    def sync(self, folder: Path) -> None:
+        self.servers.disk(folder.parent).settle_part(folder)
+
     @contextlib.contextmanager
     def ailing_disk(self, name: str, state: DiskState) -> Iterator[None]:
-        disk = self.servers.disk(self.cluster.data(name))
+        disk = self.servers.disk(super().disk(name))
         disk.failing = state is DiskState.FAILING
         disk.hang(not disk.failing)
         try:

@@ -60,7 +60,7 @@ def simulate(
     logs, began = Logs(), world.now
     stripes = vary_sealing(began + seconds / 3 if seed % 4 == 3 else began)
     logging.basicConfig(level=logging.INFO, handlers=[logs], force=True)
-    rig = SimulatedRig(folder / "lake", logs, machines=setup.machines)
+    rig = SimulatedRig(folder / "lake", logs, machines=setup.machines, disks=setup.disks)
     disks.leave_room = rig.leave_room
     collect_garbage()
     seen: list[tuple[Watch, dict[str, float]]] = []

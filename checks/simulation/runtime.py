@@ -64,18 +64,23 @@ class SimulatedRuntime(Runtime):
         return Loop()
 
     def pread(self, fd: int, size: int, offset: int) -> bytes:
-        self._disk.touch()
+        for disk in self._disk.under(fd):
+            disk.touch()
         return super().pread(fd, size, offset)
 
     def preadv(self, fd: int, buffers: list[memoryview], offset: int) -> int:
-        self._disk.touch()
+        for disk in self._disk.under(fd):
+            disk.touch()
         return super().preadv(fd, buffers, offset)
 
     def pwrite(self, fd: int, data: bytes | memoryview, offset: int) -> int:
-        self._disk.take_room(len(data))
+        for disk in self._disk.under(fd):
+            disk.take_room(len(data))
         return super().pwrite(fd, data, offset)
 
     def fsync(self, fd: int) -> None:
+        for part in self._disk.under(fd)[1:]:
+            part.touch()
         self._disk.sync(fd)
 
     fdatasync = fsync
@@ -95,7 +100,7 @@ class SimulatedRuntime(Runtime):
 
     def disk_space(self, path: Path) -> DiskSpace:
         os.stat(path)  # for its errors
-        return DiskSpace(disks.SIZE, self._disk.room)
+        return DiskSpace(disks.SIZE, min(disk.room for disk in self._disk.under(path)))
 
     def file_identity(self, path: Path) -> FileIdentity:
         return identity_of(path)
@@ -104,6 +109,7 @@ class SimulatedRuntime(Runtime):
         database = sqlite3.connect(
             path, 0, isolation_level=None, check_same_thread=False, factory=_Database
         )
+        database.path = path.resolve()
         self._process.at_death[database] = lambda _: database.close()
         return database
 
@@ -120,6 +126,9 @@ class _PoolWorkers:
 
 
 class _Database(sqlite3.Connection):
+    path: Path
+
     def execute(self, *arguments: Any) -> sqlite3.Cursor:
-        disks.wait_if_hung()
+        for disk in disks.under(self.path):
+            disk.wait_if_hung()
         return super().execute(*arguments)

@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
+from checks.promises.setups import folder_of
 from checks.simulation.machine import disks
 from checks.simulation.machine.scheduler import Process, Thread, current, world
 from checks.simulation.runtime import SimulatedRuntime
@@ -32,7 +33,11 @@ class Servers:
         self.blackouts: dict[str, list[float]] = {}
 
     def disk(self, folder: Path) -> disks.Disk:
-        return self._disks.setdefault(folder, disks.Disk(folder))
+        known = self._disks[folder.parent].parts if self.knows(folder.parent) else self._disks
+        return known.setdefault(folder, disks.Disk(folder))
+
+    def knows(self, folder: Path) -> bool:
+        return folder in self._disks
 
     def spawn(self, name: str, arguments: Sequence[str], env: Mapping[str, str] = {}) -> None:
         config = load_config(self._config_path)
@@ -45,7 +50,7 @@ class Servers:
                 self.blackouts.setdefault(site, []).append(world.now)
         earlier, process = self._running.get(name), Process(name, site)
         process.clock_error = earlier.clock_error if earlier else 0.0
-        self._running[name], disks.mounted[process] = process, self.disk(Path(section.data))
+        self._running[name], disks.mounted[process] = process, self.disk(folder_of(config, name))
         Thread(process, lambda: self._serve(role, name, boot))
 
     def find(self, name: str) -> Process | None:

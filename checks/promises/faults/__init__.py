@@ -10,6 +10,7 @@ from collections.abc import Collection, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from checks.promises.faults.bays import with_disk_faults
 from checks.promises.faults.blow import GATEWAYS, MACHINE, MEMBER, NODE, Aim, Blow, Kind, NoRecovery
 from checks.promises.faults.kinds import LAST_FAULTS, LINK_FAULTS, SITE_FAULTS
 from checks.promises.faults.rig import Rig
@@ -49,8 +50,9 @@ class Schedule:
         """The faults of one site or, with None, of the links."""
         dice = random.Random(f"{self._seed}/faults/{site}")
         last = "the start"
+        in_sites = with_disk_faults(SITE_FAULTS) if self._rig.disks > 1 else SITE_FAULTS
         try:
-            for kind in self._shuffled(SITE_FAULTS if site else LINK_FAULTS, dice):
+            for kind in self._shuffled(in_sites if site else LINK_FAULTS, dice):
                 time.sleep(dice.uniform(0.5, 1.5) * (SITE_REST if site else LINK_REST))
                 if site:
                     self._await_recovery(site, repaired=kind.destroys)
@@ -122,10 +124,18 @@ class Schedule:
     def _draw(self, aim: Aim, site: str, dice: random.Random) -> list[str]:
         victims = []
         for role, count in aim.items():
-            others = [other for other in self._rig.lakes if other != site]
-            names = others if role == "site" else self._rig.cluster.names(site, role)
+            names = self._candidates(role, site, dice)
             victims += dice.sample(names, count) if count else names
         return victims
+
+    def _candidates(self, role: str, site: str, dice: random.Random) -> list[str]:
+        cluster = self._rig.cluster
+        if role == "site":
+            return [other for other in self._rig.lakes if other != site]
+        if role == "neighbour":
+            node = dice.choice(cluster.names(site, "node"))
+            return [one.disk.name for one in cluster.config.disks_named(node)]
+        return cluster.disks(site) if role == "disk" else cluster.names(site, role)
 
     def _await_recovery(self, site: str, *, repaired: bool) -> None:
         def complain() -> str | None:

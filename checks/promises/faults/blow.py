@@ -24,6 +24,10 @@ CATALOG: Aim = {"catalog": None}
 GATEWAYS: Aim = {"gateway": None}
 SITE = NODES | CATALOG | GATEWAYS
 MACHINE: Aim = {"machine": 1}  # all its processes, in a run whose processes share machines
+# These are for a run whose nodes have several disks. The last is two disks of one node.
+DISK: Aim = {"disk": 1}
+TWO_DISKS: Aim = {"disk": 2}
+NEIGHBOURS: Aim = {"neighbour": 2}
 ANY_ONE = [GATEWAY, NODE, MEMBER]
 OTHER_SITES: list[Aim] = [{"site": 1}, {"site": None}]
 LONGEST_HOLD = 30.0  # seconds, so that a run with default timers still has several faults
@@ -35,7 +39,7 @@ class NoRecovery(Exception):
 
 @dataclass
 class Blow:
-    """One fault in the making. `victims` are processes of `site`, or for a link other sites.
+    """One fault in the making. `victims` are processes or disks of `site`, or other sites.
 
     An embedded catalog has no process. To aim at it is to aim at its file and all the gateways.
     """

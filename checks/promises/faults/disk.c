@@ -1,5 +1,6 @@
 /* Preloaded into a node, makes reads, writes and syncs of the files under $DISK_FOLDER hang or fail.
  * The number in the mapped file $DISK_STATE_FILE says which: it is a DiskState of disks.py.
+ * With 256 times N added, it holds only for the folder disk-N there.
  * A call that hangs waits for a lock on that file, so that it uses no CPU, as on a real disk. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -29,18 +30,20 @@ __attribute__((constructor)) static void set_up(void) {
 static int is_on_the_disk(int fd) {
     char link[32], path[4096] = {0};
     snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
-    return readlink(link, path, sizeof path - 1) > 0 && !strncmp(path, folder, strlen(folder));
+    if (readlink(link, path, sizeof path - 1) <= 0 || strncmp(path, folder, strlen(folder))) return 0;
+    int disk = 0, ailing = *state >> 8;
+    return !ailing || (sscanf(path + strlen(folder), "disk-%d", &disk) == 1 && disk == ailing);
 }
 
 /* Returns once the call may go on, or must fail. */
 static int fails(int fd, int reads) {
     if (!state || *state == SOUND || !is_on_the_disk(fd)) return 0;
-    if (*state == HUNG || (*state == HUNG_READS && reads)) {
+    if ((*state & 255) == HUNG || ((*state & 255) == HUNG_READS && reads)) {
         int gate = open(getenv("DISK_STATE_FILE"), O_RDONLY | O_CLOEXEC);
         while (flock(gate, LOCK_SH) && errno == EINTR) continue;
         close(gate);
     }
-    return *state == FAILING ? errno = EIO : 0;
+    return (*state & 255) == FAILING ? errno = EIO : 0;
 }
 
 #define GUARD(type, name, reads, parameters, ...)         \

@@ -3,7 +3,7 @@
 import contextlib
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import replace
 from itertools import product
 
@@ -155,12 +155,20 @@ def _recorded(blow: Blow, kind: str, victims: list[str]) -> Iterator[None]:
 
 
 def _ail(blow: Blow, state: DiskState) -> None:
+    with ailing(blow, state):
+        pass
+
+
+@contextlib.contextmanager
+def ailing(blow: Blow, state: DiskState) -> Iterator[None]:
+    """Enters once the status has had its time to show it."""
     (name,) = blow.victims
     with blow.rig.ailing_disk(name, state):
         time.sleep(DISK_DEADLINE + 5)
         look = Look(ailing=name)
         with blow.clients.calling(look):
             look.note(blow.clients.lakes[blow.site].status(blow.site))
+        yield
 
 
 def clock_skew(blow: Blow) -> None:
@@ -219,7 +227,7 @@ def add_node(blow: Blow) -> None:
         drain(blow)
 
 
-def drain(blow: Blow) -> None:
+def drain(blow: Blow, wipe: Callable[[Blow], None] = empty_disk) -> None:
     """Takes the lake at its word: once it calls the node empty, the disk is wiped."""
     lake, (name,) = blow.rig.cluster.connect(blow.site), blow.victims
 
@@ -231,7 +239,7 @@ def drain(blow: Blow) -> None:
         lake.drain(name)
         if complaint := await_no_complaint(holds_volumes):
             raise NoRecovery(complaint)
-        empty_disk(blow)
+        wipe(blow)
         lake.drain(name, drain=False)
 
 

@@ -15,12 +15,14 @@ from msgspec.structs import replace
 import cubelake
 from checks.promises.faults import disks
 from checks.promises.faults.clocks import Clocks
+from checks.promises.faults.disks import DiskState
 from checks.promises.faults.network import Network
 from checks.promises.faults.preloads import Preload
 from checks.promises.health import site_complaint
-from checks.promises.setups import Machines, share_machines
+from checks.promises.setups import Machines, folder_of, gather_disks, share_machines
 from cubelake.catalog.supervisor import GetStatus
-from cubelake.config import LakeConfig, MemberConfig, NodeConfig, Settings, save_config
+from cubelake.cli.operating.disks import ask_disk
+from cubelake.config import LakeConfig, MemberConfig, Settings, save_config
 from cubelake.host.files import write_private
 from cubelake.local import LocalCluster
 from cubelake.local.control import call_gateway
@@ -36,9 +38,15 @@ class Rig:
     """`isolated` means that this process has network and mount namespaces of its own."""
 
     def __init__(
-        self, folder: Path, environment: Mapping[str, str], *, isolated: bool, machines: Machines
+        self,
+        folder: Path,
+        environment: Mapping[str, str],
+        *,
+        isolated: bool,
+        machines: Machines,
+        disks: int = 1,
     ) -> None:
-        self.machines = machines
+        self.machines, self.disks = machines, disks
         self.cluster = LocalCluster(folder)
         self.cluster.folder.mkdir(parents=True)
         self.network = Network() if isolated else None
@@ -52,11 +60,11 @@ class Rig:
         """Before `up`. It has this lake's names and ports, as an earlier life of it would."""
         sites = self._configure(**shape).sites
         other = self._another_lake
-        config = other.configure(**shape).config
+        gather_disks(config := other.configure(**shape, disks=self.disks).config)
         for name, site in config.sites.items():
             for role in ("gateways", "nodes", "members"):
                 pairs = zip(getattr(sites[name], role), getattr(site, role), strict=True)
-                setattr(site, role, [replace(ours, data=theirs.data) for ours, theirs in pairs])
+                setattr(site, role, [_with_folders_of(theirs, ours) for ours, theirs in pairs])
         _save(config, other)
         with other.up():
             fill(other)
@@ -65,7 +73,7 @@ class Rig:
         """The other lake's folder in the place of this one. It has none for a node added since."""
         other = self._another_lake
         twin = other.folder / disk.relative_to(self.cluster.folder)
-        return twin if twin.exists() else other.data(other.names(site, "node")[0])
+        return twin if twin.exists() else folder_of(other.config, other.names(site, "node")[0])
 
     def up(self, **shape: Any) -> None:
         self._configure(**shape)
@@ -80,6 +88,7 @@ class Rig:
             self._hand_out_keys(name)
             if self.network and not self.disk(name).is_mount():
                 disks.mount(self.disk(name))
+            self._make_folders(name)
             clock = self._clocks.environment(name)
             environment = {
                 **self._environment,
@@ -90,6 +99,12 @@ class Rig:
             }
             with self.network.spawning(name) if self.network else contextlib.nullcontext():
                 self.cluster.start(name, env=environment, wait=False)
+
+    def _make_folders(self, name: str) -> None:
+        """A node with several disks leaves that to whoever mounts them."""
+        for _, node, disk in self.cluster.config.disks() if self.disks > 1 else ():
+            if node.name == name:
+                Path(disk.data).mkdir(exist_ok=True)
 
     def _hand_out_keys(self, name: str) -> None:
         """As `deploy` does. A process that finds its keys does not read the secret."""
@@ -111,7 +126,7 @@ class Rig:
         with self._configuring:
             config = self.cluster.config
             node = config.locate(name)[2]
-            node.name = f"{Path(node.data).name}-{suffix}"
+            node.name = f"{folder_of(config, name).name}-{suffix}"
             _save(config, self.cluster)
         return node.name
 
@@ -134,7 +149,10 @@ class Rig:
         self.cluster.wait_ready(*names)
 
     def _configure(self, **shape: Any) -> LakeConfig:
-        config = self.cluster.configure(**shape).config
+        config = self.cluster.configure(**shape, disks=self.disks).config
+        if self.disks > 1:
+            gather_disks(config)
+            _save(config, self.cluster)
         if self.machines != "apart":
             share_machines(config, self.machines)
             _save(config, self.cluster)
@@ -158,9 +176,9 @@ class Rig:
     def finish_cleanup(self) -> None:
         """As `cubelake cleanup --go-on --free` does on every node."""
         config = self.cluster.config
-        for node in (node for site in config.sites.values() for node in site.nodes):
+        for disk in config.disks():
             with contextlib.suppress(cubelake.CubelakeError):  # The census then shows what is left.
-                self.run(self._ask(node, node.port, Cleanup(go_on=True, free=True)))
+                self.run(ask_disk(config, disk, Cleanup(go_on=True, free=True), timeout=5))
 
     def run(self, work: Coroutine[Any, Any, T]) -> T:
         return asyncio.run(work)
@@ -179,17 +197,25 @@ class Rig:
         self._clocks.shift(name, shift)
 
     @contextlib.contextmanager
-    def ailing_disk(self, name: str, state: disks.DiskState) -> Iterator[None]:
-        with self._disks.file(name).open() as gate:
+    def ailing_disk(self, name: str, state: DiskState) -> Iterator[None]:
+        node = self.node_of(name)
+        number = 0 if node == name else int(self.disk(name).name.removeprefix("disk-"))
+        with self._disks.file(node).open() as gate:
             fcntl.flock(gate, fcntl.LOCK_EX)
-            self._disks.set(name, state)
+            self._disks.set(node, state + 256 * number)
             try:
                 yield
             finally:
-                self._disks.set(name, disks.DiskState.SOUND)
+                self._disks.set(node, DiskState.SOUND)
 
     def disk(self, name: str) -> Path:
-        return self.cluster.data(name)
+        return folder_of(self.cluster.config, name)
+
+    def node_of(self, disk: str) -> str:
+        return self.cluster.config.disks_named(disk)[0].node.name
+
+    def sync(self, folder: Path) -> None:
+        """What an operator did to a disk of a running node outlasts a power cut."""
 
     def ports(self, name: str) -> list[int]:
         """Where other servers call it. Clients' calls to a gateway are never cut."""
@@ -218,13 +244,19 @@ class Rig:
             return str(error)
         return None if status.serving and status.audited else str(status)
 
-    async def _ask(self, process: NodeConfig | MemberConfig, port: int, call: Call[T]) -> T:
+    async def _ask(self, process: MemberConfig, port: int, call: Call[T]) -> T:
         credentials = Credentials.of(self.cluster.config, process.name)
         peer = Peer(process.name, process.host, port, credentials)
         try:
             return await peer.ask(call, timeout=5)
         finally:
             peer.close()
+
+
+def _with_folders_of(theirs: Any, ours: Any) -> Any:
+    return replace(
+        ours, **{key: getattr(theirs, key) for key in ("data", "disks") if hasattr(ours, key)}
+    )
 
 
 def _save(config: LakeConfig, cluster: LocalCluster) -> None:

@@ -29,12 +29,23 @@ class Disk:
         self.folder = folder
         self.room = SIZE  # bytes that may still be written
         self.failing = False
+        # By folder, those of a node's several disks that have been made to hang, fail or fill up.
+        self.parts: dict[Path, Disk] = {}
         self._hung = False
         self._waiters: list[Thread] = []
         self._contents: dict[int, bytes] = {}  # as last synced, by inode
         self._names: dict[int, dict[str, tuple[int, bool]]] = {}  # inode, and if it is a folder
         self._sync_numbers = itertools.count()
         self._latest_syncs: dict[int, int] = {}  # by inode
+
+    def under(self, file: object) -> list["Disk"]:
+        """Itself, and the part in which that path or descriptor lies."""
+        if not self.parts:
+            return [self]
+        path = Path(
+            os.path.realpath(f"/proc/self/fd/{file}" if isinstance(file, int) else str(file))
+        )
+        return [self, *(part for part in self.parts.values() if path.is_relative_to(part.folder))]
 
     def hang(self, hung: bool) -> None:
         self._hung = hung
@@ -76,7 +87,10 @@ class Disk:
         """All that it holds now is safe, as after a clean shutdown or an operator's copy."""
         self._contents.clear()
         self._names.clear()
-        for path in [self.folder, *self.folder.rglob("*")]:
+        self.settle_part(self.folder)
+
+    def settle_part(self, folder: Path) -> None:
+        for path in [self.folder, folder, *folder.rglob("*")]:
             if path.is_dir():
                 self._names[path.stat().st_ino] = _listing(path)
             else:
@@ -143,14 +157,10 @@ def _write_sparsely(path: Path, content: bytes, page: int = 4096) -> None:
 mounted: dict[Process, Disk] = {}
 
 
-def own_disk() -> Disk | None:
-    """That of the running process. Clients have none that can fail."""
-    return mounted.get(world.thread.process) if world.thread else None
-
-
-def wait_if_hung() -> None:
-    if disk := own_disk():
-        disk.wait_if_hung()
+def under(file: object) -> list[Disk]:
+    """For the running process. Clients have no disk that can fail."""
+    disk = mounted.get(world.thread.process) if world.thread else None
+    return disk.under(file) if disk else []
 
 
 class File(io.FileIO):

@@ -101,7 +101,7 @@ def _seed(generator: random.Random, seed: Any = None, version: int = 2) -> None:
 
 def _on_disk(call: Callable[..., Any]) -> Callable[..., Any]:
     def touching(*arguments: Any, **options: Any) -> Any:
-        if disk := disks.own_disk():
+        for disk in disks.under(arguments[0] if arguments else None):
             disk.touch()
         return call(*arguments, **options)
 
