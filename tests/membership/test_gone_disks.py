@@ -1,11 +1,9 @@
 """When a disk counts as gone, and that the janitor never misses it."""
 
-from types import SimpleNamespace
-
 import pytest
 
 from cubelake.config import NodeConfig
-from cubelake.gateway.upkeep.janitor import Janitor
+from cubelake.gateway.upkeep.standings import Standings
 from cubelake.node.calls import Vitals
 from tests.gateway.placement.paper_site import PaperSite
 
@@ -47,7 +45,7 @@ def test_a_disk_that_was_never_gone_is_awaited(site):
 
 def test_the_janitor_notices_a_disk_that_came_back_and_went_between_two_looks(site):
     def standing():
-        return Janitor._standing(SimpleNamespace(_nodes=site.nodes), "old", site.nodes.health())
+        return Standings(site.nodes).changed(site.view)["old"]
 
     site.nodes.note_gone_disks()
     before = standing()

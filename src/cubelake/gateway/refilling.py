@@ -15,12 +15,7 @@ SAMPLED_VOLUMES = 500  # of a lost disk, for the size of all
 
 def heirs_of(view: View, health: SiteHealth) -> dict[str, str]:
     """For each lost disk whose volumes wait for repair, the disk that its node has now."""
-    return {
-        lost: disk.name
-        for disk in health.up()
-        for lost in disk.replaces
-        if lost not in health.disks and view.volumes_on.get(lost)
-    }
+    return {lost: heir for lost, heir in health.heirs.items() if view.volumes_on.get(lost)}
 
 
 def after_repair(view: View, health: SiteHealth, heirs: Mapping[str, str]) -> SiteHealth:

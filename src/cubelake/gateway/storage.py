@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Container, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
 
 from cubelake.catalog.log.log_replicas import LogReplicas
 from cubelake.catalog.log.replica import Replica
@@ -108,7 +108,7 @@ class _Register(Register):
     def disks(self) -> Mapping[str, Enrolled]:
         return self._catalog().view.disks
 
-    def draining(self) -> Container[str]:
+    def draining(self) -> Collection[str]:
         return self._catalog().view.draining
 
     def placed_on(self) -> Iterable[str]:

@@ -4,6 +4,7 @@ import statistics
 from collections import Counter
 from collections.abc import Container, Mapping
 from dataclasses import dataclass, replace
+from functools import cached_property
 
 from cubelake.layout.base import Layout
 
@@ -25,7 +26,7 @@ class DiskHealth:
     room: float = 0.0  # the share of its space that is free
     replaces: frozenset[str] = frozenset()  # disks that its node had before
     used: int = 0  # bytes, but for those kept aside
-    silent_for: float = 0.0  # seconds
+    silent_for: float = 0.0  # seconds. It may stop growing once the disk is no longer waited for.
     for_repair: int = 0  # bytes of `free` that ingest must leave
     for_sealing: int = 0  # bytes besides `free`, which only sealing may borrow
     stripe_bytes: int = 0  # the size of the stripes for which it keeps that room, if it does
@@ -44,15 +45,35 @@ class DiskHealth:
         return self.used / max(1, self.used + self.free)
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True, eq=False)
 class SiteHealth:
+    """It never changes, so what follows from it alone may be kept under it as a key."""
+
     disks: Mapping[str, DiskHealth]  # of the nodes in the config
     # Some node has yet to say which disk it has, so one that no node is known to have may turn up.
     awaiting_disks: bool = False
     given_up: Container[str] = ()  # These were gone before that, and are not awaited again.
 
     def up(self) -> list[DiskHealth]:
+        return list(self._up)
+
+    @cached_property
+    def _up(self) -> list[DiskHealth]:
         return [disk for disk in self.disks.values() if disk.up]
+
+    @cached_property
+    def names_up(self) -> frozenset[str]:
+        return frozenset(disk.name for disk in self._up)
+
+    @cached_property
+    def heirs(self) -> Mapping[str, str]:
+        """For each disk that was replaced, the one that is up in its place."""
+        replaced = ((lost, disk.name) for disk in self._up for lost in disk.replaces)
+        return {lost: heir for lost, heir in replaced if lost not in self.disks}
+
+    @cached_property
+    def _stripe_bytes(self) -> int:
+        return statistics.median_high([d.stripe_bytes for d in self._up if d.stripe_bytes] or [0])
 
     def is_up(self, name: str) -> bool:
         return name in self.disks and self.disks[name].up
@@ -68,8 +89,7 @@ class SiteHealth:
 
     def volume_bytes(self, setting: int) -> int:
         """The size at which a volume closes and stripes stop merging. Small disks lower it."""
-        kept_for = [disk.stripe_bytes for disk in self.up() if disk.stripe_bytes]
-        return min(setting, statistics.median_high(kept_for or [setting]))
+        return min(setting, self._stripe_bytes or setting)
 
     def endangers(self, layout: Layout) -> bool:
         """Whether absent disks leave it so little margin that they must not be waited for.

@@ -1,5 +1,6 @@
 """The layout in which each disk holds one shard of an erasure-coded stripe."""
 
+import functools
 import statistics
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Container, Mapping, Sequence
@@ -39,6 +40,7 @@ def code_for(domains: int, copies: int) -> StripeCode:
     return StripeCode(max(1, min(MOST_DATA_SHARDS, shards - parity)), parity)
 
 
+@functools.lru_cache(maxsize=4)
 def site_code(health: SiteHealth, copies: int, size: int = 0) -> StripeCode:
     """The widest for whose shards of `size` bytes enough domains have room.
 

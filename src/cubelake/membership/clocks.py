@@ -165,4 +165,5 @@ class SiteClock:
     def _votes(self) -> tuple[list[float], int]:
         """Returns a time for each machine that answers, and the number of all machines."""
         machines = self._readings()
-        return [statistics.median_low(own) for own in machines if own], len(machines)
+        votes = [statistics.median_low(own) if own[1:] else own[0] for own in machines if own]
+        return votes, len(machines)

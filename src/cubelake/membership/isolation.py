@@ -1,5 +1,6 @@
 """Notices that it is this gateway that was cut off, and not everything else that failed."""
 
+import itertools
 import math
 
 from cubelake.config import Settings
@@ -23,7 +24,7 @@ class Isolation:
     async def look(self) -> None:
         """A machine that refuses connections is within reach."""
         others = [link for links in self._gateways.by_site.values() for link in links]
-        links = [*self._nodes.all.values(), *others]
+        links = itertools.chain(self._nodes.all.values(), others)
         is_silent = all(link.tried.is_set() and not (link.up or link.refused) for link in links)
         if is_silent and self._gateways.siblings:
             self._cut_off_at = runtime().monotonic()

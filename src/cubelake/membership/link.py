@@ -1,7 +1,7 @@
 """Connections to one process, watched by a heartbeat."""
 
 import asyncio
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 from cubelake.config import Settings
@@ -26,7 +26,8 @@ class Link:
         """The `others` are kept connected. Heartbeats go over `control`, or else over `pulse`."""
         self.name = control.name
         self.control = control
-        self.up = False
+        self._up = False
+        self.on_change: Callable[[Any], None] = lambda link: None
         self.trouble: str | None = None  # why its last heartbeat failed
         self.outages = 0
         self.tried = asyncio.Event()
@@ -37,6 +38,16 @@ class Link:
         self._others = others
         self._pulse = pulse or control
         self._settings = settings
+
+    @property
+    def up(self) -> bool:
+        return self._up
+
+    @up.setter
+    def up(self, is_up: bool) -> None:
+        if is_up != self._up:
+            self._up = is_up
+            self.on_change(self)
 
     async def beat(self, timeout: float) -> None:
         """Ask the peer, and keep what it says."""

@@ -3,6 +3,7 @@
 import logging
 import math
 from collections.abc import Awaitable, Callable, Container
+from operator import attrgetter
 from typing import NamedTuple, TypeVar
 
 from cubelake.config import NodeConfig, Settings
@@ -21,6 +22,11 @@ FORGIVE_IN = 10.0  # the half-life of a slow read's mark against a node
 CALL_COST = 0.005
 LAG_SECONDS, LAG_RATIO, AVOID_FOR = 0.25, 10, 60.0  # of a write, against its fastest copy
 T = TypeVar("T")
+# What `Nodes` may keep the consequences of. The other vitals differ from one heartbeat to the next.
+_NOTABLE = attrgetter(
+    *("incarnation", "serial", "lake", "claim", "reads_format", "held", "damaged"),
+    *("free", "used", "aside", "for_repair", "for_sealing", "stripe_bytes"),
+)
 
 
 class UsualDisk(NamedTuple):
@@ -49,6 +55,7 @@ class NodeLink(Link):
     """One folder of a node, by its name in the config.
 
     It stands for the first disk that it accepts there: its calls reach that disk, or fail.
+    It calls `on_change` for whatever changes its health, other than the passing of time.
     """
 
     def __init__(
@@ -67,20 +74,43 @@ class NodeLink(Link):
         # How another node reaches its disk.
         self.source = SourceNode(self.name, section.host, section.port)
         self.source.node = section.name if machine else ""
-        self.domain = section.domain or section.name  # `Nodes.configure` knows better.
+        self._domain = section.domain or section.name  # `Nodes.configure` knows better.
         self.pulsed = False  # Its first heartbeat has been answered, or has failed.
         self.reported: Vitals | None = None  # by the last heartbeat, whatever its disk
-        self.vitals: Vitals | None = None  # of the last disk that was accepted
+        self._vitals: Vitals | None = None
         self.refusal: str | None = None  # why the disk that it has now is not
         self.wishes: tuple[str, ...] = ()  # names for its disk, while that is not enrolled
         self.usual_disk = UsualDisk()
         self.reading = 0.0  # the cost of reads in flight
         self.read_at = -math.inf  # when it last answered one
         self.clock_lead = -math.inf  # of its time of day over this process's monotonic clock
+        self.on_new_index: Callable[[], object] = lambda: None  # of the catalog, in its vitals
         self._beat = beat
         self._shunned_until = self._lagging_until = self._lag = 0.0
         self.wrote_at = self._overdue_at = -math.inf  # when a write last ended well, or was late
         self._log_slowness = Decaying(FORGIVE_IN)
+
+    @property
+    def domain(self) -> str:
+        return self._domain
+
+    @domain.setter
+    def domain(self, domain: str) -> None:
+        self._domain = domain
+        self.on_change(self)
+
+    @property
+    def vitals(self) -> Vitals | None:
+        """Of the last disk that was accepted. They are replaced, and never changed."""
+        return self._vitals
+
+    @vitals.setter
+    def vitals(self, vitals: Vitals | None) -> None:
+        before, self._vitals = self._vitals, vitals
+        if not (before and vitals and _NOTABLE(before) == _NOTABLE(vitals)):
+            self.on_change(self)
+        elif before.told != vitals.told or before.logged != vitals.logged:
+            self.on_new_index()
 
     async def beat(self, timeout: float) -> None:
         await self._beat(self, timeout)
@@ -88,8 +118,8 @@ class NodeLink(Link):
     def note_answer(self, asked: float, answered: float) -> None:
         """Its clock was read at some time in the round trip, which a pause can make long."""
         super().note_answer(asked, answered)
-        if self.vitals:
-            least = self.vitals.clock - answered
+        if self._vitals:
+            least = self._vitals.clock - answered
             if not least <= self.clock_lead <= least + self.round_trip:
                 self.clock_lead = least
 
@@ -196,6 +226,7 @@ class NodeLink(Link):
         """A short lag does not prolong the mark of a long one."""
         if seconds >= self._lag or runtime().monotonic() >= self._lagging_until:
             self._lag, self._lagging_until = seconds, runtime().monotonic() + AVOID_FOR
+            self.on_change(self)
 
     def slowness(self) -> float:
         """How many times longer than expected its reads have taken lately; at least 1."""
@@ -209,3 +240,4 @@ class NodeLink(Link):
     def shun(self) -> None:
         """It failed a write, though it may still answer heartbeats."""
         self._shunned_until = runtime().monotonic() + SHUN_FOR
+        self.on_change(self)

@@ -2,10 +2,12 @@
 
 import asyncio
 import functools
+import itertools
 import math
 import statistics
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from typing import TypeVar, cast
 
 from msgspec.structs import replace
 
@@ -14,10 +16,10 @@ from cubelake.errors import Unavailable
 from cubelake.flow.hedging import REBUILD_COST, HedgeBudget, Pace
 from cubelake.flow.stragglers import Stragglers
 from cubelake.host.process import Background
-from cubelake.layout import DiskHealth, SiteHealth
-from cubelake.layout.health import WAITED_FOR
+from cubelake.layout import SiteHealth
 from cubelake.membership.belonging import FORKED, UNPROVEN
 from cubelake.membership.clocks import SiteClock
+from cubelake.membership.health_table import HealthTable
 from cubelake.membership.lines import Lines
 from cubelake.membership.link import look_for_restarts
 from cubelake.membership.machine_link import MachineLink
@@ -28,11 +30,27 @@ from cubelake.node.calls import NO_HISTORY, Pulse, StoreClaim, Vitals
 from cubelake.runtime import runtime
 from cubelake.transport import Credentials
 
+T = TypeVar("T")
+HEARTBEATS_AT_ONCE = 12  # They share a wake-up, and hold up the event loop for about 3 ms.
+ROUND_SHARE, TURNS = 0.4, 10  # Those of a large site take turns, in that share of their period.
+
 
 def _is_same_process(before: NodeConfig, after: NodeConfig) -> bool:
     if before.disks and after.disks:
         return (before.host, before.port) == (after.host, after.port)
     return before == after
+
+
+def kept_until_a_change(work: Callable[["Nodes"], T]) -> Callable[["Nodes"], T]:
+    """For what depends only on the config, and on things for which a link calls `on_change`."""
+
+    @functools.wraps(work)
+    def kept(nodes: "Nodes") -> T:
+        if work.__name__ not in nodes.kept:
+            nodes.kept[work.__name__] = work(nodes)
+        return cast(T, nodes.kept[work.__name__])
+
+    return kept
 
 
 class Nodes:
@@ -63,6 +81,8 @@ class Nodes:
         self._settings = settings
         self._background = background
         self._register = register or Register()
+        self.kept: dict[str, object] = {}  # See `kept_until_a_change`.
+        self._health = HealthTable(self.all, self._register, settings.repair_after)
         self._recogniser = Recogniser(self.all, self._register)
         self.clock = SiteClock(self._readings, self._register.clock, self._expiry_limits)
         self._gateway = gateway
@@ -73,6 +93,9 @@ class Nodes:
         self._round_due = -math.inf
         self._time_for_nodes: float | None = None
         self._by_disk: dict[str, NodeLink] = {}
+        self._disk_of: dict[NodeLink, str] = {}
+        self._nameless: list[NodeLink] = []
+        self._unrecorded: list[NodeLink] = []
         self._assigned_from: Mapping[str, Enrolled] | None = None
 
     def configure(self, site: SiteConfig) -> None:
@@ -85,7 +108,7 @@ class Nodes:
         for section in site.nodes:
             self._link(section, site.domain_of(section))
         self._machines = {one.name: site.machine_of(one) for one in site.processes()}
-        self._assigned_from = None
+        self._note_change()
 
     def _link(self, section: NodeConfig, domain: str) -> None:
         """A node's disks that stay in the config stay up."""
@@ -95,7 +118,8 @@ class Nodes:
                 self._links[section.name] = MachineLink(
                     section, self._credentials, self._settings, self, self._background
                 )
-            check = functools.partial(self._check, section.name)
+            turn = len(self._heartbeats) // HEARTBEATS_AT_ONCE % TURNS
+            check = functools.partial(self._check, section.name, turn)
             self._heartbeats[section.name] = self._background.repeat(
                 check, self._settings.heartbeat
             )
@@ -130,7 +154,9 @@ class Nodes:
         machine = self._links.get(section.name)
         lines = machine.lines.of_disk(disk) if machine else Lines.to(section, self._credentials)
         node = NodeLink(section, lines, self._settings, self._beat, machine)
-        self.all[node.name], self._assigned_from = node, None
+        self.all[node.name], node.on_change = node, self._note_change
+        node.on_new_index = functools.partial(self.kept.pop, "highest_index", None)
+        self._note_change()
         if machine:
             machine.disks[node.name] = node
         return node
@@ -139,12 +165,47 @@ class Nodes:
         """The disk of that name in the config, or all those of the node of that name."""
         return [node for node in self.all.values() if name in (node.name, node.section.name)]
 
-    def up(self) -> list[NodeLink]:
+    def _note_change(self, node: NodeLink | None = None) -> None:
+        """Of that disk, or else of which disks there are and what they are called."""
+        self.kept.clear()
+        if node:
+            self._health.note_change(node)
+        else:
+            self._assigned_from = None
+
+    @kept_until_a_change
+    def up(self) -> Sequence[NodeLink]:
         return [node for node in self.all.values() if node.up]
 
+    @kept_until_a_change
+    def down(self) -> Sequence[NodeLink]:
+        return [node for node in self.all.values() if not node.up]
+
+    @kept_until_a_change
+    def damaged(self) -> Sequence[NodeLink]:
+        """Those that are up, and report damage."""
+        return [node for node in self.up() if node.vitals and node.vitals.damaged]
+
+    @kept_until_a_change
+    def _one_of_each(self) -> Mapping[str, NodeLink]:
+        """By the name of a node process, one of its disks that is up."""
+        return {node.section.name: node for node in self.up() if node.vitals}
+
     def connected(self) -> set[int]:
-        """The incarnations of those that are up, and have not closed their connection since."""
-        return {n.vitals.incarnation for n in self.up() if n.vitals and n.pulse.peer.is_connected}
+        """An incarnation for each node that is up, and has not closed its connection since."""
+        nodes = self._one_of_each().values()
+        return {n.vitals.incarnation for n in nodes if n.vitals and n.pulse.peer.is_connected}
+
+    @kept_until_a_change
+    def highest_claim(self) -> StoreClaim | None:
+        claims = (node.vitals.claim for node in self.up() if node.vitals)
+        return max(filter(None, claims), default=None)
+
+    @kept_until_a_change
+    def highest_index(self) -> int:
+        """Of the catalog, that any disk which is up has logged or been told of."""
+        heard = [vitals for node in self.up() if (vitals := node.vitals)]
+        return max([0, *(one.logged for one in heard), *(one.told for one in heard)])
 
     def is_claimed(self, node: NodeLink) -> bool:
         """Whether it refuses the entries of every store that this gateway's has replaced."""
@@ -156,10 +217,10 @@ class Nodes:
     def usual_disk(self) -> UsualDisk:
         """By the median, which a few ill disks do not move."""
         if (now := runtime().monotonic()) > self._judged_disks + self._settings.heartbeat:
-            if told := [node.vitals for node in self.all.values() if node.vitals]:
+            if told := [vitals for node in self.all.values() if (vitals := node.vitals)]:
                 self._usual_disk = UsualDisk(
-                    statistics.median_low(one.seconds_a_read for one in told),
-                    statistics.median_low(one.longest_wait for one in told),
+                    statistics.median_low([one.seconds_a_read for one in told]),
+                    statistics.median_low([one.longest_wait for one in told]),
                 )
             self._judged_disks = now
         return self._usual_disk
@@ -175,6 +236,10 @@ class Nodes:
     @property
     def by_disk(self) -> Mapping[str, NodeLink]:
         """The node that has each disk, or had it when it was last up."""
+        self._assign()
+        return self._by_disk
+
+    def _assign(self) -> None:
         enrolled = self._register.disks()
         if enrolled is not self._assigned_from:
             claims = [
@@ -183,11 +248,15 @@ class Nodes:
             ]
             assigned = assign_disks(claims, enrolled)
             self._by_disk = {disk: self.all[name] for disk, name in assigned.items()}
+            self._disk_of = {node: disk for disk, node in self._by_disk.items()}
+            self._nameless = [node for node in self.all.values() if node not in self._disk_of]
+            at = {one.node: serial for serial, one in enrolled.items() if one.name in assigned}
+            self._unrecorded = [n for name, n in self.all.items() if at.get(name) != n.serial]
             self._assigned_from = enrolled
-        return self._by_disk
 
     def disk_of(self, node: NodeLink) -> str | None:
-        return next((disk for disk, one in self.by_disk.items() if one is node), None)
+        self._assign()
+        return self._disk_of.get(node)
 
     def holding(self, disks: Iterable[str]) -> list[NodeLink]:
         """The nodes of these disks, up or not."""
@@ -201,8 +270,13 @@ class Nodes:
 
     def unnamed(self) -> list[NodeLink]:
         """Those that are up with a disk of this site, and wait to be told which it is."""
-        named = set(self.by_disk.values())
-        return [node for node in self.up() if node not in named]
+        self._assign()
+        return [node for node in self._nameless if node.up]
+
+    def unrecorded(self) -> list[NodeLink]:
+        """Those that are up with a disk that the catalog does not have there."""
+        self._assign()
+        return [node for node in self._unrecorded if node.up]
 
     async def await_names(self) -> None:
         """Briefly, since a disk that is not enrolled is of no use until it has been told apart."""
@@ -213,55 +287,35 @@ class Nodes:
     def name_disk(self, node: NodeLink, name: str | None) -> None:
         """Until it is enrolled. Without a name, or if another disk has it, it gets a new one."""
         new = new_disk_name(node.name, node.serial)
-        node.wishes, self._assigned_from = (name, new) if name else (new,), None
+        node.wishes = (name, new) if name else (new,)
+        self._note_change()
         self.note_gone_disks()
 
     def health(self) -> SiteHealth:
-        draining, repair_after = self._register.draining(), self._settings.repair_after
-        former: dict[str, set[str]] = {name: {name} for name in self.all}
-        for enrolled in self._register.disks().values():
-            former.get(enrolled.node, set()).add(enrolled.name)
-        disks = {
-            disk: DiskHealth(
-                disk,
-                node.domain,
-                up=node.up,
-                writable=node.writable,
-                lag=node.lag,
-                draining=node.name in draining,
-                overdue=node.silent_for() >= repair_after,
-                free=node.free + (node.vitals.for_repair if node.vitals else 0),
-                room=node.room,
-                replaces=frozenset(former[node.name]),
-                used=node.vitals.used - node.vitals.aside if node.vitals else 0,
-                silent_for=node.silent_for(),
-                for_repair=node.vitals.for_repair if node.vitals else 0,
-                for_sealing=node.vitals.for_sealing if node.vitals else 0,
-                stripe_bytes=node.vitals.stripe_bytes if node.vitals else 0,
-            )
-            for disk, node in self.by_disk.items()
-        }
-        named = set(self.by_disk.values())
-        unknown = [node for node in self.all.values() if node not in named]
-        awaiting = any(node.silent_for() < min(repair_after, WAITED_FOR) for node in unknown)
-        return SiteHealth(disks, awaiting, self.gone_since)
+        return self._health.current(self.by_disk, self.gone_since)
 
     def note_gone_disks(self) -> None:
         """A disk that is gone stays so while a new one is told apart, and is not awaited again."""
+        health = self.health()
+        unheard = itertools.filterfalse(health.names_up.__contains__, self._register.placed_on())
         self.gone_since = {
             disk: self.gone_since.get(disk) or runtime().monotonic()
-            for disk in filter(self.health().is_gone, self._register.placed_on())
+            for disk in filter(health.is_gone, unheard)
         }
 
     async def recheck(self) -> None:
         """Before settling for fewer copies, look for a node that started since its last beat."""
-        domains = {node.domain for node in self.all.values()}
-        answering = {node.domain for node in self.up()}
-        if len(self.up()) < self.copies or len(answering) < min(self.least_copies, len(domains)):
+        if self._are_too_few_up():
             await self.look_for_restarts()
 
+    @kept_until_a_change
+    def _are_too_few_up(self) -> bool:
+        domains = {node.domain for node in self.all.values()}
+        answering = {node.domain for node in self.up()}
+        return len(self.up()) < self.copies or len(answering) < min(self.least_copies, len(domains))
+
     async def look_for_restarts(self) -> None:
-        await look_for_restarts(self.all.values())
+        await look_for_restarts(self.down())
 
     def now(self) -> float:
         """The site's time."""
@@ -269,21 +323,32 @@ class Nodes:
 
     def _readings(self) -> Collection[list[float]]:
         """The clocks of this gateway and of the nodes that answer, with a list for each machine."""
-        now, machines = runtime().monotonic(), self._machines
-        readings = {machines.get(self._gateway, ""): [runtime().wall_time()]}
-        for node in self.all.values():
-            name = node.section.name
-            own = readings.setdefault(machines.get(name, name), [])
-            if node.up and node.vitals:
-                own.append(now + node.clock_lead)
-        return readings.values()
+        now, readings = runtime().monotonic(), []
+        for nodes in self._by_machine():
+            readings.append([now + node.clock_lead for node in nodes])
+        readings[0].append(runtime().wall_time())
+        return readings
+
+    @kept_until_a_change
+    def _by_machine(self) -> Collection[list[NodeLink]]:
+        """A disk of each node process that is up. This gateway's machine comes first."""
+        machines, answering = self._machines, self._one_of_each()
+        by_machine = {machines.get(self._gateway, ""): list[NodeLink]()}
+        for name in dict.fromkeys(node.section.name for node in self.all.values()):
+            own = by_machine.setdefault(machines.get(name, name), [])
+            own += [answering[name]] if name in answering else []
+        return by_machine.values()
 
     def _expiry_limits(self) -> list[float]:
         now = runtime().monotonic()
         counts = ((node.vitals and node.vitals.expiry_limit, node.heard) for node in self.up())
         return [count + now - heard for count, heard in counts if count]
 
-    async def _check(self, name: str) -> None:
+    async def _check(self, name: str, turn: int) -> None:
+        if turn:
+            period, now = self._settings.heartbeat, runtime().monotonic()
+            spacing = period * ROUND_SHARE / TURNS
+            await asyncio.sleep((round(now / spacing) + turn) * spacing - now)
         if runtime().monotonic() >= self._round_due:
             self._begin_round()
         await (self._links.get(name) or self.all[name]).check()
@@ -320,7 +385,7 @@ class Nodes:
             if node.has_accepted(told) and told.incarnation == vitals.incarnation:
                 node.accept(told)
         if not node.up:
-            self._assigned_from = None
+            self._note_change()
             self.arrived.set()
 
     async def _refusal_of_history(self, node: NodeLink, vitals: Vitals) -> str | None:
@@ -346,15 +411,11 @@ class Nodes:
         if self.all.get(node.name) is not node:
             raise Unavailable(f"{node.name} has another disk now, or has left the config")
 
-    def is_as_accepted(self, node: NodeLink, vitals: Vitals) -> bool:
-        """Whether `_beat` would accept a disk that is up, and ask and change nothing."""
-        known, owner = node.vitals, self._register.owner()
-        node.usual_disk = self.usual_disk
+    def stays_accepted(self, vitals: Vitals) -> bool:
+        """Whether `_beat` would keep a disk up that is accepted and says this, and ask nothing."""
+        owner = self._register.owner()
         return (
-            known is not None
-            and (known.incarnation, known.history) == (vitals.incarnation, vitals.history)
-            and node.has_accepted(vitals)
-            and vitals.lake == owner.lake != ""
+            vitals.lake == owner.lake != ""
             and not owner.other_site
             and vitals.history != NO_HISTORY
             and self._register.is_known_history(vitals)

@@ -1,6 +1,6 @@
 """What the catalog says of a site's disks, and which node has which. No I/O."""
 
-from collections.abc import Container, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -66,7 +66,7 @@ class Register:
         """The enrolled disks, by serial. It is another object whenever it changes."""
         return NO_DISKS
 
-    def draining(self) -> Container[str]:
+    def draining(self) -> Collection[str]:
         """The names of the nodes that are being drained."""
         return ()
 

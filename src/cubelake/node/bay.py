@@ -11,7 +11,7 @@ from cubelake.errors import BadRequest, Unavailable
 from cubelake.flow.threads import Threads
 from cubelake.host.file_systems import require_fit, require_mounted
 from cubelake.host.process import disk_name, until_tick
-from cubelake.node.calls import Pulse, Vitals
+from cubelake.node.calls import HistoryMark, Pulse, Vitals
 from cubelake.node.service import Commons, DiskService
 from cubelake.node.storage.files import Anchor
 from cubelake.node.storage.watchdog import WENT_BACK
@@ -36,12 +36,16 @@ class Bay:
         self._is_opening = False
         server.stop_serving(section.name, OPENING)
 
-    def pulse(self, call: Pulse) -> Vitals | str | None:
+    def pulse(self, call: Pulse, accepted: tuple[str, HistoryMark] | None) -> Vitals | str | None:
         """As in PulseDisks."""
         if not self.service:
             return self.trouble
         disk_name.set(self.section.name)
         try:
+            if not accepted:
+                self.service.check()
+                return None
+            call.accepted, call.accepted_history = accepted
             return self.service.pulse_at_once(call)
         except Unavailable as error:
             return str(error)

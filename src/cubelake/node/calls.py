@@ -113,10 +113,13 @@ class PulseDisks(Call[list[Vitals | str | None]]):
     Each answers as to a Pulse, or with why it cannot, or with None if it must be asked by itself.
     """
 
-    pulses: dict[str, Pulse]  # by the disk's name in the config
+    pulse: Pulse
+    # By the disk's name in the config, the Pulse's `accepted` and `accepted_history` for it.
+    # With None, the disk is only asked whether it can answer.
+    disks: dict[str, tuple[str, HistoryMark] | None]
 
     def needs_format(self) -> int:
-        return max((pulse.needs_format() for pulse in self.pulses.values()), default=OLDEST_FORMAT)
+        return self.pulse.needs_format()
 
 
 # Writing and reading fields

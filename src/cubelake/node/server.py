@@ -59,7 +59,10 @@ class Node:
 
     async def _pulse(self, call: PulseDisks, body: memoryview) -> list[Vitals | str | None]:
         bays = self._bays
-        return [bays[n].pulse(one) if n in bays else UNLISTED for n, one in call.pulses.items()]
+        return [
+            bays[name].pulse(call.pulse, accepted) if name in bays else UNLISTED
+            for name, accepted in call.disks.items()
+        ]
 
 
 async def serve(config_path: Path, name: str, *, strict: bool = False) -> None:

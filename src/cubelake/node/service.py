@@ -236,7 +236,7 @@ class DiskService:
 
     def pulse_at_once(self, call: calls.Pulse) -> calls.Vitals | None:
         """Answers a heartbeat, unless that has to wait for the disk."""
-        self._check()
+        self.check()
         if self._is_of_another_lake(call):
             return self._label_only()
         if self._journal is None or (self._heeds(call) and self._has_to_be_saved(call)):
@@ -255,7 +255,8 @@ class DiskService:
             await self._save_news(call)
         return self._vitals()
 
-    def _check(self) -> None:
+    def check(self) -> None:
+        """Raises Unavailable while the disk is in trouble."""
         try:
             self.watchdog.check()
         except Unavailable:

@@ -1,6 +1,7 @@
 """A site without processes: the real catalog state and node links, with made-up heartbeats."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from cubelake.catalog import records
 from cubelake.catalog.rules import apply as rules
@@ -17,6 +18,10 @@ from cubelake.transport import Credentials
 
 VOLUME = Settings().volume_bytes
 VOLUME_STEPS, A_POINT = 340, 5e-6
+
+
+def report(node, **vitals):
+    node.vitals = replace(node.vitals, **vitals)
 
 
 class PaperSite(Register):
@@ -57,8 +62,7 @@ class PaperSite(Register):
 
     def take_space(self, names, size):
         for node in self.nodes.holding(names):
-            node.vitals.free -= size
-            node.vitals.used += size
+            report(node, free=node.vitals.free - size, used=node.vitals.used + size)
 
     def holders(self, number):
         return self.state.tables.volumes[number].disks

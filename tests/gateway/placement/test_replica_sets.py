@@ -17,7 +17,7 @@ from cubelake.layout.placement import Predecessor
 from cubelake.model.slices import VOLUME as IN_VOLUME
 from cubelake.model.slices import expand
 from cubelake.runtime import Runtime
-from tests.gateway.placement.paper_site import VOLUME, VOLUME_STEPS, PaperSite
+from tests.gateway.placement.paper_site import VOLUME, VOLUME_STEPS, PaperSite, report
 
 
 @pytest.fixture(autouse=True)
@@ -93,7 +93,8 @@ def test_no_step_is_saved_in_one_domain_of_several(trouble, error):
         node.shun()
     assert len({node.domain for node in site.choose(1).values()}) > 1
     for node in others:
-        node.up, node.vitals.free = trouble != "down", 0
+        node.up = trouble != "down"
+        report(node, free=0)
     with pytest.raises(error):
         site.choose(1)
 

@@ -16,7 +16,7 @@ from cubelake.gateway.upkeep.sealing.resealing import Reviewer
 from cubelake.host.process import Failures
 from cubelake.node.calls import ShardInfo
 from cubelake.node.storage.room import Reserves
-from tests.gateway.placement.paper_site import VOLUME, PaperSite
+from tests.gateway.placement.paper_site import VOLUME, PaperSite, report
 
 DATA_SHARDS, VOLUMES = 4, 14  # The shard is then as large as merging allows.
 
@@ -60,9 +60,9 @@ class FullSite(PaperSite):
 
     def look(self):
         for disk, node in self.nodes.all.items():
-            vitals = node.vitals
-            vitals.free, vitals.for_repair, vitals.for_sealing, _ = self.room(disk)
-            vitals.used = self.used[disk]
+            free, for_repair, for_sealing, _ = self.room(disk)
+            used = self.used[disk]
+            report(node, free=free, for_repair=for_repair, for_sealing=for_sealing, used=used)
         site = Round(self.view, self.nodes, self.backlog, self.settings, cubes=True)
         for family, unit in list(self.reviewer.due_again(site, 0)):
             site.assign(family, [unit])

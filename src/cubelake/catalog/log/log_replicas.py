@@ -66,6 +66,7 @@ class LogReplicas:
         self._patience = min(WAITED_FOR, repair_after)
         self._nodes = nodes
         self._view = view
+        self._wanted: tuple[object, list[str]] = None, []  # on what grounds, and which holders
 
     @property
     def quorum(self) -> Quorum:
@@ -84,12 +85,16 @@ class LogReplicas:
             may_return = node.name in view.log_holders and node.silent_for() < self._patience
             return (node.up or may_return) and node.name not in view.draining
 
-        return choose_holders(site, list(self._nodes.all.values()), view.log_holders, is_fit)
+        down = [(node, is_fit(node)) for node in self._nodes.down()]
+        grounds = site, view.log_holders, view.draining, self._nodes.up(), down
+        if grounds != self._wanted[0]:  # Choosing among 1,000 disks takes 5 ms.
+            nodes = list(self._nodes.all.values())
+            self._wanted = grounds, choose_holders(site, nodes, view.log_holders, is_fit)
+        return self._wanted[1]
 
     def highest(self) -> int:
         """An index that the store must have reached, unless it has lost entries."""
-        heard = [node.vitals for node in self._nodes.up() if node.vitals]
-        return max((max(vitals.logged, vitals.told) for vitals in heard), default=0)
+        return self._nodes.highest_index()
 
     def common_format(self) -> int:
         """The newest format that every node reads."""

@@ -34,7 +34,7 @@ class Tenure:
 
     def is_contested(self) -> bool:
         """Whether a node has a higher claim, so that the store may have been left behind."""
-        highest = self._highest()
+        highest = self._nodes.highest_claim()
         return bool(self._successor or (highest and highest.outranks(self._nodes.claim)))
 
     def is_current(self, holders: list[NodeLink]) -> bool:
@@ -56,7 +56,7 @@ class Tenure:
         nodes = self._nodes
         await nodes.look_for_restarts()
         self._require_no_successor()
-        if (highest := self._highest()) and highest.outranks(nodes.claim):
+        if (highest := self._nodes.highest_claim()) and highest.outranks(nodes.claim):
             nodes.claim = await self._answer(highest, is_filled)
         elif nodes.claim is None and not self._may_miss_a_claim():
             nodes.claim = StoreClaim(1, self.store, self._revision())
@@ -65,7 +65,7 @@ class Tenure:
     async def hand_over(self, store: str, revision: int) -> None:
         """Stops serving, and claims the nodes for the other store, which outlasts a restart."""
         self._successor = store
-        if highest := self._highest():
+        if highest := self._nodes.highest_claim():
             self._nodes.successors_claim = StoreClaim(highest.term + 1, store, revision)
             await asyncio.gather(*(node.check() for node in self._nodes.up()))
 
@@ -98,7 +98,3 @@ class Tenure:
                 )
         self.has_taken_over = True
         return StoreClaim(highest.term + 1, self.store, self._revision())
-
-    def _highest(self) -> StoreClaim | None:
-        claims = (node.vitals.claim for node in self._nodes.up() if node.vitals)
-        return max(filter(None, claims), default=None)

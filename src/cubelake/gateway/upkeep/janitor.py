@@ -6,7 +6,6 @@ breaks if two gateways do this at once, or if one wakes from a pause.
 
 import contextlib
 from collections.abc import Iterable
-from typing import NamedTuple
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Close, Drain
@@ -24,6 +23,7 @@ from cubelake.gateway.upkeep.repair import Repairer
 from cubelake.gateway.upkeep.scheduler import Scheduler
 from cubelake.gateway.upkeep.sealing import balance
 from cubelake.gateway.upkeep.sealing.sealer import Sealer
+from cubelake.gateway.upkeep.standings import Standings
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.host.process import Background, Pacer
 from cubelake.layout import SiteHealth
@@ -36,18 +36,6 @@ from cubelake.runtime import runtime
 
 SHORT_A_LOOK = 200
 ORPHAN_WAIT = 3.0  # a new gateway's volume can be seen before its heartbeat is
-
-
-class DiskStanding(NamedTuple):
-    """Of a disk. Whenever this changes, its volumes need a look."""
-
-    # While it is up: its node's incarnation and outages, and whether its clean-up has stopped.
-    # Jobs pass over a node that is down, so an outage counts even if it fell between two looks.
-    session: tuple[int, int, bool] | None
-    leaving: bool
-    absent: bool  # It is waited for, except by volumes that it leaves with little margin.
-    gone_since: float | None  # It may have come back, and gone again, between two looks.
-    domain: str | None
 
 
 class Janitor:
@@ -75,7 +63,7 @@ class Janitor:
             catalog, nodes, gateways, locator, reader, requests, scheduler, strays
         )
         self._view: View | None = None
-        self._standings: dict[str, DiskStanding] = {}
+        self._standings = Standings(nodes)
         self._unasked: set[str] = set()  # disks whose nodes have not said what they need
         self._asking: set[str] = set()
         self._orphans: dict[Writer, float] = {}
@@ -165,14 +153,11 @@ class Janitor:
         """Nodes whose repairs cannot be in the queue: out of reach, or changed since the look."""
         if not self._on_duty:
             return []
-        seen = self._standings if self._view is self._catalog.view else {}
-        nodes, health = self._nodes, self._nodes.health()
-        watched = {
-            node.name
-            for disk, node in nodes.answering(nodes.by_disk).items()
-            if disk not in self._unasked and seen.get(disk) == self._standing(disk, health)
-        }
-        return [name for name in nodes.all if name not in watched]
+        nodes = self._nodes
+        if self._view is not self._catalog.view:
+            return list(nodes.all)
+        unseen = nodes.holding({*self._unasked, *self._standings.changed(self._catalog.view)})
+        return sorted({node.name for node in (*nodes.down(), *nodes.unnamed(), *unseen)})
 
     @property
     def _on_duty(self) -> bool:
@@ -187,7 +172,7 @@ class Janitor:
 
     def _take_over(self, view: View) -> None:
         """The catalog shows some of what the last janitor left undone, and nodes know the rest."""
-        self._view, self._standings = view, {}
+        self._view, self._standings = view, Standings(self._nodes)
         self._unseen_volume, self._unseen_entry = view.next_volume, view.index + 1
         self._open = set(view.open_volumes)
         self.repairer.short |= dict.fromkeys(view.volumes)  # Disks may have moved between domains.
@@ -205,15 +190,6 @@ class Janitor:
                 self.scheduler.reclaim(number)
             await pacer.rest()
 
-    def _standing(self, disk: str, health: SiteHealth) -> DiskStanding:
-        node, session = self._nodes.by_disk.get(disk), None
-        if node and node.up and node.vitals:
-            session = node.vitals.incarnation, node.outages, node.vitals.held > 0
-        absent = disk in health.disks and health.disks[disk].is_absent
-        gone_since = self._nodes.gone_since.get(disk)
-        domain = node.domain if node else None
-        return DiskStanding(session, not health.is_staying(disk), absent, gone_since, domain)
-
     async def _watch_nodes(self, view: View) -> None:
         nodes, repairs, pacer = self._nodes, self.scheduler.repairs, Pacer()
         if view.lake != self._lake:  # A starting gateway finds it in the checkpoint.
@@ -222,15 +198,9 @@ class Janitor:
         if nodes.log_copies != self._log_copies:  # Earlier entries have only the earlier number.
             self._log_copies = nodes.log_copies
             self._checkpointer.owed += 1
-        health = nodes.health()
-        standings = {
-            d: self._standing(d, health) for d in sorted({*health.disks, *view.volumes_on})
-        }
-        up, has_left = {disk.name for disk in health.up()}, False
-        for disk, standing in standings.items():
-            before, self._standings[disk] = self._standings.get(disk), standing
-            if standing == before:
-                continue
+        health, has_left = nodes.health(), False
+        for disk, standing in self._standings.changed(view).items():
+            before = self._standings.note(disk, standing)
             self._checkpointer.owed += 1
             self._next_rebalance = 0.0
             # A disk that has only just fallen silent calls for nothing yet.
@@ -246,14 +216,16 @@ class Janitor:
             await pacer.rest()
         if has_left:
             repairs.order_by(
-                lambda number: decisions.safety(number, self._locator.layout_of(number), up)
+                lambda number: decisions.safety(
+                    number, self._locator.layout_of(number), health.names_up
+                )
             )
-        for disk, node in nodes.answering(nodes.by_disk).items():
-            if disk in self._unasked and disk not in self._asking:
-                self._unasked.remove(disk)
-                self._asking.add(disk)
-                self._background.spawn(self._ask_what_is_due(disk, node))
-            damaged = node.damaged_among(view.volumes_on[disk])
+        for disk, node in nodes.answering(sorted(self._unasked - self._asking)).items():
+            self._unasked.remove(disk)
+            self._asking.add(disk)
+            self._background.spawn(self._ask_what_is_due(disk, node))
+        for node in nodes.damaged():
+            damaged = node.damaged_among(view.volumes_on.get(nodes.disk_of(node) or "", ()))
             repairs.add([number for number in damaged if number not in repairs], urgent=True)
 
     async def _endangered(self, numbers: Iterable[int], health: SiteHealth) -> list[int]:
@@ -300,8 +272,10 @@ class Janitor:
         for number in sorted(stripes):  # Its disks may have been chosen before one began to leave.
             if (layout := self._locator.layout_of(number)) and decisions.is_short(layout, health):
                 self.scheduler.repairs.add([number], urgent=True)
-        self._check_closed(health)
-        self._look_for_room(health)
+        if self._unchecked:
+            self._check_closed(health)
+        if self.repairer.short:
+            self._look_for_room(health)
 
     def _check_closed(self, health: SiteHealth) -> None:
         """Once for each volume, so that its nodes can tell a later janitor that it is whole."""
@@ -334,7 +308,7 @@ class Janitor:
 
     async def _forget_removed(self, view: View) -> None:
         """A drained node that has left the config frees its name for a new one."""
-        for name in sorted(view.draining - self._nodes.all.keys()):
+        for name in sorted(name for name in view.draining if name not in self._nodes.all):
             await self._catalog.propose(Drain(name, False))
 
     async def _close_orphans(self, view: View) -> None:

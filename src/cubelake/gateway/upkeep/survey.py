@@ -27,10 +27,10 @@ class LossSurvey:
     def look(self) -> None:
         """A volume is suspect if more of its disks report damage than it can do without."""
         reporting: defaultdict[int, set[str]] = defaultdict(set)
-        up = self._nodes.answering(self._nodes.by_disk)
-        for disk, node in up.items():
-            for number in node.vitals.damaged if node.vitals else ():
-                reporting[number].add(disk)
+        for node in self._nodes.damaged():
+            if node.vitals and (disk := self._nodes.disk_of(node)):
+                for number in node.vitals.damaged:
+                    reporting[number].add(disk)
         suspects = {number for number, disks in reporting.items() if self._is_short(number, disks)}
         self._surveys.add(sorted(suspects - self._suspects))
         self._suspects = suspects

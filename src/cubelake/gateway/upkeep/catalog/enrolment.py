@@ -33,7 +33,9 @@ async def enrol_disks(
         async with asyncio.timeout(until_tick(settings.heartbeat)):
             await nodes.arrived.wait()
     nodes.arrived.clear()
-    if not (nodes.unnamed() or any(_is_due(catalog, gateways, node) for node in nodes.up())):
+    if not (
+        nodes.unnamed() or any(_is_due(catalog, gateways, node) for node in nodes.unrecorded())
+    ):
         return
     view = await catalog.sync()
     if unnamed := nodes.unnamed():
@@ -41,7 +43,7 @@ async def enrol_disks(
     if not view.lake:
         await _identify(catalog, nodes)
     await asyncio.gather(
-        *[_enrol(catalog, nodes, n) for n in nodes.up() if _is_due(catalog, gateways, n)]
+        *[_enrol(catalog, nodes, n) for n in nodes.unrecorded() if _is_due(catalog, gateways, n)]
     )
 
 

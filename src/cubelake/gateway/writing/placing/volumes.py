@@ -1,6 +1,7 @@
 """The volumes that this gateway is appending to."""
 
 import asyncio
+import copy
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
@@ -111,7 +112,8 @@ class Standard:
 
     def __init__(self, catalog: Replica, nodes: Nodes, settings: Settings) -> None:
         self._catalog, self._nodes = catalog, nodes
-        self.volume_bytes = nodes.health().volume_bytes(settings.volume_bytes)
+        self.health = nodes.health()
+        self.volume_bytes = self.health.volume_bytes(settings.volume_bytes)
         copies, draining = nodes.copies, catalog.view.draining
         writable = [node for node in nodes.by_disk.values() if node.writable]
         self._copies = min(copies, len(writable))
@@ -213,7 +215,10 @@ class Volumes:
         """From now on, retire volumes whose nodes are not ones that a new volume would get."""
         await self._nodes.recheck()
         await self._nodes.await_names()
-        self._standard = Standard(self._catalog, self._nodes, self._settings)
+        if self._nodes.health() is self._standard.health:
+            self._standard = copy.copy(self._standard)  # which has judged no volume yet
+        else:
+            self._standard = Standard(self._catalog, self._nodes, self._settings)
 
     def retire_before(self, number: int) -> None:
         for volume in self._open:
