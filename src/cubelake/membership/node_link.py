@@ -151,6 +151,10 @@ class NodeLink(Link):
             self.source.name = addressee(self.name, vitals.serial)
             for peer in self._addressed:
                 peer.address_as(self.source.name)
+        elif self.up and self.vitals.incarnation != vitals.incarnation:
+            # It was opened anew between two heartbeats, so no lost connection has ended its calls.
+            for peer in self._addressed:
+                peer.close()
         if not (self.up and self.vitals and self.vitals.incarnation == vitals.incarnation):
             self._shunned_until = 0.0
         self.vitals, self.refusal = vitals, None

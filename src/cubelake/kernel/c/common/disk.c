@@ -5,6 +5,7 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <pthread.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
 #ifdef __linux__
@@ -13,14 +14,11 @@
 #endif
 
 #define MOST_READS 256 /* of a turn */
+#define MOST_DISKS 256
 #define LONGEST_JOINED (1 << 20)
 #define TRANSFER_BYTES (4 << 20) /* as in flow/disk_queue.py */
 
 DiskTurns disk_turns;
-
-/* Consecutive fields share pages, and threads that bring in the same ones at once spin on a lock.
- */
-static pthread_mutex_t announcing_many = PTHREAD_MUTEX_INITIALIZER;
 
 bool is_in_memory(int fd) {
 #ifdef __linux__
@@ -122,17 +120,42 @@ static size_t join(const FileRange *ranges, size_t count, int64_t block, int64_t
     return joined;
 }
 
+#ifdef POSIX_FADV_WILLNEED
+/* Consecutive fields share pages, and threads that bring in the same ones at once spin on a lock.
+ * So they take turns, by a lock for each disk, since a hung one may keep its own. May give NULL. */
+static pthread_mutex_t *lock_to_announce(int fd) {
+    static struct {
+        dev_t device;
+        pthread_mutex_t lock;
+    } disks[MOST_DISKS];
+    static size_t known;
+    static pthread_mutex_t looking = PTHREAD_MUTEX_INITIALIZER;
+    struct stat file;
+    if (fstat(fd, &file)) return NULL;
+    pthread_mutex_lock(&looking);
+    size_t at = 0;
+    while (at < known && disks[at].device != file.st_dev) at++;
+    if (at == known && known < MOST_DISKS) {
+        disks[known++].device = file.st_dev;
+        pthread_mutex_init(&disks[at].lock, NULL);
+    }
+    pthread_mutex_unlock(&looking);
+    return at < MOST_DISKS ? &disks[at].lock : NULL;
+}
+#endif
+
 /* Takes a turn, and tells the disk of as many reads as that allows, so that they overlap. */
 static void *announce(const Joined *reads, size_t *count) {
     uint64_t bytes = 0;
     for (size_t i = 0; i < *count; i++) bytes += reads[i].stop - reads[i].start;
     void *turn = take_turn(count, bytes);
 #ifdef POSIX_FADV_WILLNEED
-    if (*count == MOST_READS) pthread_mutex_lock(&announcing_many);
+    pthread_mutex_t *lock = *count == MOST_READS ? lock_to_announce(reads->fd) : NULL;
+    if (lock) pthread_mutex_lock(lock);
     for (const Joined *one = reads; one < reads + *count; one++)
         if (one->stop > one->start)
             posix_fadvise(one->fd, one->start, one->stop - one->start, POSIX_FADV_WILLNEED);
-    if (*count == MOST_READS) pthread_mutex_unlock(&announcing_many);
+    if (lock) pthread_mutex_unlock(lock);
 #endif
     return turn;
 }
