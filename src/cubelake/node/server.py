@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import sys
 from pathlib import Path
 
 from cubelake.config import LakeConfig, NodeConfig, load_config
@@ -17,6 +18,7 @@ from cubelake.transport import Server
 from cubelake.transport.admission import Grant
 
 POLL = 0.01
+SWITCH_INTERVAL = 0.0005  # seconds. See journal/many-disks.md.
 UNLISTED = "its node started with a config that lacks it: deploy, and restart the node"
 
 
@@ -74,6 +76,8 @@ async def serve(config_path: Path, name: str, *, strict: bool = False) -> None:
     address = tls.listen_address(config, section)
     node = Node(config, section, strict)
     asyncio.get_running_loop().set_default_executor(ThreadsOfTheDisk())
+    # The loop takes the GIL back several times for each read, and waits this long for it each time.
+    sys.setswitchinterval(SWITCH_INTERVAL)
     gc.freeze()  # before any disk is open, since one that is replaced must be collected
     await node.open_disks()
     await node.server.start(address, section.port)
