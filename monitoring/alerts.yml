@@ -44,13 +44,25 @@ groups:
       action: Start it, or replace it. After `repair_after` its data is rebuilt elsewhere, if the site has a node to spare.
       runbook: docs/operations.md#replacing-a-node
       status: SILENT, STOPPED, PAUSED
+  - alert: CubelakeDiskSilent
+    expr: >-
+      max by (node, disk) (cubelake_node_up + cubelake_node_refused) == 0
+      and on (node) max by (node) (cubelake_node_up + cubelake_node_refused) > 0
+    for: 5m
+    labels:
+      severity: warning
+    annotations:
+      summary: The disk {{ $labels.disk }} is silent, though its node answers
+      action: Run `cubelake status`, which says why. Mount the disk, or replace it. The node needs no restart.
+      runbook: docs/operations.md#replacing-a-disk
+      status: SILENT
   - alert: CubelakeNodeRefused
-    expr: max by (node) (cubelake_node_refused) == 1
+    expr: max by (node, disk) (cubelake_node_refused) == 1
     for: 1m
     labels:
       severity: warning
     annotations:
-      summary: The disk of {{ $labels.node }} is another lake's, or a copy
+      summary: The disk of {{ or $labels.disk $labels.node }} is another lake's, or a copy
       action: Give the node its own disk back, or an empty one.
       runbook: docs/operations.md#disks
       status: REFUSED
@@ -65,12 +77,12 @@ groups:
       runbook: docs/sealing.md#repair
       status: LOST
   - alert: CubelakeFileSystemNotSafe
-    expr: max by (node) (cubelake_node_unfit_file_system) == 1
+    expr: max by (node, disk) (cubelake_node_unfit_file_system) == 1
     for: 1m
     labels:
       severity: critical
     annotations:
-      summary: The file system of {{ $labels.node }} may lose what it has synced
+      summary: The file system of {{ or $labels.disk $labels.node }} may lose what it has synced
       action: Move its data folder to a local disk.
       runbook: docs/operations.md#disks
       status: NOT SAFE
@@ -95,12 +107,12 @@ groups:
       runbook: docs/monitoring.md#status-and-health
       status: FAILING
   - alert: CubelakeCleanupStopped
-    expr: max by (node) (cubelake_node_held_volumes) > 0
+    expr: max by (node, disk) (cubelake_node_held_volumes) > 0
     for: 1m
     labels:
       severity: warning
     annotations:
-      summary: '{{ $labels.node }} has stopped an unusually large clean-up'
+      summary: '{{ or $labels.disk $labels.node }} has stopped an unusually large clean-up'
       action: Look at it with `cubelake cleanup` before you let it go on.
       runbook: docs/operations.md#what-is-deleted
       status: STOPPED

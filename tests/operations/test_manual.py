@@ -134,6 +134,9 @@ def test_the_manual(operator):
     operator.run("systemctl stop cubelake-kestrel-node-k4.example.org.service")
     operator.edit("k4.example.org", "k5.example.org")
     follow(new_machine)
+    folders = "/var/lib/cubelake/kestrel-node-k5.example.org, /var/lib/cubelake/second"
+    operator.edit("k5.example.org", f"{{host: k5.example.org, disks: [{folders}]}}")
+    follow("mkdir /var/lib/cubelake/second\n", *blocks("A machine with several disks"))
 
     follow(*blocks("Replacing a catalog member"))
     follow(*blocks("Losing the whole catalog"))

@@ -24,7 +24,7 @@ DASHBOARD = json.loads((ROOT / "monitoring/dashboard.json").read_text())
 @pytest.fixture(scope="module")
 def watched(make_module_cluster, tmp_path_factory):
     """A cluster, and a way to ask its Prometheus. Alerts fire at once, to spare the wait."""
-    cluster = make_module_cluster(gateways=2, nodes=4, catalog="etcd", tls=True)
+    cluster = make_module_cluster(gateways=2, nodes=4, disks=2, catalog="etcd", tls=True)
     lake, folder, port = cluster.connect(), tmp_path_factory.mktemp("prometheus"), reserve_port()
     rules = [rule | {"for": "0s"} for rule in GROUP["rules"]]
     (folder / "alerts.yml").write_text(yaml.safe_dump({"groups": [GROUP | {"rules": rules}]}))
@@ -113,6 +113,16 @@ def test_a_killed_process_raises_just_its_own_alerts_until_it_is_back(watched, p
     cluster.kill(f"kestrel-{process}")
     eventually(lambda: firing(ask) == alerts)
     cluster.start(f"kestrel-{process}")
+    eventually(lambda: not firing(ask))
+
+
+def test_one_silent_disk_raises_an_alert_that_names_it(watched, tmp_path):
+    cluster, _, ask = watched
+    folder = cluster.data(name := "kestrel-node-3-disk-2")
+    folder.rename(tmp_path / name)
+    eventually(lambda: firing(ask) == {("DiskSilent", "kestrel-node-3")})
+    assert ask(f'ALERTS{{disk="{name}"}}')
+    (tmp_path / name).rename(folder)
     eventually(lambda: not firing(ask))
 
 
