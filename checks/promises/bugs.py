@@ -99,7 +99,7 @@ def keep_the_old_run() -> None:
 
 def keep_withdrawn_steps() -> None:
     """A withdrawal is confirmed, and changes nothing."""
-    obeying.obey = lambda state, before, news, epoch: None
+    obeying.obey = lambda state, before, news, epoch: []
 
 
 def ignore_as_of() -> None:
