@@ -129,3 +129,13 @@ def test_a_change_that_was_given_up_never_follows_a_later_one(tmp_path, monkeypa
             assert writers_in(log) == ["two"]
 
     asyncio.run(main())
+
+
+def test_the_change_that_shares_an_entry_with_a_new_era_gets_its_own_outcome(tmp_path):
+    async def main():
+        log = LogReplicas(format=5)
+        for volume in 1, 2, 3:
+            async with gateway(tmp_path / "catalog", log) as restarted:
+                assert await restarted.propose(Open([], "one", 0)) == volume
+
+    asyncio.run(main())

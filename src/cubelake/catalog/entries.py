@@ -43,9 +43,10 @@ def join_entries(entries: Sequence[bytes]) -> bytes:
     if len(entries) == 1:
         return entries[0]
     parts = [_split(decompress(entry)) for entry in entries]
-    label = b"".join(head[RANDOM_BYTES:] for head, _ in parts)
+    labels = [head[RANDOM_BYTES:] for head, _ in parts]
+    assert all(labels), "later labels would point at the wrong records"
     records = [record for _, own in parts for record in own]
-    return _encode(label, records, max(entry[0] for entry in entries))
+    return _encode(b"".join(labels), records, max(entry[0] for entry in entries))
 
 
 def label_of(entry: bytes) -> bytes:

@@ -31,6 +31,11 @@ class Batch:
         return cls(origin, number, entry, state)
 
 
+def unowned_entry(records: Sequence[Record], version: int) -> bytes:
+    """For records that nobody waits for. The label counts them, so that batches can follow."""
+    return encode_entry(records, version, LABEL.pack(0, 0, len(records)))
+
+
 class Batches:
     """Makes this gateway's, and remembers each origin's last one that was applied here."""
 

@@ -19,7 +19,7 @@ import msgspec
 from cubelake.catalog import records
 from cubelake.catalog.entries import decode_entry, encode_entry, join_entries
 from cubelake.catalog.eras import Mark, new_era
-from cubelake.catalog.log.batches import SHARED_ENTRY_BYTES, Batch, Batches
+from cubelake.catalog.log.batches import SHARED_ENTRY_BYTES, Batch, Batches, unowned_entry
 from cubelake.catalog.log.belief import ReplicaStanding
 from cubelake.catalog.log.creating import CreationOrder
 from cubelake.catalog.log.lockout import Lockout
@@ -340,7 +340,7 @@ class Replica:
     async def _serve_batches(self) -> None:
         """Tries for the next index, with an entry of the batches that the log still lacks."""
         waiters, state = await self._unplaced.unanswered(), self.state
-        parts = [encode_entry(self._opening(), self.format)] if self._owes_era else []
+        parts = [unowned_entry(self._opening(), self.format)] if self._owes_era else []
         opens_era, chosen = bool(parts), list[Waiter[Batch, bool]]()
         for waiter in waiters:
             if self.batches.is_settled(batch := waiter.request):
