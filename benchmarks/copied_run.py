@@ -3,7 +3,7 @@
     python -m benchmarks.copied_run [--days 3000]
 
 Orca holds two runs that are alike, and Lynx a copy of one. Trials of the two take turns, with a new
-place and new dates for each request. The CPU is that of all the lake's processes and the client.
+place and new dates for each request. The CPU is that of the lake's processes, without the client.
 """
 
 import tempfile
@@ -42,7 +42,7 @@ def main(days: int, requests: int, rounds: int) -> None:
         lakes["lynx"].copy({"expver": "copy"}, "lynx", "1d")
         for site, lake in lakes.items():
             lake.seal(site=site)
-        processes = [psutil.Process(pid) for pid in [None, *map(cluster.pid, cluster.names())]]
+        processes = [psutil.Process(pid) for pid in map(cluster.pid, cluster.names())]
 
         def cpu_seconds() -> float:
             return sum(sum(one.cpu_times()[:2]) for one in processes)
