@@ -175,6 +175,8 @@ class Read(Call, kw_only=True):
     fields: list[tuple[Key, int]] = []  # with the digest of its values or its message
     gridspecs: list[str] = []  # with which an extraction labels them
     blanks: list[Key] = []  # null in CoverageJSON: a missing cell, or no field at all
+    unheard: list[str] = []
+    filled_in: list[str] = []
 
 
 class Collections(Call, kw_only=True):
@@ -287,6 +289,8 @@ class Fetch(Call, kw_only=True):
     marked_partial: bool = False
     missing: list[Missing] = []
     fields: list[tuple[Key, int]] = []  # as in a Read
+    unheard: list[str] = []
+    filled_in: list[str] = []
 
 
 class Told(msgspec.Struct, array_like=True):

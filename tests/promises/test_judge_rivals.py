@@ -6,7 +6,7 @@ import pytest
 from checks.promises import record as r
 from checks.promises.judge import History, Promise, judge
 from checks.promises.judge.oracle import Oracle
-from checks.promises.workload.fields import GRIDSPECS, make_field
+from checks.promises.workload.fields import GRIDSPECS, SHARED_KEYS, make_field
 from cubelake.errors import Missing
 
 BOX = {"type": "boundingbox", "points": [[-40, 10], [40, 200]]}
@@ -105,6 +105,18 @@ def test_another_site_counts_unless_it_may_have_been_silent(sites):
     assert sites.rules(FAULT, sites.read(30, 0)) == CHOSEN
     assert not sites.rules(FAULT, sites.read(30, 0, spells_every_key=True))
     assert not sites.rules(sites.read(30, 0, missing=silent))
+
+
+def test_keys_are_filled_in_only_if_they_and_the_silent_site_are_named(sites):
+    def read(unheard=("lynx",), filled_in=SHARED_KEYS):
+        return sites.read(30, 0, unheard=list(unheard), filled_in=list(filled_in))
+
+    unnamed = CHOSEN | {"keys are filled in unnamed, or for `all`"}
+    assert not sites.rules(FAULT, read())
+    assert sites.rules(read()) == sites.rules(FAULT, read(unheard=["kestrel"])) == CHOSEN
+    assert sites.rules(FAULT, read(filled_in=["time"])) == unnamed
+    (of_all := read()).selection.params = None
+    assert sites.rules(FAULT, of_all) == unnamed
 
 
 def test_only_a_fault_between_the_two_sites_silences_one(sites):

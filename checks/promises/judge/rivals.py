@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from checks.promises.judge.filling import went_without
 from checks.promises.judge.findings import Breach, Promise
 from checks.promises.judge.history import AFTERSHOCK, History, Step
 from checks.promises.record import Key, Read
@@ -39,8 +40,9 @@ def judge_choice(history: History, read: Read, key: Key, rival: Step) -> Iterato
     if site != history.step_of[key].stream.site:
         if any(m.reason == "unreachable" and site in str(m.site).split("/") for m in read.missing):
             return
-        # A request that spells out every key and got them all need not wait for a silent site.
-        if read.spells_every_key and _may_have_been_silent(history, read, site):
+        # An answer that names every key, and has them all, need not wait for a silent site.
+        is_named = read.spells_every_key or went_without(read, site)
+        if is_named and _may_have_been_silent(history, read, site):
             return
     yield Promise.NEVER_SILENT, "one of two fields that fit is chosen without a word", key
 

@@ -83,6 +83,7 @@ def _ask(clients: Clients, call: Fetch) -> Fetch:
             answer = lake.download(call.request, partial=True, as_of=call.as_of)
             call.fields = [(NO_KEY, record.digest(message)) for message in answer.messages()]
         call.marked_partial, call.missing = answer.partial, answer.missing
+        call.unheard, call.filled_in = answer.unheard, answer.filled_in
         call.snapshot = answer.snapshot
     return call
 

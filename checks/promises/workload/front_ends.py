@@ -123,6 +123,8 @@ def _retrieve(clients: Clients, dice: random.Random, selection: Selection) -> No
         coverages = json.loads(result)["coverages"]
         about = coverages[0]["mars:metadata"]
         call.marked_partial = about.get("partial") == "true"
+        if "filled_in" in about:
+            call.unheard, call.filled_in = (about[n].split(",") for n in ("unheard", "filled_in"))
         call.missing = msgspec.json.decode(about.get("missing", "[]"), type=list[Missing])
         _note_coverages(call, coverages)
         call.fields = sorted(set(call.fields))  # grids that share the cell repeat each other

@@ -112,10 +112,13 @@ def read(
             answer = lake.keys(asked, allow_partial)
             call.fields = [(key_of(key), 0) for key in answer]
         call.marked_partial, call.missing = answer.partial, answer.missing
+        if verb != "keys":
+            call.unheard, call.filled_in = answer.unheard, answer.filled_in
 
 
 def _note_json(call: Read, answer: dict[str, Any]) -> None:
     call.marked_partial = answer["partial"]
+    call.unheard, call.filled_in = answer["unheard"], answer["filled_in"]
     call.missing = msgspec.convert(answer["missing"], list[Missing])
     call.fields = [
         (key_of(series["key"] | {"date": when[:10]}), digest_values(np.array(values, float)))
@@ -153,7 +156,7 @@ def _any_selection(clients: Clients, dice: random.Random) -> Selection:
 
 
 def spell(selection: Selection, expver: str, dice: random.Random) -> dict[str, Any]:
-    """With every key, a request may be complete though a site is silent. So try both."""
+    """While a site is silent, keys that are left out must be filled in. So try both."""
     request: dict[str, Any] = dict(SHARED_KEYS) if dice.random() < 0.7 else {}
     request |= {
         "expver": expver,

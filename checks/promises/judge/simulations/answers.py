@@ -4,6 +4,7 @@ import itertools
 from collections import Counter
 from collections.abc import Iterator
 
+from checks.promises.judge.filling import went_without
 from checks.promises.judge.findings import Breach, Finding, Promise
 from checks.promises.judge.gaps import Gap, unlisted_holes
 from checks.promises.judge.history import AFTERSHOCK, History
@@ -121,6 +122,7 @@ class _Answer:
             return False
 
         spelt = fetch.days and fetch.params and "class" in fetch.request
+        spelt = spelt or went_without(fetch, site)
         named = any(gap.names_silent(site) for gap in self._gaps)
         sends = self._timeline.sends[restart.number]
         old, told = version.site, self._timeline.acknowledged(restart)
