@@ -60,6 +60,26 @@ class StreamVersions(msgspec.Struct, frozen=True, array_like=True, gc=False):
                     return Version(self.origins[origin], number + (sequence - first) * stride)
         raise LookupError(f"step {sequence} has no version")
 
+    def rows_between(
+        self, variable: int, low: int, high: int
+    ) -> list[tuple[int, Origin, int, int]]:
+        """The count, origin, first number and stride of each row, cut to these steps.
+
+        It gives none unless the rows of whole steps say it all.
+        """
+        firsts, rows = memoryview(self.of_steps).cast("i")[:: ONE_ROW.size // 4], []
+        begun = bisect.bisect_right(firsts, low)
+        for at in range(max(begun - 1, 0), bisect.bisect_right(firsts, high)):
+            first, count, origin, number, stride = ONE_ROW.unpack_from(
+                self.of_steps, at * ONE_ROW.size
+            )
+            start, stop = max(first, low), min(first + count, high + 1)
+            if start < stop:
+                number += (start - first) * stride
+                rows.append((stop - start, self.origins[origin], number, stride))
+        is_whole = sum(row[0] for row in rows) == high + 1 - low
+        return rows if is_whole and not any(self.groups_of(variable)) else []
+
     def groups_of(self, variable: int) -> list[bool]:
         """Equal for variables that have the same version in every step."""
         return [variable in variables for variables, _ in self.of_variables]

@@ -3,23 +3,23 @@
 See journal/reading-copies-once.md.
 """
 
+import functools
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 import xxhash
-from cachetools import LRUCache, cached
 
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.versions import StreamVersions
 from cubelake.catalog.view import View
 from cubelake.gateway.reading.calls import CopiedSeries, Nearer, TimeSpan
 from cubelake.gateway.reading.planning.plan import Plan
 from cubelake.model.arrays import Ints
-from cubelake.model.moments import Moments, ends_of
+from cubelake.model.moments import ROW, Moments, ends_of
 from cubelake.model.run_names import simulation_name
 from cubelake.model.slices import picked, rows_of, spans_of
 from cubelake.simulations.orders import code_of
+from cubelake.simulations.versions import Origin
 
 KEPT_BYTES = 16 << 20
 
@@ -52,23 +52,26 @@ def copied_in(view: View, plan: Plan, nearer: Nearer) -> Copied:
 
 def _versions(stream: Stream, variable: int, timeline: bytes) -> bytes:
     first, last = map(stream.first_from, ends_of(timeline))
-    of_variable = variable if any(stream.versions.groups_of(variable)) else None
-    versions = _by_sequence(stream.versions, of_variable, stream.last)
-    if sum(memoryview(timeline).cast("q")[::5]) == last + 1 - first:  # It has every step.
-        versions = versions[first : last + 1]
-    else:
-        between = stream.moments(np.arange(first, last + 1)).sortable()
-        versions = versions[first + between.searchsorted(Moments.unpack(timeline).sortable())]
-    return versions.pack() if versions.base.all() else b""  # Before format 5 there are none.
+    count = last + 1 - first
+    has_every_step = sum(memoryview(timeline).cast("q")[::5]) == count
+    if has_every_step and (rows := stream.versions.rows_between(variable, first, last)):
+        return b"".join(
+            ROW.pack(size, _code(origin), 0, *numbers) for size, origin, *numbers in rows
+        )
+    steps = np.arange(first, last + 1)
+    steps = steps[
+        stream.moments(steps).sortable().searchsorted(Moments.unpack(timeline).sortable())
+    ]
+    origins, numbers = np.zeros((2, len(steps)), np.int64)
+    for origin, sequences, own in stream.versions_of(variable, steps):
+        places = steps.searchsorted(sequences)
+        origins[places], numbers[places] = _code(origin), own
+    return Moments(origins, numbers).pack() if origins.all() else b""  # Format 4 has none.
 
 
-@cached(LRUCache(KEPT_BYTES, lambda versions: 2 * versions.base.nbytes))
-def _by_sequence(versions: StreamVersions, variable: int | None, last: int) -> Moments:
-    origins, numbers = np.zeros((2, last + 1), np.int64)
-    for origin, sequences, own in versions.of(variable, np.arange(last + 1)):
-        origins[sequences] = xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(origin)) >> 2 | 1
-        numbers[sequences] = own
-    return Moments(origins, numbers)
+@functools.lru_cache(4096)
+def _code(origin: Origin) -> int:
+    return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(origin)) >> 2 | 1
 
 
 def _rows_within(timeline: bytes, spans: tuple[TimeSpan, ...]) -> bytes | None:
