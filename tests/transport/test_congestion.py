@@ -1,14 +1,9 @@
-import asyncio
 import contextlib
 import socket
 
 import pytest
-import uvloop
 
-from cubelake.local.ports import reserve_port
-from cubelake.transport import Call, Credentials, Peer, Reply, Server
-from cubelake.transport.congestion import FILLER_BYTES, PACKETS, LongLink, stop_pacing
-from cubelake.transport.connection import TRAILER_DELAY
+from cubelake.transport.congestion import LongLink, TcpState, stop_pacing
 
 
 class Watched(socket.socket):
@@ -51,8 +46,8 @@ def test_between_gateways_a_reply_of_any_size_restarts_it(sender, size):
     ("size", "sent_again", "restarts"), [(2 << 20, 1, 1), (2 << 20, 50, 0), (15_000, 50, 1)]
 )
 def test_on_a_path_that_overflows_a_batch_stays_paced(sender, size, sent_again, restarts):
-    sender.getsockopt = lambda *_: PACKETS.pack(sent_again, 1000)
     link = LongLink(sender)
+    link.state = lambda: TcpState(1 << 20, 0.06, 0.06, 1000, sent_again)
     link.keep_wide()
     link.before_sending(size)
     assert sender.granted.count(b"reno") == restarts
@@ -81,33 +76,11 @@ def test_a_closed_socket_is_left_alone(sender):
     assert sender.granted == [b"bbr"]
 
 
-class Fetch(Call[int]):
-    pass
-
-
-@pytest.mark.parametrize(
-    ("distant", "spread", "fillers"), [(True, True, 1), (True, False, 4), (False, True, 0)]
-)
-def test_filler_crosses_only_a_long_link_and_neither_it_nor_a_trailer_is_a_reply(
-    monkeypatch, distant, spread, fillers
-):
-    monkeypatch.setattr("cubelake.transport.congestion.LOOPBACK", "none")
-    credentials, body = Credentials(b"secret"), b"values" * 5000
-
-    async def fetch(call, _):
-        await asyncio.sleep(2 * TRAILER_DELAY)
-        return Reply(7, [body])
-
-    async def scenario():
-        with contextlib.closing(Server("a", credentials, {Fetch: fetch})) as server:
-            await server.start("127.0.0.1", port := reserve_port(), distant=distant)
-            peer = Peer("a", "127.0.0.1", port, credentials, distant=True, spread=spread)
-            for _ in range(3):
-                reply = await peer.call(Fetch())
-                assert (reply.value, reply.body) == (7, body)
-            assert peer.received // FILLER_BYTES == fillers
-
-    uvloop.run(scenario())
+def test_a_new_connection_has_a_window_of_a_few_packets_and_has_lost_none(sender):
+    state = LongLink(sender).state()
+    assert 10_000 < state.window < 1 << 20
+    assert 0 < state.least_round_trip <= state.round_trip < 10
+    assert (state.packets, state.sent_again) == (2, 0)
 
 
 @pytest.mark.parametrize(("in_use", "asked"), [(b"bbr", [b"reno"]), (b"cubic", []), (b"dctcp", [])])

@@ -20,6 +20,9 @@ from cubelake.transport import Call, Credentials, Peer
 PARTNERS = 2
 # One lost packet stalls a connection for a round trip, so a long link gets several.
 DISTANT_LINES = 8
+# The TCP windows of those for batches. Each call takes the first idle one, so four carry a small
+# basin. Use widens all to the 4 MB that Linux allows, enough for a site's part of a full one.
+BATCH_WINDOWS = [2 << 20] * 4 + [1 << 20] * 12
 
 
 class Overdue(msgspec.Struct):
@@ -86,9 +89,11 @@ class GatewayLink(Link):
         peer = functools.partial(
             Peer, section.name, host, int(port), credentials, certified_as=section.host
         )
-        lines = DISTANT_LINES if distant else 1
-        self.small = peer(lines=lines, distant=distant, spread=True)
-        self.bulk = peer(lines=lines, distant=distant)
+        if distant:
+            self.small = peer(lines=DISTANT_LINES, distant=True, spread=True)
+            self.bulk = peer(lines=len(BATCH_WINDOWS), distant=True, windows=BATCH_WINDOWS)
+        else:
+            self.small, self.bulk = peer(), peer()
         super().__init__(peer(), [self.small, self.bulk], settings)
         self.address, self.identity = (section, route), identity_of(section)
         self.presence: Presence | None = None

@@ -20,7 +20,9 @@ class MessageKind(IntEnum):
     REPLY = 2
     PROBLEM = 3
     CANCEL = 4
-    FILLER = 5  # asks for, or is, bytes that only open the connection's window. Its head names it
+    # Bytes that only open a connection's window. A caller's asks for them: its call id is the
+    # bytes of the window that it wants, and its head names the connection.
+    FILLER = 5
     TRAILER = 6
     SPREAD = 7  # before a call: the names of connections over which its reply may come in parts
     PART = 8

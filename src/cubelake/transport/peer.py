@@ -115,7 +115,8 @@ class Asking(Connection):
 class Line:
     """A connection that is made when needed, and made again when lost."""
 
-    def __init__(self) -> None:
+    def __init__(self, window: int) -> None:
+        self.window = window
         self.connection: Asking | None = None
         self.dialling: asyncio.Task[Asking | None] | None = None
         self.calls = 0
@@ -194,8 +195,8 @@ class Member(Callee):
 class Peer(Callee):
     """A process, and the connections to it. Each call takes the least busy of `lines`.
 
-    `distant`: it is across a long link, where each line gets through slow start before its
-    first reply. With `spread`, short replies there come over several lines.
+    `distant`: it is across a long link, where each line's TCP window is kept open, that of the
+    first ones to at least `windows` bytes. With `spread`, short replies come over several lines.
     """
 
     def __init__(
@@ -209,12 +210,13 @@ class Peer(Callee):
         certified_as: str | None = None,
         distant: bool = False,
         spread: bool = False,
+        windows: Sequence[int] = (),
     ) -> None:
         self.host, self.port = host, port
         self._credentials = credentials
         self._certified_as = certified_as or host
         self._distant, self._spread = distant, spread
-        self._lines = [Line() for _ in range(lines)]
+        self._lines = [Line(windows[at] if at < len(windows) else 0) for at in range(lines)]
         self._destination = Destination(name, host, port, credentials, self._certified_as, distant)
         self.carriers = Carriers(self._destination)
         self._replaced: set[Asking] = set()  # worn connections that still have calls
@@ -319,7 +321,7 @@ class Peer(Callee):
         for one in (listening := [connection, *spread]):
             one.waiting[call_id] = awaited
 
-        def forget(reply: asyncio.Future[Reply[R]]) -> None:
+        def forget(reply: "asyncio.Future[Reply[R]]") -> None:
             note_seen(reply)
             line.calls -= 1
             if not awaited.is_answered:
@@ -377,9 +379,9 @@ class Peer(Callee):
         self.refused, self.distrust, self._session = False, None, session
         connection.send(MessageKind.GREETING, 0, self._credentials.greeting(self._destination.name))
         if self._distant:
-            if self._spread and connection.leaves_machine:
-                connection.name = runtime().random.randbytes(NAME_BYTES)
-            connection.send(MessageKind.FILLER, 0, connection.name)
+            name = runtime().random.randbytes(NAME_BYTES)
+            connection.name = name if self._spread and connection.leaves_machine else b""
+            connection.send(MessageKind.FILLER, line.window, name)
         if line.connection and line.connection.transport:
             self._replaced.add(line.connection)
             self._close_replaced()

@@ -18,9 +18,10 @@ from cubelake.transport.admission import (
 from cubelake.transport.bulk_server import Sorter
 from cubelake.transport.bundles import Bundle, HeldReplies, decode_bundle, is_bundled
 from cubelake.transport.call import Credentials
-from cubelake.transport.congestion import BURST_BYTES, FILLER_BYTES, LongLink
+from cubelake.transport.congestion import BURST_BYTES, LongLink
 from cubelake.transport.connection import Connection
 from cubelake.transport.encrypted import behind
+from cubelake.transport.filler import Filler
 from cubelake.transport.spreading import NAME_BYTES, PARTS, spread
 
 Handlers = dict[type, Handler]  # by the type of call
@@ -41,6 +42,7 @@ class Server:
         self.dispatcher = Dispatcher(name, admit_guest)
         self.connections: set[Connection] = set()
         self.named: dict[bytes, Answering] = {}
+        self.filler = Filler()
         self._credentials = credentials
         self._listener: asyncio.Server | None = None
         self._sorter: Sorter | None = None
@@ -82,6 +84,7 @@ class Server:
             self._listener.close()
         if self._sorter:
             self._sorter.close()
+        self.filler.close()
         for connection in list(self.connections):
             connection.abort()
 
@@ -132,8 +135,7 @@ class Answering(Connection):
             self._name = bytes(head)
             self._server.named[self._name] = self
             self._long_link.keep_wide()
-            size = FILLER_BYTES if self._name else 4 * FILLER_BYTES  # One for batches has no name.
-            self.send(MessageKind.FILLER, 0, b"", [bytes(size)])
+            self._server.filler.widen(self, self._long_link, wanted=call_id)
 
     def _admit(self, kind: int, greeting: memoryview) -> None:
         self._grant = self._server.dispatcher.admit(kind, greeting)
