@@ -15,7 +15,14 @@ from cubelake.bench.workload.oracle import Oracle
 from cubelake.catalog.state.tables import Volume
 from cubelake.catalog.state.whereabouts import Whereabouts
 from cubelake.config import Settings, SiteConfig
-from cubelake.gateway.reading.batches import BATCH_BYTES, Batch, Batches, GridRead, _fill_batches
+from cubelake.gateway.reading.batches import (
+    BATCH_BYTES,
+    MOST_GROWTH,
+    Batch,
+    Batches,
+    GridRead,
+    _fill_batches,
+)
 from cubelake.gateway.reading.by_stripe import ByStripe
 from cubelake.gateway.reading.calls import OpenResult, ReadBatch
 from cubelake.gateway.reading.site_reads import BATCH_TURNS, SiteReads, Snapshot
@@ -76,7 +83,7 @@ def test_no_stripe_is_shared_by_two_batches_that_one_could_hold(skipped, cells, 
     assert all(np.array_equal(own.addresses(), fields[own.row]) for own in taken)
     stripes = [stripe for own in taken for stripe in {volumes[n].sealed_in for n in own.volume}]
     assert len(stripes) == len(set(stripes))
-    assert max(map(len, taken)) * read.sent_bytes <= 1.25 * BATCH_BYTES
+    assert max(map(len, taken)) * read.sent_bytes <= 1.25 * MOST_GROWTH * BATCH_BYTES
 
 
 def test_each_batch_of_a_short_answer_calls_few_nodes():

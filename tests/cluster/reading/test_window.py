@@ -1,6 +1,6 @@
 import pytest
 
-from cubelake.gateway.coordinator.window import HALF_LIFE, WIDEST_WINDOW, LinkWindow
+from cubelake.gateway.coordinator.window import HALF_LIFE, USUAL_WINDOW, WIDEST_WINDOW, LinkWindow
 from cubelake.runtime import Runtime
 
 
@@ -15,10 +15,10 @@ def clock(monkeypatch):
     return clock
 
 
-def after(seconds, batches):
+def after(seconds, batches, is_short=True):
     one = LinkWindow()
     for _ in range(batches):
-        one.note_short_answer(seconds)
+        one.note(seconds, is_short=is_short)
     return one
 
 
@@ -28,11 +28,19 @@ def test_long_answers_give_way_by_how_slow_short_ones_are(clock):
 
 
 def test_one_slow_answer_narrows_nothing(clock):
-    assert after(1.0, 4).width() == WIDEST_WINDOW
+    assert after(1.0, 4).width() >= USUAL_WINDOW
 
 
 def test_the_window_opens_again_once_no_short_answer_suffers(clock):
     narrowed = after(1.5, 50)
     assert narrowed.width() == 1
     clock.now += 2 * HALF_LIFE
-    assert narrowed.width() == WIDEST_WINDOW
+    assert narrowed.width() == USUAL_WINDOW
+
+
+def test_a_long_answer_on_a_slow_path_has_the_usual_window_until_batches_are_quick_again(clock):
+    window = after(5.0, 50, is_short=False)
+    assert window.width() == USUAL_WINDOW
+    for _ in range(WIDEST_WINDOW):
+        window.note(0.2, is_short=False)
+    assert window.width() == WIDEST_WINDOW

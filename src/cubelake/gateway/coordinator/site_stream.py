@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Protocol
@@ -12,8 +11,10 @@ from cubelake.errors import NodesSilent, PeerBug, Unavailable
 from cubelake.flow.effort import Size
 from cubelake.flow.tasks import abandon
 from cubelake.gateway.coordinator.admission import Admission, Client, Quota
-from cubelake.gateway.coordinator.window import WIDEST_WINDOW, LinkWindow
+from cubelake.gateway.coordinator.read_ahead import ReadAhead
+from cubelake.gateway.coordinator.window import USUAL_WINDOW, WIDEST_WINDOW, LinkWindow
 from cubelake.gateway.other_sites.routes import Route, Routes
+from cubelake.gateway.reading.batches import BATCH_BYTES
 from cubelake.gateway.reading.calls import (
     FIRST_WINDOW,
     Guess,
@@ -45,7 +46,6 @@ from cubelake.transport import Reply
 STALL = 0.5  # a client that takes nothing for this long loses what was read ahead for it
 WHOLE_FIELD = 30.0  # seconds that one may take to gather. Heartbeats find a hung gateway sooner
 HOLD_AGAIN = 0.5  # seconds between tries to reach a snapshot after a cut
-MOST_AHEAD_BYTES = 32 << 20
 Drawn = Reply[int | ShortBatch]
 
 
@@ -78,6 +78,11 @@ class SiteOrder:
     may_fill_in: bool = False  # Its client shows which keys were, while a site is silent.
 
     @property
+    def is_plain(self) -> bool:
+        """Whether its answer is tiles. Each names its rows, so they may come in any order."""
+        return self.want == "values" and not self.request.reduce
+
+    @property
     def may_be_large(self) -> bool:
         feature = self.request.feature
         area = feature is not None and not geometry.is_points(feature)
@@ -104,18 +109,16 @@ class SiteStream:
         self._is_withdrawn = False
         self._route = route
         self._order = order
-        self._read_ahead = read_ahead  # for every batch in flight but the first
         self._window = window
         self._began = runtime().monotonic()
         self._short = False
-        self._widest = WIDEST_WINDOW
+        self._widest, self._weight = USUAL_WINDOW, 1  # A large batch counts as several.
         self._cells: dict[str, Buffer] = {}  # by grid, encoded
         self._ticket = runtime().random_name(8)
         self._announced = False
-        self._sent = 0
         self._count = 0  # of batches
         self._inputs = order.guess.inputs if order.guess else None
-        self._batches: deque[asyncio.Task[Drawn]] = deque()
+        self._ahead = ReadAhead[Drawn](read_ahead, order.analyst, in_order=not order.is_plain)
         self._hold: list[asyncio.Task[None]] = []
         self._opened: Reply[Opened]
         self.site_result: SiteResult
@@ -142,11 +145,13 @@ class SiteStream:
             stream = cls(route, order, admission.read_ahead, admission.windows[name])
             streams.append(stream)
             if eager and not order.request.reduce:
-                stream._ask_ahead(FIRST_WINDOW)
+                stream._ask_first(FIRST_WINDOW)
             elif eager and order.guess:
-                stream._ask_ahead(min(FIRST_WINDOW, order.guess.batches.get(name, 0)))
+                stream._ask_first(order.guess.batches.get(name, 0))
             await stream._open([*tolerated, order.size])
             await stream._fetch_cells(cells)
+            if eager and order.is_plain:  # A near site reads on while the far ones answer.
+                stream._ahead.ask(stream._draw, stream._width(), stream._count)
             return stream
 
         winner = None
@@ -181,13 +186,13 @@ class SiteStream:
             and self.site_result.site != self._route.routes.here
         ):
             self.start_round(inputs, self._count)
-            self._ask_ahead(FIRST_WINDOW)
+            self._ask_first(FIRST_WINDOW)
 
     def start_round(self, inputs: ReductionInputs, batches: int) -> None:
         """Before each `relay` of a reduction."""
-        if self._sent or inputs != self._inputs:
-            self._forget_batches()
-        self._inputs, self._count, self._sent = inputs, batches, 0
+        if self._ahead.sent or inputs != self._inputs:
+            self._ahead.restart()
+        self._inputs, self._count = inputs, batches
 
     def announce(self, outlet: Outlet) -> None:
         """Sends the SiteResult ahead of `relay`."""
@@ -205,8 +210,9 @@ class SiteStream:
         if self._is_withdrawn:
             return
         outlet.write(self.first_frames())
-        window, retried = WIDEST_WINDOW, None
-        while self._sent < self._count:
+        ahead, window, retried = self._ahead, WIDEST_WINDOW, None
+        ahead.forget(self._count)
+        while ahead.sent < self._count:
             if self._is_withdrawn:
                 return
             if outlet.full:
@@ -215,33 +221,31 @@ class SiteStream:
                         await outlet.drain()
                 except TimeoutError:
                     if outlet.idle_for:  # Else it is this gateway that is busy.
-                        self._forget_batches()
+                        ahead.forget()
                         window = 1
                         await outlet.drain()
                 continue
-            width = FIRST_WINDOW if self._short else self._window.width()
-            self._ask_ahead(min(window, width, self._widest, self._count - self._sent))
-            if not self._batches[0].done():
+            ahead.ask(self._draw, min(window, self._width()), self._count)
+            if (number := ahead.ready()) is None:
                 age = runtime().monotonic() - self._began
-                await self._route.wait_for(self._batches[0], age if may_restart else math.inf)
+                await self._route.wait_for(ahead.arrival(), age if may_restart else math.inf)
                 window = min(window + 1, WIDEST_WINDOW)
                 continue
             try:
-                batch = self._take_first().result()
+                batch = ahead.take(number)
             except (NodesSilent, PeerBug):
                 raise
             except Unavailable:
-                self._forget_batches()
-                if retried == self._sent or not await self._is_still_held():
+                ahead.forget()
+                if retried == ahead.sent or not await self._is_still_held():
                     raise
-                retried = self._sent
+                retried = ahead.sent
                 continue
             read = batch.value
             if isinstance(read, ShortBatch):
                 self.gaps += read.gaps
                 read = read.read_bytes
             outlet.write(self._counted(read, list(batch.buffers)))
-            self._sent += 1
             del batch
         self.is_sent = True
         if not self._inputs:  # A reduction may need another round.
@@ -253,7 +257,7 @@ class SiteStream:
         self.close()
 
     def close(self) -> None:
-        self._forget_batches()
+        self._ahead.forget()
         abandon(self._hold)
 
     async def _open(self, tolerated: list[str]) -> None:
@@ -274,11 +278,11 @@ class SiteStream:
         self.site_result = unpack(self.opened.site_result)
         self.gaps += self.opened.gaps
         self._count = self.opened.batches
-        plain = order.want == "values" and not order.request.reduce
-        self._short = plain and self._count <= FIRST_WINDOW and order.size == "small"
-        if plain and self._count:  # A batch has at least one row, however wide that is.
-            fitting = MOST_AHEAD_BYTES * self._count // max(1, self.opened.cost.answer_bytes)
-            self._widest = min(max(1, fitting), WIDEST_WINDOW)
+        if order.is_plain and self._count:
+            self._weight = max(1, round(self.opened.cost.answer_bytes / self._count / BATCH_BYTES))
+            self._short = self._count <= FIRST_WINDOW and order.size == "small"
+            if self.site_result.site != self._route.routes.here:
+                self._widest = WIDEST_WINDOW
         if self.opened.batches:
             self._hold.append(asyncio.create_task(self._keep_holding()))
         else:
@@ -315,30 +319,25 @@ class SiteStream:
         self._cells = {}
         return frame
 
-    def _ask_ahead(self, window: int) -> None:
-        while len(self._batches) < window and (
-            not self._batches or self._read_ahead.take(self._order.analyst)
-        ):
-            place = self._ticket, self._sent + len(self._batches)
-            call = ReduceBatch(*place, self._inputs) if self._inputs else ReadBatch(*place)
-            self._batches.append(asyncio.create_task(self._draw(call)))
+    def _ask_first(self, count: int) -> None:
+        self._ahead.ask(self._draw, FIRST_WINDOW, count)
 
-    async def _draw(self, call: ReadBatch | ReduceBatch) -> Drawn:
+    def _width(self) -> int:
+        width = max(1, min(self._window.width(), self._widest) // self._weight)
+        return FIRST_WINDOW if self._short else width
+
+    def _draw(self, number: int) -> asyncio.Task[Drawn]:
+        place = self._ticket, number
+        call = ReduceBatch(*place, self._inputs) if self._inputs else ReadBatch(*place)
+        return asyncio.create_task(self._timed(call))
+
+    async def _timed(self, call: ReadBatch | ReduceBatch) -> Drawn:
         began = runtime().monotonic()
         batch = await self._route.call(call, bulk=True)
-        if self._short and batch.body:
+        if self._order.is_plain and batch.body:
             at_disks = batch.value.disk_seconds if isinstance(batch.value, ShortBatch) else 0.0
-            self._window.note_short_answer(runtime().monotonic() - began - at_disks)
+            self._window.note(runtime().monotonic() - began - at_disks, is_short=self._short)
         return batch
-
-    def _take_first(self) -> asyncio.Task[Drawn]:
-        if len(self._batches) > 1:
-            self._read_ahead.give_back(self._order.analyst)
-        return self._batches.popleft()
-
-    def _forget_batches(self) -> None:
-        while self._batches:
-            abandon([self._take_first()])
 
     def _counted(self, read_bytes: int, frames: list[Buffer]) -> list[Buffer]:
         self.read_bytes += read_bytes

@@ -1,7 +1,7 @@
 """Decides how each grid of a plan is read, what that costs, and which rows travel together."""
 
 import logging
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from typing import TypeVar
 
 import msgspec
@@ -47,6 +47,7 @@ from cubelake.transport import Reply
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 BATCH_BYTES = 2 << 20
+MOST_GROWTH = 2  # of a batch of values, which saves calls and round trips
 # Sealed messages are gathered from every piece of their grid, at one price for many neighbours.
 SEALED_BATCH_BYTES = 8 << 20
 # About the seconds that a node takes, through its byte index.
@@ -218,7 +219,7 @@ class Batcher:
             site_result.reach[grid.name] = Reach(read.values, read.seconds)
         elif (size := site_result.rows[grid.name] * read.sent_bytes) > BATCH_BYTES:
             located = Located(self._catalog.view, slices := plan.slices[grid.name])
-            is_short = size <= FIRST_WINDOW * BATCH_BYTES
+            is_short = size <= FIRST_WINDOW * MOST_GROWTH * BATCH_BYTES
             readers = likely_readers(located, read.call) if is_short else None
             read = replace(read, by_stripe=ByStripe(slices, located.slices, readers))
         return read
@@ -324,20 +325,25 @@ def check_work(values: int, settings: Settings) -> None:
         raise TooLarge(f"the request reads over {settings.most_values:,} values at one site")
 
 
-def _fill_batches(grids: Iterable[tuple[str, int, GridRead]]) -> list[list[RowRange]]:
-    """From each grid's name, rows and read. One passes the size only for a row or a stripe."""
+def _fill_batches(grids: list[tuple[str, int, GridRead]]) -> list[list[RowRange]]:
+    """From each grid's name, rows and read. One passes its size only for a row or a stripe.
+
+    Batches of values grow so that the first window has them all, if it can.
+    """
     batches: list[list[RowRange]] = []
-    room = 0
+    room, left = 0, sum(rows * read.sent_bytes for _, rows, read in grids if read.values)
     for name, rows, read in grids:
         start, row_bytes = 0, read.sent_bytes
         while start < rows:
             if room < row_bytes:
+                share = left // max(1, FIRST_WINDOW - len(batches))
+                grown = min(share, MOST_GROWTH * BATCH_BYTES)
+                room = max(BATCH_BYTES, grown, read.batch_bytes, row_bytes)
                 batches.append([])
-                room = max(BATCH_BYTES, read.batch_bytes, row_bytes)
             stop = min(rows, start + room // row_bytes)
             room -= (stop - start) * row_bytes
             if stop < rows and read.by_stripe:
                 stop = read.by_stripe.near_edge(start, stop)
             batches[-1].append(RowRange(name, start, stop))
-            start = stop
+            start, left = stop, left - (stop - start) * row_bytes
     return batches
