@@ -55,7 +55,7 @@ def simulate(
     SqliteStore.is_remote = seed % 3 != 1  # Reads then ask sibling gateways, as they do with etcd.
     if seed % 2:  # The workload's fields are small. These runs send them as large ones go.
         deposits.SMALLEST = 1
-    vars(server).update(BURST_BYTES=SPREAD_BYTES, FILLER_BYTES=1)
+    vars(server).update(BURST_BYTES=SPREAD_BYTES)
     tempfile.tempdir = str(folder)
     logs, began = Logs(), world.now
     stripes = vary_sealing(began + seconds / 3 if seed % 4 == 3 else began)
