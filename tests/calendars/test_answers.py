@@ -14,6 +14,7 @@ from cubelake.grib import FieldWriter
 from tests import gribs
 from tests.calendars.runs import CALENDARS, CELL, GRID, POINT, drawn, fields, texts
 from tests.frontends.conftest import Http
+from tests.lake import Simulation
 
 RUNS = {calendar: drawn(calendar, seed=seed) for seed, calendar in enumerate(CALENDARS)}
 each_calendar = pytest.mark.parametrize("calendar", CALENDARS)
@@ -177,10 +178,11 @@ def test_the_shell_and_the_listing_show_a_calendars_dates(lake, shared_cluster, 
 
 def test_an_older_client_gets_no_date_of_a_calendar(lake, monkeypatch):
     monkeypatch.setattr("cubelake.client.net.exchange.CALENDARS_HEADER", "Unknown")
+    lake.ingest(Simulation().steps([0]), "lynx")
+    Simulation().check_readable(lake, [0])
     for reduce in None, "monthly-mean":
-        assert len(lake.extract(ask("proleptic_gregorian"), reduce=reduce))
         with pytest.raises(BadRequest, match="calendar noleap, and this client is too old"):
-            lake.extract(ask("noleap/proleptic_gregorian"), reduce=reduce)
+            lake.extract(ask("noleap"), reduce=reduce)
     with pytest.raises(BadRequest, match="too old"):
         lake.keys({"model": "julian", "site": "orca"})
     assert all(one.dated != bool(one.calendar) for one in lake.simulations().simulations)

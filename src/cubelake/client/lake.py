@@ -28,6 +28,7 @@ from cubelake.client.read.subscription import Interest, Subscription
 from cubelake.client.result import Result
 from cubelake.client.results.regions import SentQuery
 from cubelake.client.write.affinity import Affinity
+from cubelake.client.write.arrays import Arrays
 from cubelake.client.write.copying import copy, release
 from cubelake.client.write.options import (
     Expiry,
@@ -280,7 +281,7 @@ class Lake:
         schedule: Any = None,
         progress: Progress | bool | None = None,
     ) -> Receipt:
-        """Save files, folders or bytes, or an iterable of them. Returns once all are saved.
+        """Save GRIB, NetCDF or Zarr: files, folders, bytes or Datasets, or an iterable of them.
 
         `grid` is a grid file, as for `add_grid`. It replaces another only once all are saved.
         A higher `attempt` replaces the whole steps that it brings, and `replace` corrects only
@@ -290,19 +291,30 @@ class Lake:
         Only the members of a `project` see it, until it is published.
         """
         from cubelake.client.write.ingest import ingest
-        from cubelake.client.write.sources import rereadable
+        from cubelake.client.write.sources import flatten, holds_arrays, rereadable
 
         if supersede:
             raise BadRequest(NO_SUPERSEDE)
-        replacement = None
-        if grid is not None and not dry_run:
-            paths_or_bytes = rereadable(paths_or_bytes)
+        site, grid = self._gateways.site_named(site), Path(grid).expanduser() if grid else None
+        arrays = Arrays(self, site, as_texts(set), grid)
+        sources = rereadable(paths_or_bytes) if grid else flatten(paths_or_bytes)
+        in_grib = [one for one in sources if not holds_arrays(one)] if grid else []
+        is_other_grid = False
+
+        def save_grids(replace: bool) -> None:
+            if grid and in_grib:
+                self.add_grid(grid, in_grib, site, replace=replace)
+            arrays.save_grid_files(replace=replace)
+
+        def once_read() -> None:
+            nonlocal is_other_grid
             try:
-                self.add_grid(grid, paths_or_bytes, site)
+                if not dry_run:
+                    save_grids(replace=False)
             except Conflict:
-                if not replace_grid:
+                if not (is_other_grid := replace_grid):
                     raise
-                replacement = grid
+
         options = WriteOptions(
             site=self._gateways.site_named(site),
             stream=stream,
@@ -317,9 +329,10 @@ class Lake:
             dry_run=dry_run,
         )
         with reporting(progress, "ingesting") as report:
-            receipt = ingest(self._gateways, options, paths_or_bytes, report)
-        if replacement is not None:
-            self.add_grid(replacement, paths_or_bytes, site, replace=True)
+            receipt = ingest(self._gateways, options, arrays.as_grib(sources), report, once_read)
+        if is_other_grid:
+            save_grids(replace=True)
+        receipt.skipped = arrays.skipped
         return receipt
 
     @naming_extras()
@@ -369,7 +382,8 @@ class Lake:
             turn = zlib.crc32((stream or "").encode()) + (part or 0)
         else:  # only the gateway will know the stream's name
             turn = self._own_turn
-        return Step(self._gateways, site, path, self._affinity(site, turn))
+        arrays = Arrays(self, site, options.overrides)
+        return Step(self._gateways, site, path, self._affinity(site, turn), arrays)
 
     def restart(
         self,

@@ -4,26 +4,59 @@ from collections.abc import Mapping
 from datetime import UTC
 from functools import lru_cache
 from struct import pack
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import ArrayLike, NDArray
 
 from cubelake.errors import BadRequest
 from cubelake.grib.codes import library, new_message
 from cubelake.grib.messages.sections import NO_BITMAP, join_grib2, only_field, unsigned
 from cubelake.grib.naming.stated import MARK, NO_CENTRE, REFERENCE_TIME, Statement
-from cubelake.model.calendars import BY_NAME, CALENDAR_KEY, DAY, add_months, months_of
-from cubelake.query.parse.spelling import timespan_text
+from cubelake.model.arrays import Ints
+from cubelake.model.calendars import (
+    BY_NAME,
+    CALENDAR_KEY,
+    DAY,
+    add_months,
+    date_of,
+    month_starts,
+    months_of,
+)
+from cubelake.model.dating import END, MIDDLE
+from cubelake.model.field import TIME_OFFSET_KEY
+from cubelake.query.parse.spelling import LONGEST_STEP, timespan_text
 
 Time = Any  # a datetime, a cftime.datetime or a numpy.datetime64
 
 _INDICATOR = b"GRIB\xff\xff\xff\x02"
-# Template 4.0 at step 0, with its parameter, process and level coded as missing.
-_PRODUCT = bytes(4) + b"\xff" * 8 + b"\x01" + bytes(4) + b"\xff" * 12
 _IEEE = 4
-_NO_TIME = 1970, 1, 1, 0, 0, 0
+_HOURS, _SECONDS = 1, 13  # GRIB's units of time
+
+
+class When(NamedTuple):
+    start: int | None = None  # None for a constant
+    timespan: str = ""  # of a period
+    timeoffset: str = ""  # where in the period its writer dates it, unless that is its start
+    step: int | None = None  # of a forecast, in seconds
+
+
+def periods_between(starts: Ints, ends: Ints, stamps: Ints) -> list[When]:
+    """A period from the first of a month to the first of another counts in months."""
+    if (ends <= starts).any():
+        raise BadRequest("a period does not end after it starts")
+    months = months_of(ends // DAY) - months_of(starts // DAY)
+    months *= (starts - month_starts(starts) < DAY) & (add_months(starts, months) == ends)
+    lengths = [
+        timespan_text(seconds) if not count else f"{count}mo" if count % 12 else f"{count // 12}y"
+        for count, seconds in zip(months.tolist(), (ends - starts).tolist(), strict=True)
+    ]
+    places = {"": starts, MIDDLE: (starts + ends) // 2, END: ends}
+    shared = [name for name, times in places.items() if (times == stamps).all()][:1] * len(starts)
+    offsets = shared or [timespan_text(own) * bool(own) for own in (stamps - starts).tolist()]
+    return list(map(When, starts.tolist(), lengths, offsets))
 
 
 class FieldWriter:
@@ -50,37 +83,41 @@ class FieldWriter:
         self._statement = Statement(name, given, long_name, units, standard_name, cell_methods)
         self._calendar = self._statement.overridden(()).calendar
         self._grid = _grid_section(tuple(grid.items()))
-        self._statements: dict[str | None, bytes] = {}  # section 2, by the length of the period
+        self._statements: dict[object, bytes] = {}  # section 2, for each kind of time
 
     def field(self, values: ArrayLike, time: Time | None, end: Time | None = None) -> bytes:
         """`values` are in the grid's order, and NaN or masked where a cell has none.
 
         A mean or the like covers the period from `time` to `end`. A constant has no `time`.
         """
-        start = _NO_TIME if time is None else self._parts(time)
-        timespan = "" if end is None else self._timespan(start, self._parts(end))
-        self._seconds(start)
-        identification = NO_CENTRE + bytes([0, 0, 4, 0, 1]) + REFERENCE_TIME.pack(*start)
+        start = None if time is None else self._seconds(time)
+        if start is None or end is None:
+            return self.field_at(values, When(start))
+        starts, ends = np.array([[start], [self._seconds(end)]])
+        return self.field_at(values, periods_between(starts, ends, starts)[0])
+
+    def field_at(self, values: ArrayLike, when: When) -> bytes:
+        day, time = divmod(when.start or 0, DAY)
+        start = REFERENCE_TIME.pack(*date_of(day), time // 3600, time // 60 % 60, time % 60)
         return join_grib2(
             _INDICATOR,
-            _section(1, identification + b"\xff\xff"),
-            self._stated(None if time is None else timespan),
+            _section(1, NO_CENTRE + bytes([0, 0, 4, 0, 1]) + start + b"\xff\xff"),
+            self._stated(when),
             self._grid,
-            _section(4, _PRODUCT),
+            _product(when.step or 0),
             *_packed(self._cells(values)),
         )
 
-    def _stated(self, timespan: str | None) -> bytes:
-        """`timespan` is empty for an instant, and None for a constant."""
-        if timespan not in self._statements:
-            keys = self._statement.keys | ({"timespan": timespan} if timespan else {})
-            own = msgspec.structs.replace(self._statement, keys=keys, is_constant=timespan is None)
-            self._statements[timespan] = _section(
-                2, MARK + msgspec.json.encode(own, order="sorted")
-            )
-        return self._statements[timespan]
+    def _stated(self, when: When) -> bytes:
+        kind = when.start is None, when.step is not None, when.timespan, when.timeoffset
+        if kind not in self._statements:
+            periods = {"timespan": when.timespan, TIME_OFFSET_KEY: when.timeoffset}
+            keys = self._statement.keys | {name: text for name, text in periods.items() if text}
+            own = replace(self._statement, keys=keys, is_constant=kind[0], is_forecast=kind[1])
+            self._statements[kind] = _section(2, MARK + msgspec.json.encode(own, order="sorted"))
+        return self._statements[kind]
 
-    def _parts(self, time: Time) -> tuple[int, ...]:
+    def _seconds(self, time: Time) -> int:
         if isinstance(time, np.datetime64):
             time = time.astype("M8[us]").item()
         if not hasattr(time, "microsecond") or time.microsecond:
@@ -88,28 +125,15 @@ class FieldWriter:
         if BY_NAME.get(getattr(time, "calendar", ""), self._calendar) != self._calendar:
             raise BadRequest(f"{time} is in the calendar {time.calendar}, and not {self._calendar}")
         time = time.astimezone(UTC) if time.tzinfo else time
-        return time.year, time.month, time.day, time.hour, time.minute, time.second
-
-    def _seconds(self, parts: tuple[int, ...]) -> int:
-        year, month, day, hour, minute, second = parts
         try:
-            return self._calendar.day(year, month, day) * DAY + hour * 3600 + minute * 60 + second
+            day = self._calendar.day(time.year, time.month, time.day)
         except ValueError as error:
             raise BadRequest(str(error)) from None
-
-    def _timespan(self, start: tuple[int, ...], end: tuple[int, ...]) -> str:
-        """A period from the first of a month to the first of another counts in months."""
-        bounds = np.array([self._seconds(start), self._seconds(end)])
-        if bounds[0] >= bounds[1]:
-            raise BadRequest(f"a period of {self._statement.name} does not end after it starts")
-        months = int(np.ptp(months_of(bounds // DAY))) if start[2] == 1 else 0
-        if months and add_months(bounds[:1], months)[0] == bounds[1]:
-            return f"{months}mo" if months % 12 else f"{months // 12}y"
-        return timespan_text(int(bounds[1] - bounds[0]))
+        return day * DAY + time.hour * 3600 + time.minute * 60 + time.second
 
     def _cells(self, values: ArrayLike) -> NDArray[np.floating]:
         """As float32 wherever that holds every value exactly, since it seals to far less."""
-        given: Any = np.ma.asanyarray(values).ravel()
+        given: Any = np.asanyarray(values).ravel()
         size = unsigned(self._grid[6:10])
         if given.dtype.kind not in "fiub" or given.size != size:
             raise BadRequest(
@@ -117,11 +141,20 @@ class FieldWriter:
                 f" {given.size:,} values of the type {given.dtype}"
             )
         if given.dtype.kind == "f" and given.dtype.itemsize <= 4:
-            return given.astype(np.float32, copy=False).filled(np.nan)
-        wide = given.astype(np.float64, copy=False).filled(np.nan)
+            return np.ma.filled(given.astype(np.float32, copy=False), np.nan)
+        wide = np.ma.filled(given.astype(np.float64, copy=False), np.nan)
         with np.errstate(over="ignore"):
             narrow = wide.astype(np.float32)
         return narrow if np.array_equal(narrow, wide, equal_nan=True) else wide
+
+
+@lru_cache(maxsize=1024)
+def _product(step: int) -> bytes:
+    """Template 4.0, with its parameter, process and level coded as missing."""
+    unit, amount = (_SECONDS, step) if step % 3600 else (_HOURS, step // 3600)
+    if not (0 <= amount < 2**31 and step <= LONGEST_STEP):
+        raise BadRequest(f"a forecast cannot have a step of {step:,} seconds")
+    return _section(4, bytes(4) + b"\xff" * 8 + pack(">BI", unit, amount) + b"\xff" * 12)
 
 
 def _packed(cells: NDArray[np.floating]) -> list[bytes]:

@@ -8,13 +8,15 @@ import numpy as np
 
 from cubelake.model.arrays import Ints
 from cubelake.model.calendars import CALENDAR_KEY, Calendar, add_months, month_starts
-from cubelake.model.field import ACROSS_RUNS, FROM_START, Variable, calendar_of_key
+from cubelake.model.field import ACROSS_RUNS, CELL_METHODS, FROM_START, Variable, calendar_of_key
 from cubelake.model.moments import DAY, Moments
 
 # GRIB's steps in months and years, as ecCodes counts them in the key `step`.
 STEP_MONTH, STEP_YEAR = 30 * DAY, 365 * DAY
 # MARS files these means under the first day of their month, whatever their messages' steps say.
 MONTHLY_STREAMS = frozenset({"moda", "mnth", "edmo", "edmm", "wamd", "wamo", "ewmo", "ewmm"})
+
+MIDDLE, END = "middle", "end"  # as values of `timeoffset`
 
 _DATED_BY_START = ("avgfc", "avgua", "avgia")  # GRIB1's means of N fields, as in ecCodes
 _CLIMATOLOGY_YEAR = 1972  # the first since 1970 with a 29 February
@@ -92,6 +94,7 @@ def dating_of(variable: Variable) -> Dating:
 
 @lru_cache(maxsize=4096)
 def _dating(axes: tuple[str, ...], step_type: str, *values: str | None) -> Dating:
+    step_type = step_type.partition(CELL_METHODS)[0]
     key = {name: value or "" for name, value in zip(_KEYS, values, strict=True)}
     day = _day(key["hdate"] or f"{_CLIMATOLOGY_YEAR}{key['climdate']}01"[:8], calendar_of_key(key))
     offset, has_step = _seconds(key["startoffset"]) or 0, "step" in axes
@@ -115,6 +118,18 @@ def _dating(axes: tuple[str, ...], step_type: str, *values: str | None) -> Datin
         end_offset=_seconds(key["endoffset"]) or 0,
         dated_by_start=not has_step or step_type.startswith(_DATED_BY_START),
     )
+
+
+def length_of(timespan: str) -> tuple[int | None, int]:
+    """In seconds, and in months if it follows the calendar."""
+    return _seconds(timespan), _amount(timespan, _MONTHS) or 0
+
+
+def stamps_in(starts: Ints, ends: Ints, timeoffset: str) -> Ints:
+    """The times that a CF file gave these periods."""
+    if timeoffset == MIDDLE:
+        return (starts + ends) // 2
+    return ends if timeoffset == END else starts + (_seconds(timeoffset) or 0)
 
 
 def _span_of_total(span: str, mars_class: str, stream: str) -> str:

@@ -11,7 +11,8 @@ from cubelake.model.moments import time_key
 
 # Keys that tell fields apart but may change along one series, so a request may
 # leave them out unless two of their values are stored for the same moment.
-SOFT_KEYS = ("gridspec", "timespan", "startoffset", "endoffset", "components")
+SOFT_KEYS = ("gridspec", "timespan", "startoffset", "endoffset", "components", "timeoffset")
+TIME_OFFSET_KEY = "timeoffset"  # where in a period a CF file has its time
 # Fields with this key hold a grid file. Only a request that gives the key sees them.
 GRID_FILE_KEY = "gridfile"
 GRID_STREAM_PREFIX = "grid-"  # and a gridspec name the stream of a grid file
@@ -19,6 +20,8 @@ GRID_STREAM_PREFIX = "grid-"  # and a gridspec name the stream of a grid file
 UNDATED_KEY, UNDATED_AXES = "undated", ()
 # Ends the `step_type` of a statistic over successive runs, whose period starts at its step.
 ACROSS_RUNS = "-across-runs"
+# In the `step_type` of a field that states its own names, this is followed by its `cell_methods`.
+CELL_METHODS = "; cf "
 FROM_START = "fs"  # the timespan of a period that starts at step 0
 
 Identity = tuple[tuple[tuple[str, str], ...], tuple[str, ...]]
@@ -42,6 +45,16 @@ class Variable(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_un
     @property
     def calendar(self) -> Calendar:
         return calendar_of_key(self.key)
+
+    @property
+    def own_step_type(self) -> str:
+        return self.step_type.partition(CELL_METHODS)[0]
+
+    @property
+    def cell_methods(self) -> str | None:
+        """None unless its names are those that its writer gave it by the CF conventions."""
+        _, is_stated, methods = self.step_type.partition(CELL_METHODS)
+        return methods if is_stated else None
 
     def with_shared_texts(self) -> "Variable":
         """An equal one that takes a third of the memory, among many."""
@@ -87,7 +100,6 @@ class FieldHeader(msgspec.Struct, frozen=True):
     stream: str  # the default stream name, from the simulation's keys
     grid: GridSpec
     packing: Packing
-    is_stated: bool = False  # Its message states its keys, and ecCodes' tables were not asked.
 
 
 def calendar_of_key(key: Mapping[str, str]) -> Calendar:

@@ -11,7 +11,7 @@ from functools import lru_cache
 from typing import Literal
 
 from cubelake.model.dating import Dating, dating_of
-from cubelake.model.field import ACROSS_RUNS, Variable
+from cubelake.model.field import ACROSS_RUNS, CELL_METHODS, Variable
 
 Statistic = Literal["instant", "total", "mean", "max", "min", "other"]
 Quantity = Literal["number", "direction", "category", "unknown"]
@@ -86,7 +86,7 @@ def units_times_seconds(units: str) -> str | None:
 @lru_cache(maxsize=4096)
 def _meaning(dating: Dating, step_type: str, name: str, units: str, *values: str | None) -> Meaning:
     key, name = dict(zip(_KEYS, values, strict=True)), name.lower()
-    step_type = step_type.removesuffix(ACROSS_RUNS)
+    step_type = step_type.partition(CELL_METHODS)[0].removesuffix(ACROSS_RUNS)
     statistic, quantity = _statistic(step_type, dating), _quantity(name, units.lower())
     if statistic == "max" and name.startswith("minimum "):
         statistic = "min"  # GRIB1 has one code for both extremes, which ecCodes calls `max`.

@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from datetime import datetime
 
 from cubelake.model.calendars import GREGORIAN
-from cubelake.model.field import Variable
+from cubelake.model.field import CELL_METHODS, Variable
 from cubelake.model.moments import EPOCH, time_key
 
 SIMULATION_KEYS = {
@@ -27,6 +27,10 @@ SIMULATION_KEYS = {
     "type": "{}",
     "expver": "{}",
 }
+# These tell runs apart only in fields that state their own keys, so no GRIB run is renamed.
+_OF_CF_RUNS = ("sub_experiment_id", "cordex_domain", "driving_model_id", "rcm_version_id")
+_OF_ALL_RUNS = tuple(SIMULATION_KEYS)
+SIMULATION_KEYS |= dict.fromkeys(_OF_CF_RUNS, "{}")
 _OPERATIONAL_CLASSES = ("od", "ai")
 ANALYSES = ("an", "4v", "ia", "oi", "3v", "ea", "cl", "ob")
 _UNSAFE = re.compile(r"[^A-Za-z0-9.-]+")
@@ -43,7 +47,8 @@ def is_operational_forecast(variable: Variable) -> bool:
 
 
 def simulation_keys(variable: Variable) -> dict[str, str]:
-    return {name: variable.key[name] for name in SIMULATION_KEYS if name in variable.key}
+    names = SIMULATION_KEYS if CELL_METHODS in variable.step_type else _OF_ALL_RUNS
+    return {name: variable.key[name] for name in names if name in variable.key}
 
 
 def run_name(simulation: str, base: int) -> str:
@@ -60,12 +65,14 @@ def base_in_name(name: str, simulation: str) -> int | None:
 
 
 def simulation_name(variable: Variable) -> str:
-    key = dict(variable.key)
+    key = simulation_keys(variable)
+    if "realization" in key and CELL_METHODS in variable.step_type:
+        key["realization"] = key["realization"].removeprefix("r")  # as in r1i1p1f1
     if key.get("domain") == "g":
         del key["domain"]
     if is_operational_forecast(variable) or ("dataset" in key and key.get("type") == "fc"):
         key.pop("type", None)  # a run's control and members share their steps
-    parts = (form.format(key[name]) for name, form in SIMULATION_KEYS.items() if name in key)
+    parts = (SIMULATION_KEYS[name].format(value) for name, value in key.items())
     return "_".join(_UNSAFE.sub("-", part) for part in parts)
 
 
@@ -82,6 +89,7 @@ def words_for(choices: Mapping[str, Sequence[str]]) -> list[set[str]]:
     """Returns, for each key that default names must show, the words that its values would give."""
     return [
         {_UNSAFE.sub("-", SIMULATION_KEYS[key].format(one)).lower() for one in values}
+        | {one for one in values if key == "realization" and one.startswith("r")}
         for key, values in choices.items()
         if values and key in SIMULATION_KEYS and key not in ("domain", "type")
     ]

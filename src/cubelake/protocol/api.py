@@ -119,6 +119,7 @@ class Receipt(msgspec.Struct):
     unasked: list[str] = []  # sites that did not answer, and may hide more once they hear of it
     access: dict[str, Access] = {}  # by stream
     opened: list[str] = []  # streams that a project's member began with no project, open to all
+    skipped: list[str] = []  # The client lists the variables of NetCDF or Zarr that it left out.
 
     def take(self, other: "Receipt") -> None:
         """Adds the steps of another part of the same call, and what it hid."""

@@ -52,7 +52,7 @@ OUTCOMES = {
 @click.option(
     "--grid",
     type=click.Path(exists=True, dir_okay=False),
-    help="The NetCDF or CSV grid file of fields on an unstructured grid.",
+    help="The NetCDF or CSV file with the coordinates or areas of an unstructured grid.",
 )
 @click.option("--replace-grid", is_flag=True, help="Use it in place of the one that the site has.")
 @click.option(
@@ -92,7 +92,7 @@ def ingest(
     schedule: str | None,
     as_json: bool,
 ) -> None:
-    """Save GRIB files or folders at a site.
+    """Save GRIB or NetCDF files, Zarr stores, or folders of them at a site.
 
     They may come in any order, and - is standard input. Running it again is safe.
     """
@@ -145,6 +145,7 @@ def describe_receipt(receipt: Receipt, dry_run: bool = False) -> str:
             lines[-1] += f"; {access_text(access)}"
     for name in dict.fromkeys(one.simulation for one in receipt.schedules):
         lines += [f"  {name}: {line}" for line in schedule_lines(receipt.schedules, name)]
+    lines += [f"  Not saved: {one}" for one in receipt.skipped]
     if receipt.attempt:
         lines[0] += f", as attempt {receipt.attempt}"
     lines += _describe_hidden(receipt, dry_run)

@@ -17,7 +17,7 @@ from cubelake.model.calendars import calendar_at
 # follows from one of the dimensions, as `activity` does from `experiment`, only labels it.
 PRINCIPAL_KEYS = ("model", "experiment", "realization", "number", "levelist")
 # These are told by the time axis, and are dimensions only where two fields would share a place.
-DATING_KEYS = ("startoffset", "endoffset", "hdate", "fcmonth", "climdate", "timespan")
+DATING_KEYS = ("startoffset", "endoffset", "hdate", "fcmonth", "climdate", "timeoffset", "timespan")
 
 
 @dataclass(frozen=True)

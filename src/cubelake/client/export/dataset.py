@@ -287,6 +287,9 @@ def _labels_of(series: Series) -> dict[str, str]:
         "cell_methods": cell_methods(series),
         "interpolation": series.interpolation or "",
     }
+    if about.cell_methods is not None:  # Its writer has spelled these for CF.
+        units = about.units.replace("**", "")
+        labels |= {"standard_name": about.standard_name, "units": units, "GRIB_units": ""}
     return {name: text for name, text in labels.items() if text}
 
 

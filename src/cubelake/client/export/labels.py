@@ -60,8 +60,8 @@ def _units(series: Series) -> str:
 def cell_methods(series: Series) -> str:
     """In CF's words, and in the order applied: the field's own, then each stage's."""
     own = METHODS.get(series.meaning.statistic)
-    applied = [f"time: {own}"] * bool(own) + (series.reduced.methods if series.reduced else [])
-    return " ".join(applied)
+    stored = series.variable.cell_methods or (own and f"time: {own}")
+    return " ".join(filter(None, [stored, *(series.reduced.methods if series.reduced else [])]))
 
 
 def is_forecast(series: Iterable[Series]) -> bool:

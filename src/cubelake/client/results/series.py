@@ -29,8 +29,8 @@ from cubelake.client.results.times import are_gregorian, as_cftime
 from cubelake.model.arrays import Floats, Ints
 from cubelake.model.caching import cached_property
 from cubelake.model.calendars import shift_to_gregorian
-from cubelake.model.dating import Dating
-from cubelake.model.field import Variable, key_text
+from cubelake.model.dating import Dating, stamps_in
+from cubelake.model.field import TIME_OFFSET_KEY, Variable, key_text
 from cubelake.model.meaning import Meaning, meaning_of
 from cubelake.model.measures import Measure, duration_words, may_change_units, measure_of
 from cubelake.model.moments import Moments
@@ -139,6 +139,9 @@ class Series:
     @property
     def seconds(self) -> Ints:
         """`times` as the lake counts them, which takes no object for each."""
+        offset = self.variable.key.get(TIME_OFFSET_KEY)
+        if offset and (periods := self._dating.periods(self.moments)):
+            return self.as_shown(stamps_in(*periods, offset))
         return self.as_shown(self._dating.valid_times(self.moments))
 
     def as_shown(self, times: Ints) -> Ints:
@@ -153,6 +156,8 @@ class Series:
         `moments` are the keys, which differ from this for hindcasts and calendar months.
         """
         moments, dating = self.moments, self._dating
+        if TIME_OFFSET_KEY in self.variable.key:
+            return Moments(self.seconds - moments.lead, moments.lead)
         if dating.is_plain:
             return Moments(self.as_shown(moments.base), moments.lead)
         starts = dating.run_starts(moments)

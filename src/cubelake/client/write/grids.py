@@ -1,6 +1,6 @@
 """Saves a grid file at a site, for the unstructured grids of some fields."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Protocol
 
@@ -9,7 +9,7 @@ from cubelake.client.inputs.gridfiles import read_grid_file
 from cubelake.errors import BadRequest, Conflict
 from cubelake.geometry import needs_coordinates
 from cubelake.grib.grids import gridfields
-from cubelake.model.arrays import Buffer
+from cubelake.model.arrays import Buffer, Floats
 
 
 class GridStore(Protocol):
@@ -34,18 +34,39 @@ def add_grid(
     if not fields:
         raise BadRequest(f"no field is on an unstructured grid, so none needs {path}")
     for name, messages in fields.items():
-        saved = lake.keys(gridfields.selector(name) | {"site": site})
-        version = max((int(key["step"]) for key in saved), default=0)
-        try:
-            _save(lake, site, name, messages, version)
-        except Conflict:
-            if not replace:
-                raise Conflict(
-                    f"{site} has another grid file for {name}; to use {path} for all its"
-                    " fields from now on, give --replace-grid"
-                ) from None
-            _save(lake, site, name, messages, version + 1)
+        _save_version(lake, site, name, messages, replace, str(path))
     return list(fields)
+
+
+def save_columns(
+    lake: GridStore,
+    site: str,
+    grid: Mapping[str, Any],
+    columns: Sequence[Floats],
+    replace: bool | None,
+) -> None:
+    """`grid` has the keys that a FieldWriter takes. With `replace` None, any saved file will do."""
+    like = grib.FieldWriter("like", grid, {}).field(columns[0], None)
+    name = grib.describe_stored(like).grid.name
+    if replace is None and any(lake.keys(gridfields.selector(name) | {"site": site})):
+        return
+    _save_version(lake, site, name, gridfields.to_fields(like, columns), bool(replace), "this one")
+
+
+def _save_version(
+    lake: GridStore, site: str, name: str, messages: list[bytes], replace: bool, file: str
+) -> None:
+    saved = lake.keys(gridfields.selector(name) | {"site": site})
+    version = max((int(key["step"]) for key in saved), default=0)
+    try:
+        _save(lake, site, name, messages, version)
+    except Conflict:
+        if not replace:
+            raise Conflict(
+                f"{site} has another grid file for {name}; to use {file} for all its"
+                " fields from now on, give --replace-grid"
+            ) from None
+        _save(lake, site, name, messages, version + 1)
 
 
 def _save(lake: GridStore, site: str, name: str, messages: list[bytes], version: int) -> None:

@@ -2,7 +2,7 @@
 
 import threading
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -25,8 +25,13 @@ Steps = dict[tuple[int, int], list[Kept]]  # fields by (base, lead)
 
 
 def ingest(
-    gateways: Endpoints, options: WriteOptions, sources: Any, progress: Progress | None
+    gateways: Endpoints,
+    options: WriteOptions,
+    sources: Any,
+    progress: Progress | None,
+    once_read: Callable[[], None] = lambda: None,
 ) -> Receipt:
+    """`once_read` is called when every source has been read, and nothing has been sent."""
     spool, target = Spool(), options.target("files")
     try:
         streams: dict[str, Steps] = {}
@@ -35,6 +40,7 @@ def ingest(
             steps.setdefault((base, lead), []).append(field)
         if not streams:
             raise BadGrib("nothing to ingest: no file or message was given")
+        once_read()
         return _Sending(gateways, options, target, streams, progress).run()
     finally:
         spool.close()

@@ -1,6 +1,7 @@
-"""Whatever `ingest` is given, as files and bytes."""
+"""Whatever `ingest` is given, as files, Zarr stores, bytes and xarray's objects."""
 
 import os
+import sys
 from collections.abc import Iterable, Iterator
 from functools import partial
 from pathlib import Path
@@ -10,12 +11,36 @@ from cubelake.errors import BadRequest
 from cubelake.grib.messages.bundles import is_a_note, is_hidden
 from cubelake.model.arrays import Buffer
 
+_NETCDF = (b"CDF\x01", b"CDF\x02", b"CDF\x05", b"\x89HDF")
+_ZARR = ("zarr.json", ".zgroup")
+
+
+def holds_arrays(source: Any) -> bool:
+    """Whether it is NetCDF, Zarr or an object of xarray. A pipe is not looked into."""
+    if not isinstance(source, Path):
+        return is_xarrays(source) or bytes(source[:4]) in _NETCDF
+    if not _is_readable(source):
+        return _is_zarr(source)
+    with _opened(source) as file:
+        return file.read(4) in _NETCDF
+
+
+def is_xarrays(source: Any) -> bool:
+    xarray = sys.modules.get("xarray")
+    return bool(xarray and isinstance(source, xarray.Dataset | xarray.DataArray))
+
+
+def _is_zarr(path: Path) -> bool:
+    return path.is_dir() and any((path / name).exists() for name in _ZARR)
+
 
 def rereadable(sources: Any) -> list[Path | Buffer]:
     """The same sources, with what can be read only once taken into memory."""
     try:
         return [
-            source.read_bytes() if isinstance(source, Path) and not source.is_file() else source
+            source.read_bytes()
+            if isinstance(source, Path) and not (source.is_file() or source.is_dir())
+            else source
             for source in flatten(sources)
         ]
     except OSError as error:
@@ -23,7 +48,7 @@ def rereadable(sources: Any) -> list[Path | Buffer]:
 
 
 def flatten(sources: Any) -> Iterator[Path | Buffer]:
-    if isinstance(sources, bytes | bytearray | memoryview):
+    if isinstance(sources, bytes | bytearray | memoryview) or is_xarrays(sources):
         yield sources
     elif isinstance(sources, str | os.PathLike):
         path = Path(sources).expanduser()
@@ -34,7 +59,7 @@ def flatten(sources: Any) -> Iterator[Path | Buffer]:
         for source in sources:
             yield from flatten(source)
     else:
-        raise BadRequest(f"ingest takes paths or GRIB bytes, not {type(sources).__name__}")
+        raise BadRequest(f"ingest takes paths, bytes or Datasets, not {type(sources).__name__}")
 
 
 def _binary(content: Any) -> bytes:
@@ -44,12 +69,17 @@ def _binary(content: Any) -> bytes:
 
 
 def _files_in(folder: Path) -> Iterator[Path]:
+    if _is_zarr(folder):
+        yield folder
+        return
     for path in sorted(folder.iterdir()):
         if is_hidden(path):
             continue
         if path.is_dir():
             yield from _files_in(path)
-        elif not (_is_readable(path) and is_a_note(path, partial(_opened, path))):
+        elif holds_arrays(path) or not (
+            _is_readable(path) and is_a_note(path, partial(_opened, path))
+        ):
             yield path
 
 

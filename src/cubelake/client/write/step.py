@@ -3,11 +3,14 @@
 import threading
 from collections.abc import Iterator
 from types import TracebackType
+from typing import Any
 
 from cubelake.client.net.connection import Endpoint
 from cubelake.client.net.exchange import Exchange
 from cubelake.client.net.gateways import Endpoints
 from cubelake.client.write.affinity import Affinity
+from cubelake.client.write.arrays import Arrays
+from cubelake.client.write.sources import is_xarrays
 from cubelake.client.write.spool import Kept, Spool, chunks
 from cubelake.client.write.upload import OutgoingUpload
 from cubelake.errors import BadGrib, BadRequest, CubelakeError, Unavailable
@@ -18,7 +21,10 @@ from cubelake.protocol.api import Receipt
 class Step:
     """One HTTP call, of which each `put` is a chunk. Only a clean exit ends its body."""
 
-    def __init__(self, gateways: Endpoints, site: str, target: str, affinity: Affinity) -> None:
+    def __init__(
+        self, gateways: Endpoints, site: str, target: str, affinity: Affinity, arrays: Arrays
+    ) -> None:
+        self._arrays = arrays
         self._gateways, self._site, self._target, self._affinity = gateways, site, target, affinity
         self._spool = Spool()
         self._kept: list[Kept] = []
@@ -32,15 +38,19 @@ class Step:
         self._open, self._upload = True, OutgoingUpload(self._gateways, self._site, self._target)
         return self
 
-    def put(self, message: Buffer) -> None:
-        """Send one or more whole GRIB messages."""
+    def put(self, message: Any) -> None:
+        """Send one or more whole GRIB messages, or a DataArray or Dataset of one time."""
         if not self._open:
             raise BadRequest("put() belongs inside `with lake.step(...) as step:`")
         if self._failure:
             raise self._failure
         try:
             with self._sending:
-                self._send(_as_bytes(message))
+                if not is_xarrays(message):
+                    return self._send(_as_bytes(message))
+                for fields in self._arrays.fields_of(message):
+                    self._send(fields)
+                self._arrays.save_grid_files()
         except BaseException as error:
             self._failure = error  # a writer that swallows it must not commit the rest
             raise
@@ -56,6 +66,7 @@ class Step:
         try:
             if kind is None:
                 self.receipt = self._commit()
+                self.receipt.skipped = self._arrays.skipped
                 urls = [endpoint.url for endpoint in self._gateways.sites[self._site]]
                 self._affinity.after_step(self.receipt.lighter_gateway, urls)
         finally:

@@ -135,7 +135,7 @@ def _name(variable: Variable, keys: dict[str, str]) -> str:
 
     def is_in_stem(name: str) -> bool:
         without = {k: v for k, v in variable.key.items() if k != name}
-        return simulation_name(Variable(without, variable.axes)) != stem
+        return simulation_name(replace(variable, key=without)) != stem
 
     rest = [v for k, v in sorted(keys.items()) if (k, v) not in USUAL and not is_in_stem(k)]
     return re.sub(r"[^A-Za-z0-9._-]+", "-", "_".join([stem, *rest]))

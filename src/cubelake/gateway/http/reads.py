@@ -26,9 +26,8 @@ from cubelake.gateway.http.common import (
 )
 from cubelake.gateway.http.outlet import ResponseOutlet
 from cubelake.gateway.reading.calls import Want
-from cubelake.gateway.reading.packing import calendars_in
+from cubelake.gateway.reading.packing import newer_variable_in
 from cubelake.geometry.features import least_effort
-from cubelake.model.calendars import GREGORIAN
 from cubelake.protocol.answer import CONTENT_TYPE, End, Failure, SiteResult, frame_head
 from cubelake.protocol.tiles import (
     CALENDARS_HEADER,
@@ -143,10 +142,11 @@ def _refuse_strays(missing: list[Missing]) -> None:
 
 
 def _refuse_calendars(results: list[SiteResult]) -> None:
-    if names := ", ".join(map(str, sorted(calendars_in(results) - {GREGORIAN}))):
+    if variable := newer_variable_in(results):
         raise BadRequest(
-            f"these fields have the calendar {names}, and this client is too old to read their"
-            " dates: upgrade it with pip. Other programs can ask for format=json, csv or netcdf"
+            f"these fields are dated by CF's calendar {variable.calendar}, and this client is too"
+            " old to read that: upgrade it with pip. Other programs can ask for format=json, csv"
+            " or netcdf"
         )
 
 

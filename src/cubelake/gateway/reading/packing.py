@@ -4,7 +4,8 @@ import msgspec
 from cachetools import LRUCache
 from msgspec.structs import astuple
 
-from cubelake.model.calendars import CALENDAR_KEY, Calendar
+from cubelake.model.calendars import CALENDAR_KEY, GREGORIAN
+from cubelake.model.field import CELL_METHODS, Variable
 from cubelake.protocol.answer import PackedResult, SeriesRows, SiteResult, decode_series
 
 KEPT_BYTES = 4 << 20  # encoded; a tenth of what they take in memory
@@ -34,11 +35,14 @@ def pack(result: SiteResult) -> PackedResult:
     return PackedResult(site, msgspec.Raw(packed), *rest)
 
 
-def calendars_in(results: list[SiteResult]) -> set[Calendar]:
-    """A result's series are decoded only if the word occurs in them."""
+def newer_variable_in(results: list[SiteResult]) -> Variable | None:
+    """One with a calendar or with CF's names. Series are decoded only if they may have one."""
+    marks = CALENDAR_KEY.encode(), CELL_METHODS.encode()
     packed = (one if isinstance(one, PackedResult) else pack(one) for one in results)
-    having = (unpack(one) for one in packed if CALENDAR_KEY.encode() in bytes(one.series))
-    return {series.variable.calendar for one in having for series in one.series}
+    having = (unpack(one) for one in packed if any(map(bytes(one.series).__contains__, marks)))
+    variables = (series.variable for one in having for series in one.series)
+    newer = (own for own in variables if own.calendar != GREGORIAN or own.cell_methods is not None)
+    return next(newer, None)
 
 
 def unpack(result: PackedResult) -> SiteResult:

@@ -329,10 +329,10 @@ class Upload:
 
     async def _check_names(self, prepared: list[Prepared]) -> None:
         """A process of format 4 would misname a stated field, and misdate one with a calendar."""
-        for header in {id(one.header.variable): one.header for one in prepared}.values():
-            if header.is_stated:
-                check_complete(header.variable)
-            if header.is_stated or CALENDAR_KEY in header.variable.key:
+        for variable in {id(one.header.variable): one.header.variable for one in prepared}.values():
+            if is_stated := variable.cell_methods is not None:
+                check_complete(variable)
+            if is_stated or CALENDAR_KEY in variable.key:
                 await self._catalog.require_format(5, "a field with its own names or calendar")
 
     async def _place(self, fields: list[tuple[Prepared, Received]]) -> dict[OpenVolume, list[Slot]]:

@@ -13,7 +13,7 @@ from cubelake.grib.isolation import Children
 from cubelake.grib.messages.sections import Sections, only_field, without_values
 from cubelake.grib.naming.keys import HeaderKeys, read_grid_only, read_identity, read_time_only
 from cubelake.grib.naming.overrides import AS_STATED, BY_STEPS, Overrides
-from cubelake.grib.naming.stated import is_stated, read_statement, reference_time
+from cubelake.grib.naming.stated import is_stated, read_statement, reference_time, step_of
 from cubelake.grib.naming.time_octets import TimeOctets
 from cubelake.grib.naming.times import base_of
 from cubelake.grib.values.packing import read_packing
@@ -57,7 +57,8 @@ class _Series(NamedTuple):
         when, calendar = reference_time(field), self.overrides.calendar
         if calendar != self.stated_calendar:
             base_of(self.own_axes, when, self.stated_calendar)
-        return self.at(base_of(self.own_axes, when, calendar), 0)
+        lead = step_of(field) if "step" in self.own_axes else 0
+        return self.at(base_of(self.own_axes, when, calendar), lead)
 
 
 _Named = tuple[_Series, str, int, int]  # with a field's stream, base and lead
@@ -266,7 +267,7 @@ def _header(field: Sections, named: _Named) -> FieldHeader:
             f" is right, use `--set endoffset={AS_STATED}`"
         )
     packing = read_packing(field, series.grid.size)
-    return FieldHeader(series.variable, base, lead, stream, series.grid, packing, is_stated(field))
+    return FieldHeader(series.variable, base, lead, stream, series.grid, packing)
 
 
 def packing_of(message: Buffer, cells: int) -> Packing:

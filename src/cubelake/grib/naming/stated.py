@@ -11,18 +11,20 @@ from struct import Struct
 import msgspec
 
 from cubelake.errors import BadGrib, BadRequest
-from cubelake.grib.messages.sections import Sections
+from cubelake.grib.messages.sections import Sections, signed
 from cubelake.grib.naming.overrides import Overrides
-from cubelake.model.field import GRID_FILE_KEY, Variable
+from cubelake.grib.naming.steps import forecast_time
+from cubelake.model.field import CELL_METHODS, GRID_FILE_KEY, Variable
 from cubelake.model.run_names import simulation_name
 
 MARK = b"cubelake 1\n"
 NO_CENTRE = b"\x00\xff"
 REFERENCE_TIME, REFERENCE_TIME_AT = Struct(">H5B"), 12  # in section 1
 LONGEST_STATEMENT = 16_384
+INSTANT = "point"  # as a cell method
 
 _STEP_TYPES = {
-    "point": "instant",
+    INSTANT: "instant",
     "mean": "avg",
     "sum": "sum",
     "maximum": "max",
@@ -42,6 +44,7 @@ class Statement(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_
     standard_name: str = ""
     cell_methods: str = ""  # as in CF, with time called `time`
     is_constant: bool = False  # It has no time, as orography has none.
+    is_forecast: bool = False  # Its step is the forecast time of section 4.
 
     def variable(self, gridspec: str, overrides: tuple[tuple[str, str], ...] = ()) -> Variable:
         """Raises BadRequest unless it names a field."""
@@ -55,17 +58,20 @@ class Statement(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_
 
     @property
     def axes(self) -> tuple[str, ...]:
-        return () if self.is_constant else ("date", "time")
+        return () if self.is_constant else ("date", "time", "step")[: 2 + self.is_forecast]
 
     def overridden(self, overrides: tuple[tuple[str, str], ...]) -> Overrides:
         return Overrides.parse([*self.keys.items(), ("param", self.name), *overrides])
 
     @property
     def _step_type(self) -> str:
-        """Of several methods over time, the last is the one over the field's own period."""
-        methods = _METHOD_OVER_TIME.findall(_COMMENT.sub("", self.cell_methods.lower()))
-        last = methods[-1] if methods and not self.is_constant else "point"
-        return _STEP_TYPES.get(last, last)
+        method = INSTANT if self.is_constant else method_over_time(self.cell_methods)
+        return _STEP_TYPES.get(method, method) + CELL_METHODS + self.cell_methods
+
+
+def method_over_time(cell_methods: str) -> str:
+    """Of several, the last is the one over the field's own period."""
+    return [INSTANT, *_METHOD_OVER_TIME.findall(_COMMENT.sub("", cell_methods.lower()))][-1]
 
 
 def check_complete(variable: Variable) -> None:
@@ -73,7 +79,7 @@ def check_complete(variable: Variable) -> None:
     name = variable.short_name
     if not simulation_name(variable):
         raise BadRequest(f"nothing names the run of {name}: give a key, as in `--set model=NAME`")
-    needs_period = variable.step_type != "instant" or "timespan" in variable.key
+    needs_period = variable.own_step_type != "instant" or "timespan" in variable.key
     if needs_period and not _PERIOD.fullmatch(variable.key.get("timespan", "")):
         raise BadRequest(
             f"{name} is a statistic over time, and nothing says over how long: give its time"
@@ -92,6 +98,12 @@ def read_statement(field: Sections) -> Statement:
         return msgspec.json.decode(field.local[5 + len(MARK) :], type=Statement)
     except (msgspec.DecodeError, UnicodeError) as error:
         raise BadGrib(f"the keys and names in section 2 cannot be read: {error}") from None
+
+
+def step_of(field: Sections) -> int:
+    if len(field.product) < 22:
+        raise BadGrib("section 4 is too short to hold a forecast's step")
+    return forecast_time(signed(field.product[18:22]), field.product[17])
 
 
 def reference_time(field: Sections) -> tuple[int, ...]:

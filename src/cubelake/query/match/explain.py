@@ -25,6 +25,7 @@ _OTHER_KEYS = {*TIME_AXES, *KEY_ALIASES}
 _OTHER_KEYS |= {"valid", "match", "only"}
 _OTHER_KEYS |= {"join", "feature", "area", "site", "source", "reduce", "format"}
 _OTHER_KEYS |= {"as_of", "grid", "interpolation"}
+KNOWN_KEYS = _MARS_KEYS | _OTHER_KEYS
 INFERRED = (
     "What `all` and ranges without `by` stand for comes from each run's schedule, which"
     " `cubelake ls` shows, and from its other members and levels."

@@ -5,7 +5,7 @@ import * as words from "./words.js";
 
 const YEAR = 365.25 * words.DAY;
 // These may change along one curve, and are named only where they split it.
-const ALONG_TIME = ["fcmonth", "hdate", "climdate", "timespan", "startoffset", "endoffset"];
+const ALONG_TIME = ["fcmonth", "hdate", "climdate", "timespan", "startoffset", "endoffset", "timeoffset"];
 
 const distinct = (items, pick) => new Set(items.map(pick)).size;
 

@@ -24,7 +24,7 @@ function describe({ series }, { simulations, lacking, place, show, isJoined }, c
   const [{ key, long_name, short_name, units, per }] = series;
   const named = new Set(simulations.flatMap(({ parameters }) => parameters.flatMap(({ keys }) => keys.flatMap(Object.keys))));
   const isShared = (name) => key[name] && series.every((each) => each.key[name] === key[name]);
-  const isTelling = (name) => !["gridspec", "resolution", "steptype"].includes(name) && !(name === "levtype" && ["pl", "sfc"].includes(key[name]));
+  const isTelling = (name) => !["gridspec", "resolution", "steptype", "timeoffset"].includes(name) && !(name === "levtype" && ["pl", "sfc"].includes(key[name]));
   const where = place.isPoints ? `at ${place.name}${cell && cell !== place.name ? ` (cell ${cell})` : ""}` : `mean over ${place.by ? "each area of " : ""}${place.name}`;
   const keys = [...named].filter((name) => isShared(name) && isTelling(name)).map((name) => words.key(name, key));
   const models = simulations.filter((each) => !lacking.includes(each)).map(fullTitle);

@@ -1,0 +1,138 @@
+"""Turns the variables of files and Datasets into fields, and notes what is left out."""
+
+from collections.abc import Iterator, Mapping
+from functools import cache
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cubelake.client.cf.grids import Grid, Grids
+from cubelake.client.cf.keys import keys_along, run_keys, scalar_keys
+from cubelake.client.cf.opening import Region, Source, name_of, opened
+from cubelake.client.cf.slabs import slabs
+from cubelake.client.cf.times import Times, times_of
+from cubelake.errors import BadRequest
+from cubelake.grib.naming.overrides import Overrides
+from cubelake.grib.writer import FieldWriter
+from cubelake.model.calendars import CALENDAR_KEY
+from cubelake.model.run_names import SIMULATION_KEYS
+from cubelake.query.parse.spelling import canonical_key
+
+_UNPLACED = "no latitude and longitude place its values"
+
+
+class Reader:
+    """Serves one call. `grid_file` has the coordinates or the areas that its sources lack."""
+
+    def __init__(self, overrides: Mapping[str, str], grid_file: Path | None = None) -> None:
+        parsed = Overrides.parse(overrides.items())
+        self._overrides, self._grid_file = parsed.keys, grid_file
+        if CALENDAR_KEY in map(canonical_key, overrides):
+            self._overrides[CALENDAR_KEY] = parsed.calendar.name
+        self._listed: dict[object, Grid] = {}  # by their uuid
+        self._has_placed = False  # whether the grid file has given some cells their coordinates
+        self.skipped: list[str] = []  # each variable that is not saved, and why
+
+    def fields(self, given: Any) -> Iterator[bytes]:
+        with opened(given) as source:
+            keys = run_keys(source.attributes)
+            found, reasons = self._fields_in(source)
+            if "model" not in keys and self._overrides.keys().isdisjoint(SIMULATION_KEYS):
+                raise BadRequest("no attribute names its model: name the run by `--set model=NAME`")
+            for name, (grid, times) in found.items():
+                self._note(source, name, grid)
+                yield from _fields_of(source, name, grid, times, keys)
+            for name in sorted(source.variables.keys() - source.used):
+                why = reasons.get(name, "it is no field, and gives no key")
+                self.skipped.append(f"{name} of {name_of(given)}: {why}")
+
+    def grid_files(self) -> list[Grid]:
+        """The grids that need one, once all fields are read."""
+        if self._grid_file and not self._has_placed:
+            with opened(self._grid_file) as source:
+                grids = Grids(source, None)
+                own = [(name, grid) for name in _candidates(source) if (grid := grids.of(name))]
+                fitting = [pair for pair in own if pair[1].keys.get("uuidOfHGrid") in self._listed]
+                if self._listed and not any(len(grid.columns) == 3 for _, grid in fitting):
+                    raise BadRequest("it has no areas or bounds for the cells of these fields")
+                for name, grid in fitting:
+                    self._note(source, name, grid)
+        return list(self._listed.values())
+
+    def _note(self, source: Source, name: str, grid: Grid) -> None:
+        """A variable of areas gives better ones than bounds do."""
+        if uuid := grid.keys.get("uuidOfHGrid"):
+            known = self._listed.setdefault(uuid, grid)
+            is_areas = source.text(name, "standard_name") == "cell_area"
+            if is_areas or len(grid.columns) > len(known.columns):
+                self._listed[uuid] = grid
+
+    def _fields_in(self, source: Source) -> tuple[dict[str, tuple[Grid, Times]], dict[str, str]]:
+        """Returns the variables that are fields, and why others are not."""
+        grids, found, reasons = Grids(source, self._grid_file), {}, {}
+        for name in _candidates(source):
+            grid = grids.of(name)
+            times = grid and times_of(source, name, self._overrides)
+            if grid and times and set(grid.dimensions).isdisjoint(times.dimensions):
+                found[name] = grid, times
+            else:
+                reasons[name] = _UNPLACED
+        self._has_placed |= grids.has_used_file
+        constants = [name for name, (_, times) in found.items() if times.is_constant]
+        for name in constants:
+            is_areas = source.text(name, "standard_name") == "cell_area"
+            if len(constants) < len(found.keys() | constants) or (
+                name in source.used and not is_areas
+            ):
+                reasons[name] = "it has no time, so it is in no step. Ingest it by itself"
+                del found[name]
+        if not found:
+            how = "give their coordinates by `--grid FILE`"
+            cause = grids.misfits[-1] if grids.misfits else f"if it has cells, {how}"
+            raise BadRequest(f"it has no numbers that a latitude and a longitude place: {cause}")
+        return found, reasons
+
+
+def _candidates(source: Source) -> list[str]:
+    describing = source.coordinates | {source.text(name, "bounds") for name in source.variables}
+    numbers = (n for n, own in source.variables.items() if own.dtype.kind in "fiub" and own.size)
+    return [name for name in numbers if name not in describing]
+
+
+def _fields_of(
+    source: Source, name: str, grid: Grid, times: Times, keys: dict[str, str]
+) -> Iterator[bytes]:
+    variable, placed = source.take(name), (*times.dimensions, *grid.dimensions)
+    others = [str(axis) for axis in variable.dims if axis not in placed]
+    along = [keys_along(source, name, axis) for axis in others]
+    if len({key for own in along for key in own[0]}) < sum(len(own[0]) for own in along):
+        raise BadRequest(f"two of the dimensions {', '.join(others)} of {name} give the same key")
+    keys = keys | scalar_keys(source, name)
+    about = _names_of(source, name) | {"cell_methods": times.cell_methods}
+
+    @cache
+    def writer(*places: int) -> FieldWriter:
+        own = {
+            k: v for labels, at in zip(along, places, strict=True) for k, v in labels[at].items()
+        }
+        return FieldWriter(name, grid.keys, keys | own, calendar=times.calendar.name, **about)
+
+    order = variable.get_axis_num([*times.dimensions, *others, *grid.dimensions])
+
+    def read(region: Region) -> NDArray:
+        return source.read(name, tuple(region[at] for at in np.argsort(order))).transpose(order)
+
+    shape, chunks = ([own[at] for at in order] for own in (variable.shape, source.chunks_of(name)))
+    dated = len(times.dimensions)
+    for place, values in slabs(read, shape, chunks, dated + len(others)):
+        yield writer(*place[dated:]).field_at(values, times.each[place[:dated]])
+
+
+def _names_of(source: Source, name: str) -> dict[str, str]:
+    names = {own: source.text(name, own) for own in ("units", "long_name", "standard_name")}
+    names["long_name"] = names["long_name"] or names["standard_name"].replace("_", " ") or name
+    if source.variables[name].attrs.keys() & {"flag_values", "flag_masks"}:
+        names["units"] = "flag table"  # as in GRIB, so that no mean is taken of the codes
+    return names

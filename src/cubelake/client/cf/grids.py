@@ -1,0 +1,222 @@
+"""Where a variable's cells lie. What fits no template is a list of cells, with a grid file."""
+
+from collections.abc import Callable
+from hashlib import sha256
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import xarray as xr
+from numpy.typing import NDArray
+
+from cubelake.client.cf import templates
+from cubelake.client.cf.opening import Source
+from cubelake.client.cf.templates import GridKeys
+from cubelake.client.inputs.gridfiles import read_grid_file
+from cubelake.client.inputs.units import factor_of
+from cubelake.errors import BadRequest
+from cubelake.geometry.grids.unstructured import checked_columns
+from cubelake.geometry.sphere import EARTH_RADIUS, degrees_apart, to_vectors
+from cubelake.model.arrays import Floats
+from cubelake.model.field import GridSpec
+
+_NAMES = {"latitude": ("lat", "nav_lat", "clat"), "longitude": ("lon", "nav_lon", "clon")}
+_WAYS = {"latitude": ("north", "n"), "longitude": ("east", "e")}
+_PLANE_AXES = {"Y": ("grid_latitude", "projection_y_coordinate")}
+_PLANE_AXES |= {"X": ("grid_longitude", "projection_x_coordinate")}
+_ROTATED = "rotated_latitude_longitude"
+_MAPPING_HOLDS = 0.01  # degrees within which a grid mapping must give the file's own coordinates
+
+
+class Grid(NamedTuple):
+    dimensions: tuple[str, ...]  # in the order in which its cells are stored
+    keys: GridKeys
+    columns: tuple[Floats, ...] = ()  # of its grid file: latitudes, longitudes and perhaps areas
+
+
+class Grids:
+    """Those of one source. Variables with the same coordinates share the work."""
+
+    def __init__(self, source: Source, grid_file: Path | None) -> None:
+        self._source, self._grid_file = source, grid_file
+        self._known: dict[object, Grid | None] = {}
+        self.misfits: list[str] = []  # why the grid file is not that of some variables
+        self.has_used_file = False
+
+    def of(self, name: str) -> Grid | None:
+        """None if nothing places the variable's cells."""
+        source = self._source
+        places = _coordinate(source, name, "latitude"), _coordinate(source, name, "longitude")
+        about = (source.text(name, own) for own in ("grid_mapping", "cell_measures"))
+        if (alike := (places, *about, source.variables[name].dims)) not in self._known:
+            self._known[alike] = self._find(name, *places)
+        return self._known[alike]
+
+    def _find(self, name: str, north: str | None, east: str | None) -> Grid | None:
+        source = self._source
+        mapped = _by_mapping(source, name)
+        if north and east:
+            grid: Grid | None = _by_coordinates(source, north, east, mapped)
+        else:
+            grid = mapped or self._by_grid_file(name)
+        if not grid or grid.keys:
+            return grid and grid._replace(columns=())
+        areas = _stated_areas(source, name, grid.dimensions)
+        return listed(grid.dimensions, *grid.columns[:2], *(areas or grid.columns[2:]))
+
+    def _by_grid_file(self, name: str) -> Grid | None:
+        """The cells are along the variable's last dimension, or its last two."""
+        variable, causes = self._source.variables[name], []
+        uuid = str(self._source.attributes.get("uuidOfHGrid", "")).replace("-", "").lower()
+        for count in range(1, min(variable.ndim, 2) + 1) if self._grid_file else ():
+            spec = GridSpec(name, "", int(np.prod(variable.shape[-count:])), {"uuid": uuid})
+            try:
+                columns = read_grid_file(Path(self._grid_file or ""), spec)
+                self.has_used_file = True
+                return Grid(tuple(map(str, variable.dims[-count:])), {}, tuple(columns))
+            except BadRequest as error:
+                causes.append(str(error))
+        self.misfits += causes[:1]
+        return None
+
+
+def listed(dimensions: tuple[str, ...], *columns: NDArray) -> Grid:
+    """Equal coordinates give one name, whatever file they came in."""
+    checked = checked_columns(columns[0].size, columns)
+    places = np.array([checked[0], checked[1] % 360], np.float32) + np.float32(0)
+    keys: GridKeys = {"gridType": "unstructured_grid", "numberOfDataPoints": len(checked[0])}
+    keys |= {"uuidOfHGrid": sha256(places.tobytes()).hexdigest()[:32]}
+    return Grid(dimensions, keys, tuple(checked))
+
+
+def _coordinate(source: Source, name: str, kind: str) -> str | None:
+    """One that the variable names, or else the only one that fits it, as in a UGRID mesh."""
+
+    def is_it(own: str) -> bool:
+        units, standard_name = source.text(own, "units").lower(), source.text(own, "standard_name")
+        way = units.removeprefix("degree").removeprefix("s").lstrip("_ ")
+        if standard_name:
+            return standard_name == kind
+        return (way != units and way in _WAYS[kind]) or own.lower() in (kind, *_NAMES[kind])
+
+    dimensions = source.variables[name].dims
+    others = (one for one, own in source.variables.items() if own.ndim and one != name)
+    found = list(filter(is_it, source.coordinates_of(name))) or [
+        own for own in others if source.lies_along(own, dimensions) and is_it(own)
+    ]
+    return found[0] if len(found) == 1 else None
+
+
+def _by_coordinates(source: Source, north: str, east: str, mapped: Grid | None) -> Grid:
+    latitude, longitude = (_degrees(source, own, source.take(own)) for own in (north, east))
+    if not (np.isfinite(latitude).all() and np.isfinite(longitude).all()):
+        raise BadRequest(f"{north} or {east} has missing values, so some cells have no place")
+    sizes = {**latitude.sizes, **longitude.sizes}
+    dimensions, is_rectangle = tuple(map(str, sizes)), latitude.ndim == longitude.ndim < len(sizes)
+    found = ((own, source.bounds_of(own)) for own in (north, east))
+    bounds = [_degrees(source, own, ends).values for own, ends in found if ends is not None]
+    keys = is_rectangle and templates.rectangle(latitude.values, longitude.values)
+    if keys and all(map(_touch, bounds)):
+        return Grid(dimensions, keys)
+    columns = [
+        own.set_dims(sizes).values.astype(np.float64).ravel() for own in (latitude, longitude)
+    ]
+    if mapped and mapped.dimensions == dimensions and mapped.columns:
+        holds = (degrees_apart(*mapped.columns[:2], *columns) < _MAPPING_HOLDS).all()
+        if holds and mapped.keys:
+            return mapped
+        columns += mapped.columns[2:]
+    if len(dimensions) == 1 and (keys := templates.healpix_at(*columns[:2])):
+        return Grid(dimensions, keys)
+    if len(bounds) == 2 and is_rectangle:
+        heights = np.ptp(np.sin(np.radians(bounds[0], dtype=np.float64)), axis=1)
+        widths = np.radians(np.ptp(np.unwrap(bounds[1], period=360), axis=1), dtype=np.float64)
+        columns[2:] = [np.outer(heights, widths) * EARTH_RADIUS**2]
+    elif len(bounds) == 2 and bounds[0].shape == bounds[1].shape and bounds[0].shape[-1] > 2:
+        columns[2:] = [_areas_within(*(own.reshape(len(columns[0]), -1) for own in bounds))]
+    return Grid(dimensions, {}, tuple(columns))
+
+
+def _degrees(source: Source, name: str, variable: xr.Variable) -> xr.Variable:
+    is_radians = source.text(name, "units").lower().startswith("rad")
+    values = variable.values
+    return xr.Variable(variable.dims, np.degrees(values, dtype=float) if is_radians else values)
+
+
+def _touch(bounds: NDArray) -> bool:
+    """Whether each cell along an axis borders on the next, unlike those of a thinned grid."""
+    apart = (bounds[1:, :, None] - bounds[:-1, None] + 180) % 360 - 180
+    return bool((np.abs(apart).min(axis=(1, 2)) < _MAPPING_HOLDS).all())
+
+
+def _areas_within(latitude: NDArray, longitude: NDArray) -> Floats:
+    """Of [cell, corner] polygons of great circles, as fans of triangles. Corners may be missing."""
+    areas = np.zeros(len(latitude))
+    corners = (to_vectors(*own) for own in np.stack([latitude.T, longitude.T], 1, dtype=float))
+    first, second = next(corners), next(corners)
+    for third in corners:
+        volume = np.vecdot(first, np.cross(second - first, third - first))
+        cosines = np.vecdot(first, second) + np.vecdot(second, third) + np.vecdot(third, first)
+        areas, second = areas + np.nan_to_num(2 * np.arctan2(volume, 1 + cosines)), third
+    return np.abs(areas) * EARTH_RADIUS**2
+
+
+def _stated_areas(source: Source, name: str, dimensions: tuple[str, ...]) -> list[Floats]:
+    """Those that the variable is, or that its `cell_measures` name in the same file."""
+    measure = (source.text(name, "cell_measures").partition("area:")[2].split() or [""])[0]
+    own = name if source.text(name, "standard_name") == "cell_area" else measure
+    if own not in source.variables or set(source.variables[own].dims) != set(dimensions):
+        return []
+    areas = source.take(own).transpose(*dimensions).values.astype(np.float64)
+    return [np.nan_to_num(areas) * factor_of(source.text(own, "units"), "area", own)]
+
+
+def _by_mapping(source: Source, name: str) -> Grid | None:
+    """A rotated grid has its keys and its cells, so that those can be compared with the file's."""
+    import pyproj
+
+    mapping = source.text(name, "grid_mapping").partition(":")[0]
+    if mapping not in source.variables:
+        return None
+    about, variable = source.take(mapping).attrs, source.variables[name]
+    if about.get("grid_mapping_name") == "healpix" and variable.ndim:
+        return _healpix(source, variable, about)
+    y, x = (_plane_axis(source, name, axis) for axis in _PLANE_AXES)
+    if not (x and y) or about.get("grid_mapping_name") == "latitude_longitude":
+        return None
+    system = pyproj.CRS.from_cf(about)
+    to_degrees = pyproj.Transformer.from_crs(system, system.source_crs or system, always_xy=True)
+    rows, columns = (source.take(own).values for own in (y, x))
+    keys = about.get("grid_mapping_name") == _ROTATED and templates.rotated(rows, columns, about)
+    metres = factor_of(source.text(x, "units"), "length", x) if system.is_projected else 1.0
+    axes = rows.astype(np.float64) * metres, columns.astype(np.float64) * metres
+    dimensions = tuple(str(source.variables[own].dims[0]) for own in (y, x))
+    return Grid(dimensions, keys or {}, _cells_on_plane(to_degrees.transform, *axes))
+
+
+def _healpix(source: Source, variable: xr.Variable, about: dict) -> Grid | None:
+    cells, size = str(variable.dims[-1]), variable.shape[-1]
+    if cells in source.variables and not np.array_equal(source.take(cells), np.arange(size)):
+        return None  # It is a part of a finer grid.
+    keys = templates.healpix(size, str(about.get("indexing_scheme", about.get("healpix_order"))))
+    return Grid((cells,), keys) if keys else None
+
+
+def _plane_axis(source: Source, name: str, axis: str) -> str | None:
+    for own in source.coordinates_of(name):
+        is_it = source.text(own, "standard_name") in _PLANE_AXES[axis]
+        if source.variables[own].ndim == 1 and (is_it or source.text(own, "axis") == axis):
+            return own
+    return None
+
+
+def _cells_on_plane(to_degrees: Callable, rows: Floats, columns: Floats) -> tuple[Floats, ...]:
+    """Each cell reaches halfway to its neighbours."""
+    longitude, latitude = to_degrees(*np.meshgrid(columns, rows))
+    if min(len(rows), len(columns)) < 2:
+        return latitude.ravel(), longitude.ravel()
+    dx, dy = np.gradient(columns) / 2, np.gradient(rows) / 2
+    sides = (-1, -1), (1, -1), (1, 1), (-1, 1)
+    corners = [to_degrees(*np.meshgrid(columns + a * dx, rows + b * dy)) for a, b in sides]
+    east, north = np.moveaxis(np.reshape(corners, (4, 2, -1)), 0, -1)
+    return latitude.ravel(), longitude.ravel(), _areas_within(north, east)

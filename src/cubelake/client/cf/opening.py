@@ -1,0 +1,153 @@
+"""One file, store or object of xarray, with its values as xarray decodes them."""
+
+import contextlib
+import warnings
+from collections.abc import Hashable, Iterator
+from pathlib import Path
+from typing import Any
+
+import netCDF4
+import numpy as np
+import xarray as xr
+from numpy.typing import NDArray
+
+from cubelake.errors import BadRequest
+
+Region = tuple[slice, ...]
+
+_ONLY_VALUES: dict[str, Any] = dict.fromkeys(
+    ("decode_times", "decode_timedelta", "decode_coords"), False
+)
+_DEFAULT_FILL = netCDF4.default_fillvals["f4"]
+
+
+class Source:
+    """In `variables`, a file's times are still numbers, and those of a user's Dataset are dates."""
+
+    def __init__(self, dataset: xr.Dataset, file: netCDF4.Dataset | None = None) -> None:
+        self._stored, self._file = dataset, file
+        decoded = xr.decode_cf(dataset, **_ONLY_VALUES)
+        self.variables = {str(name): own for name, own in decoded.variables.items()}
+        self.attributes = dataset.attrs
+        self.coordinates = {str(name) for name in dataset.coords}
+        self.coordinates.update(
+            *(self.text(name, "coordinates").split() for name in self.variables)
+        )
+        self.used: set[str] = set()  # the variables that are saved, or that describe saved ones
+
+    def text(self, name: str, attribute: str) -> str:
+        """xarray moves an attribute into `encoding` once it has applied it."""
+        own = self.variables[name]
+        return str(own.attrs.get(attribute, own.encoding.get(attribute)) or "").strip()
+
+    def coordinates_of(self, name: str) -> list[str]:
+        """Those along its dimensions, and then those that it names, or else that would fit it."""
+        dimensions = self.variables[name].dims
+        named = self.text(name, "coordinates").split()
+        claimed = {own for each in self.variables for own in self.text(each, "coordinates").split()}
+        found = dict.fromkeys([*map(str, dimensions), *named, *sorted(self.coordinates - claimed)])
+        return [own for own in found if own != name and self.lies_along(own, dimensions)]
+
+    def lies_along(self, name: str, dimensions: tuple[Hashable, ...]) -> bool:
+        return name in self.variables and set(self.variables[name].dims) <= set(dimensions)
+
+    def take(self, name: str) -> xr.Variable:
+        self.used.add(name)
+        return self.variables[name]
+
+    def bounds_of(self, name: str) -> xr.Variable | None:
+        """With the dimension of the ends or corners last. A file may name bounds that it lacks."""
+        bounds, dimensions = self.text(name, "bounds"), self.variables[name].dims
+        if bounds not in self.variables or self.variables[bounds].ndim != len(dimensions) + 1:
+            return None
+        return self.take(bounds).transpose(*dimensions, ...)
+
+    def chunks_of(self, name: str) -> tuple[int, ...]:
+        """The shape of the pieces that are read whole in any case."""
+        own = self.variables[name]
+        if own.chunks:
+            return tuple(map(max, own.chunks))
+        stored = own.encoding.get("preferred_chunks", {})
+        return tuple(min(stored.get(axis, 1), size) for axis, size in own.sizes.items())
+
+    def read(self, name: str, region: Region) -> NDArray:
+        """With NaN wherever xarray or netCDF4 masks a value."""
+        if self._file is None:
+            values = self.variables[name][region].values
+            masked = values == _DEFAULT_FILL if values.dtype.itemsize >= 4 else np.False_
+        else:
+            stored, variable = self._stored.variables[name], self._file[name]
+            variable.set_auto_scale(False)
+            variable.set_auto_mask("_Unsigned" not in stored.attrs)  # It would compare with signs.
+            raw = variable[region]
+            piece = xr.Dataset({"values": (stored.dims, np.ma.getdata(raw), stored.attrs)})
+            values, masked = (
+                xr.decode_cf(piece, **_ONLY_VALUES)["values"].values,
+                np.ma.getmask(raw),
+            )
+        return np.where(masked, np.nan, values) if masked.any() else values
+
+
+@contextlib.contextmanager
+def opened(given: Any) -> Iterator[Source]:
+    """Whatever goes wrong inside is a BadRequest that names the file."""
+    try:
+        with contextlib.ExitStack() as stack:
+            stack.enter_context(warnings.catch_warnings(action="ignore", category=RuntimeWarning))
+            yield _open(given, stack)
+    except (BadRequest, OSError, RuntimeError, ValueError, KeyError, OverflowError) as error:
+        cause = error.strerror if isinstance(error, OSError) and error.strerror else error
+        raise BadRequest(f"{name_of(given)}: {cause}") from error
+
+
+def name_of(given: Any) -> str:
+    if isinstance(given, xr.Dataset | xr.DataArray):
+        return f"the {type(given).__name__}"
+    return str(given) if isinstance(given, Path) else "the NetCDF bytes"
+
+
+def _open(given: Any, stack: contextlib.ExitStack) -> Source:
+    if isinstance(given, xr.DataArray):
+        if given.name is None:
+            raise BadRequest("it needs a name, which becomes its `param`")
+        return Source(given.to_dataset())
+    if isinstance(given, xr.Dataset):
+        return Source(given)
+    if isinstance(given, Path) and given.is_dir():
+        store = xr.open_dataset(given, engine="zarr", decode_cf=False, cache=False)
+        return Source(stack.enter_context(store))
+    if isinstance(given, Path):
+        file, size = netCDF4.Dataset(given.absolute()), given.stat().st_size
+    else:
+        file, size = netCDF4.Dataset("bytes", memory=bytes(given)), len(given)
+    stack.enter_context(file)
+    _check_whole(file, size)
+    dataset = xr.open_dataset(xr.backends.NetCDF4DataStore(file), decode_cf=False, cache=False)
+    return Source(dataset, file)
+
+
+def _check_whole(file: netCDF4.Dataset, size: int) -> None:
+    """The library reads the lost end of a NetCDF 3 file as zeros. It notices that of NetCDF 4."""
+    if file.groups:
+        raise BadRequest(f"it has groups, such as {min(file.groups)}: open each with xarray")
+    if file.data_model.startswith("NETCDF3") and size < _least_size(file):
+        raise BadRequest("the file is cut short")
+
+
+def _least_size(file: netCDF4.Dataset) -> int:
+    """The bytes of a NetCDF 3 file's header and values, without any optional padding."""
+    count = 8 if file.data_model.endswith("DATA") else 4
+    offset = 4 if file.data_model.endswith("CLASSIC") else 8
+
+    def padded(value: Any) -> int:
+        size = len(value.encode("ascii", "replace")) if isinstance(value, str) else value.nbytes
+        return count + size + -size % 4
+
+    def attributes(of: Any) -> int:
+        return 4 + count + sum(padded(n) + 4 + padded(of.getncattr(n)) for n in of.ncattrs())
+
+    size = 3 * (4 + count) + attributes(file) + sum(padded(n) + count for n in file.dimensions)
+    for name, own in file.variables.items():
+        size += padded(name) + count * (own.ndim + 2) + attributes(own) + 4 + offset
+        size += int(own.size) * own.dtype.itemsize
+    return size

@@ -1,0 +1,201 @@
+"""When a variable's fields hold."""
+
+import re
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import cftime
+import numpy as np
+import xarray as xr
+
+from cubelake.client.cf.opening import Source
+from cubelake.client.results.times import UNITS
+from cubelake.errors import BadRequest
+from cubelake.grib.naming.stated import INSTANT, method_over_time
+from cubelake.grib.writer import When, periods_between
+from cubelake.model.arrays import Ints
+from cubelake.model.calendars import (
+    BY_NAME,
+    CALENDAR_KEY,
+    DAY,
+    GREGORIAN,
+    STANDARD,
+    Calendar,
+    calendar_at,
+    first_days,
+    months_of,
+)
+from cubelake.model.dating import END, length_of
+from cubelake.model.field import TIME_OFFSET_KEY
+
+_FREQUENCIES = {"1hr": "1h", "3hr": "3h", "6hr": "6h", "day": "24h", "mon": "1mo", "yr": "1y"}
+_NAMES = ("time", "times", "time_counter", "valid_time")
+_LENGTHS = ("seconds", "minutes", "hours", "days", "months", "years")
+_GIVE_A_LENGTH = "Say how long each period is, as in `--set timespan=24h` or `--set timespan=1mo`"
+
+
+class Times(NamedTuple):
+    calendar: Calendar
+    dimensions: tuple[str, ...]
+    each: dict[tuple[int, ...], When]  # by place along those
+    cell_methods: str  # in which time is called `time`
+
+    @property
+    def is_constant(self) -> bool:
+        return self.each == {(): When()}
+
+
+def times_of(source: Source, name: str, overrides: Mapping[str, str]) -> Times:
+    coordinates, methods = source.coordinates_of(name), source.text(name, "cell_methods")
+    dimensions = source.variables[name].dims
+    dated = [own for own in coordinates if _holds_dates(source, own)]
+    covered = {axis for own in dated for axis in source.variables[own].dims}
+    for own in {*map(str, dimensions), *coordinates} - covered - set(dated):
+        if own.lower() in _NAMES or (own in coordinates and source.text(own, "axis") == "T"):
+            raise BadRequest(f"{own} has no units such as `days since 1850-01-01`, and so no dates")
+    if not dated:
+        return Times(GREGORIAN, (), {(): When()}, methods)
+    if forecast := _start_and_lead(source, name, dated):
+        if method_over_time(methods) != INSTANT or "timespan" in overrides:
+            raise BadRequest(
+                f"{name} is a statistic over a forecast's steps, which is not read yet"
+            )
+        return _forecasts(source, *forecast, overrides)._replace(cell_methods=methods)
+    time = _the_time(source, name, dated)
+    methods = re.sub(rf"(?<!\w){re.escape(time)}:", "time:", methods)
+    if source.text(time, "climatology"):
+        raise BadRequest(f"{name} is a climatology, whose periods are no stretches of a calendar")
+    variable = source.take(time)
+    stamps = _seconds(source, time, variable, overrides).ravel()
+    if method_over_time(methods) == INSTANT and "timespan" not in overrides:
+        each = list(map(When, stamps.tolist()))
+    else:
+        each = periods_between(*_periods(source, name, time, stamps, overrides), stamps)
+    return _along(variable, each, methods)
+
+
+def _start_and_lead(source: Source, name: str, dated: list[str]) -> tuple[str, str] | None:
+    """The coordinates of a forecast. A run with a dimension of valid times is dated by those."""
+    dimensions, coordinates = source.variables[name].dims, source.coordinates_of(name)
+    roles = {source.text(own, "standard_name"): own for own in reversed(coordinates)}
+    start, lead = roles.get("forecast_reference_time"), roles.get("forecast_period")
+    if start and lead and set(dated).intersection(dimensions) <= {start}:
+        return start, lead
+    for own in filter(dimensions.__contains__, coordinates):
+        if (
+            own == lead
+            or source.variables[own].dtype.kind == "m"
+            or source.text(own, "units") in _LENGTHS
+        ):
+            raise BadRequest(
+                f"nothing says what {own} counts from: a forecast needs the standard names"
+                " forecast_period and forecast_reference_time, and no other dimension of time"
+            )
+    return None
+
+
+def _the_time(source: Source, name: str, dated: list[str]) -> str:
+    along = [own for own in dated if own in source.variables[name].dims]
+    named = [own for own in dated if source.text(own, "standard_name") == "time"]
+    if len(found := along or named or dated) > 1:
+        raise BadRequest(f"{name} has several times, {' and '.join(found)}")
+    return found[0]
+
+
+def _forecasts(source: Source, start: str, lead: str, overrides: Mapping[str, str]) -> Times:
+    runs, steps = (
+        source.take(start),
+        xr.decode_cf(
+            xr.Dataset({"steps": source.take(lead).to_base_variable()}), decode_timedelta=True
+        )["steps"],
+    )
+    if steps.dtype.kind != "m" or steps.isnull().any():
+        raise BadRequest(f"{lead} holds no lengths of time")
+    bases = xr.Variable(runs.dims, _seconds(source, start, runs, overrides))
+    leads = (steps.variable / np.timedelta64(1, "s")).round().astype(np.int64)
+    both = bases + leads
+    pairs = (own.set_dims(both.sizes).values.ravel().tolist() for own in (bases, leads))
+    return _along(both, [When(base, step=step) for base, step in zip(*pairs, strict=True)], "")
+
+
+def _along(variable: xr.Variable, each: list[When], methods: str) -> Times:
+    if len({(one.start, one.timespan, one.step) for one in each}) < len(each):
+        raise BadRequest("a time occurs twice")
+    places = dict(zip(np.ndindex(variable.shape), each, strict=True))
+    return Times(calendar_at(each[0].start or 0), tuple(map(str, variable.dims)), places, methods)
+
+
+def _periods(
+    source: Source, name: str, time: str, stamps: Ints, overrides: Mapping[str, str]
+) -> tuple[Ints, Ints]:
+    """By `--set timespan`, or else by the bounds, or else by CMIP's `frequency`."""
+    bounds = source.bounds_of(time)
+    ends = None if bounds is None else _seconds(source, time, bounds, overrides)
+    stated = None if ends is None else (ends[..., 0].ravel(), ends[..., -1].ravel())
+    if timespan := overrides.get("timespan"):
+        if re.search(rf"time:\s*{INSTANT}", source.text(name, "cell_methods")):
+            raise BadRequest(f"{name} holds instants, and so takes no `timespan`")
+        if stated and (stated[0] < stated[1]).all():
+            lengths = {own.timespan for own in periods_between(*stated, stamps)}
+            if lengths == {timespan}:
+                return stated
+        return _around(stamps - (overrides.get(TIME_OFFSET_KEY) == END), timespan)
+    frequency = str(source.attributes.get("frequency"))
+    usual = _around(stamps, _FREQUENCIES[frequency]) if frequency in _FREQUENCIES else None
+    if stated is None:
+        if usual is None or (usual[0] == stamps).any():  # It could be the start or the end.
+            raise BadRequest(f"{name} is a statistic over time, with no bounds. {_GIVE_A_LENGTH}")
+        return usual
+    starts, ends = stated
+    if ((stamps < starts) | (ends < stamps)).any():
+        raise BadRequest(f"{time} lies outside its own bounds. {_GIVE_A_LENGTH}")
+    if usual and (2 * (ends - starts) < usual[1] - usual[0]).all():
+        raise BadRequest(f"the bounds of {time} are too short for {frequency!r}. {_GIVE_A_LENGTH}")
+    return starts, ends
+
+
+def _around(stamps: Ints, timespan: str) -> tuple[Ints, Ints]:
+    """The months, days or parts of a day that hold the times, or that begin with them."""
+    seconds, months = length_of(timespan)
+    if months and 12 % months == 0:
+        first = months_of(stamps // DAY) // months * months
+        return first_days(first) * DAY, first_days(first + months) * DAY
+    if not seconds or seconds < 0 or DAY % seconds:
+        raise BadRequest(f"periods of {timespan} divide no day or year, so they need time bounds")
+    return stamps // seconds * seconds, (stamps // seconds + 1) * seconds
+
+
+def _holds_dates(source: Source, name: str) -> bool:
+    own = source.variables[name]
+    if own.dtype.kind == "O":
+        return bool(own.size) and isinstance(own.values.flat[0], cftime.datetime)
+    return own.dtype.kind == "M" or " since " in source.text(name, "units")
+
+
+def _seconds(
+    source: Source, time: str, variable: xr.Variable, overrides: Mapping[str, str]
+) -> Ints:
+    """The lake's times for that coordinate or for its bounds, to the nearest second."""
+    values, units = variable.values, str(variable.attrs.get("units"))
+    units = units if " since " in units else source.text(time, "units")
+    if variable.isnull().any():
+        raise BadRequest(f"{time} or its bounds have missing values")
+    stated = source.text(time, "calendar").lower()
+    if values.dtype.kind == "M":
+        calendar = STANDARD if BY_NAME.get(stated) == STANDARD else GREGORIAN
+        seconds = values.astype("M8[ms]").view(np.int64) / 1000
+    else:
+        if values.dtype.kind != "O":
+            if stated not in BY_NAME:  # CF's default is `standard`.
+                stated = overrides.get(CALENDAR_KEY, stated or STANDARD.name)
+            if stated not in BY_NAME:
+                raise BadRequest(
+                    f"{time} has the calendar {stated!r}: give one by `--set calendar=`"
+                )
+            values = np.asarray(cftime.num2date(values, units, stated))
+        calendar = BY_NAME[values.flat[0].calendar]
+        seconds = cftime.date2num(values.ravel(), UNITS, calendar.name).reshape(values.shape)
+    times: Ints = np.rint(seconds).astype(np.int64) + calendar.origin * DAY
+    if times.min() < calendar.seconds[0] or times.max() > calendar.seconds[1] + 1:
+        raise BadRequest(f"{time} has dates outside the years 1 to 9999")
+    return times

@@ -1,0 +1,62 @@
+"""Lets an upload take NetCDF, Zarr and xarray's objects beside GRIB. Only they load xarray."""
+
+from collections.abc import Iterable, Iterator, Mapping
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from cubelake.client.write.sources import holds_arrays
+from cubelake.host.extras import naming_extras
+from cubelake.model.arrays import Buffer
+
+if TYPE_CHECKING:
+    from cubelake.client.cf.fields import Reader
+    from cubelake.client.write.grids import GridStore
+
+PIECE_BYTES = 1 << 20  # Small fields are passed on together.
+
+
+class Arrays:
+    """Serves one call of `ingest`, or one step."""
+
+    def __init__(
+        self,
+        lake: "GridStore",
+        site: str,
+        overrides: Mapping[str, str],
+        grid_file: Path | None = None,
+    ) -> None:
+        self._lake, self._site, self._overrides, self._grid_file = lake, site, overrides, grid_file
+        self._reader: Reader | None = None
+        self._saved_grids: set[object] = set()
+
+    @property
+    def skipped(self) -> list[str]:
+        return self._reader.skipped if self._reader else []
+
+    def as_grib(self, sources: Iterable[Any]) -> Iterator[Path | Buffer]:
+        for source in sources:
+            yield from self.fields_of(source) if holds_arrays(source) else [source]
+
+    def save_grid_files(self, *, replace: bool = False) -> None:
+        """The site keeps one that it has, unless a file was named. Then it raises Conflict."""
+        for grid in self._reader.grid_files() if self._reader else ():
+            from cubelake.client.write.grids import save_columns
+
+            if (uuid := grid.keys["uuidOfHGrid"]) not in self._saved_grids:
+                how = replace if self._grid_file else None
+                save_columns(self._lake, self._site, grid.keys, grid.columns, how)
+                self._saved_grids.add(uuid)
+
+    def fields_of(self, source: Any) -> Iterator[bytes]:
+        with naming_extras("grib,xarray"):
+            from cubelake.client.cf.fields import Reader
+
+            self._reader = self._reader or Reader(self._overrides, self._grid_file)
+            piece, size = [], 0
+            for field in self._reader.fields(source):
+                piece.append(field)
+                if (size := size + len(field)) >= PIECE_BYTES:
+                    yield b"".join(piece)
+                    piece, size = [], 0
+            if piece:
+                yield b"".join(piece)
