@@ -296,6 +296,8 @@ class Nodes:
 
     def note_gone_disks(self) -> None:
         """A disk that is gone stays so while a new one is told apart, and is not awaited again."""
+        if not (self.gone_since or any(self._register.placed_on())):
+            return  # A new site names its disks one by one, and need not describe all each time.
         health = self.health()
         unheard = itertools.filterfalse(health.names_up.__contains__, self._register.placed_on())
         self.gone_since = {
