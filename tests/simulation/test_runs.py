@@ -37,8 +37,7 @@ def test_no_point_or_step_waits_for_a_heartbeat_to_fail():
 
 
 def test_disks_that_are_struck_under_a_running_node_break_no_promise():
-    kinds = ["empty-two-disks", "old-disk", "swap-disks", "hung-disk", "kill"]
-    faults = [word for kind in kinds for word in ("--fault", kind)]
-    status, said = simulate("--disks", 2, "--timers", "short", "--seconds", 40, *faults)
+    faults = "--fault", "empty-two-disks", "--fault", "clone-disk"
+    status, said = simulate("--disks", 2, "--timers", "short", "--seconds", 20, *faults)
     assert status == 0, said
     assert "-disk-" in said

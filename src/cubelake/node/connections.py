@@ -18,16 +18,18 @@ class Connections:
     def __init__(self, credentials: Credentials) -> None:
         self._credentials = credentials
         self._peers: dict[Key, Peer] = {}
-        self._members: dict[Key, Member] = {}
+        self._members: dict[tuple[str, Peer], Member] = {}
         self._incarnations: dict[Callee, int] = {}
 
     def to(self, source: SourceNode, purpose: Purpose) -> Callee:
-        key = source.name, source.host, source.port, purpose
         if not source.node:
-            return self._peer(key)
+            return self._peer((source.name, source.host, source.port, purpose))
+        key = (
+            source.name,
+            self._peer((all_disks_of(source.node), source.host, source.port, purpose)),
+        )
         if key not in self._members:
-            peer = self._peer((all_disks_of(source.node), *key[1:]))
-            self._members[key] = Member(source.name, peer)
+            self._members[key] = Member(*key)
         return self._members[key]
 
     def to_process(self, source: SourceNode, incarnation: int) -> Callee:
