@@ -9,6 +9,7 @@ import psutil
 import pytest
 
 from cubelake.client.resources import scratch
+from cubelake.host import limits
 
 MIB = 1 << 20
 JOB = "system.slice/slurmstepd.scope/job_7"
@@ -16,7 +17,7 @@ JOB = "system.slice/slurmstepd.scope/job_7"
 
 @pytest.fixture
 def process(tmp_path, monkeypatch):
-    monkeypatch.setattr(scratch, "PROCESS", tmp_path)
+    monkeypatch.setattr(limits, "PROCESS", tmp_path)
     monkeypatch.setattr(os, "environ", {})
     return tmp_path
 
@@ -58,12 +59,12 @@ def test_the_tightest_group_above_the_process_counts(process, groups, kind, root
     for name, limit in files.items():
         (process / "the groups" / name).parent.mkdir(parents=True, exist_ok=True)
         (process / "the groups" / name).write_text(f"{limit}\n")
-    assert scratch.memory_allowed() == 64 * MIB
+    assert limits.memory_allowed() == 64 * MIB
 
 
 def test_slurm_without_control_groups(process):
     os.environ.update(SLURM_MEM_PER_NODE="0", SLURM_MEM_PER_CPU="16", SLURM_CPUS_ON_NODE="4")
-    assert scratch.memory_allowed() == 64 * MIB
+    assert limits.memory_allowed() == 64 * MIB
 
 
 @pytest.mark.parametrize(("kind", "chosen"), [("tmpfs", "disk"), ("xfs", "usual")])
@@ -92,6 +93,6 @@ print(int(values.sum()))
 
 def test_the_machines_memory_and_a_limit_on_data_count(process, monkeypatch):
     monkeypatch.setattr(resource, "getrlimit", lambda _: (resource.RLIM_INFINITY,) * 2)
-    assert scratch.memory_allowed() == psutil.virtual_memory().total
+    assert limits.memory_allowed() == psutil.virtual_memory().total
     monkeypatch.setattr(resource, "getrlimit", lambda _: (64 * MIB, resource.RLIM_INFINITY))
-    assert scratch.memory_allowed() == 64 * MIB
+    assert limits.memory_allowed() == 64 * MIB

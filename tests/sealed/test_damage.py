@@ -173,8 +173,8 @@ def test_a_damaged_field_is_not_sealed(tmp_path, fields, seed):
 def test_nothing_is_sealed_from_a_scratch_file_that_spoils_a_write(tmp_path, fields, monkeypatch):
     append, writes = Scratch.append, []
 
-    def faulty(scratch, data, *parts):
-        writes.append(start := append(scratch, data, *parts))
+    def faulty(scratch, data, **where):
+        writes.append(start := append(scratch, data, **where))
         if len(writes) == victim:
             os.pwrite(scratch.fd, bytes([data[len(data) // 2] ^ 1]), start + len(data) // 2)
         return start

@@ -16,7 +16,7 @@ def field_of(message):
     return Field(bytes(message), grib.describe(message).packing, grib.decode(message))
 
 
-def build(folder, fields, scratch, spoil=None, cubes=None):
+def build(folder, fields, scratch, spoil=None, cubes=None, memory=0):
     """`fields` is a dict by (column, position)."""
     with open(folder / "fields", "w+b", buffering=0) as file:
         shelf = Shelf(file)
@@ -30,6 +30,7 @@ def build(folder, fields, scratch, spoil=None, cubes=None):
             np.frombuffer(digests, np.int64).reshape(-1, 2),
             scratch.fileno(),
             cubes=FORM["cubes"] if cubes is None else cubes,
+            memory=memoryview(bytearray(memory)),
         )
 
 

@@ -1,6 +1,6 @@
 """Layers of cubes, as the kernel writes them for `cubelake.sealed`. docs/cubes.md has the words."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -10,7 +10,7 @@ from cubelake.host import buffers
 from cubelake.kernel import _native, blocks
 from cubelake.kernel.extraction import StoredFields
 from cubelake.kernel.sheets import SLACK, Chunks, Slab, address_of
-from cubelake.model.arrays import Buffer
+from cubelake.model.arrays import Buffer, Ints
 
 TILE_CELLS = LAYER_ROWS = 32
 MOST_LAYERS = 64  # of a sheet, as in cube_runs.h
@@ -18,6 +18,9 @@ NO_TILES, TILES_IN_LINE, TILES_NESTED, TILES_OF_ROWS = range(4)
 RUN_HEADER_BYTES = 8
 CHUNK_GRAIN = 64  # A chunk of cubes is padded to a multiple of this.
 ENCODER_BYTES = 2112  # of the state in which a row's restoring goes on from one range to the next
+# As in fields/pieces.h: the bytes that each of a field's windows reads at a time, and serves.
+WINDOWS = np.array([(4096, 1024), (1024, 16), (1024, 272), (128, 16)]) << 10
+NO_WINDOWS: Ints = np.zeros(0, np.int64)
 
 Words = NDArray[np.uint32]
 
@@ -43,6 +46,20 @@ class CodedLayer(NamedTuple):
 NO_CUBES = CodedLayer(b"", np.zeros(0, np.uint16))
 
 
+class ReadAhead:
+    """Lets large fields be read side by side, in long transfers that go past the page cache."""
+
+    def __init__(self, direct_fds: Sequence[int]) -> None:
+        """Takes each field's file, open for direct reads."""
+        sizes = (WINDOWS.sum(axis=1) + buffers.PAGE).repeat(len(direct_fds))
+        self._room = buffers.take_pages(int(sizes.sum()))
+        starts = (sizes.cumsum() - sizes).reshape(len(WINDOWS), -1).T
+        self.windows: Ints = np.zeros((*starts.shape, 6), np.int64)
+        self.windows[..., 0] = np.array(direct_fds)[:, None]
+        self.windows[..., 1] = address_of(self._room) + starts
+        self.windows[..., 2:4] = WINDOWS
+
+
 class Layer:
     """The integers of some consecutive cells of up to 32 fields. It is filled again and again."""
 
@@ -53,11 +70,13 @@ class Layer:
         self._present = np.zeros(stride, np.uint32)
         self._start = self._stop = self._rows = 0
 
-    def read(self, fields: StoredFields, start: int, stop: int) -> NDArray[np.uint8]:
+    def read(
+        self, fields: StoredFields, start: int, stop: int, windows: Ints = NO_WINDOWS
+    ) -> NDArray[np.uint8]:
         """Fills it through the fields' byte indexes, and returns each field's status."""
         self._move(len(fields.fds), start, stop)
         status = np.empty(self._rows, np.uint8)
-        _native.read_layer(self._arguments(), *fields, status)
+        _native.read_layer(self._arguments(), *fields, status, windows)
         return status
 
     def put(self, integers: Words, start: int) -> None:
@@ -105,7 +124,9 @@ def tiles_in(slab: Slab) -> range:
     return range(first // TILE_CELLS, min(first + slab.pieces * piece, slots) // TILE_CELLS)
 
 
-def write_cube_chunks(slab: Slab, layers: Sequence[CodedLayer]) -> Chunks:
+def write_cube_chunks(
+    slab: Slab, layers: Sequence[CodedLayer], take: Callable[[int], memoryview]
+) -> Chunks:
     """`layers` are the cubes of just the slab's pieces, for each layer of its sheet."""
     tiles = len(tiles_in(slab))
     lengths = [np.ascontiguousarray(layer.lengths, np.uint16) for layer in layers]
@@ -119,21 +140,38 @@ def write_cube_chunks(slab: Slab, layers: Sequence[CodedLayer]) -> Chunks:
     )
     run_ends = own[-1]
     framing = RUN_HEADER_BYTES * run_ends.size + CHUNK_GRAIN * slab.pieces
-    data = buffers.take_pages(sum(sizes) + framing + SLACK)
+    data = take(sum(sizes) + framing + SLACK)
     _native.write_cube_chunks(*own, addresses, data)
     return Chunks(data[: run_ends[:, -1].sum()], run_ends)
 
 
-def read_cube_chunks(
-    slab: Slab, chunks: Buffer, lengths: Mapping[int, NDArray[np.uint16]]
-) -> dict[int, CodedLayer] | None:
-    """Takes out the layers whose cubes' lengths are given. Returns None if they are damaged."""
+def find_cubes(slab: Slab, chunks: Ints, tiles: range, places: Mapping[int, Ints]) -> bool:
+    """Fills in, for some layers, the address of each tile's cube. False if those are damaged.
+
+    `chunks` are rows of address and length.
+    """
     *own, run_ends = slab.arguments()
-    addresses, layers = np.zeros((run_ends.shape[1], 2), np.int64), {}
-    for number, given in lengths.items():
-        if len(given) != len(tiles_in(slab)):
-            raise ValueError("the lengths are not those of the slab")
-        room = buffers.take(int(given.sum(dtype=np.int64)))
-        layer = layers[number] = CodedLayer(room, np.ascontiguousarray(given, np.uint16))
-        addresses[number] = address_of(room), layer.lengths.ctypes.data
-    return layers if _native.read_cube_chunks(*own, chunks, addresses) else None
+    held, rooms = tiles_in(slab), np.zeros(run_ends.shape[1], np.int64)
+    is_held = held.start <= tiles.start and tiles.stop <= held.stop and len(chunks) == slab.pieces
+    for number, room in places.items():
+        if len(room) != len(tiles) or not is_held:
+            raise ValueError("the tiles are not those of the slab")
+        rooms[number] = room.ctypes.data
+    return _native.find_cubes(*own, chunks, tiles.start, tiles.stop, rooms)
+
+
+def copy_cubes(slab: Slab, cubes: Ints, lengths: NDArray[np.uint16], chunks: Ints) -> bool:
+    """Makes the slab's chunks from the addresses and lengths of its cubes, as [layer, tile].
+
+    `chunks` are rows of address and length. False if any length turns out to be wrong.
+    """
+    *own, run_ends = slab.arguments()
+    shape = run_ends.shape[1], len(tiles_in(slab))
+    if (cubes.shape, lengths.shape, len(chunks)) != (shape, shape, slab.pieces):
+        raise ValueError("the cubes are not those of the slab")
+    return _native.copy_cubes(*own, cubes, lengths, chunks)
+
+
+def block_checksums(data: Buffer, block: int) -> bytes:
+    """Four bytes for each block: its CRC-32C."""
+    return _native.block_checksums(data, block)

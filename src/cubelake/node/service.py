@@ -34,6 +34,7 @@ from cubelake.node.reads.screening import Screen
 from cubelake.node.shards.building import Builder
 from cubelake.node.shards.gathering import Gatherer, Peers
 from cubelake.node.shards.layers import LayerDecoder
+from cubelake.node.shards.memory import SealingMemory, budget_of
 from cubelake.node.shards.reading import drive, fetch_sealed
 from cubelake.node.shards.repairing import ShardRepairer
 from cubelake.node.shards.shared import SharedWork
@@ -59,7 +60,6 @@ SLOW_READ = 0.25  # seconds, from which a read is logged
 # The disk's deadlines, in units of `silence`. One sync may rightly take many seconds.
 READ_SILENCES, SYNC_SILENCES = 2, 3
 HANDOVER_MARGIN = 4.0  # seconds. A gateway's reads can go on for 3 after it last read its store.
-BUILDS_AT_ONCE = 4  # of a node, for the sake of its memory
 # What one node may ask of another. None of it changes or removes what a disk holds.
 FOR_NODES = (
     calls.FetchDeposit,
@@ -92,7 +92,7 @@ class Commons:
         self.credentials = Credentials.of(config, section.name)
         self.connections = Connections(self.credentials)
         self.deposit_memory, self.shared_work = DepositMemory(), SharedWork()
-        self.builds = asyncio.Semaphore(BUILDS_AT_ONCE)
+        self.sealing_memory = SealingMemory(budget_of(config, section))
 
 
 class DiskService:
@@ -152,7 +152,8 @@ class DiskService:
         )
         self._layers = LayerDecoder(self.disk, self._peers, self._reducers, threads)
         self.deposits = Deposits(commons.deposit_memory, self._peers, threads)
-        self._builder = Builder(self.disk, self._peers, threaded(self._put_shard, None), settings)
+        put_own = threaded(self._put_shard, None)
+        self._builder = Builder(self.disk, self._peers, put_own, commons.sealing_memory, settings)
         self._shard_repairer = ShardRepairer(self.disk, self.shards, self._peers, settings)
         self.upkeep = DiskUpkeep(
             self.disk,
@@ -181,7 +182,7 @@ class DiskService:
             **self.deposits.handlers(),
             calls.Restore: threaded(lambda call, body: restore(disk, call, body), self._writers),
             calls.Fetch: self._fetch,
-            calls.BuildStripe: self._build,
+            calls.BuildStripe: lambda call, _: self._builder.build(call),
             calls.PutShard: threaded(self._put_shard, None),
             calls.FinishShard: lambda call, head: self._shard_repairer.finish(call.info, head),
             calls.ReadShards: lambda call, _: self._read_shards(call),
@@ -204,7 +205,8 @@ class DiskService:
                 None,
             ),
         }
-        handlers |= {kind: self.watchdog.guard(handlers[kind]) for kind in FOR_NODES}
+        guarded = *FOR_NODES, calls.BuildStripe  # The last holds memory that other disks need.
+        handlers |= {kind: self.watchdog.guard(handlers[kind]) for kind in guarded}
         return {kind: self.context.around(handler) for kind, handler in handlers.items()}
 
     async def look_after_disk(self) -> None:
@@ -407,10 +409,6 @@ class DiskService:
             steps = fetch_sealed(shard, slices)
             return await drive(steps, self._builder.pool, gatherer, self._layers.collect)
         return await asyncio.to_thread(serve_fetch, self.disk, call)
-
-    async def _build(self, call: calls.BuildStripe, body: memoryview) -> calls.ShardInfo:
-        async with self._commons.builds:
-            return await self._builder.build(call)
 
     def _put_shard(self, call: calls.PutShard, body: memoryview) -> None:
         self.shards.put(call.info, call.body_at, call.first, body[call.padding :], call.checksums)

@@ -11,7 +11,7 @@ class BadHead(ValueError):
 
 class BadScratch(OSError):
     def __init__(self) -> None:
-        super().__init__(errno.EIO, "the scratch file does not give back what was written to it")
+        super().__init__(errno.EIO, "the scratch space does not give back what was written to it")
 
 
 class NotReproduced(Exception):

@@ -4,17 +4,23 @@ A file named after the stage arms it. The first node that gets there deletes the
 text for the seed.
 """
 
+import ctypes
 import os
 import random
 from pathlib import Path
 
+from cubelake.kernel.layers import Layer
 from cubelake.node.service import DiskService
 from cubelake.node.shards.building import _Job
+from cubelake.node.shards.sending import ShardSender
 from cubelake.node.shards.store import ShardStore
+from cubelake.sealed.write import cubes
 from cubelake.sealed.write.scratch import Scratch
 from cubelake.transport import Reply
 
 ARMED = Path(__file__).parent / "armed"
+LAST_SCRATCH = {}  # by its file
+cubes.LARGE_BYTES = 0  # so that these small fields are read ahead as well
 
 
 def draw(stage, size):
@@ -35,6 +41,11 @@ def in_file(stage, fd, start, size):
         os.fsync(fd)
 
 
+def in_memory(stage, view):
+    if drawn := draw(stage, len(view)):
+        view[drawn[0]] ^= drawn[1]
+
+
 def in_bytes(stage, data):
     if drawn := draw(stage, len(data)):
         data = bytearray(data)
@@ -45,7 +56,7 @@ def in_bytes(stage, data):
 def around(owner):
     def wrap(wrapper):
         plain = getattr(owner, wrapper.__name__)
-        setattr(owner, wrapper.__name__, lambda *arguments: wrapper(plain, *arguments))
+        setattr(owner, wrapper.__name__, lambda *given, **named: wrapper(plain, *given, **named))
 
     return wrap
 
@@ -59,10 +70,33 @@ def _build(plain, job):
 
 
 @around(Scratch)
-def append(plain, scratch, data, *parts):
-    start = plain(scratch, data, *parts)
-    in_file("scratch", scratch.fd, start, len(data))
+def append(plain, scratch, data, **where):
+    used = scratch.tell()[1]
+    start = plain(scratch, data, **where)
+    if kept := scratch._memory[used : scratch.tell()[1]]:
+        in_memory("memory", kept)
+    else:
+        in_file("scratch", scratch.fd, start, len(data))
+    LAST_SCRATCH[scratch.fd] = scratch
     return start
+
+
+@around(Scratch)
+def __init__(plain, scratch, fd, memory, *rest, **named):
+    """Only a job that is short of memory uses its scratch file."""
+    is_short = any((ARMED / stage).exists() for stage in ("scratch", "proven"))
+    plain(scratch, fd, memory[:0] if is_short else memory, *rest, **named)
+
+
+@around(Layer)
+def read(plain, layer, fields, start, stop, windows):
+    """The first read fills the windows, and the second finds one of them spoiled."""
+    plain(layer, fields, start, stop, windows)
+    if len(windows) and (drawn := draw("read-ahead", int(fields.message_lengths[0]) // 4)):
+        _, address, _, _, first, _ = windows[0, 0].tolist()
+        middle = int(fields.offsets[0] + fields.message_lengths[0] // 2)
+        ctypes.c_uint8.from_address(address + middle - first + drawn[0]).value ^= drawn[1]
+    return plain(layer, fields, start, stop, windows)
 
 
 @around(_Job)
@@ -71,7 +105,14 @@ async def make(plain, job):
         path.rename(ARMED / path.name.split()[0])
     stripe, fd = await plain(job), job._body_file.fileno()
     in_file("proven", fd, 0, os.fstat(fd).st_size)
+    in_memory("proven-memory", LAST_SCRATCH[fd]._memory[: LAST_SCRATCH[fd].tell()[1]])
     return stripe
+
+
+@around(ShardSender)
+def _send_window(plain, sender, infos, body_at, offset, windows):
+    in_memory("window", windows[0].data)
+    return plain(sender, infos, body_at, offset, windows)
 
 
 @around(ShardStore)

@@ -14,7 +14,7 @@ from tests.lake import Simulation, eventually, is_mended
 SETTINGS = {"sealing": True, "seal_after": 3600, "scrub_pause": 0.5, "repair_after": 3600}
 WRITING = ["put", "sent-head", "draft"]
 FETCHING = ["served", "served-head"]
-BUILDING = ["scratch", "proven"]
+BUILDING = ["scratch", "proven", "memory", "proven-memory", "window"]
 
 
 class Site:
@@ -57,7 +57,7 @@ def site(make_cluster, tmp_path, monkeypatch):
 
 
 def test_in_sealing(site):
-    for stage in "source", *BUILDING, *WRITING:
+    for stage in "source", "read-ahead", *BUILDING, *WRITING:
         site.write(32)
         site.arm(stage)
         site.lake.seal()
@@ -80,7 +80,7 @@ def test_in_merging(make_cluster, tmp_path, monkeypatch):
 def test_in_changing_the_code(site):
     site.write(32)
     site.lake.seal()
-    for stage, shards in zip([*FETCHING, *BUILDING], [3, 4, 3, 4], strict=True):
+    for stage, shards in zip([*FETCHING, *BUILDING], [3, 4, 3, 4, 3, 4, 3], strict=True):
         site.arm(stage)
         site.lake.drain(node(4), drain=shards == 3)
         eventually(lambda shards=shards: len(files(site.cluster)) == shards)

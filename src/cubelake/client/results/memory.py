@@ -8,8 +8,9 @@ import tempfile
 import numpy as np
 from numpy.typing import NDArray
 
-from cubelake.client.resources.scratch import memory_allowed, scratch_folder
+from cubelake.client.resources.scratch import scratch_folder
 from cubelake.errors import TooLarge
+from cubelake.host.limits import memory_allowed
 
 MEMORY_SHARE = 0.25
 SURELY_ALLOWED = 4 << 20  # bytes, for which nobody need look the limit up

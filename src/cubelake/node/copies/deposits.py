@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from cubelake.errors import BadRequest, Unavailable
+from cubelake.flow.budget import Budget
 from cubelake.grib.messages.sections import only_field
 from cubelake.grib.messages.skimming import header_of
 from cubelake.grib.values.packing import read_packing
@@ -40,29 +41,17 @@ class HeldDeposit:
     index: Buffer = b""
 
 
-class DepositMemory:
-    """What the deposits for all of a node's disks take."""
+class DepositMemory(Budget):
+    """What the deposits for all of a node's disks take, with the copies that are on their way."""
 
     def __init__(self) -> None:
-        self.taken = 0  # bytes, with the copies that are on their way
-        self._freed, self._queue = asyncio.Event(), asyncio.Lock()
-
-    async def take(self, size: int) -> None:
-        async with self._queue:
-            while self.taken + size > MOST_BYTES:
-                self._freed.clear()
-                await self._freed.wait()
-        self.taken += size
+        super().__init__(MOST_BYTES)
 
     def take_for_copy(self, size: int) -> None:
         """It waits for no room: two nodes might each be full of what the other must copy."""
         if self.taken + size > WITH_COPIES * MOST_BYTES:
             raise Unavailable("a node holds too many fields in memory; send the step again")
         self.taken += size
-
-    def free(self, size: int) -> None:
-        self.taken -= size
-        self._freed.set()
 
 
 class Deposits:

@@ -16,9 +16,9 @@ from cubelake.host import buffers
 from cubelake.host.buffers import PAGE
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.node.storage.files import read_into, write_at
+from cubelake.sealed.write.cubes import LARGE_BYTES
 from cubelake.sealed.write.scratch import read_pages
 
-LARGE_BYTES = 8 << 20  # of a field
 WRITE_BYTES = 4 << 20
 
 

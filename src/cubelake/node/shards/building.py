@@ -22,7 +22,8 @@ from cubelake.node.copies.repairing import batches, fetch_fields, read_verified
 from cubelake.node.copies.volume import VolumeCopy, address_keys
 from cubelake.node.shards import file
 from cubelake.node.shards.gathering import Got, Peers, StripeGroup
-from cubelake.node.shards.merging import merged
+from cubelake.node.shards.memory import SealingMemory
+from cubelake.node.shards.merging import memory_wanted, merged
 from cubelake.node.shards.sending import NewStripe, ShardSender
 from cubelake.node.storage.disk import Disk, writing
 from cubelake.node.storage.files import write_at
@@ -32,6 +33,7 @@ from cubelake.transport.admission import Handler
 
 T = TypeVar("T")
 SCRATCH_A_BYTE = 1.3
+MEMORY_A_BYTE = 1.02  # Cubes seldom take more. The scratch file has the rest.
 NICENESS = 10  # not the lowest priority, since a starved thread may be holding the GIL
 
 
@@ -42,10 +44,12 @@ def _yield_to_others() -> None:
 
 
 class Builder:
-    def __init__(self, disk: Disk, peers: Peers, put_own: Handler, settings: Settings) -> None:
+    def __init__(
+        self, disk: Disk, peers: Peers, put_own: Handler, memory: SealingMemory, settings: Settings
+    ) -> None:
         """`put_own` is this node's handler of PutShard."""
         self._disk, self._peers, self._put_own = disk, peers, put_own
-        self._piece_scale = settings.piece_scale
+        self._memory, self._piece_scale = memory, settings.piece_scale
         self.pool = runtime().thread_pool(settings.threads, "seal", _yield_to_others)
 
     async def build(self, call: BuildStripe) -> ShardInfo:
@@ -53,13 +57,21 @@ class Builder:
         spare = await asyncio.to_thread(self._disk.measure_spare)
         if not call.copy_from and SCRATCH_A_BYTE * call.bytes > spare:
             raise StorageFull("the node has no room to seal in")
-        job = _Job(self._disk, self._peers, call, self.pool, self._piece_scale)
-        try:
-            info = await ShardSender(self._peers, self._put_own, call, job).send(await job.make())
-        finally:
-            job.end()
+        async with self._memory.lease(self._memory_for(call)) as memory:
+            job = _Job(self._disk, self._peers, call, self.pool, memory, self._piece_scale)
+            try:
+                sender = ShardSender(self._peers, self._put_own, call, job)
+                info = await sender.send(await job.make())
+            finally:
+                job.end()
         self._disk.counters["merged_bytes" if call.copy_from else "sealed_bytes"] += info.bytes
         return info
+
+    def _memory_for(self, call: BuildStripe) -> int:
+        """A merge takes long, and so leaves half of the node's memory to sealing."""
+        if call.copy_from:
+            return min(memory_wanted(call), self._memory.largest_lease // 2)
+        return int(MEMORY_A_BYTE * call.bytes) + file.BLOCK
 
 
 class _Job(Executor):
@@ -69,9 +81,15 @@ class _Job(Executor):
     """
 
     def __init__(
-        self, disk: Disk, peers: Peers, call: BuildStripe, pool: Executor, piece_scale: int
+        self,
+        disk: Disk,
+        peers: Peers,
+        call: BuildStripe,
+        pool: Executor,
+        memory: memoryview,
+        piece_scale: int,
     ) -> None:
-        self.abandoned, self._piece_scale = False, piece_scale
+        self.abandoned, self._memory, self._piece_scale = False, memory, piece_scale
         self._disk, self._peers, self._call, self._pool = disk, peers, call, pool
         self._work: list[Future[Any]] = []  # that may still be running
         self._scratch: list[IO[bytes]] = []
@@ -86,14 +104,14 @@ class _Job(Executor):
         call = self._call
         await self._run(self._open_scratch)
         if call.copy_from:
-            scratch = self._body_file.fileno()
-            return await merged(call, self._peers, self, scratch, self._go_on, self._piece_scale)
+            scratch = self._body_file.fileno(), self._memory
+            return await merged(call, self._peers, self, *scratch, self._go_on, self._piece_scale)
         recoded = call.same_as and await self._recode(*call.same_as)
         built, fields, size = recoded or await self._seal()
 
-        async def read(starts: list[int], length: int) -> list[Buffer]:
+        async def read(shard: int, start: int, length: int) -> Buffer:
             with writing():
-                return await self._run(lambda: [built.read(start, length) for start in starts])
+                return await self._run(built.read, start, length)
 
         return NewStripe(built, read, fields, size)
 
@@ -130,7 +148,8 @@ class _Job(Executor):
         """The same from a stripe's shards, in large reads. None if any block of them is lost."""
         info, head = await self._peers.fetch_head(holders, mark)
         group = StripeGroup(self._peers, holders, info, verify=True, upkeep=True)
-        body = await self._run(sealed.Recoding, head, self._body_file.fileno(), self._go_on)
+        scratch = self._body_file.fileno(), self._memory
+        body = await self._run(sealed.Recoding, head, *scratch, self._go_on)
 
         def keep(offset: int, shards: list[Got]) -> None:
             with writing():
@@ -207,6 +226,7 @@ class _Job(Executor):
                     go_on=self._go_on,
                     piece_scale=self._piece_scale,
                     cubes=self._call.cubes,
+                    memory=self._memory,
                 )
         except sealed.Unsealable as error:
             if not self._finds_damage():

@@ -23,6 +23,8 @@ MAGIC = b"CLSHARD2"
 PREFIX = struct.Struct("<8sIIQ")  # magic, the lengths of the info and the head, their checksum
 BLOCK = 64 << 10
 BATCH_BLOCKS = 64
+CHECK_BLOCKS = 256  # that are reread at a time, since their checksums take a seek of their own
+LONG_RANGE = 256 << 10  # From this on, upkeep reads past the page cache.
 SUM_BYTES = 8
 FIRST_READ = 64 << 10  # holds most heads
 UNCACHED_FROM = 256 << 20  # A sweep through a larger shard would push out what reads need.
@@ -52,8 +54,8 @@ def block_ranges(info: ShardInfo, blocks: Ints) -> Ints:
     return np.stack([np.full(len(blocks), info.stripe), blocks * BLOCK, lengths], axis=1)
 
 
-def in_batches(blocks: Ints) -> list[Ints]:
-    return [blocks[at : at + BATCH_BLOCKS] for at in range(0, len(blocks), BATCH_BLOCKS)]
+def in_batches(blocks: Ints, each: int = BATCH_BLOCKS) -> list[Ints]:
+    return [blocks[at : at + each] for at in range(0, len(blocks), each)]
 
 
 def checksums(info: ShardInfo, first: int, data: Buffer) -> bytes:
@@ -116,7 +118,7 @@ class Shard:
 
     def reread(self, blocks: Ints) -> Iterator[tuple[int, Buffer | None]]:
         """Each of these ascending blocks, and its bytes if they pass their checksum."""
-        for batch in in_batches(blocks):
+        for batch in in_batches(blocks, CHECK_BLOCKS):
             for run in np.split(batch, np.flatnonzero(np.diff(batch) != 1) + 1):
                 yield from zip(run.tolist(), self._reread(int(run[0]), len(run)), strict=True)
 
@@ -179,6 +181,19 @@ def read_unchecked(shards: list[Shard], counts: Ints, ranges: Ints) -> Buffer:
     if len(shards) == 1 and len(ranges) > FEWEST_RANGES:
         return shards[0].scattered.read(ranges)
     return sealed.read_ranges(fds, ranges)
+
+
+def read_long(shards: list[Shard], counts: Ints, ranges: Ints) -> list[Buffer]:
+    """As `read_unchecked`, past the page cache, and each range into a buffer of its own."""
+    parts: list[Buffer] = []
+    for at, (_, offset, length) in zip(
+        np.arange(len(shards)).repeat(counts), ranges.tolist(), strict=True
+    ):
+        shard = shards[at]
+        if (data := read_range(shard.fd, shard.body_at + offset, length, direct=True)) is None:
+            raise OSError("the file is cut short or cannot be read")
+        parts.append(data)
+    return parts
 
 
 def blocks_of(ranges: Ints) -> Ints:

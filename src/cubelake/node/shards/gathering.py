@@ -76,6 +76,7 @@ class Peers:
         self.gathering, self.rebuilding = FairQueue(most_bytes), FairQueue(most_bytes)
         rebuilds = max(FEWEST_REBUILDS, MOST_REBUILDS // disks)
         self.small_rebuilds = {bulk: asyncio.Semaphore(rebuilds) for bulk in (False, True)}
+        self.merge_rebuilds = asyncio.Semaphore(FEWEST_REBUILDS)
         self.shared = shared or SharedWork()
         self._paces = Pace(), Pace()  # of small calls, and of large
         self._connections, self._read_own = connections, read_own
@@ -194,8 +195,8 @@ class StripeGroup:
             return await asyncio.to_thread(self._decode, index, ranges, answers)
 
     def _turn_to_rebuild(self, held: int) -> contextlib.AbstractAsyncContextManager[object]:
-        if self._haste:  # Upkeep has limits of its own.
-            return contextlib.nullcontext()
+        if self._haste:  # Repair has limits of its own.
+            return contextlib.nullcontext() if self._verify else self._peers.merge_rebuilds
         if held < QUEUED_FROM:
             return self._peers.small_rebuilds[self._bulk]
         return self._peers.rebuilding.turn(str(self._bulk), held, held)
@@ -335,10 +336,13 @@ class Gatherer:
             self._turn = self._peers.gathering.turn("", size, size)
             await self._turn.wait()
 
-    async def get(self, wanted: Wanted) -> Buffer:
+    async def get(self, wanted: Wanted) -> Buffer | list[memoryview]:
+        """Upkeep gets each range in a buffer of its own, since those are long and few."""
         await self.take_turn(int(wanted.ranges[:, LENGTH].sum()))
         if wanted.ranges[:, FAILURES].any():
             return await self._gather_again(wanted)
+        if self._upkeep:
+            return _regrouped((await self._gather_parts(wanted))[0], wanted.ranges[:, LENGTH])
         if not wanted.shared:
             return (await self._gather(wanted))[0]
 
@@ -363,6 +367,10 @@ class Gatherer:
         return data
 
     async def _gather(self, wanted: Wanted) -> tuple[Buffer, bool]:
+        parts, is_whole = await self._gather_parts(wanted)
+        return buffers.joined(parts), is_whole
+
+    async def _gather_parts(self, wanted: Wanted) -> tuple[list[memoryview], bool]:
         """One call for each shard, however many stripes. Says whether all the ranges were had."""
         ranges, keys = self._by_shard(wanted)
         edges = [0, *(np.flatnonzero(np.diff(keys)) + 1).tolist(), len(keys)]
@@ -374,13 +382,13 @@ class Gatherer:
         )
         is_whole = all(one.sound.all() for one in got)
         if len(got) == 1:
-            return got[0].data, is_whole
+            return [memoryview(got[0].data)], is_whole
         left = {key: memoryview(one.data) for key, one in zip(asked, got, strict=True)}
         parts = []
         for key, size in zip(order, sizes.tolist(), strict=True):
             parts.append(left[key][:size])
             left[key] = left[key][size:]
-        return buffers.joined(parts), is_whole
+        return parts, is_whole
 
     def close(self) -> None:
         if self._turn:
@@ -419,6 +427,19 @@ class Gatherer:
             )
         first = info.index if info.data_shards == 1 else 0  # Any whole copy will do.
         return list(self._groups).index(key) * MOST_SHARDS + first, info.length
+
+
+def _regrouped(parts: list[memoryview], lengths: Ints) -> list[memoryview]:
+    """The same bytes in buffers of these lengths. Only one that spans two parts is a copy."""
+    found, left = [], parts[::-1]
+    for length in lengths.tolist():
+        own = []
+        while length > len(left[-1]):
+            own.append(left.pop())
+            length -= len(own[-1])
+        found.append(buffers.joined([*filter(len, own), left[-1][:length]]))
+        left[-1] = left[-1][length:]
+    return found
 
 
 def _passed_over(ranges: Ints, size: int) -> int:

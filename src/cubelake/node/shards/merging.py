@@ -1,5 +1,6 @@
 """Makes a stripe by copying layers of cubes from other stripes, a window at a time."""
 
+import asyncio
 from collections.abc import Callable
 from concurrent.futures import Executor
 from typing import TypeVar
@@ -11,7 +12,7 @@ from cubelake.errors import Conflict, Unavailable
 from cubelake.flow.tasks import all_of
 from cubelake.model.arrays import Buffer
 from cubelake.model.slices import POSITION, VOLUME, table_of
-from cubelake.node.calls import NOT_WHOLE_LAYERS, BuildStripe
+from cubelake.node.calls import NOT_WHOLE_LAYERS, BuildStripe, Holders
 from cubelake.node.shards.file import BLOCK
 from cubelake.node.shards.gathering import Gatherer, Peers
 from cubelake.node.shards.reading import drive, wanting
@@ -19,8 +20,37 @@ from cubelake.node.shards.sending import SEND_BYTES, NewStripe
 from cubelake.node.storage.disk import writing
 
 T = TypeVar("T")
-# A window takes this much from each old stripe, so a hard disk does not only seek.
-READ_BYTES = 512 << 10
+READ_BYTES = 2 << 20  # that a window takes from each old stripe, or a hard disk would mostly seek
+LARGEST_WINDOW = 32 * READ_BYTES
+STRIPES_A_CALL = 4  # to a disk that has the same shard of each
+SHARDS_AT_ONCE = 2  # whose old cubes are being fetched
+NOTES_A_BYTE = 1 / 512  # of which the lengths of cubes are the most
+
+
+def memory_wanted(call: BuildStripe) -> int:
+    """For a window of each data shard, and for the notes."""
+    return call.data_shards * _window(call) + _note_bytes(call)
+
+
+def _window(call: BuildStripe) -> int:
+    size = min(max(SEND_BYTES, READ_BYTES * len(call.copy_from)), LARGEST_WINDOW)
+    return min(size, (2 * call.bytes // call.data_shards // BLOCK + 1) * BLOCK)
+
+
+def _note_bytes(call: BuildStripe) -> int:
+    return BLOCK + int(NOTES_A_BYTE * call.bytes)
+
+
+def _by_disks(stripes: list[Holders]) -> list[Holders]:
+    """Those that lie alike are read together."""
+    groups: list[Holders] = []
+    for one in stripes:
+        alike = (own for own in groups if (own.sources, own.slow) == (one.sources, one.slow))
+        if group := next((own for own in alike if len(own.stripes) < STRIPES_A_CALL), None):
+            group.stripes += one.stripes
+        else:
+            groups.append(Holders([*one.stripes], one.sources, one.slow))
+    return groups
 
 
 async def merged(
@@ -28,12 +58,15 @@ async def merged(
     peers: Peers,
     pool: Executor,
     scratch_fd: int,
+    memory: memoryview,
     go_on: Callable[[], object],
     piece_scale: int,
 ) -> NewStripe:
     found = await all_of([peers.fetch_head(holders, mark) for holders, mark in call.copy_from])
     infos, heads = {info.stripe: info for info, _ in found}, {i.stripe: head for i, head in found}
-    holders = msgspec.msgpack.encode([holders for holders, _ in call.copy_from])
+    holders = msgspec.msgpack.encode(_by_disks([holders for holders, _ in call.copy_from]))
+    cut = len(memory) - min(_note_bytes(call), len(memory) // 4)
+    windows, notes, turns = memory[:cut], memory[cut:], asyncio.Semaphore(SHARDS_AT_ONCE)
 
     async def run(task: sealed.Task[T]) -> T:
         gatherer = Gatherer(peers, holders, bulk=False, upkeep=True)
@@ -49,13 +82,15 @@ async def merged(
     for slices, member in zip(members, call.members, strict=True):
         slices[:, VOLUME] = member.origins[-1].volume
         slices[:, POSITION] += member.origins[-1].shift
-    body = await run(sealed.merge(heads, members, scratch_fd, go_on, piece_scale))
+    body = await run(sealed.merge(heads, members, scratch_fd, go_on, piece_scale, notes))
     await run(sealed.check_merged(body))
 
-    async def read(starts: list[int], length: int) -> list[Buffer]:
-        return await all_of([run(body.read(start, length)) for start in starts])
+    async def read(shard: int, start: int, length: int) -> Buffer:
+        async with turns:
+            await run(body.read_into(start, out := windows[shard * length :][:length]))
+        return out
 
     # Chunks are read whole, so a window is smaller if it leaves out some of their layers.
     kept = body.length / sum(info.length * info.data_shards for info in infos.values())
-    window = min(max(SEND_BYTES, READ_BYTES * len(infos)), 2 * SEND_BYTES) * min(kept + 0.1, 1)
-    return NewStripe(body, read, body.fields, body.grib_bytes, int(window) // BLOCK * BLOCK)
+    window = min(int(_window(call) * min(kept + 0.1, 1)), len(windows) // call.data_shards)
+    return NewStripe(body, read, body.fields, body.grib_bytes, max(1, window // BLOCK) * BLOCK)

@@ -21,7 +21,6 @@ from cubelake.node.shards.store import ShardStore
 from cubelake.node.storage.disk import Disk, writing
 
 BATCHES_AT_ONCE = 3
-READ_BACK_BLOCKS = 512  # in one turn of a thread
 
 
 class ShardRepairer:
@@ -46,7 +45,7 @@ class ShardRepairer:
                 self._store.check(shard, batch)
 
         if info := (await asyncio.to_thread(self._store.report, stripe)).info:
-            for batch in _all_blocks(info):
+            for batch in _all_blocks(info, file.CHECK_BLOCKS):
                 await rate.wait_for(size := _size(info, batch))
                 if not self._disk.holds(stripe):
                     break
@@ -56,8 +55,7 @@ class ShardRepairer:
     async def finish(self, info: ShardInfo, head: Buffer, lost: set[int] | None = None) -> None:
         """A draft becomes the shard once it is synced, and all of it has been read back."""
         draft = await asyncio.to_thread(self._store.sync_draft, info, head)
-        blocks = np.arange(file.count_blocks(info))
-        for some in np.split(blocks, blocks[READ_BACK_BLOCKS::READ_BACK_BLOCKS]):
+        for some in _all_blocks(info, file.CHECK_BLOCKS):
             damaged = (block for block, data in draft.reread(some) if data is None)
             if await asyncio.to_thread(set, damaged) - (lost or set()):
                 raise Unavailable("a shard was damaged as it was written")
@@ -136,8 +134,8 @@ class _Pace:
             yield
 
 
-def _all_blocks(info: ShardInfo) -> list[Ints]:
-    return file.in_batches(np.arange(file.count_blocks(info)))
+def _all_blocks(info: ShardInfo, each: int = file.BATCH_BLOCKS) -> list[Ints]:
+    return file.in_batches(np.arange(file.count_blocks(info)), each)
 
 
 def _size(info: ShardInfo, blocks: Ints) -> int:

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable, Coroutine
 from concurrent.futures import Executor
+from functools import partial
 from typing import Any, NamedTuple
 
 from msgspec.structs import replace
@@ -14,6 +15,7 @@ from cubelake.model.arrays import Buffer
 from cubelake.node.calls import BuildStripe, FinishShard, PutShard, ShardInfo, SourceNode
 from cubelake.node.connections import closing_on_failure
 from cubelake.node.shards import file
+from cubelake.node.shards.file import BLOCK, SUM_BYTES
 from cubelake.node.shards.gathering import Peers, code_of
 from cubelake.transport import Call
 from cubelake.transport.admission import Handler
@@ -24,12 +26,30 @@ CALL_WAIT, LEAST_RATE = 20.0, 10e6
 Puts = list[tuple[PutShard, list[Buffer]]]  # one for each shard
 
 
+class Window(NamedTuple):
+    """Whole blocks of one shard. They get their checksums at once, since they may wait long."""
+
+    data: memoryview
+    checksums: bytes
+
+
 class NewStripe(NamedTuple):
     body: sealed.Built | sealed.Merged
-    read: Callable[[list[int], int], Coroutine[Any, Any, list[Buffer]]]  # from each start, so much
+    # Takes a shard, a start and a length. The bytes are valid until its next call for that shard.
+    read: Callable[[int, int, int], Coroutine[Any, Any, Buffer]]
     fields: int
     bytes: int  # of GRIB
     window: int = SEND_BYTES
+
+
+def _checked(info: ShardInfo, offset: int, data: Buffer) -> Window:
+    return Window(memoryview(data), file.checksums(info, offset // BLOCK, data))
+
+
+def _part(window: Window, at: int) -> Window:
+    """What one call takes of it."""
+    checksums = window.checksums[at // BLOCK * SUM_BYTES :][: SEND_BYTES // BLOCK * SUM_BYTES]
+    return Window(window.data[at : at + SEND_BYTES], checksums)
 
 
 class ShardSender:
@@ -39,26 +59,41 @@ class ShardSender:
         self._code = code_of(call.data_shards, len(call.targets) - call.data_shards)
 
     async def send(self, stripe: NewStripe) -> ShardInfo:
-        """Returns once every shard is synced. The next window is made while one is being sent."""
+        """Returns once every shard is synced."""
         loop, targets, head = asyncio.get_running_loop(), self._call.targets, stripe.body.head
         info = await loop.run_in_executor(self._pool, self._describe, stripe)
         infos = [replace(info, index=index) for index in range(len(targets))]
         body_at = len(file.header_of(info, head))
 
-        async def make(offset: int) -> Puts:
-            if offset >= info.length:
-                return []
-            starts = [shard * info.length + offset for shard in range(info.data_shards)]
-            data = await stripe.read(starts, min(stripe.window, info.length - offset))
-            return await loop.run_in_executor(self._pool, self._puts, infos, body_at, offset, data)
+        async def read(shard: int, offset: int) -> Window:
+            length = min(stripe.window, info.length - offset)
+            data = await stripe.read(shard, shard * info.length + offset, length)
+            return await loop.run_in_executor(self._pool, _checked, infos[shard], offset, data)
 
-        puts = await make(0)
         for offset in range(0, info.length, stripe.window):
-            sends: list[Any] = [self._send(to, *put) for to, put in zip(targets, puts, strict=True)]
-            puts = (await all_of([make(offset + stripe.window), *sends]))[0]
+            windows = await all_of([read(shard, offset) for shard in range(info.data_shards)])
+            await self._send_window(infos, body_at, offset, windows)
         pairs = zip(targets, infos, strict=True)
         await all_of([self._send(to, FinishShard(one), [head], info.length) for to, one in pairs])
         return info
+
+    async def _send_window(
+        self, infos: list[ShardInfo], body_at: int, offset: int, windows: list[Window]
+    ) -> None:
+        """The next part gets its parity while one is being sent."""
+        loop, targets = asyncio.get_running_loop(), self._call.targets
+        length = len(windows[0].data)
+
+        async def make(at: int) -> Puts:
+            if at >= length:
+                return []
+            work = partial(self._puts, infos, body_at, offset + at, [_part(w, at) for w in windows])
+            return await loop.run_in_executor(self._pool, work)
+
+        puts = await make(0)
+        for at in range(0, length, SEND_BYTES):
+            sends: list[Any] = [self._send(to, *put) for to, put in zip(targets, puts, strict=True)]
+            puts = (await all_of([make(at + SEND_BYTES), *sends]))[0]
 
     def _describe(self, stripe: NewStripe) -> ShardInfo:
         call, body = self._call, stripe.body
@@ -79,15 +114,13 @@ class ShardSender:
             depth=sealed.depth_of(body.head) if call.cubes else 0,
         )
 
-    def _puts(self, infos: list[ShardInfo], body_at: int, offset: int, data: list[Buffer]) -> Puts:
+    def _puts(self, infos: list[ShardInfo], body_at: int, offset: int, data: list[Window]) -> Puts:
         padding = bytes(body_at % PAGE if infos[0].length >= file.DIRECT_DRAFT_FROM else 0)
-        first = offset // file.BLOCK
+        parity = zip(infos[len(data) :], self._code.parity([own.data for own in data]), strict=True)
+        windows = data + [_checked(info, offset, own) for info, own in parity]
         return [
-            (
-                PutShard(info, body_at, first, file.checksums(info, first, own), len(padding)),
-                [padding, own],
-            )
-            for info, own in zip(infos, data + self._code.parity(data), strict=True)
+            (PutShard(info, body_at, offset // BLOCK, checksums, len(padding)), [padding, own])
+            for info, (own, checksums) in zip(infos, windows, strict=True)
         ]
 
     async def _send(

@@ -13,7 +13,7 @@ from cubelake import sealed
 from cubelake.errors import Conflict, StorageFull, Unavailable
 from cubelake.flow.disk_queue import take_turn
 from cubelake.model.arrays import Buffer, Flags, Ints, changes
-from cubelake.node.calls import OFFSET, STRIPE, ReadShards, ShardInfo, ShardReport
+from cubelake.node.calls import LENGTH, OFFSET, STRIPE, ReadShards, ShardInfo, ShardReport
 from cubelake.node.shards import file
 from cubelake.node.shards.file import BLOCK, DamagedShard, Shard
 from cubelake.node.storage.disk import Disk, shard_file, writing
@@ -94,8 +94,10 @@ class ShardStore:
         }
         sound, parts = np.ones(len(ranges), bool), []
         if not call.verify and found.keys() == set(stripes):
+            wanted = [found[n] for n in stripes], counts, ranges
+            is_long = call.haste and ranges[:, LENGTH].mean() >= file.LONG_RANGE
             with contextlib.suppress(OSError):  # All together, or each would wait for the disk.
-                parts = [file.read_unchecked([found[n] for n in stripes], counts, ranges)]
+                parts = file.read_long(*wanted) if is_long else [file.read_unchecked(*wanted)]
         for stripe, first, count in () if parts else zip(stripes, firsts, counts, strict=True):
             own = slice(first, first + count)
             parts.append(self._read(found.get(stripe), ranges[own], call, sound[own]))

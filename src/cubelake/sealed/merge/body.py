@@ -11,15 +11,16 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
+from cubelake.host import buffers
 from cubelake.kernel.layers import (
     LAYER_ROWS,
     RUN_HEADER_BYTES,
     TILE_CELLS,
+    copy_cubes,
     padded,
     tiles_in,
-    write_cube_chunks,
 )
-from cubelake.kernel.sheets import Slab
+from cubelake.kernel.sheets import Slab, address_of
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.sealed import notes
 from cubelake.sealed.errors import BadScratch
@@ -27,7 +28,7 @@ from cubelake.sealed.head import NOTE, Head, lay_out, pieces_in
 from cubelake.sealed.merge.arranging import Arrangement, arrange
 from cubelake.sealed.merge.old_stripes import OldStripes, WantedCubes
 from cubelake.sealed.read.fetching import Task
-from cubelake.sealed.write.scratch import Scratch
+from cubelake.sealed.write.scratch import NO_MEMORY, Scratch
 
 NO_FRAME = notes.Frame(notes.MessageOutline(0), b"")
 
@@ -41,11 +42,11 @@ class _SavedNote(NamedTuple):
     first_field: int
     length: int
     checksum: int
-    offset: int  # in the scratch file
+    offset: int  # in the scratch space
 
 
 class Merged:
-    """Valid while the scratch file is open. Several threads may read it at once."""
+    """Valid while its scratch file and memory are. Several threads may read it at once."""
 
     def __init__(
         self,
@@ -65,19 +66,25 @@ class Merged:
         self._first_bands = np.append(0, bands.cumsum()).tolist()
 
     def read(self, start: int, length: int) -> Task[Buffer]:
+        yield from self.read_into(start, out := buffers.take(length))
+        return out
+
+    def read_into(self, start: int, out: memoryview) -> Task[None]:
         """Zeros past the body's end."""
         self._scratch.go_on()
-        stop, layers = start + length, self.arranged.layers
+        stop, layers = start + len(out), self.arranged.layers
         slabs = {n: slab for n in range(len(layers)) if (slab := self._slab(n, start, stop)).pieces}
         wanted = [WantedCubes(layers[n], tiles_in(slab)) for n, slab in slabs.items()]
-        cubes = yield from self.old.cubes(wanted)
+        found = yield from self.old.cubes(wanted)
         parts = self._notes_in(start, stop)
-        for number, slab in slabs.items():
-            chunks = write_cube_chunks(slab, [cubes.pop(layer) for layer in layers[number]])
-            parts += self._bands_of(slab, chunks.data)
+        for slab, cubes, addresses in zip(slabs.values(), wanted, found.addresses, strict=True):
+            parts += self._make_chunks(slab, cubes, addresses, start, out)
         for number in range(len(layers)):
             parts += self._tables_in(number, start, stop)
-        return _cut_out(parts, start, stop)
+        parts.append(_Part(end := min(max(start, self.length), stop), bytes(stop - end)))
+        for at, data in parts:
+            own = memoryview(data)[max(0, start - at) : stop - at]
+            out[max(0, at - start) :][: len(own)] = own
 
     def _slab(self, number: int, start: int, stop: int) -> Slab:
         """The pieces of a sheet whose chunks have any of these bytes."""
@@ -88,17 +95,20 @@ class Merged:
         )
         return Slab(sheet, self._tables.seed, some.start, len(some))
 
-    def _bands_of(self, slab: Slab, data: memoryview) -> list[_Part]:
-        """The slab's chunks adjoin in the body only within a band."""
+    def _make_chunks(
+        self, slab: Slab, cubes: WantedCubes, addresses: Ints, start: int, out: memoryview
+    ) -> list[_Part]:
+        """Makes them where they belong in `out`. Returns those that reach over one of its ends."""
         first = int(slab.sheet["first_chunk"]) + slab.first_piece
-        starts = self.layout.chunk_starts[first : first + slab.pieces]
+        starts = self.layout.chunk_starts[first : first + slab.pieces] - start
         lengths = self._tables.chunk_lengths[first : first + slab.pieces].astype(np.int64)
-        if lengths.sum() != len(data):
+        chunks, parts = np.column_stack([address_of(out) + starts, lengths]), []
+        for at in np.flatnonzero((starts < 0) | (starts + lengths > len(out))):
+            parts.append(_Part(start + int(starts[at]), buffers.take(int(lengths[at]))))
+            chunks[at, 0] = address_of(parts[-1].data)
+        if not copy_cubes(slab, addresses, self.old.lengths(*cubes), chunks):
             raise BadScratch
-        firsts = np.flatnonzero(starts != np.append(-1, starts + lengths)[:-1])
-        edges = np.append((lengths.cumsum() - lengths)[firsts], len(data)).tolist()
-        places = zip(starts[firsts].tolist(), edges, edges[1:], strict=False)
-        return [_Part(place, data[low:high]) for place, low, high in places]
+        return parts
 
     def _tables_in(self, number: int, start: int, stop: int) -> list[_Part]:
         """The tables of runs of a sheet's bands."""
@@ -131,12 +141,13 @@ def merge(
     scratch_fd: int,
     go_on: Callable[[], object] = lambda: None,
     piece_scale: int = 1,
+    memory: memoryview = NO_MEMORY,
 ) -> Task[Merged]:
     """Lays out a stripe of these members: slices of the old stripes, for each new slot.
 
     Raises NotWholeLayers unless the members' fields fill whole layers of cubes.
     """
-    scratch = Scratch(scratch_fd, go_on, uncached=False)
+    scratch = Scratch(scratch_fd, memory, go_on, uncached=False)
     old = OldStripes(heads, scratch)
     arranged = arrange(old.heads, members, piece_scale)
 
@@ -191,16 +202,3 @@ def _overlapping(starts: Ints, lengths: NDArray[np.integer], start: int, stop: i
     first = int(starts.searchsorted(start, "right"))
     first -= bool(first and starts[first - 1] + lengths[first - 1] > start)
     return range(first, int(starts.searchsorted(stop)))
-
-
-def _cut_out(parts: Sequence[_Part], start: int, stop: int) -> Buffer:
-    own = [
-        memoryview(data)[max(0, start - at) : stop - at] for at, data in sorted(parts, key=_start)
-    ]
-    if len(own) == 1 and len(own[0]) == stop - start:
-        return own[0]
-    return b"".join([*own, bytes(stop - start - sum(map(len, own)))])
-
-
-def _start(part: _Part) -> int:
-    return part.start

@@ -1,25 +1,26 @@
 """Reading the layers of the stripes that are being merged. Every byte passes its checksum."""
 
 from collections.abc import Mapping, Sequence
-from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from cubelake.kernel.layers import TILE_CELLS, CodedLayer, read_cube_chunks, tiles_in
-from cubelake.kernel.sheets import Slab
+from cubelake.kernel.layers import TILE_CELLS, find_cubes
+from cubelake.kernel.sheets import Slab, address_of
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.sealed import notes
 from cubelake.sealed.errors import LostBytes
 from cubelake.sealed.head import Head, lay_out, runs_in
 from cubelake.sealed.merge.arranging import OldLayer
 from cubelake.sealed.notes import Frame, Note
-from cubelake.sealed.read.fetching import FAILURES, LENGTH, MOST_FAILURES, Served, Task, ask
+from cubelake.sealed.read.fetching import MOST_FAILURES, Served, Task, ask_each
 from cubelake.sealed.read.volume import Sealed
 from cubelake.sealed.write.scratch import Scratch
 
 LENGTH_BYTES = 2
+WIDEST_GAP = 256 << 10  # between two chunks of one read, and at most an eighth of a stripe's part
+PLACE_BITS = 48  # of a place, for the byte in a body. The higher bits say which stripe's.
 
 
 class WantedCubes(NamedTuple):
@@ -27,22 +28,31 @@ class WantedCubes(NamedTuple):
     tiles: range
 
 
-class _Chunks(NamedTuple):
-    """Consecutive chunks of one old sheet, and the wanted layers in them."""
+class FoundCubes(NamedTuple):
+    addresses: list[Ints]  # [layer, tile], for each that was wanted
+    memory: list[memoryview]  # in which they lie
 
-    stripe: int
+
+class _Chunks(NamedTuple):
+    """Consecutive chunks of one old sheet, and the wanted cubes in them."""
+
     slab: Slab
-    layers: list[OldLayer]
-    tiles: range  # that are wanted, which the chunks may overlap
+    places: Ints
+    lengths: NDArray[np.uint32]
+    tiles: range  # which the chunks may overlap
+    addresses: dict[int, Ints]  # by layer, to be filled in
 
 
 class OldStripes:
-    """The lengths of cubes are kept in the scratch file, since a deep stripe has 50 million."""
+    """The lengths of cubes are kept in the scratch space, since a deep stripe has 50 million."""
 
     def __init__(self, heads: Mapping[int, Buffer], scratch: Scratch) -> None:
         self.heads = {number: Head.decode(head) for number, head in heads.items()}
         self.volumes = {number: Sealed(head) for number, head in heads.items()}
-        self._chunk_starts = {n: lay_out(head).chunk_starts for n, head in self.heads.items()}
+        self._chunk_places = {
+            number: lay_out(head).chunk_starts + (at << PLACE_BITS)
+            for at, (number, head) in enumerate(self.heads.items())
+        }
         self._scratch = scratch
         self._lengths_at: dict[OldLayer, int] = {}
         self._last_notes: dict[int, tuple[Note, memoryview]] = {}  # by kind
@@ -77,59 +87,59 @@ class OldStripes:
             found += notes.decode_frames((yield from self._note(note, notes.FRAMES)), rows)
         return found
 
-    def cubes(self, wanted: Sequence[WantedCubes]) -> Task[dict[OldLayer, CodedLayer]]:
+    def cubes(self, wanted: Sequence[WantedCubes]) -> Task[FoundCubes]:
         """All are asked for at once. Chunks that fail their checksums are asked for again."""
-        left = [chunks for one in wanted for chunks in self._chunks_with(one)]
-        found: dict[OldLayer, CodedLayer] = {}
+        found = FoundCubes([np.zeros((len(a), len(b)), np.int64) for a, b in wanted], [])
+        left = [one for own in map(self._chunks_with, wanted, found.addresses) for one in own]
         for failures in range(MOST_FAILURES + 1):
-            if not left:
-                break
-            ranges = list(map(self._ranges_of, left))
-            wants = np.concatenate(ranges)
-            wants[:, FAILURES] = failures
-            answer = yield from ask(wants)
-            edges = pairwise([0, *np.cumsum([own[:, LENGTH].sum() for own in ranges]).tolist()])
-            for chunks, (start, stop) in zip(left, edges, strict=True):
-                found |= self._take_apart(chunks, answer[start:stop])
-            left = [chunks for chunks in left if chunks.layers[0] not in found]
+            if left:
+                fetched = yield from self._fetch(left, failures, found.memory)
+                left = [
+                    one
+                    for one, chunks in zip(left, fetched, strict=True)
+                    if not find_cubes(one.slab, chunks, one.tiles, one.addresses)
+                ]
         if left:
             raise LostBytes
         return found
 
-    def _chunks_with(self, wanted: WantedCubes) -> list[_Chunks]:
-        by_sheet: dict[tuple[int, int], list[OldLayer]] = {}
-        for layer in wanted.layers:
-            by_sheet.setdefault((layer.stripe, layer.sheet), []).append(layer)
+    def _chunks_with(self, wanted: WantedCubes, addresses: Ints) -> list[_Chunks]:
+        by_sheet: dict[tuple[int, int], dict[int, Ints]] = {}
+        for layer, own in zip(wanted.layers, addresses, strict=True):
+            by_sheet.setdefault((layer.stripe, layer.sheet), {})[layer.number] = own
         found = []
         for (stripe, number), layers in by_sheet.items():
-            head = self.heads[stripe]
-            each = int(head.sheets["piece_cells"][number]) // TILE_CELLS
+            sheet = (head := self.heads[stripe]).sheets[number]
+            each, base = int(sheet["piece_cells"]) // TILE_CELLS, int(sheet["first_chunk"])
             first, stop = wanted.tiles.start // each, -(-wanted.tiles.stop // each)
-            slab = Slab(head.sheets[number], head.seed, first, stop - first)
-            found.append(_Chunks(stripe, slab, layers, wanted.tiles))
+            slab, some = (
+                Slab(sheet, head.seed, first, stop - first),
+                slice(base + first, base + stop),
+            )
+            where = self._chunk_places[stripe][some], head.chunk_lengths[some]
+            found.append(_Chunks(slab, *where, wanted.tiles, layers))
         return found
 
-    def _ranges_of(self, chunks: _Chunks) -> Ints:
-        """One for each band that the chunks are in, as a task asks for them."""
-        first = int(chunks.slab.sheet["first_chunk"]) + chunks.slab.first_piece
-        own = slice(first, first + chunks.slab.pieces)
-        starts = self._chunk_starts[chunks.stripe][own]
-        lengths = self.heads[chunks.stripe].chunk_lengths[own].astype(np.int64)
-        firsts = np.flatnonzero(starts != np.append(-1, starts + lengths)[:-1])
-        stripe, sizes = np.full(len(firsts), chunks.stripe), np.add.reduceat(lengths, firsts)
-        return np.column_stack([stripe, starts[firsts], sizes, 0 * sizes])
+    def _fetch(
+        self, wanted: Sequence[_Chunks], failures: int, memory: list[memoryview]
+    ) -> Task[list[Ints]]:
+        """Adds to `memory`, and returns rows of each chunk's address and length.
 
-    def _take_apart(self, chunks: _Chunks, data: memoryview) -> dict[OldLayer, CodedLayer]:
-        """Returns nothing if the bytes are damaged."""
-        slab, held = chunks.slab, tiles_in(chunks.slab)
-        numbers = [layer.number for layer in chunks.layers]
-        lengths = dict(zip(numbers, self.lengths(chunks.layers, held), strict=True))
-        if (coded := read_cube_chunks(slab, data, lengths)) is None:
-            return {}
-        skipped, count = chunks.tiles.start - held.start, len(chunks.tiles)
-        return {
-            layer: coded[layer.number].split(skipped)[1].split(count)[0] for layer in chunks.layers
-        }
+        The chunks of all sheets for one region lie close together, so they take one long read.
+        """
+        places = np.concatenate([one.places for one in wanted])
+        lengths = np.concatenate([one.lengths for one in wanted], dtype=np.int64)
+        starts, stops = np.sort(places), np.sort(places + lengths)
+        gap = 0 if failures else min(WIDEST_GAP, lengths.sum() // len(self.heads) // 8)
+        apart = starts[1:] > stops[:-1] + gap
+        starts, stops = starts[np.append(True, apart)], stops[np.append(apart, True)]
+        which, offsets = np.divmod(starts, 1 << PLACE_BITS)
+        columns = np.array([*self.heads])[which], offsets, stops - starts, 0 * which + failures
+        memory += (answers := (yield from ask_each(np.column_stack(columns))))
+        shifts = np.array([address_of(one) for one in answers]) - starts
+        addresses = places + shifts[starts.searchsorted(places, "right") - 1]
+        edges = np.cumsum([len(one.places) for one in wanted])[:-1]
+        return np.split(np.column_stack([addresses, lengths]), edges)
 
     def _notes_with(self, layer: OldLayer, kind: int) -> list[tuple[Note, Ints]]:
         """The notes that have the layer's rows, each with the places of those rows in it."""

@@ -5,10 +5,12 @@ A task never waits. Its caller gets each range from a peer, or rebuilds it from 
 
 from collections.abc import Callable, Generator
 from dataclasses import dataclass, field
+from itertools import accumulate, pairwise
 from typing import NamedTuple, TypeVar
 
 import numpy as np
 
+from cubelake.host import buffers
 from cubelake.kernel.sheets import ABSENT, FATE, ONLY_WHOLE, WAITING, Outcome, address_of
 from cubelake.model.arrays import Buffer, Ints, changes
 
@@ -18,7 +20,8 @@ NO_SLICES: Ints = np.zeros((0, 6), np.int64)
 NO_PATCHES: Ints = np.zeros((0, 4), np.int64)
 
 T = TypeVar("T")
-Task = Generator[Ints, Buffer, T]
+# It is sent the ranges end to end, or else each in a buffer of its own.
+Task = Generator[Ints, Buffer | list[memoryview], T]
 
 
 class Part(NamedTuple):
@@ -55,8 +58,20 @@ def run(task: Task[T], fetch: Callable[[Ints], Buffer]) -> T:
 
 
 def ask(wants: Ints) -> Task[memoryview]:
-    answer = memoryview((yield wants))
-    if answer.nbytes != wants[:, LENGTH].sum():
+    sent = yield wants
+    return _sized(buffers.joined(sent) if isinstance(sent, list) else sent, wants[:, LENGTH].sum())
+
+
+def ask_each(wants: Ints) -> Task[list[memoryview]]:
+    sent, lengths = (yield wants), wants[:, LENGTH].tolist()
+    if not isinstance(sent, list):
+        whole = _sized(sent, sum(lengths))
+        sent = [whole[start:stop] for start, stop in pairwise(accumulate(lengths, initial=0))]
+    return [_sized(*pair) for pair in zip(sent, lengths, strict=True)]
+
+
+def _sized(sent: Buffer, length: int) -> memoryview:
+    if (answer := memoryview(sent)).nbytes != length:
         raise ValueError("the bytes that were sent are not as many as were wanted")
     return answer
 

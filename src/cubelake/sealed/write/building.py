@@ -23,7 +23,7 @@ from cubelake.sealed.write.cubes import write_cube_sheet
 from cubelake.sealed.write.planning import Cubing, SheetPlan, plan
 from cubelake.sealed.write.proving import CubeProof
 from cubelake.sealed.write.restating import Stored, restate
-from cubelake.sealed.write.scratch import Scattered, Scratch
+from cubelake.sealed.write.scratch import NO_MEMORY, Scattered, Scratch
 from cubelake.sealed.write.sheets import SheetWriter, Written, write_sheet
 from cubelake.sealed.write.tiles import Tiles, in_line, tiles_of
 
@@ -32,7 +32,7 @@ UNCACHED_FROM = 1 << 27  # bytes of fields, whose scratch file the cache would w
 
 @dataclass(frozen=True)
 class Built:
-    """Valid while the scratch file is open."""
+    """Valid while its scratch file and memory are."""
 
     head: bytes
     length: int  # of the body
@@ -54,6 +54,7 @@ def build(
     go_on: Callable[[], object] = lambda: None,
     piece_scale: int = 1,
     cubes: bool = False,
+    memory: memoryview = NO_MEMORY,
 ) -> Built:
     """Returns once every message has come back with its digest. `go_on` may raise to stop it.
 
@@ -64,7 +65,7 @@ def build(
         raise ValueError("there is nothing to seal")
     is_large = bool(fields.message_lengths.sum() >= UNCACHED_FROM)
     scratch, digests = (
-        Scratch(scratch_fd, go_on, uncached=is_large),
+        Scratch(scratch_fd, memory, go_on, uncached=is_large),
         np.ascontiguousarray(digests, np.int64),
     )
     headers, status = sheets.read_headers(fields)

@@ -1,6 +1,7 @@
-"""Writing one sheet of cubes, and its block sums, to the scratch file in bounded memory."""
+"""Writing one sheet of cubes, and its block sums, to the scratch space in bounded memory."""
 
-from collections.abc import Sequence
+import contextlib
+from collections.abc import Iterator, Sequence
 from itertools import pairwise
 
 import numpy as np
@@ -9,9 +10,11 @@ from cubelake.kernel import OK, StoredFields, blocks
 from cubelake.kernel.layers import (
     LAYER_ROWS,
     NO_CUBES,
+    NO_WINDOWS,
     TILE_CELLS,
     CodedLayer,
     Layer,
+    ReadAhead,
     Words,
     write_cube_chunks,
 )
@@ -19,16 +22,19 @@ from cubelake.kernel.sheets import CCSDS, Records
 from cubelake.model.arrays import Ints
 from cubelake.sealed.errors import Unsealable
 from cubelake.sealed.head import runs_in
-from cubelake.sealed.write.scratch import Scratch
+from cubelake.sealed.write.scratch import Scratch, open_directly
 from cubelake.sealed.write.sheets import SheetWriter, Written, large_planes, slab_width
 from cubelake.sealed.write.tiles import NO_TABLE, Tiles
+
+LARGE_BYTES = 8 << 20  # of a field, which is then written and read past the page cache
+MOST_READ_AHEAD = 32  # fields of a sheet, each of which takes 7 MiB
 
 
 class CubeWriter:
     """Takes each layer's cubes in the order of their tiles, and writes each whole piece."""
 
-    def __init__(self, writer: SheetWriter) -> None:
-        self.sheet, self._writer = writer.sheet, writer
+    def __init__(self, writer: SheetWriter, scratch: Scratch) -> None:
+        self.sheet, self._writer, self._take = writer.sheet, writer, scratch.take
         self._waiting = [NO_CUBES] * int(runs_in(self.sheet))
         self._lengths: list[list[np.ndarray]] = [[] for _ in self._waiting]
         self._tiles_left = int(self.sheet["slots"]) // TILE_CELLS
@@ -43,7 +49,7 @@ class CubeWriter:
         whole, rest = zip(*(layer.split(pieces * each) for layer in waiting), strict=True)
         self._waiting = [CodedLayer(bytes(layer.cubes), layer.lengths) for layer in rest]
         if pieces:
-            self._writer.add(write_cube_chunks(self._writer.next_slab(pieces), whole))
+            self._writer.add(write_cube_chunks(self._writer.next_slab(pieces), whole, self._take))
         if not self._tiles_left:
             self._writer.cube_lengths = list(map(np.concatenate, self._lengths))
 
@@ -52,7 +58,7 @@ class PlaneWriter:
     """Takes a plane's integers in the order of their cells, any number at a time."""
 
     def __init__(self, writer: SheetWriter, scratch: Scratch) -> None:
-        self._cubes, self._scratch, self._done = CubeWriter(writer), scratch, 0
+        self._cubes, self._scratch, self._done = CubeWriter(writer, scratch), scratch, 0
         self._waiting: Words = np.zeros((writer.sheet["rows"], 0), np.uint32)
 
     def add(self, integers: Words) -> None:
@@ -104,25 +110,42 @@ def write_cube_sheet(
     scratch: Scratch,
 ) -> Written:
     """`writers` are those of a sheet and of its planes."""
-    own, sheet = CubeWriter(writers[0]), writers[0].sheet
+    own, sheet = CubeWriter(writers[0], scratch), writers[0].sheet
     sums = BlockSums(writers[1:], sheet, scratch) if writers[1:] else None
-    cell_edges, tile_edges = _slab_edges(tiles, int(sheet["cells"]), slab_width(sheet, headers))
+    piece = int(sheet["piece_cells"])
+    width = max(1, slab_width(sheet, headers) // piece) * piece
+    cell_edges, tile_edges = _slab_edges(tiles, int(sheet["cells"]), width)
     layer = Layer(len(headers), int(np.diff(cell_edges).max()))
     greatest = np.zeros(len(headers), np.uint32)
-    for (start, stop), own_tiles in zip(pairwise(cell_edges), pairwise(tile_edges), strict=True):
-        coded, small = [], []
-        for first in range(0, len(headers), LAYER_ROWS):
-            scratch.go_on()
-            status = layer.read(fields.some(slice(first, first + LAYER_ROWS)), start, stop)
-            if (status != OK).any():
-                raise Unsealable(sheet["first_row"] + first + np.flatnonzero(status != OK))
-            coded.append(layer.encode(sheet, tiles.table, range(*own_tiles), scratch.workspace))
+    slabs = zip(pairwise(cell_edges), pairwise(tile_edges), strict=True)
+    with _windows_of(fields) as windows:
+        for (start, stop), own_tiles in slabs:
+            coded, small = [], []
+            for first in range(0, len(headers), LAYER_ROWS):
+                scratch.go_on()
+                rows = slice(first, first + LAYER_ROWS)
+                status = layer.read(fields.some(rows), start, stop, windows[rows])
+                if (status != OK).any():
+                    raise Unsealable(sheet["first_row"] + first + np.flatnonzero(status != OK))
+                coded.append(layer.encode(sheet, tiles.table, range(*own_tiles), scratch.workspace))
+                if sums:
+                    small.append(layer.block_sums(greatest[first:]))
+            own.add(coded)
             if sums:
-                small.append(layer.block_sums(greatest[first:]))
-        own.add(coded)
-        if sums:
-            sums.add(np.concatenate(small, axis=1), start, stop)
+                sums.add(np.concatenate(small, axis=1), start, stop)
     return Written(cell_edges, 8 * _data_bytes(headers)[None], greatest.astype(np.int64))
+
+
+@contextlib.contextmanager
+def _windows_of(fields: StoredFields) -> Iterator[Ints]:
+    """There are none for fields that are better read through the page cache."""
+    fds, ahead = fields.fds.tolist(), None
+    with contextlib.ExitStack() as stack:
+        if len(fds) <= MOST_READ_AHEAD and fields.message_lengths.max() >= LARGE_BYTES:
+            opened = {fd: stack.enter_context(own) for fd in {*fds} if (own := open_directly(fd))}
+            if opened.keys() == {*fds}:
+                ahead = ReadAhead([opened[fd].fileno() for fd in fds])
+        yield ahead.windows if ahead else NO_WINDOWS
 
 
 def _slab_edges(tiles: Tiles, cells: int, width: int) -> tuple[list[int], list[int]]:

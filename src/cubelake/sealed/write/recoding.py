@@ -11,11 +11,13 @@ from cubelake.sealed.write.scratch import Scattered, Scratch
 
 
 class Recoding:
-    def __init__(self, head: bytes, scratch_fd: int, go_on: Callable[[], object]) -> None:
+    def __init__(
+        self, head: bytes, scratch_fd: int, memory: memoryview, go_on: Callable[[], object]
+    ) -> None:
         self._head, self._body = head, lay_out(Head.decode(head))
         self._length = int(self._body.note_starts[-1])
-        self._scratch = Scratch(scratch_fd, go_on, uncached=self._length >= UNCACHED_FROM)
-        self._parts: list[tuple[int, int, int]] = []  # start, place in the scratch file, length
+        self._scratch = Scratch(scratch_fd, memory, go_on, uncached=self._length >= UNCACHED_FROM)
+        self._parts: list[tuple[int, int, int]] = []  # start, place in the scratch space, length
 
     def put(self, start: int, data: Buffer) -> None:
         """In any order. What lies past the body's end is padding."""

@@ -76,7 +76,10 @@ def _restate(
 
 def _save(scratch: Scratch, data: Buffer, index: bytes = b"") -> list[int]:
     """A row of StoredFields, and then the digest."""
-    start, seal = scratch.append(b"".join([data, index])), kernel.seal(index) if index else 0
+    start, seal = (
+        scratch.append(b"".join([data, index]), in_file=True),
+        kernel.seal(index) if index else 0,
+    )
     digest = np.frombuffer(xxhash.xxh3_128_digest(data), np.int64).tolist()
     return [scratch.fd, start, len(data), len(index), seal, *digest]
 

@@ -1,4 +1,4 @@
-"""Writing one sheet, and its block sums, to the scratch file in bounded memory."""
+"""Writing one sheet, and its block sums, to the scratch space in bounded memory."""
 
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -37,14 +37,14 @@ class SheetWriter:
     def add(self, chunks: Chunks) -> None:
         lengths = chunks.run_ends[:, -1].astype(np.int64)
         own = slice(self._done, self._done + len(lengths))
-        start = self._scratch.append(chunks.data, lengths.tolist())
+        start = self._scratch.append(chunks.data)
         self.chunk_offsets[own] = start + lengths.cumsum() - lengths
         self.chunk_lengths[own], self._done = lengths, own.stop
         starts = np.concatenate([self._run_starts, chunks.run_ends[:, :-1]])
         band = int(self.sheet["band_pieces"])
         whole = len(starts) if self._done == self.pieces else len(starts) // band * band
         tables = [starts[first : first + band].T.tobytes() for first in range(0, whole, band)]
-        offset = self._scratch.append(b"".join(tables), list(map(len, tables)))
+        offset = self._scratch.append(b"".join(tables))
         self.table_offsets += [offset + at * len(tables[0]) for at in range(len(tables))]
         self._run_starts = starts[whole:]
 

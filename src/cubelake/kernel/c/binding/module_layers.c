@@ -1,6 +1,9 @@
 /* The Python binding for writing sheets of cubes. kernel/layers.py checks the buffers' sizes. */
 #include "binding.h"
+#include "common/crc32c.h"
 #include "cubes/layer_write.h"
+
+#define WORTH_RELEASING (256 << 10) /* bytes, from which other threads get the GIL meanwhile */
 
 /* The first arguments of a call on a layer: its cells, rows, stride, integers and presence. */
 typedef struct {
@@ -21,17 +24,19 @@ static Layer layer_of(const HeldLayer *held) {
 static PyObject *py_read_layer(PyObject *module, PyObject *args) {
     HeldLayer held;
     HeldBatch fields;
-    if (!PyArg_ParseTuple(args, LAYER_FORMAT BATCH_FORMAT, LAYER_FIELDS(held),
-                          BATCH_BUFFERS(fields)))
+    Py_buffer windows;
+    if (!PyArg_ParseTuple(args, LAYER_FORMAT BATCH_FORMAT "w*", LAYER_FIELDS(held),
+                          BATCH_BUFFERS(fields), &windows))
         return NULL;
     Layer layer = layer_of(&held);
     Batch batch = batch_of(&fields);
+    batch.windows = windows.len ? windows.buf : NULL;
     bool read;
     Py_BEGIN_ALLOW_THREADS
     read = read_layer(&batch, &layer);
     Py_END_ALLOW_THREADS
     release_batch(&fields);
-    RELEASE(&held.integers, &held.present);
+    RELEASE(&held.integers, &held.present, &windows);
     return read ? Py_NewRef(Py_None) : PyErr_NoMemory();
 }
 
@@ -92,23 +97,58 @@ static PyObject *py_write_cube_chunks(PyObject *module, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-static PyObject *py_read_cube_chunks(PyObject *module, PyObject *args) {
-    Py_buffer sheet, chunks, layers;
+static PyObject *py_find_cubes(PyObject *module, PyObject *args) {
+    Py_buffer sheet, chunks, places;
     unsigned seed;
-    Py_ssize_t first, pieces;
-    if (!PyArg_ParseTuple(args, "y*Inny*w*", &sheet, &seed, &first, &pieces, &chunks, &layers))
+    Py_ssize_t first, pieces, start, stop;
+    if (!PyArg_ParseTuple(args, "y*Inny*nny*", &sheet, &seed, &first, &pieces, &chunks, &start,
+                          &stop, &places))
         return NULL;
     bool sound;
     Py_BEGIN_ALLOW_THREADS
-    sound = read_cube_chunks(sheet.buf, seed, (Range){first, first + pieces},
-                             (Bytes){chunks.buf, chunks.len}, layers.buf);
+    sound = find_cubes(sheet.buf, seed, (Range){first, first + pieces}, chunks.buf,
+                       (Range){start, stop}, places.buf);
     Py_END_ALLOW_THREADS
-    RELEASE(&sheet, &chunks, &layers);
+    RELEASE(&sheet, &chunks, &places);
     return PyBool_FromLong(sound);
 }
 
+static PyObject *py_copy_cubes(PyObject *module, PyObject *args) {
+    Py_buffer sheet, cubes, lengths, chunks;
+    unsigned seed;
+    Py_ssize_t first, pieces;
+    if (!PyArg_ParseTuple(args, "y*Inny*y*y*", &sheet, &seed, &first, &pieces, &cubes, &lengths,
+                          &chunks))
+        return NULL;
+    bool fits;
+    Py_BEGIN_ALLOW_THREADS
+    fits = copy_cubes(sheet.buf, seed, (Range){first, first + pieces}, cubes.buf, lengths.buf,
+                      chunks.buf);
+    Py_END_ALLOW_THREADS
+    RELEASE(&sheet, &cubes, &lengths, &chunks);
+    return PyBool_FromLong(fits);
+}
+
+static PyObject *py_block_checksums(PyObject *module, PyObject *args) {
+    Py_buffer data;
+    Py_ssize_t block;
+    if (!PyArg_ParseTuple(args, "y*n", &data, &block)) return NULL;
+    uint8_t *out = NULL;
+    PyObject *checksums = new_bytes(divide_up(data.len, block) * sizeof(uint32_t), &out);
+    PyThreadState *state = data.len >= WORTH_RELEASING ? PyEval_SaveThread() : NULL;
+    for (Py_ssize_t at = 0; checksums && at < data.len; at += block) {
+        const uint32_t sum = crc32c(UINT32_MAX, (char *)data.buf + at, MIN(block, data.len - at));
+        out = append(out, &sum, sizeof sum);
+    }
+    if (state) PyEval_RestoreThread(state);
+    RELEASE(&data);
+    return checksums;
+}
+
 PyMethodDef layer_methods[] = {
-    {"read_cube_chunks", py_read_cube_chunks, METH_VARARGS, NULL},
+    {"block_checksums", py_block_checksums, METH_VARARGS, NULL},
+    {"copy_cubes", py_copy_cubes, METH_VARARGS, NULL},
+    {"find_cubes", py_find_cubes, METH_VARARGS, NULL},
     {"read_layer", py_read_layer, METH_VARARGS, NULL},
     {"sum_layer", py_sum_layer, METH_VARARGS, NULL},
     {"encode_layer", py_encode_layer, METH_VARARGS, NULL},

@@ -86,6 +86,15 @@ VECTORISED bool encode_layer(const TileMap *map, Range tiles, const Layer *layer
     return true;
 }
 
+/* Puts the header before a run's cubes, and returns the run's end. */
+INLINE uint8_t *end_run(const Sheet *sheet, uint32_t seed, size_t piece, size_t number, uint8_t *run,
+                        size_t length) {
+    RunHeader header = {.length = length};
+    memcpy(run, &header, sizeof header);
+    header.checksum = sealed_run_checksum(seed, sheet, piece, number, run, length);
+    return append(run, &header, sizeof header) + length;
+}
+
 void write_cube_chunks(const Sheet *sheet, uint32_t seed, Range pieces, CodedLayer *layers,
                        uint32_t *run_ends, uint8_t *out) {
     for (size_t piece = pieces.start; piece < pieces.stop; piece++) {
@@ -93,13 +102,10 @@ void write_cube_chunks(const Sheet *sheet, uint32_t seed, Range pieces, CodedLay
         const uint8_t *chunk = out;
         for (size_t number = 0; number < runs_in(sheet); number++) {
             CodedLayer *layer = layers + number;
-            RunHeader header = {0};
-            for (size_t tile = tiles.start; tile < tiles.stop; tile++)
-                header.length += *layer->lengths++;
-            memcpy(append(out, &header, sizeof header), layer->cubes, header.length);
-            header.checksum = sealed_run_checksum(seed, sheet, piece, number, out, header.length);
-            memcpy(out, &header, sizeof header);
-            out += sizeof header + header.length, layer->cubes += header.length;
+            size_t length = 0;
+            for (size_t tile = tiles.start; tile < tiles.stop; tile++) length += *layer->lengths++;
+            memcpy(out + sizeof(RunHeader), layer->cubes, length);
+            out = end_run(sheet, seed, piece, number, out, length), layer->cubes += length;
             *run_ends++ = out - chunk;
         }
         const size_t padding = padding_after(out - chunk);
@@ -107,39 +113,62 @@ void write_cube_chunks(const Sheet *sheet, uint32_t seed, Range pieces, CodedLay
     }
 }
 
-static bool has_lengths(const uint8_t *cubes, size_t size, const uint16_t *lengths, size_t count) {
-    for (const uint16_t *end = lengths + count; lengths < end; lengths++) {
-        if (*lengths > size || *lengths < sizeof *lengths ||
-            load_little(cubes, sizeof *lengths) + sizeof *lengths != *lengths)
-            return false;
-        cubes += *lengths, size -= *lengths;
-    }
-    return !size;
+/* With its own two bytes. */
+INLINE size_t cube_length(const uint8_t *cube) {
+    uint16_t length;
+    return memcpy(&length, cube, sizeof length), sizeof length + length;
 }
 
-bool read_cube_chunks(const Sheet *sheet, uint32_t seed, Range pieces, Bytes chunks,
-                      LayerRoom *layers) {
+static bool find_in_run(Bytes rest, Range held, Range wanted, const uint8_t **places) {
+    for (size_t tile = held.start, length; tile < held.stop; tile++) {
+        if (rest.length < sizeof(uint16_t) || (length = cube_length(rest.at)) > rest.length)
+            return false;
+        if (tile >= wanted.start && tile < wanted.stop) places[tile - wanted.start] = rest.at;
+        rest.at += length, rest.length -= length;
+    }
+    return !rest.length;
+}
+
+bool find_cubes(const Sheet *sheet, uint32_t seed, Range pieces, const Bytes *chunks, Range tiles,
+                const uint8_t **const *places) {
     for (size_t piece = pieces.start; piece < pieces.stop; piece++) {
-        const Range tiles = tiles_in(sheet, piece);
-        const uint8_t *chunk = chunks.at;
+        Bytes rest = *chunks++;
         for (size_t number = 0; number < runs_in(sheet); number++) {
             RunHeader header;
-            if (chunks.length < sizeof header) return false;
-            memcpy(&header, chunks.at, sizeof header);
-            const uint8_t *run = chunks.at, *cubes = run + sizeof header;
-            if (header.length > chunks.length - sizeof header) return false;
-            chunks = (Bytes){cubes + header.length, chunks.length - sizeof header - header.length};
-            LayerRoom *layer = layers + number;
-            if (!layer->cubes) continue;
-            if (header.checksum != sealed_run_checksum(seed, sheet, piece, number, run, header.length) ||
-                !has_lengths(cubes, header.length, layer->lengths, tiles.stop - tiles.start))
+            if (rest.length < sizeof header) return false;
+            memcpy(&header, rest.at, sizeof header);
+            if (header.length > rest.length - sizeof header) return false;
+            const uint8_t *run = rest.at;
+            const Bytes cubes = {run + sizeof header, header.length};
+            rest = (Bytes){cubes.at + cubes.length, rest.length - sizeof header - cubes.length};
+            if (!places[number]) continue;
+            if (header.checksum != sealed_run_checksum(seed, sheet, piece, number, run, cubes.length))
                 return false;
-            layer->cubes = append(layer->cubes, cubes, header.length);
-            layer->lengths += tiles.stop - tiles.start;
+            if (!find_in_run(cubes, tiles_in(sheet, piece), tiles, places[number])) return false;
         }
-        const size_t padding = padding_after(chunks.at - chunk);
-        if (padding > chunks.length) return false;
-        chunks.at += padding, chunks.length -= padding;
     }
-    return !chunks.length;
+    return true;
+}
+
+bool copy_cubes(const Sheet *sheet, uint32_t seed, Range pieces, const uint8_t *const *cubes,
+                const uint16_t *lengths, const Bytes *chunks) {
+    const size_t first = tiles_in(sheet, pieces.start).start;
+    const size_t each = tiles_in(sheet, pieces.stop - 1).stop - first;
+    for (size_t piece = pieces.start; piece < pieces.stop; piece++, chunks++) {
+        const Range tiles = tiles_in(sheet, piece);
+        uint8_t *out = (uint8_t *)chunks->at, *const end = out + chunks->length;
+        for (size_t number = 0; number < runs_in(sheet); number++) {
+            size_t filled = sizeof(RunHeader);
+            for (size_t tile = tiles.start; tile < tiles.stop; tile++) {
+                const size_t at = number * each + tile - first, length = lengths[at];
+                if (length != cube_length(cubes[at]) || filled + length > (size_t)(end - out))
+                    return false;
+                memcpy(out + filled, cubes[at], length), filled += length;
+            }
+            out = end_run(sheet, seed, piece, number, out, filled - sizeof(RunHeader));
+        }
+        if (out + padding_after(out - chunks->at) != end) return false;
+        memset(out, 0, end - out);
+    }
+    return true;
 }

@@ -36,12 +36,12 @@ typedef struct {
 void write_cube_chunks(const Sheet *sheet, uint32_t seed, Range pieces, CodedLayer *layers,
                        uint32_t *run_ends, uint8_t *out);
 
-/* Room for a layer's cubes, and their lengths. `cubes` is NULL if the layer is not wanted. */
-typedef struct {
-    uint8_t *cubes;
-    const uint16_t *lengths;
-} LayerRoom;
+/* Notes where the cubes of `tiles` lie in the chunks of `pieces`. `places` has room for those of
+ * each layer, or NULL if it is not wanted. False if a wanted run is damaged. */
+bool find_cubes(const Sheet *sheet, uint32_t seed, Range pieces, const Bytes *chunks, Range tiles,
+                const uint8_t **const *places);
 
-/* Undoes write_cube_chunks(). False if a wanted run fails its checksum or has other lengths. */
-bool read_cube_chunks(const Sheet *sheet, uint32_t seed, Range pieces, Bytes chunks,
-                      LayerRoom *layers);
+/* As write_cube_chunks(), from cubes that lie anywhere, into chunks that do. `cubes` and `lengths`
+ * are [layer][tile]. False if a cube or a chunk has another length than was given. */
+bool copy_cubes(const Sheet *sheet, uint32_t seed, Range pieces, const uint8_t *const *cubes,
+                const uint16_t *lengths, const Bytes *chunks);

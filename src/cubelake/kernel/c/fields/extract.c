@@ -125,6 +125,7 @@ INLINE StoredField field_at(const Batch *batch, size_t i) {
 
 Status open_field(Reader *reader, const Batch *batch, size_t i) {
     const StoredField field = field_at(batch, i);
+    reader->windows = batch->windows ? batch->windows + WINDOWS_A_FIELD * i : NULL;
     if (!reader_open(reader, &field)) return STATUS_DAMAGED;
     return reader->layout.header.kind == KIND_OPAQUE ? STATUS_OPAQUE : STATUS_OK;
 }

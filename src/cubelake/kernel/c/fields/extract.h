@@ -21,7 +21,8 @@ typedef struct {
     uint8_t *tile; /* of tile_capacity() bytes */
     size_t tile_length;
     uint64_t read_bytes;
-    bool reads_on; /* as in Reader */
+    bool reads_on;   /* as in Reader */
+    Window *windows; /* those of each field in turn, or NULL */
 } Batch;
 
 /* Fills the batch's statuses and tile. */

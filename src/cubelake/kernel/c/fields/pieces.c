@@ -1,6 +1,7 @@
 #include "pieces.h"
 
 #include "common/crc32c.h"
+#include "common/direct.h"
 
 #define LARGEST_GAP 8      /* unwanted pieces that are cheaper to read than to skip */
 #define LONGEST_READ 512   /* pieces; keeps a read within the processor's cache */
@@ -8,7 +9,7 @@
 static bool read_exactly(Reader *reader, uint64_t offset, size_t length, uint8_t *to) {
     reader->read_bytes += length;
     const StoredField *field = &reader->field;
-    if (reader->reads_on)
+    if (reader->reads_on && !reader->windows)
         read_ahead(field->fd, field->offset + offset, length,
                    field->offset + field->message_length + field->index_length);
     offset += field->offset;
@@ -27,6 +28,40 @@ static const uint8_t *read_into(Reader *reader, Scratch *scratch, uint64_t offse
     }
     return read_exactly(reader, offset, length, scratch->bytes) ? scratch->bytes : NULL;
 }
+
+/* It reads no further than `end` needs. NULL if the range cannot be had in this way. */
+static const uint8_t *slide(Window *window, Range wanted, uint64_t end) {
+    Range *held = &window->held;
+    if (wanted.start < held->start || wanted.stop > held->stop) {
+        const uint64_t start = wanted.start / DIRECT_BLOCK * DIRECT_BLOCK;
+        if (wanted.stop - start > window->longest || wanted.stop > end) return NULL;
+        const size_t kept = start >= held->start && start < held->stop ? held->stop - start : 0;
+        if (kept) memmove(window->bytes, window->bytes + (start - held->start), kept);
+        const size_t left = divide_up(end, DIRECT_BLOCK) * DIRECT_BLOCK - (start + kept);
+        const int64_t got = read_direct(window->fd, start + kept, MIN(window->transfer, left),
+                                        window->bytes + kept);
+        *held = (Range){start, start + kept + MAX(got, 0)};
+        if (wanted.stop > held->stop) return NULL;
+    }
+    return window->bytes + (wanted.start - held->start);
+}
+
+/* Some bytes of a table's entries, or of its section. The range counts from the field's start. */
+static const uint8_t *read_part(Reader *reader, const Table *table, bool of_entries, Range part) {
+    const StoredField *field = &reader->field;
+    if (reader->windows) {
+        const uint64_t end = of_entries ? (uint64_t)(field->message_length + field->index_length)
+                                        : table->section_offset + table->section_length;
+        const Range wanted = {field->offset + part.start, field->offset + part.stop};
+        Window *window = reader->windows + 2 * table->is_bitmap + of_entries;
+        const uint8_t *found = slide(window, wanted, field->offset + end);
+        if (found) return found;
+    }
+    Scratch *scratch = of_entries ? &reader->entries : &reader->pieces;
+    return read_into(reader, scratch, part.start, part.stop - part.start);
+}
+
+INLINE Range moved(Range range, uint64_t by) { return (Range){range.start + by, range.stop + by}; }
 
 FileRange head_of(const StoredField *field) {
     return (FileRange){field->fd, field->offset + field->message_length,
@@ -69,8 +104,7 @@ static const uint8_t *read_entries(Reader *reader, const Table *table, Range pie
     const uint8_t *entries =
         reader->field.index_length <= SMALL_INDEX
             ? reader->index_start + own.start
-            : read_into(reader, &reader->entries, reader->field.message_length + own.start,
-                        own.stop - own.start);
+            : read_part(reader, table, true, moved(own, reader->field.message_length));
     if (!entries) return NULL;
     const uint8_t *last = entries + (pieces.stop - 1 - pieces.start) * table->entry_bytes;
     *window = (Range){piece_extent(table, pieces.start, entries).start,
@@ -101,8 +135,7 @@ bool visit_pieces(Reader *reader, const Table *table, const Range *ranges, size_
         if (number >= held.stop) {
             held = next_read(table, number, range, end);
             if (!(entries = read_entries(reader, table, held, &window))) return false;
-            bytes = read_into(reader, &reader->pieces, table->section_offset + window.start,
-                              window.stop - window.start);
+            bytes = read_part(reader, table, false, moved(window, table->section_offset));
             if (!bytes) return false;
         }
         const uint8_t *entry = entries + (number - held.start) * table->entry_bytes;

@@ -22,6 +22,16 @@ typedef struct {
     size_t capacity;
 } Scratch;
 
+/* Part of a field that was read past the page cache, for one who reads on through it. */
+typedef struct {
+    int64_t fd; /* open for direct reads */
+    uint8_t *bytes; /* They start a page, and have room for `transfer`, `longest` and a page. */
+    uint64_t transfer, longest; /* the bytes read at a time, and the most that are asked for */
+    Range held; /* of the file */
+} Window;
+
+#define WINDOWS_A_FIELD 4 /* its data, their entries, its bitmap and that one's entries */
+
 /* Starts zeroed, serves one field after another, and ends with reader_free(). */
 typedef struct {
     StoredField field;
@@ -31,6 +41,7 @@ typedef struct {
     uint64_t read_bytes;
     bool out_of_memory;
     bool reads_on; /* The next cells of each field will be wanted next. */
+    Window *windows; /* of the field, if it has any */
     enum { IN_TURNS, ONLY_CACHED, BROUGHT_IN } way;
     bool has_missed; /* A read failed since it was ONLY_CACHED. */
 } Reader;
