@@ -54,6 +54,17 @@ def test_the_analyst(follow, tmp_path):
     assert len(pandas.read_csv(tmp_path / "cities.csv")) == 2 * len(cities)
 
 
+def test_from_cmip_files_to_a_citys_series(follow, tmp_path):
+    assert "calendar=360_day" in follow("netcdf.md")
+    runs = [xarray.load_dataset(path).tas for path in sorted(tmp_path.glob("cmip/*.nc"))]
+    paris = xarray.concat(runs, "time").sel(lat=47.5, lon=2.5).astype(float)
+    [got] = xarray.load_dataset(tmp_path / "paris.nc").data_vars.values()
+    assert got.values.ravel() == pytest.approx(paris.resample(time="YS").mean().values, rel=1e-14)
+    whole = xarray.load_dataset(tmp_path / "2050.zarr").tas.sortby("latitude")
+    assert (whole.values == runs[1][-12:].values).all()
+    assert whole.time.values.tolist() == runs[1].time.values[-12:].tolist()
+
+
 def test_the_modeller(follow, tmp_path):
     printed = follow("tutorial-modeller.md")
     assert "belongs to attempt 2" in printed and "Reinstated 9 fields in 3 steps" in printed

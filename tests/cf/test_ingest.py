@@ -8,9 +8,11 @@ import pyproj
 import pytest
 import xarray as xr
 
+from cubelake.client.cf.opening import Source
 from cubelake.errors import BadRequest, Conflict
 from cubelake.geometry.grids.healpix import healpix_grid
 from cubelake.geometry.sphere import EARTH_RADIUS, degrees_apart
+from cubelake.verify.trial import Trial
 from tests.calendars.runs import POINT, texts
 from tests.cf.datasets import EAST, NORTH, cmip, on_cells
 
@@ -274,3 +276,17 @@ def test_a_file_that_lacks_its_last_value_is_refused(lake, tmp_path, form):
     with pytest.raises(BadRequest, match=r"b.nc: .*(cut short|HDF error)"):
         lake.ingest(tmp_path / "b.nc")
     assert lake.ingest(whole).fields == 4
+
+
+def test_verify_compares_with_xarray(cluster, lake, run_cli, tmp_path, monkeypatch):
+    cmip().transpose("lon", ...).to_netcdf(tmp_path / "a.nc")
+    cmip(calendar="360_day").drop_attrs(deep=False).to_zarr(tmp_path / "b.zarr", zarr_format=2)
+    said = run_cli("verify", cluster, tmp_path).stdout
+    assert "2 files, 8 fields" in said
+    assert "agree with xarray bit for bit" in said
+    read = Source.read
+    monkeypatch.setattr(Source, "read", lambda *given: np.roll(read(*given), 1, axis=1))
+    assert (
+        "tas differs from xarray's"
+        in Trial(lake, tmp_path / "a.nc", "late", {}).run("kestrel").failure
+    )

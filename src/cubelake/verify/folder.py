@@ -11,21 +11,25 @@ import shapely
 
 from cubelake.client import Lake
 from cubelake.client.inputs.features import read_text
+from cubelake.client.write.sources import holds_arrays
 from cubelake.errors import BadRequest
 from cubelake.grib import is_compressed
 from cubelake.host.pool import ChildEnded, ProcessPool
-from cubelake.verify.trial import Report, Trial
+from cubelake.verify.report import Report
+from cubelake.verify.trial import Trial
 
 HEAD_BYTES = 4096  # room for a bulletin header
 GRIB_SUFFIXES = (".grib", ".grib1", ".grib2", ".grb", ".grb1", ".grb2")
 
 
 def verify(connect: Callable[[], Lake], folder: Path, jobs: int) -> Iterator[Report]:
-    """A report for each GRIB file, in name order. `connect` must be picklable."""
+    """A report for each file or Zarr store, in name order. `connect` must be picklable."""
     paths = sorted(path for path in folder.rglob("*") if path.is_file())
-    files = [path for path in paths if _is_grib(path)]
+    stores = [path for path in (folder, *folder.rglob("*/")) if holds_arrays(path)]
+    found = sorted(stores + [path for path in paths if _is_grib(path) or holds_arrays(path)])
+    files = [path for path in found if set(path.parents).isdisjoint(stores)]
     if not files:
-        raise BadRequest(f"{folder} holds no GRIB file")
+        raise BadRequest(f"{folder} holds no GRIB file, NetCDF file or Zarr store")
     shapes = {path.name: _shape(path) for path in paths if path.suffix.lower() == ".geojson"}
     attempt = partial(_attempt, connect, secrets.token_hex(4), shapes)
     # earthkit-data sets this. ecCodes then places cells by another library, with other quirks.

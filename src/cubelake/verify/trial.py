@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
-from dataclasses import dataclass, field
 from itertools import pairwise
 from pathlib import Path
 from tempfile import NamedTemporaryFile
@@ -12,6 +11,7 @@ import shapely
 
 from cubelake.client import Lake
 from cubelake.client.results.series import Series
+from cubelake.client.write.sources import holds_arrays
 from cubelake.errors import BadRequest, CubelakeError
 from cubelake.grib.messages.files import files_within, is_compressed
 from cubelake.model.arrays import Floats
@@ -19,6 +19,7 @@ from cubelake.model.field import UNDATED_KEY, key_text
 from cubelake.verify import reference, times
 from cubelake.verify.cuts import Probe, arc, cuts
 from cubelake.verify.reference import Centres, NoReferee
+from cubelake.verify.report import Mismatch, Report
 
 BAND_CELLS = 8_000_000  # A larger grid is fetched in bands of latitude, to keep within limits.
 EXPIRY = "2h"
@@ -27,22 +28,6 @@ EDGE = 1e-8
 
 Key = dict[str, str]
 Name = frozenset[tuple[str, str]]  # a key that can be hashed
-
-
-class Mismatch(Exception):
-    pass
-
-
-@dataclass
-class Report:
-    file: str
-    fields: int = 0
-    cuts: int = 0
-    values: int = 0
-    times: int = 0
-    grids: set[str] = field(default_factory=set)
-    notes: set[str] = field(default_factory=set)
-    failure: str = ""
 
 
 class Trial:
@@ -58,6 +43,8 @@ class Trial:
     def run(self, site: str) -> Report:
         try:
             marks = {"verify": self._label}
+            if holds_arrays(self._path):
+                return self._run_arrays(site, marks)
             self._lake.ingest(self._path, site, EXPIRY, f"verify-{self._label}", marks)
             keys = list(self._lake.keys(marks))
             with self._noting("only stored and downloaded"):
@@ -71,6 +58,17 @@ class Trial:
             self._report.failure = str(error)
         except Exception as error:  # Whatever one file does, the others are still tried.
             self._report.failure = f"{type(error).__name__}: {error}"
+        return self._report
+
+    def _run_arrays(self, site: str, marks: dict[str, str]) -> Report:
+        """Each file is a model of its own, since raw output names none."""
+        from cubelake.verify.arrays import check_arrays
+
+        name, self._report.referee = f"verify-{self._label}", "xarray"
+        receipt = self._lake.ingest(self._path, site, EXPIRY, name, marks | {"model": name})
+        if receipt.skipped:
+            self._report.notes.add(f"{len(receipt.skipped)} of its variables would not be saved")
+        check_arrays(self._lake, self._path, marks, self._report)
         return self._report
 
     @contextmanager

@@ -1,4 +1,4 @@
-"""`verify`: a folder of files through a live lake, against ecCodes and shapely."""
+"""`verify`: a folder of files through a live lake, against ecCodes, xarray and shapely."""
 
 import contextlib
 import os
@@ -16,7 +16,7 @@ from cubelake.cli.trying.cluster import interrupt_on_termination
 from cubelake.local import LocalCluster
 
 if TYPE_CHECKING:
-    from cubelake.verify.folder import Report
+    from cubelake.verify.report import Report
 
 
 @click.command()
@@ -25,11 +25,12 @@ if TYPE_CHECKING:
 @access_options
 @click.pass_context
 def verify(ctx: click.Context, places: tuple[str, ...], jobs: int | None) -> None:
-    """Check a lake against ecCodes and shapely.
+    """Check a lake against ecCodes, xarray and shapely.
 
     Ingests each GRIB file under FOLDER, downloads its fields, and cuts points, a box, a
     circle and every .geojson polygon there from them. Values must agree bit for bit, and
-    times to the minute. The fields get a key `verify` and expire in two hours.
+    times to the minute. NetCDF and Zarr are compared with xarray instead.
+    The fields get a key `verify` and expire in two hours.
     Without LAKE, it starts its own.
     """
     from cubelake.verify.folder import verify as verify_folder
@@ -64,8 +65,9 @@ def _line(report: "Report") -> str:
 
 def _summary(reports: list["Report"]) -> str:
     fields, values = sum(r.fields for r in reports), sum(r.values for r in reports)
+    referees = " and ".join(sorted({report.referee for report in reports}))
     return (
         f"{counted(len(reports), 'file')}, {counted(fields, 'field')}:"
-        f" {counted(values, 'value')} agree with ecCodes bit for bit,"
+        f" {counted(values, 'value')} agree with {referees} bit for bit,"
         f" and the times of {counted(sum(r.times for r in reports), 'field')} to the minute."
     )
