@@ -201,6 +201,10 @@ def cut(run: Run, call: Call) -> None:
     if run.silent:
         raise Unspecified("a second silent site")
     run.silent, run.held_at_cut = call.site, len(run.held)
+    uploads = [claim for claim in run.claims if claim.kind != "restart"]
+    if uploads and all(one.site != call.site for one in run.held) and run.either():
+        for claim in uploads:  # A site that has had none of the run need not have heard of them.
+            claim.known_at = run.side_of(None)
 
 
 def heal(run: Run, call: Call) -> None:
