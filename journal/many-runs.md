@@ -1,0 +1,50 @@
+# A subscriber to thousands of runs
+
+**Problem.** A selector may fit 50,000 runs. With 2,000, a subscriber got 14 events a second, and with 6,000 it got 2. Two costs multiplied.
+Each call described every run, at 0.2 ms each. And each event carried a position with a number for every run, so a reply had room for ten events.
+
+**The roofline** is the subscriber to 20 runs: 0.04 ms of a gateway's CPU for each event, plus 0.2 ms for each run that has one.
+
+## The options
+
+| Option | Why not, or why |
+| --- | --- |
+| A position is one index in each site's catalog | Only this makes it short. But a run that is published later has changes below that index, and would be skipped. A copy could no longer be known as heard once its source site has left. Not built |
+| Gateways keep each subscriber's position | A position must mean the same at every gateway, after any restart. Not built |
+| Larger replies | Catching up gets cheap, but each live event still pays for all runs. The row "links alone" below shows that |
+| **Sites send only runs with unheard changes, and positions are written in links** | Chosen |
+
+**Narrowing.** A site that has more than 32 followed sources sends a sixteenth of them at most, or 32, from those with unheard changes that began first.
+A run is merged from all its logs, heard or not. So the subscriber's gateway asks all sites again for the runs that any of them chose. It needed that second round anyway, to settle the order.
+
+**Links.** After an event with the whole position, the next ones only append what has moved. Once the links would add half to its length, it is written whole again.
+So writing it costs the same for each event however many runs there are. The Python client joins the links when asked for a position, and `ack()` sends only the new ones.
+
+## What each gains
+
+`python benchmarks/many_runs.py 2000`, in ms of the gateway's CPU for each event, with one site. Each range has three runs, taken in turns on a very busy machine.
+Two of the three reused one lake, and stopped each phase after 10 s. Only those two could time the old code's last column.
+
+| | Catching up | With `ack()` after each | One at a time, with its upload |
+| --- | --- | --- | --- |
+| Before | 38 to 53 | 45 to 52 | 392 to 410 |
+| Narrowing alone | 2.8 to 3.1 | 11 to 13 | 45 to 47 |
+| Links alone | 0.56 to 0.70 | 6.7 to 12 | 306 to 336 |
+| Both | 0.28 to 0.53 | 5.7 to 11 | 33 to 80 |
+| Both, with 20 runs (two runs) | 0.04 to 0.05 | 3.5 to 5.1 | 13 to 20 |
+| Both, with 6,000 runs (one run) | 0.52 | 7.7 | 103 |
+| Three sites, before (one run) | 157 | 104 | 537 |
+| Three sites, both (one run) | 0.67 | 6.6 | 74 |
+
+## What is left
+
+- **A call still pays about 7 µs for each run**, where it paid 200: to read the position, match the selector and compare each run's last change. The last column makes two calls for each event.
+  Keeping a selector's runs between calls would save part of that, but would have to follow publishing and forgetting too.
+- A plain HTTP client gets the whole position with each event, which is 3 to 5 bytes for each run.
+- Sites of format 4 send every run, and positions have no links until they are upgraded.
+- Nothing was timed beyond 6,000 runs.
+
+## Checks
+
+`tests/gateway/test_many_runs.py` counts the sources that are sent, and compares each run's events with those of a subscriber for which nothing is left out.
+With every look narrowed, 60 histories of the reference model agreed.
