@@ -10,6 +10,7 @@ each case, and is shown apart.
     point, small, full   One class, for all eight series.
     mix                  90, 9 and 1% of those, over selections drawn by Zipf's law. Each archive
                          has 45, of some models and some parameters. The largest are most popular.
+    points               The points of that mix alone.
     unrepeated           Points for all eight series, by keys that no earlier request had.
 """
 
@@ -42,7 +43,7 @@ from cubelake.bench.workload.oracle import Oracle, read_oracles
 from cubelake.bench.workload.places import Spot
 from cubelake.local.control import fetch_from_gateway
 
-RATES = {"point": 20, "small": 4, "full": 0.7, "mix": 100 / 6, "unrepeated": 20}  # a second
+RATES = {"point": 20, "small": 4, "full": 0.7, "mix": 20, "points": 20, "unrepeated": 20}  # a second
 ROLES = "gateway", "node", "catalog"
 PREPARED = re.compile(r'cubelake_selections_total\{outcome="(\w+)",stage="(\w+)"\} (\S+)')
 
@@ -86,6 +87,8 @@ class Workload:
         kinds, oracles = [case] * count, [self.first] * count
         if case == "unrepeated":
             kinds, oracles = ["point"] * count, [self._by_new_keys() for _ in range(count)]
+        elif case == "points":
+            kinds, oracles = ["point"] * count, self._by_zipf(count)
         elif case == "mix":
             kinds, oracles = [], []
             for kind in CLASSES.values():
@@ -184,7 +187,7 @@ def main() -> None:
     )
     parser.add_argument("lakes", nargs="+", help="folders that hold the same archives")
     parser.add_argument("--cases", nargs="+", choices=RATES, default=list(RATES))
-    parser.add_argument("--seconds", type=float, default=12, help="of each case")
+    parser.add_argument("--seconds", type=float, default=10, help="of each case")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--lead-in", type=int, default=0, help="steps that are written first")
     parser.add_argument("--running", type=int, default=1, help="simulations")
