@@ -14,6 +14,10 @@ PURE = ["tests/gateway/test_prepared.py", "tests/query/test_proofs.py", "-k", "f
 CLUSTER = "tests/cluster/reading/test_fresh_reads.py"
 FIELDS, PLANS = "catalog/views/fields.py", "gateway/reading/planning/plans.py"
 JUDGE, PROOF = "gateway/coordinator/judging.py", "query/completeness/proof.py"
+STREAMS = "gateway/coordinator/site_streams.py"
+ROUND = "await gateway.access.catch_up()\n            if"
+REVOKED, SEEN = [CLUSTER, "-k", "revoked"], [CLUSTER, "-k", "seen_at_once"]
+SCENES = ["tests/simulation/test_sites.py", "-k", "arrival"]
 MUTATIONS = {
     "new variables": (FIELDS, "self._state.searchable.edition,", "0,"),
     "forgotten variables": (
@@ -40,6 +44,9 @@ MUTATIONS = {
     "overlaps": (PROOF, "or overlap_in_part(", "or False and overlap_in_part("),
     "declared members": (PROOF, "if self.has_open_siblings else", "if False else"),
     "times that are due": (PROOF, "is_unbroken(asked, series) or", "True or"),
+    "the round, for a token": ("gateway/http/common.py", ROUND, "pass\n            if", REVOKED),
+    "the round, for a step": ("gateway/http/common.py", ROUND, "pass\n            if", SEEN),
+    "what was known by then": (STREAMS, "arrived.known if arrived else None", "None", SCENES),
 }
 
 for name, (file, old, new, *chosen) in MUTATIONS.items():
@@ -48,7 +55,7 @@ for name, (file, old, new, *chosen) in MUTATIONS.items():
             path = shutil.copytree("src/cubelake", Path(folder, "cubelake")) / file
             assert path.read_text().count(old) == 1, name
             path.write_text(path.read_text().replace(old, new))
-            tests = [CLUSTER, "-k", *chosen] if chosen else PURE
+            tests = chosen[0] if chosen else PURE
             environment = os.environ | {"PYTHONPATH": folder}
             run = subprocess.run(["pytest", "-qx", *tests], env=environment, capture_output=True)
             print(f"{name}: {'caught' if run.returncode == 1 else 'NOT CAUGHT'}", flush=True)

@@ -11,11 +11,14 @@ from msgspec.structs import replace
 from cubelake.errors import BadRequest
 from cubelake.gateway.coordinator import judging
 from cubelake.gateway.coordinator.judging import Evidence, Judge
+from cubelake.gateway.reading.calls import ResultHistory
 from cubelake.gateway.reading.planning import plans
 from cubelake.gateway.reading.planning.history import history_of
+from cubelake.gateway.reading.planning.plan import Planner
 from cubelake.gateway.reading.planning.plans import Plans
 from cubelake.model.slices import expand
 from cubelake.query import parse_request
+from cubelake.query.completeness.reasons import Gone
 from tests.gateway.changing_sites import HARMFUL, HARMLESS, PROJECT, ChangingSite
 from tests.simulations.paper import date
 
@@ -93,6 +96,19 @@ async def compare(seed):
 @pytest.mark.parametrize("seed", range(24))
 def test_a_kept_answer_is_the_fresh_one_after_every_kind_of_change(seed):
     asyncio.run(compare(seed))
+
+
+def test_a_ruling_is_made_afresh_if_steps_have_gone_for_another_reason():
+    site = ChangingSite("orca", Random(1), 0)
+    site.write("0001", [2], range(SHARE), expires=site.now)
+    site.expire()
+    site.write("0001", [0], range(SHARE))
+    request, judge = parse_request("expver=0001, param=all, date=all"), Judge(Inline(), None)
+    result = Planner(site.view, "orca", request, 100).plan().site_result
+    withdrawn = Gone("withdrawn", "", {1: result.timelines[result.series[1].expired]})
+    for gone in [], [withdrawn]:
+        evidence = Evidence(request, False, [result], [], {}, {"orca": ResultHistory(gone=gone)})
+        assert bool(asyncio.run(judge.rule(evidence)).missing) == bool(gone)
 
 
 def test_new_dates_new_steps_and_changes_elsewhere_leave_a_selection_prepared():
