@@ -197,9 +197,8 @@ def test_a_site_that_dies_before_it_has_passed_on_its_news_is_the_one_left_out(m
     async def open_stream(routes, site, *_, **__):
         if site in dead:
             raise Unavailable("it is dead")
-        return SimpleNamespace(
-            opened=SimpleNamespace(history=ResultHistory()), withdraw=lambda: None
-        )
+        history = ResultHistory(runs=[RunHistory(RUN, {}, b"")])
+        return SimpleNamespace(opened=SimpleNamespace(history=history), withdraw=lambda: None)
 
     async def relay(ask, runs, source, target):
         dead.add(source)
