@@ -43,7 +43,8 @@ from cubelake.bench.workload.oracle import Oracle, read_oracles
 from cubelake.bench.workload.places import Spot
 from cubelake.local.control import fetch_from_gateway
 
-RATES = {"point": 20, "small": 4, "full": 0.7, "mix": 20, "points": 20, "unrepeated": 20}  # a second
+# Requests a second.
+RATES = {"point": 20, "small": 4, "full": 0.7, "mix": 20, "points": 20, "unrepeated": 20}
 ROLES = "gateway", "node", "catalog"
 PREPARED = re.compile(r'cubelake_selections_total\{outcome="(\w+)",stage="(\w+)"\} (\S+)')
 
