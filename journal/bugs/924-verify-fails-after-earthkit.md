@@ -9,3 +9,5 @@
 **Fix.** `verify` starts its workers without that variable. The test now always sets it.
 
 **Cost.** None.
+
+**Since then.** A gateway that inherited the variable refused to place a sound reduced Gaussian sub-area, since ecCodes' second opinion differed. Gateways now drop it too. `test_cells_that_were_stored_in_the_wrong_places_move` sets it.

@@ -28,6 +28,14 @@ def library() -> Any:
     return eccodes
 
 
+def keep_eccodes_geometry() -> None:
+    """Undoes a setting of earthkit-data's, by which ecCodes places cells with other quirks.
+
+    It holds for child processes, and for this one if ecCodes has not been used yet.
+    """
+    os.environ.pop("ECCODES_ECKIT_GEO", None)
+
+
 @cache
 def _log_sink() -> Any:
     return open(os.devnull, "w")

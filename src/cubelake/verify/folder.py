@@ -1,6 +1,5 @@
 """A folder of GRIB files and polygons, tried file by file in worker processes."""
 
-import os
 import secrets
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -14,6 +13,7 @@ from cubelake.client.inputs.features import read_text
 from cubelake.client.write.sources import holds_arrays
 from cubelake.errors import BadRequest
 from cubelake.grib import is_compressed
+from cubelake.grib.codes import keep_eccodes_geometry
 from cubelake.host.pool import ChildEnded, ProcessPool
 from cubelake.verify.report import Report
 from cubelake.verify.trial import Trial
@@ -32,8 +32,7 @@ def verify(connect: Callable[[], Lake], folder: Path, jobs: int) -> Iterator[Rep
         raise BadRequest(f"{folder} holds no GRIB file, NetCDF file or Zarr store")
     shapes = {path.name: _shape(path) for path in paths if path.suffix.lower() == ".geojson"}
     attempt = partial(_attempt, connect, secrets.token_hex(4), shapes)
-    # earthkit-data sets this. ecCodes then places cells by another library, with other quirks.
-    os.environ.pop("ECCODES_ECKIT_GEO", None)
+    keep_eccodes_geometry()
     workers = ProcessPool(jobs)
     threads = ThreadPoolExecutor(jobs)
     try:

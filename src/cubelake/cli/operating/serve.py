@@ -65,5 +65,7 @@ def _serving(role: str, config: Path, name: str) -> Coroutine[None, None, None]:
         return supervisor.serve(config, name)
     from cubelake.frontends.attach import attach_frontends
     from cubelake.gateway import server as gateway
+    from cubelake.grib.codes import keep_eccodes_geometry
 
+    keep_eccodes_geometry()
     return gateway.serve(config, name, attach_frontends)
