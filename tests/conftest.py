@@ -1,5 +1,6 @@
 """Clusters of real processes, always stopped and removed afterwards."""
 
+import os
 import shutil
 import subprocess
 import sys
@@ -94,3 +95,7 @@ def _text(argument):
 def pytest_collection_modifyitems(items):
     """The longest files start first, so that no worker is left to run one of them alone."""
     items.sort(key=lambda item: item.path.name not in LONGEST_FILES)
+
+
+def pytest_runtest_setup():
+    os.environ.pop("ECCODES_ECKIT_GEO", None)  # An earlier test may have imported earthkit-data.

@@ -80,6 +80,7 @@ def test_stored_fields_are_corrected_though_the_gateway_that_began_it_dies(make_
 def test_cells_that_were_stored_in_the_wrong_places_move(make_cluster, monkeypatch):
     monkeypatch.setenv("ECCODES_ECKIT_GEO", "1")  # as importing earthkit-data does
     lake = unpacked(EARLIER_ARCHIVE, make_cluster).up().connect()
+    monkeypatch.undo()
     eventually(lambda: is_done(lake))
     check(lake)
 

@@ -29,10 +29,7 @@ def library() -> Any:
 
 
 def keep_eccodes_geometry() -> None:
-    """Undoes a setting of earthkit-data's, by which ecCodes places cells with other quirks.
-
-    It holds for child processes, and for this one if ecCodes has not been used yet.
-    """
+    """Undoes a setting of earthkit-data's, by which ecCodes places cells with other quirks."""
     os.environ.pop("ECCODES_ECKIT_GEO", None)
 
 
