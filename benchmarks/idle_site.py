@@ -5,6 +5,7 @@ a process, which saves memory and changes nothing for a gateway.
 """
 
 import asyncio
+import contextlib
 import functools
 import json
 import resource
@@ -20,7 +21,6 @@ import click
 import psutil
 
 from cubelake import config as configs
-from cubelake.catalog.log.creating import CreationOrder
 from cubelake.errors import CubelakeError
 from cubelake.local import LocalCluster
 from cubelake.local.control import call_gateway
@@ -89,7 +89,10 @@ def measure(cluster: LocalCluster, started: list[psutil.Popen], seconds: float) 
     for section in config.sites[SITE].gateways:
         Path(section.data).mkdir(parents=True, exist_ok=True)
         if is_first := started == nodes:
-            CreationOrder(config, section.name).give()
+            with contextlib.suppress(ImportError):  # An earlier release creates a site unasked.
+                from cubelake.catalog.log.creating import CreationOrder
+
+                CreationOrder(config, section.name).give()
         began = time.monotonic()
         started.append(start(cluster, "gateway", section.name))
         await_answer(cluster, section, "/v1/health")

@@ -26,7 +26,7 @@ from cubelake.local import LocalCluster
 SITE, FIRST_DAY = "orca", datetime(2020, 1, 1)
 DATE_AT = 12  # in section 1
 DAYS, RUNS = 64, [f"r{number:03}" for number in range(8)]  # of the series that are read
-POINTS_A_SECOND = 20
+POINTS_A_SECOND = 100  # at most, since each waits for the last
 
 
 @click.command()

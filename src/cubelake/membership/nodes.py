@@ -155,7 +155,7 @@ class Nodes:
         lines = machine.lines.of_disk(disk) if machine else Lines.to(section, self._credentials)
         node = NodeLink(section, lines, self._settings, self._beat, machine)
         self.all[node.name], node.on_change = node, self._note_change
-        node.on_new_index = functools.partial(self.kept.pop, "highest_index", None)
+        node.on_new_index = self._note_new_index
         self._note_change()
         if machine:
             machine.disks[node.name] = node
@@ -172,6 +172,10 @@ class Nodes:
             self._health.note_change(node)
         else:
             self._assigned_from = None
+
+    def _note_new_index(self) -> None:
+        self.kept.pop("highest_index", None)
+        self.kept.pop("blank", None)
 
     @kept_until_a_change
     def up(self) -> Sequence[NodeLink]:
@@ -229,7 +233,8 @@ class Nodes:
         """The node whose shards it is quicker to rebuild than to read."""
         return self.stragglers.worst(runtime().monotonic())
 
-    def blank(self) -> list[NodeLink]:
+    @kept_until_a_change
+    def blank(self) -> Sequence[NodeLink]:
         """Those whose journal is empty, and so could not help to rebuild the catalog."""
         return [node for node in self.up() if node.vitals and not node.vitals.logged]
 

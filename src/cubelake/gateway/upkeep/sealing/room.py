@@ -5,6 +5,7 @@ there. So a full site can always seal a stripe again without its expired fields.
 in parts frees nothing before its last one, so only one such stripe at a time may borrow.
 """
 
+import functools
 import math
 from collections import Counter
 from collections.abc import Iterable, Mapping
@@ -73,6 +74,7 @@ def without_lost_disks(code: StripeCode, health: SiteHealth, least_copies: int) 
     return StripeCode(1, left - 1) if least_copies <= left < code.shards else code
 
 
+@functools.lru_cache(maxsize=1)
 def room_left(health: SiteHealth, copies: int) -> float:
     """What ingest may still put on enough disks, in units of the room kept there for sealing."""
     rooms = sorted(max(0, disk.for_ingest) / max(1, disk.for_sealing) for disk in health.up())
