@@ -1,0 +1,1 @@
+"""What the write path costs a site. It runs on earlier releases too."""
