@@ -1,4 +1,4 @@
-"""One request's calls to the disks of a node travel as one message, and so do their replies.
+"""The calls of one request or step to a node travel as one message, and so do their replies.
 
 Each call can still fail or be cancelled alone. A reply waits for the others only so long, so that
 the caller learns which disk is slow, and can go round just that one.
@@ -29,7 +29,7 @@ class Bundling(NamedTuple):
 
 class Bundle(msgspec.Struct, array_like=True):
     hold: float
-    calls: dict[int, bytes]  # by id
+    calls: dict[int, tuple[bytes, int]]  # by id, each with the size of its part of the body
 
 
 class BundledReply(msgspec.Struct, array_like=True):

@@ -75,20 +75,24 @@ class Asking(Connection):
         super().__init__()
         self.name = b""  # if the server may spread replies over it
         self.waiting: dict[int, Awaited[Any]] = {}
-        self._bundles: dict[Hashable, Bundle] = {}  # that are yet to be sent
+        self._bundles: dict[Hashable, tuple[Bundle, list[Buffer]]] = {}  # that are yet to be sent
 
-    def bundle(self, call_id: int, head: bytes, bundling: Bundling) -> None:
-        if not (bundle := self._bundles.get(bundling.key)):
-            bundle = self._bundles[bundling.key] = Bundle(bundling.hold, {})
+    def bundle(self, call_id: int, head: bytes, body: Sequence[Buffer], bundling: Bundling) -> None:
+        if bundling.key not in self._bundles:
+            self._bundles[bundling.key] = Bundle(bundling.hold, {}), []
             self.loop.call_soon(self._send_bundle, bundling.key)
-        bundle.hold, bundle.calls[call_id] = min(bundle.hold, bundling.hold), head
+        bundle, bodies = self._bundles[bundling.key]
+        bundle.hold = min(bundle.hold, bundling.hold)
+        bundle.calls[call_id] = head, sum(map(len, body))
+        bodies += body
 
     def _send_bundle(self, key: Hashable) -> None:
-        bundle = self._bundles.pop(key)
+        bundle, bodies = self._bundles.pop(key)
         if len(bundle.calls) == 1:
-            self.send(MessageKind.CALL, *bundle.calls.popitem())
+            call_id, (head, _) = bundle.calls.popitem()
+            self.send(MessageKind.CALL, call_id, head, bodies)
         else:
-            self.send(MessageKind.BUNDLE, 0, msgspec.msgpack.encode(bundle))
+            self.send(MessageKind.BUNDLE, 0, msgspec.msgpack.encode(bundle), bodies)
 
     def on_message(self, kind: int, call_id: int, head: memoryview, body: memoryview) -> None:
         if kind == MessageKind.REPLIES:
@@ -144,9 +148,11 @@ class Callee:
         timeout: float | None = None,
         *,
         large_reply: bool = False,
+        bundling: Bundling | None = None,
     ) -> Reply[R]:
+        """A large call has a connection to itself, and so is in no bundle."""
         try:
-            exchange = self.peer.exchange(self, call, body, large_reply)
+            exchange = self.peer.exchange(self, call, body, large_reply, bundling)
             if timeout is None:
                 return await exchange
             async with asyncio.timeout(timeout):
@@ -289,7 +295,12 @@ class Peer(Callee):
         return line.connection
 
     async def exchange(
-        self, callee: Callee, call: Call[R], body: Sequence[Buffer], large_reply: bool
+        self,
+        callee: Callee,
+        call: Call[R],
+        body: Sequence[Buffer],
+        large_reply: bool,
+        bundling: Bundling | None,
     ) -> Reply[R]:
         if large_reply or (body and sum(map(len, body)) >= LEAST_BYTES):
             outcome = await callee.bulk_channel.exchange(encode_call(call, callee.address), body)
@@ -303,7 +314,7 @@ class Peer(Callee):
         if not (connection and connection.transport):
             why = f": it {self.distrust}" if self.distrust else ""
             raise Unavailable(f"{callee.name} cannot be reached{why}")
-        return await self._send(line, connection, callee, call, body)
+        return await self._send(line, connection, callee, call, body, bundling)
 
     def _send(
         self,
@@ -334,7 +345,7 @@ class Peer(Callee):
         line.calls += 1
         awaited.reply.add_done_callback(forget)
         if bundling:
-            connection.bundle(call_id, head, bundling)
+            connection.bundle(call_id, head, body, bundling)
             return awaited.reply
         names = b"".join([one.name for one in spread])
         preface = framed(MessageKind.SPREAD, call_id, names) if names else b""

@@ -124,7 +124,7 @@ class Answering(Connection):
             names, self._spread_over = self._spread_over, b""
             self._running[call_id] = self.loop.create_task(self._answer(call_id, head, body, names))
         elif kind == MessageKind.BUNDLE:
-            self._begin_all(decode_bundle(head))
+            self._begin_all(decode_bundle(head), body)
         elif kind == MessageKind.SPREAD:
             self._spread_over = bytes(head)
         elif kind == MessageKind.CANCEL and call_id in self._running:
@@ -147,10 +147,10 @@ class Answering(Connection):
         else:
             self.abort()
 
-    def _begin_all(self, bundle: Bundle) -> None:
+    def _begin_all(self, bundle: Bundle, body: memoryview) -> None:
         held, context = HeldReplies(self, bundle), contextvars.copy_context()
-        for call_id, head in bundle.calls.items():
-            answering = self._answer(call_id, memoryview(head), memoryview(b""), b"")
+        for call_id, (head, size) in bundle.calls.items():
+            answering, body = self._answer(call_id, memoryview(head), body[:size], b""), body[size:]
             self._running[call_id] = context.run(self.loop.create_task, answering)
             self._bundled[call_id] = held
             context.run(is_bundled.set, True)

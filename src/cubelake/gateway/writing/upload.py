@@ -34,6 +34,7 @@ from cubelake.model.slices import Address, slices_at, table_of
 from cubelake.node import table
 from cubelake.node.calls import AppendDeposit, AppendFields, Release
 from cubelake.runtime import runtime
+from cubelake.transport import Bundling
 
 BATCH_BYTES = 2 << 20
 GROUP_BYTES = 128 << 10  # of the first batch, so that new variables are named in parallel
@@ -43,6 +44,7 @@ MANY_PARTS = 128  # One copy of so many small buffers is cheaper than sending ea
 BYTES_IN_FLIGHT = 512 << 20  # of all uploads; beyond it, each has one batch at a time
 MOST_FIELDS = 200_000
 APPEND_WAIT = 20.0  # plus a second for each 5 MB
+REPLY_HOLD = 0.05  # for which a node waits to answer appends together. No copy lags so soon.
 RESEND_RATE = 200e6  # bytes a second, through a gateway
 TAKE_BACK_WAIT = 2.0  # for a failed upload's last writes, and again for their release
 
@@ -416,8 +418,10 @@ class Upload:
         return is_whole
 
     async def _append(self, node: NodeLink, call: Append, body: list[Buffer], size: int) -> None:
+        """A batch's appends to the disks of one node travel together, and each fails alone."""
+        bundling = Bundling(self, REPLY_HOLD) if node.reads_format >= 5 else None
         try:
-            await node.writes.call(call, body, _time_limit(size))
+            await node.writes.call(call, body, _time_limit(size), bundling=bundling)
         except StorageFull as error:
             if node.vitals:
                 node.vitals.free = 0
