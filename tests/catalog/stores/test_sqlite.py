@@ -3,11 +3,13 @@ import sqlite3
 import subprocess
 import sys
 from contextlib import closing as closing_db
+from types import SimpleNamespace
 
 import pytest
 
-from cubelake.catalog.stores import Page, SqliteStore
+from cubelake.catalog.stores import Checkpoint, Page, SqliteStore, sqlite
 from cubelake.errors import CubelakeError, Unavailable
+from cubelake.runtime import Runtime
 from tests.catalog.stores.etcd_site import asynchronous, begin, closing, commit, whole_log
 
 WRITER = """
@@ -118,3 +120,26 @@ async def test_no_commit_overlaps_another_writer_s_checkpoint(tmp_path):
             with pytest.raises(Unavailable):
                 await other.append(generation, 1, b"one")
         assert await other.append(generation, 1, b"one")
+
+
+@asynchronous
+async def test_it_makes_room_to_open_on_a_disk_that_filled_meanwhile(tmp_path, monkeypatch):
+    path = tmp_path / "catalog.db"
+    async with closing(SqliteStore(path)) as store:
+        await store.restore(0, Checkpoint(1, 0, b""), 0)
+
+    def used():
+        return sum(one.stat().st_size for one in tmp_path.iterdir())
+
+    def prepare_if_there_is_room(handle, db):
+        if not path.with_name("catalog.db-shm").exists() and size - used() < 32 << 10:
+            raise OSError("no space left on device")
+        prepare(handle, db)
+
+    size, prepare = used(), sqlite._Handle._prepare
+    monkeypatch.setattr(sqlite._Handle, "_prepare", prepare_if_there_is_room)
+    monkeypatch.setattr(Runtime, "disk_space", lambda *_: SimpleNamespace(free=size - used()))
+    async with closing(SqliteStore(path)) as store:
+        with pytest.raises(Unavailable):
+            await store.read(0)
+        assert (await store.read(0)).generation == 1

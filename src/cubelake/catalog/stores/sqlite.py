@@ -28,6 +28,7 @@ log = logging.getLogger(__name__)
 
 FORMAT_VERSION = 1
 STUCK_AFTER, LEAST_ROOM = 3.0, 64 << 20  # A full disk gives I/O errors too.
+RESERVE_BYTES, BYTES_TO_OPEN = 1 << 20, 128 << 10  # kept beside the file: see `_Handle._connect`
 SIDE_FILES = ("-wal", "-shm")
 ODD_VALUES = (TypeError, ValueError, IndexError)  # from rows that are not as they were written
 NO_DAMAGE = (
@@ -266,14 +267,27 @@ class _Handle:
         if self._open:
             self.put_aside("its write-ahead log was removed or replaced")
         with self._alone():
-            db = runtime().open_database(self._path, timeout=0)
-            try:
-                self._tried = _inode(self._files[0])
-                self._prepare(db)
-            except BaseException:
-                db.close()
-                raise
+            db = self._connect()
             self._open = db, [self._tried, *self._inodes()[1:]]
+        return db
+
+    def _connect(self) -> sqlite3.Connection:
+        """Even a reader makes SQLite's side files. On a full disk, the next try gets room."""
+        db = runtime().open_database(self._path, timeout=0)
+        reserve = self._path.with_name(f"reserve-for-{self._path.stem}")
+        try:
+            self._tried = _inode(self._files[0])
+            self._prepare(db)
+        except BaseException:
+            db.close()
+            with contextlib.suppress(OSError):
+                if runtime().disk_space(self._path.parent).free < BYTES_TO_OPEN:
+                    os.truncate(reserve, max(reserve.stat().st_size - BYTES_TO_OPEN, 0))
+            raise
+        with contextlib.suppress(OSError):
+            is_short = not reserve.exists() or reserve.stat().st_size < RESERVE_BYTES
+            if is_short and runtime().disk_space(self._path.parent).free > 2 * RESERVE_BYTES:
+                reserve.write_bytes(runtime().random.randbytes(RESERVE_BYTES))  # ZFS packs zeros.
         return db
 
     def put_aside(self, reason: str) -> None:
