@@ -347,6 +347,7 @@ def _fill_volumes(state: State, record: r.Commit) -> None:
 
 def _fields_by_volume(append: r.Append) -> dict[int, int]:
     extents = np.frombuffer(append.extents, r.APPENDED_EXTENT)["extent"]
-    numbers, which = np.unique(extents[:, IN_VOLUME], return_inverse=True)
-    counts = np.bincount(which, extents[:, LENGTH]).astype(np.int64)
-    return dict(zip(numbers.tolist(), counts.tolist(), strict=True))
+    counts: defaultdict[int, int] = defaultdict(int)
+    for number, length in extents[:, [IN_VOLUME, LENGTH]].tolist():
+        counts[number] += length
+    return dict(sorted(counts.items()))

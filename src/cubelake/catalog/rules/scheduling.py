@@ -48,7 +48,8 @@ def note_steps(state: State, stream: Stream, variables: Iterable[int], sequences
         changed += [number] * has_changed
         if not goes_on:
             ended[number] = known
-    _note_rescheduled(state, ended)
+    if ended:
+        _note_rescheduled(state, ended)
     if changed:
         state.note_reshaped(changed)
 

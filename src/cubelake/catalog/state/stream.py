@@ -31,7 +31,7 @@ from cubelake.catalog.state.repeats import NO_REPEATS, Repeats
 from cubelake.catalog.state.schema import NO_TRACK, TRACK, Schema
 from cubelake.catalog.state.veils import KINDS, SHOWN, Hiding, Ranges, Variables, Veils
 from cubelake.catalog.state.versions import NO_VERSIONS, StreamVersions
-from cubelake.model.arrays import Flags, Ints
+from cubelake.model.arrays import Flags, Ints, changes
 from cubelake.model.moments import Beat, Moment, Moments
 from cubelake.model.slices import Address, table_of
 from cubelake.simulations.orders import OrderName
@@ -385,11 +385,11 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
     def add_extents(self, variables: Ints, extents: Ints) -> list[int]:
         """Adds one extent for each of `variables`. Returns those that are new to it."""
         order = np.argsort(variables, kind="stable")
-        bounds = np.flatnonzero(np.diff(variables[order], prepend=-1, append=-1))
+        bounds = np.concatenate([changes(variables[order]), [len(order)]])
         extents, distinct = extents[order], variables[order[bounds[:-1]]]
         table, places = self.schema.with_variables(distinct, extents[bounds[:-1], IN_COLUMN])
         _, were_on, columns = table[:, places]
-        extents[:, IN_COLUMN] -= np.repeat(columns, np.diff(bounds))
+        extents[:, IN_COLUMN] -= columns.repeat(bounds[1:] - bounds[:-1])
         packed, ends = extents.tobytes(), (bounds * EXTENT.size).tolist()
         alike: defaultdict[tuple[int, bytes], list[int]] = defaultdict(list)
         for at, (place, track) in enumerate(zip(places.tolist(), were_on.tolist(), strict=True)):

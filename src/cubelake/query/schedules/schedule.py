@@ -58,7 +58,8 @@ class Schedule(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True)
         days = distinct(bases // DAY)
         months = months_of(days)
         into_month = days - first_days(months)
-        ends = moments[(np.diff(moments.base, append=bases[-1] + 1) > 0) & (moments.lead > 0)]
+        lasts = moments.base.searchsorted(bases, "right") - 1
+        ends = moments[lasts[moments.lead[lasts] > 0]]
         return cls(
             int(bases[0]),
             int(bases[-1]),
@@ -148,13 +149,14 @@ class Schedule(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True)
             return self
         if self.empty:
             return replace(other, declared=self.declared)
-        days = np.array([self.first // DAY, other.first // DAY])
+        day, other_day = self.first // DAY, other.first // DAY
+        month, other_month = months_of(np.array([day, other_day])).tolist()
         return type(self)(
             min(self.first, other.first),
             max(self.last, other.last),
             gcd(self.stride, other.stride, self.first - other.first),
-            gcd(self.day_stride, other.day_stride, int(np.ptp(days))),
-            gcd(self.month_stride, other.month_stride, int(np.ptp(months_of(days)))),
+            gcd(self.day_stride, other.day_stride, day - other_day),
+            gcd(self.month_stride, other.month_stride, month - other_month),
             self.day_of_month if self.day_of_month == other.day_of_month else 0,
             self.month_ends and other.month_ends,
             unite(self.packed_times, other.packed_times),
@@ -274,4 +276,4 @@ def _longest(steps: Iterable[tuple[int, int]]) -> tuple[tuple[int, int], ...]:
 
 
 def _stride(ascending: Ints) -> int:
-    return int(np.gcd.reduce(np.diff(ascending)))
+    return int(np.gcd.reduce(np.diff(ascending))) if len(ascending) > 1 else 0
