@@ -1,5 +1,7 @@
 # Waiting for a silent node, and retiring it
 
+Retiring has been replaced by [naming the log's holders](log-holders.md). The rule for waiting stands, and now counts only those.
+
 ## The problem
 
 Three faults had one root, which is that belief in a catalog counted processes and guessed at the rest.

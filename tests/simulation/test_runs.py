@@ -30,6 +30,12 @@ def test_a_seed_keeps_the_promises_and_repeats_in_another_process():
     assert together.count(digest) == 1
 
 
+def test_a_site_that_restarts_on_harmed_disks_loses_no_step_and_waits_only_for_its_log():
+    status, said = simulate("--restarts", "--seeds", 2, "--jobs", 2)
+    assert status == 0, said
+    assert "starts that serve" in said
+
+
 def test_no_point_or_step_waits_for_a_heartbeat_to_fail():
     status, said = simulate("--waits", "--seed", 3)
     assert status == 0, said
