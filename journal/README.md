@@ -55,7 +55,6 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Fair sharing](fair-sharing.md) | Queues ordered by each analyst's cost so far, in place of rate limits |
 | [Format gate](format-gate.md) | One number, raised when every process reads it, and marks that stop the older release |
 | [Believing a catalog](believing-a-catalog.md) | Evidence that a node's log is current or a copy, and eras that show a fork. **Partly replaced:** a site now [waits without limit](retiring-nodes.md) for a silent node, and trusts no sign on a disk |
-| [The log on a few machines](log-holders.md) | Why a site that restarts needs only five disks, and why it still waits for a dead one of those |
 | [Read cost](read-cost.md) | Where a gateway's CPU goes, what was cut, and why a third of it was not reached |
 | [Planning](planning.md) | Requests with new dates, and what the mix costs at true size |
 | [TLS on the loop](tls-on-the-loop.md) | A faster OpenSSL under calls and HTTP, a slice a turn, and why a point gets little cheaper |
@@ -117,6 +116,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Restoring the fault checks](restoring-the-checks.md) | Each of the 19 weakened checks, and what became of it |
 | [Waiting for a silent node, and retiring it](retiring-nodes.md) | The log counts failure domains, waits where a snapshot could hide commits, and does not wait for the dead |
 | [The log on a few machines](log-holders.md) | Why a site that restarts needs only five disks, and why it still waits for a dead one of those |
+| [One sequencer](one-sequencer.md) | Why more gateways slowed commits, how one now joins everyone's changes, and what each further gateway still costs |
 | [Room for upkeep on a full site](room-for-upkeep.md) | What a full site keeps free so that it can still free and repair |
 | [Scrubbing the embedded catalog](scrubbing-the-catalog.md) | Seeds 52007 and 53938, what a scrub must read, and a rebuild that cannot starve |
 | [Selections that recur](selections-that-recur.md) | Months and hours narrow a period, and dates only cut it |

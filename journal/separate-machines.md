@@ -284,4 +284,8 @@ But the median was 4.2 s, requests that were due just after the cut waited up to
 Routing gives a lost shard's work to whichever node can take the most of it, at the price of an ordinary read, so we think that a few nodes got nearly all rebuilds and hedges.
 Routing should price a rebuild as one, a site should refuse by how far behind its nodes are, and a rebuild should take one call to each node for all of a request's stripes.
 
+Later reading, with no new run, suggests that the catalog's log had no part in it: the rest of the site kept running, so nothing doubted the store. A stripe whose shard is on the lost VM costs one call from the gateway and eight between nodes, which nodes pay for at both ends.
+With one stripe in 13 there, that is (12 + 17) / 13, or 2.2 times the nodes' work on calls. Each of 13 gateways also picks its own straggler to go round, so a busy site may rebuild several live nodes' shards at once.
+[Refusing by the nodes' backlog](bugs/402-no-recovery-from-overload.md) has been built since. Routing still prices a rebuild as an ordinary read.
+
 Not run: 100 MB fields at 40 MB/s a node beside the mix.
