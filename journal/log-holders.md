@@ -68,4 +68,9 @@ In 98 seeds disks were dead, in 87 set back, in 44 emptied and in 30 swapped. Th
 Seed 1037 lost steps. The store and four holders were set back, the fifth holder's disk was moved into a dead machine, and an empty one was put in its place. That looks just like an operator's word that the holder is lost.
 The last release would have waited there, for the dead machine, though not if the same disk lay on a shelf. Waiting for every dead machine whenever one holder is emptied would close it, and would undo much of the gain. So it stays, and the trial no longer draws that case.
 
+Seeds 1038 to 1042 were run again at eb136b15. None lost a step, though the patch above loses them in 1038 and 1041. Two are reported as waiting without cause, and are left so, though we think that the trial asks too much of both:
+
+- In 1040 seven disks of eight were set back. The step in flight at the cut was sent again, and waited for a dead disk that might have its bytes.
+- In 1042 the store was lost, two machines were emptied and a holder's disk had changed places. The site then counts every node, and asks for a rescue, as the last release's rule does.
+
 `tests/cluster/failures/test_restores.py` starts real processes without a machine, with both stores, and rebuilds each store after the holders have changed.
