@@ -280,6 +280,13 @@ def check_site(cluster: LocalCluster, status: dict[str, Any]) -> None:
         assert list(cluster.data(node["name"]).glob("v1/disk.*")), f"{node['name']} has no label"
 
 
+def last_tracebacks(cluster: LocalCluster) -> list[str]:
+    """Returns the last one in each log, since the logs go with the lake."""
+    logs = {path.name: path.read_text() for path in sorted((cluster.folder / "logs").iterdir())}
+    starts = {name: text.rfind("Traceback") for name, text in logs.items()}
+    return [f"{name}: {logs[name][at : at + 4000]}" for name, at in starts.items() if at >= 0]
+
+
 @click.command(help=__doc__)
 @click.option("--catalog", type=click.Choice(["embedded", "etcd"]), default="embedded")
 @click.option("--order", type=click.Choice(["shuffled", *ORDERS]), default="shuffled")
@@ -317,8 +324,9 @@ def main(
             time.sleep(5)
         click.echo(f"{dict(load.done)}; the longest call took {load.longest_wait:.1f} s")
         if load.failures:
+            heading = f"{len(load.failures)} calls failed"
             raise click.ClickException(
-                "\n".join([f"{len(load.failures)} calls failed", *load.failures[:9]])
+                "\n".join([heading, *load.failures[:9], *last_tracebacks(cluster)])
             )
         check_afterwards(cluster, load)
     click.echo("The lake is whole.")
