@@ -27,7 +27,8 @@ This was written before the code.
 
 | What else can happen | Why it is safe |
 | --- | --- |
-| A holder is emptied, or leaves the config | As before, that is the operator's word that its disk is lost. Another holder has e |
+| A holder leaves the config | As before, that is the operator's word that its disk is lost. Another holder has e |
+| A holder is emptied | Its disk may be in any machine, so every node is awaited |
 | A quorum of holders is blank, silent, or visibly a copy | e may be gone, and may have named other holders. So every node is awaited. A rebuild refuses, and names `rescue` |
 | A holder's disk changes places with another | Holders are names, so the disk with e may now be anywhere. Any answer from a disk that was enrolled under a holder's name, or that answers under one, shows it. Every node is then awaited |
 | A holder is renamed, and is silent | Its name has left the config, and a name that the catalog does not know has come. Every node is awaited |
@@ -66,7 +67,8 @@ A site that stays in format 4 no longer retires a silent node, nor takes one bac
 In 98 seeds disks were dead, in 87 set back, in 44 emptied and in 30 swapped. The store was set back in 47 and lost in 18. Holders had stopped earlier in 63, and the config had named others in 34.
 
 Seed 1037 lost steps. The store and four holders were set back, the fifth holder's disk was moved into a dead machine, and an empty one was put in its place. That looks just like an operator's word that the holder is lost.
-The last release would have waited there, for the dead machine, though not if the same disk lay on a shelf. Waiting for every dead machine whenever one holder is emptied would close it, and would undo much of the gain. So it stays, and the trial no longer draws that case.
+The last release would have waited there, for the dead machine, though not if the same disk lay on a shelf. We first left it so, and stopped drawing that case, which weakened the trial. Now a site that restarts with an empty holder waits for every machine, and the case is drawn again.
+That costs little, since an operator has already been there to empty the holder. The trial no longer demands that such a site serves while another machine is dead.
 
 Seeds 1038 to 1042 were run again at eb136b15. None lost a step, though the patch above loses them in 1038 and 1041. Two are reported as waiting without cause, and are left so, though we think that the trial asks too much of both:
 

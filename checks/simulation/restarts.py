@@ -114,18 +114,16 @@ class Trial:
             disks.wipe(rig.disk(name))
         aims = dice.choice([self._nodes, sorted(witnesses), sorted({*self._nodes} - holders)])
         dead = self._draw("dead", aims, [1, 1, 2])
-        # An empty disk in a dead one's place would be an operator's word that this one is lost.
-        partners = [name for name in others if dead and name not in emptied]
-        if swapped := self._draw("swapped with a dead one", partners, [0, 0, 0, 1]):
+        if swapped := self._draw("swapped with a dead one", others if dead else [], [0, 0, 0, 1]):
             folders = list(map(rig.disk, sorted({dead[0], *swapped})))
             disks.rotate(folders, spare=self._backup(Path("spare")))
             dead[0] = swapped[0]
 
         rig.start(*(name for name in rig.cluster.names() if name not in dead))
         is_whole = len(holders.intersection(emptied)) < 2
-        self._try_a_step(must_serve=is_whole and holders.isdisjoint(dead) and not swapped)
+        self._try_a_step(must_serve=holders.isdisjoint(dead + emptied) and not swapped)
         rig.start(*dead)
-        self._try_a_step(must_serve=is_whole)
+        self._try_a_step(must_serve=is_whole and not (swapped and len(emptied) > 1))
         if len({*set_back, *emptied}) < 2 and (complaint := await_no_complaint(self._read_all)):
             self._fail("an acknowledged step cannot be read", complaint)
 

@@ -58,7 +58,7 @@ def reason(machines):
         # The first later entry went to holders only.
         ("running running running spared spared", True),
         ("restarted restarted restarted spared spared", True),
-        ("restarted restarted blank spared", True),
+        ("restarted restarted blank spared", False),  # Its disk may be in the silent machine.
         ("restarted restarted dead spared", False),
         ("copy copy restarted spared", False),
         ("blank blank restarted spared", False),

@@ -4,6 +4,7 @@ Suppose that the store is an older copy. The first entry that it lacks was synce
 the holders that the store's own last entry leaves named. So nothing is missing if all of those
 answer, or if the ones that cannot vouch for the log are too few to be a quorum. If a quorum of
 them shows signs of a loss, that entry may be gone and may have named any node, so all are awaited.
+So they are if a holder is empty, since its disk may be in any machine.
 
 A node vouches only if a gateway has told it since it started how far the log had come. Any other
 may have been set back together with the store, and a snapshot of a disk leaves no sign of that.
@@ -75,6 +76,8 @@ def doubt(nodes: Sequence[ReplicaStanding], quorum: Quorum) -> str | None:
             return f"{waiting} than the restored disk of {restored[0]}"
         sound = len(holders) - len(unsound)
         return f"{waiting} than the {sound} nodes that answer with their records"
+    if not silent and (empty := [node.name for node in unsound if not node.logged]):
+        return f"{waiting} if the earlier disk of {empty[0]} was moved there"
     return doubt_after_restart(waiting) if silent else None
 
 
