@@ -37,7 +37,7 @@ The cost is that an ensemble of a `standard` and a `proleptic_gregorian` model i
 ## Fields that name themselves
 
 A GRIB2 message of centre 255 carries a JSON statement in section 2. The date is in section 1 and the period is a length, so nothing in the statement changes along a series, and ecCodes is asked once for each grid.
-`cell_methods` decide the step type. Their full text is kept only in the message, since `Variable` cannot gain a field while older processes refuse unknown ones.
+`cell_methods` decide the step type.
 
 Before format 5, `--set calendar=` was a plain label on Gregorian dates. The migration renames that key to `calendar_label`.
 

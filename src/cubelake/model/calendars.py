@@ -24,6 +24,7 @@ DAY = 86400
 # Days, and also months, from one calendar's 1970 to the next one's. It is stored in every time.
 _STRETCH = 120_000_000
 _CYCLE = 48  # months
+_DAYS_AT_ONCE = 128
 _ORDINAL_OF_1970 = date(1970, 1, 1).toordinal()
 # `standard` is Julian until 4 October 1582, and goes on with 15 October as Gregorian.
 _REFORM_MONTH, _REFORM_DAY, _SKIPPED_DAYS = (1582 - 1970) * 12 + 9, -141427, 10
@@ -130,8 +131,15 @@ def date_of(day: int) -> tuple[int, int, int]:
     if GREGORIAN.days[0] <= day <= GREGORIAN.days[1]:  # This is far quicker than an array of one.
         when = date.fromordinal(day + _ORDINAL_OF_1970)
         return when.year, when.month, when.day
-    year, month, in_month = (part.item() for part in dates_of(np.array([day], np.int64)))
-    return year, month, in_month
+    block, place = divmod(day, _DAYS_AT_ONCE)
+    return _dates_in(block)[place]
+
+
+@lru_cache(maxsize=64)
+def _dates_in(block: int) -> list[tuple[int, int, int]]:
+    """Days are mostly asked for in order, and many cost little more than one."""
+    years, months, days = dates_of(np.arange(_DAYS_AT_ONCE) + block * _DAYS_AT_ONCE)
+    return list(zip(years.tolist(), months.tolist(), days.tolist(), strict=True))
 
 
 def add_months(times: Ints, months: int | Ints) -> Ints:
