@@ -37,7 +37,7 @@ Each ingest was run once, so the last row is too close to call. In three alterna
 Reading a file chunked for series took 3.1 s of CPU and 585 MiB at 197 MiB, and 10.6 s and 680 MiB at 1,977 MiB. Nothing was sent in that test.
 
 **A miss.** Seventeen real float32 files sealed to 5.35 MB, where zlib at level 4 on each shuffled field gives 4.54 MB without any header.
-Files cut down to under 10 cells a field make 0.85 MB more than zlib, which is the whole excess. Those with several steps or levels of a real grid range from 71% to 106% of zlib's size, and single fields from 103% to 157%.
+Files cut down to under 10 cells a field make 0.85 MB more than zlib, which is the whole excess. The others with several steps or levels range from 71% to 111% of zlib's size, and single fields from 103% to 157%.
 
 Nineteen of twenty real files gave xarray's values and times, and its coordinates where they list them, in `cubelake verify`. The other has named regions and no grid, and is refused.
 
