@@ -104,6 +104,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Open seeds](open-seeds.md) | What the last 1,600 seeds and one test found, none of which is fixed |
 | [The newest steps](newest-steps.md) | On hard disks, copies share a running simulation's unsealed fields, and popular ones are read whole into the page cache |
 | [Sharing a hard disk](sharing-disks.md) | One queue for each disk, stripes that turn, and the rules that took a busy disk for an ill one |
+| [One node for a machine's disks](many-disks.md) | What disks share and what they must not, and why shared connections alone left an idle gateway busy |
 | [A true-size benchmark](true-size-benchmark.md) | Small grids that are cut as large ones, with real texture, cold reads and new dates |
 | [A second look at clocks, snapshots and full sites](review-of-storage-and-clocks.md) | Seven faults that other inputs found, what held, and the loss that snapshots of several etcd machines can still cause |
 | [The cube coder](cube-coder.md) | What made cubes smaller than CCSDS on rain and snow and quick to decode, and how messages are coded again |
