@@ -16,13 +16,14 @@ from cubelake.protocol.formats import OLDEST_FORMAT
 from cubelake.protocol.status import Losses
 from cubelake.runtime import runtime
 from cubelake.transport import Call, Credentials, Peer
+from cubelake.transport.slices import SharedSlices
 
 PARTNERS = 2
 # One lost packet stalls a connection for a round trip, so a long link gets several.
 DISTANT_LINES = 8
-# The TCP windows of those for batches. Each call takes the first idle one, so four carry a small
-# basin. Use widens all to the 4 MB that Linux allows, enough for a site's part of a full one.
-BATCH_WINDOWS = [2 << 20] * 4 + [1 << 20] * 12
+# The TCP windows of those for batches. A call takes the first idle one, so four carry a small
+# basin. Use widens each to the 4 MB that Linux allows, and a full basin then crosses in one flight.
+FIRST_BATCH_WINDOWS, BULK_WINDOWS = [2 << 20] * 4 + [1 << 20] * 4, [1 << 20] * 12
 
 
 class Overdue(msgspec.Struct):
@@ -83,6 +84,7 @@ class GatewayLink(Link):
         credentials: Credentials,
         settings: Settings,
         greeting: Callable[[], Greet],
+        bulk_slices: SharedSlices | None = None,
     ) -> None:
         host, _, port = (route or f"{section.host}:{section.peer_port}").rpartition(":")
 
@@ -91,10 +93,14 @@ class GatewayLink(Link):
         )
         if distant:
             self.small = peer(lines=DISTANT_LINES, distant=True, spread=True)
-            self.bulk = peer(lines=len(BATCH_WINDOWS), distant=True, windows=BATCH_WINDOWS)
+            self.first_batches, self.bulk = (
+                peer(lines=len(windows), distant=True, windows=windows, slices=shared)
+                for windows, shared in [(FIRST_BATCH_WINDOWS, None), (BULK_WINDOWS, bulk_slices)]
+            )
         else:
-            self.small, self.bulk = peer(), peer()
-        super().__init__(peer(), [self.small, self.bulk], settings)
+            self.small = peer()
+            self.first_batches = self.bulk = peer()
+        super().__init__(peer(), [self.small, self.first_batches, self.bulk], settings)
         self.address, self.identity = (section, route), identity_of(section)
         self.presence: Presence | None = None
         self.horizon = 0  # none of its requests reads a catalog state older than this
@@ -124,6 +130,11 @@ class GatewayLink(Link):
             self.serving_since = runtime().monotonic()
         self.presence, pin = presence, presence.oldest_pin
         self.horizon = greeting.index if pin is None else min(greeting.index, pin)
+
+    @property
+    def bulk_received(self) -> int:
+        """A count that changes whenever bytes of a large reply arrive."""
+        return self.first_batches.received + self.bulk.received
 
     def is_doubted(self) -> bool:
         """Whether it has been late with a call since its last heartbeat, or is with the next."""
@@ -161,6 +172,7 @@ class Gateways:
         self.by_site: dict[str, list[GatewayLink]] = {}
         self.siblings: list[GatewayLink] = []
         self.hedges = HedgeBudget()
+        self._slices = SharedSlices()
         self._seniors: list[GatewayLink] = []
         self._credentials = credentials
         self._background = background
@@ -230,7 +242,13 @@ class Gateways:
     ) -> GatewayLink:
         distant = site != self.site
         link = GatewayLink(
-            section, route, distant, self._credentials, config.settings, self._greeting
+            section,
+            route,
+            distant,
+            self._credentials,
+            config.settings,
+            self._greeting,
+            self._slices,
         )
 
         async def check() -> None:

@@ -13,6 +13,7 @@ from typing import Any, cast
 from cubelake.model.arrays import Buffer
 from cubelake.security.sessions import Session, Tls
 from cubelake.transport.connection import is_worn
+from cubelake.transport.slices import SharedSlices
 
 SLICE_BYTES = 256 << 10
 RECORD_BYTES = 16 << 10
@@ -44,11 +45,15 @@ def behind(tls: Tls | None, protocol: Factory, *, mutual: bool) -> Factory:
 class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
     """The socket's protocol, and the transport of `protocol` once the handshake is done."""
 
-    def __init__(self, session: Session, protocol: asyncio.BaseProtocol) -> None:
+    def __init__(
+        self, session: Session, protocol: asyncio.BaseProtocol, shared: SharedSlices | None = None
+    ) -> None:
+        """It reads one slice in each turn of the event loop, or else its part of the `shared`."""
         self._session, self._protocol = session, protocol
         self._buffered = isinstance(protocol, asyncio.BufferedProtocol)
         self._records, self._plain = _scratch.records, _scratch.plain
         self._loop = asyncio.get_running_loop()
+        self._in_turn = shared.call_in_turn if shared else self._loop.call_soon
         self._settled = asyncio.Event()  # The handshake is done, or has failed.
         self._refusal: str | None = None
         self._unsent: deque[memoryview] = deque()
@@ -105,7 +110,7 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
         # The loop would read 8 MB from each socket in one turn, and a point needs a dozen turns.
         if nbytes == SLICE_BYTES and not self._socket.is_closing():
             self._socket.pause_reading()
-            self._loop.call_soon(self._read_on)
+            self._in_turn(self._read_on)
 
     def eof_received(self) -> bool:
         self.close()

@@ -26,6 +26,7 @@ from cubelake.transport.call import (
 )
 from cubelake.transport.connection import CONNECT_WAIT, Connection, Outcome, framed, is_worn
 from cubelake.transport.encrypted import Encrypted, HandshakeRefused
+from cubelake.transport.slices import SharedSlices
 from cubelake.transport.spreading import NAME_BYTES, PARTS, Gathering
 
 R = TypeVar("R")
@@ -217,11 +218,12 @@ class Peer(Callee):
         distant: bool = False,
         spread: bool = False,
         windows: Sequence[int] = (),
+        slices: SharedSlices | None = None,
     ) -> None:
         self.host, self.port = host, port
         self._credentials = credentials
         self._certified_as = certified_as or host
-        self._distant, self._spread = distant, spread
+        self._distant, self._spread, self._slices = distant, spread, slices
         self._lines = [Line(windows[at] if at < len(windows) else 0) for at in range(lines)]
         self._destination = Destination(name, host, port, credentials, self._certified_as, distant)
         self.carriers = Carriers(self._destination)
@@ -376,7 +378,7 @@ class Peer(Callee):
     async def _connect(self, line: Line) -> Asking | None:
         tls, connection = self._credentials.tls, Asking()
         session = tls.calling(self._certified_as) if tls else None
-        secured = session and Encrypted(session, connection)
+        secured = session and Encrypted(session, connection, self._slices)
         try:
             async with asyncio.timeout(CONNECT_WAIT):
                 loop = asyncio.get_running_loop()

@@ -333,7 +333,8 @@ class SiteStream:
 
     async def _timed(self, call: ReadBatch | ReduceBatch) -> Drawn:
         began = runtime().monotonic()
-        batch = await self._route.call(call, bulk=True)
+        is_first = self._order.is_plain and call.number < FIRST_WINDOW
+        batch = await self._route.call(call, bulk=True, first=is_first)
         if self._order.is_plain and batch.body:
             at_disks = batch.value.disk_seconds if isinstance(batch.value, ShortBatch) else 0.0
             self._window.note(runtime().monotonic() - began - at_disks, is_short=self._short)

@@ -22,23 +22,25 @@ class Route:
     routes: "Routes"
     link: GatewayLink | None  # None for this gateway itself
 
-    async def call(self, call: Call[R], *, bulk: bool = False) -> Reply[R]:
+    async def call(self, call: Call[R], *, bulk: bool = False, first: bool = False) -> Reply[R]:
+        """An answer's `first` batches go apart from other `bulk`, so that they wait behind none."""
         if self.link is None:
             result = await self.routes.handlers[type(call)](call, memoryview(b""))
             return result if isinstance(result, Reply) else Reply(result)
+        peer = self.link.first_batches if first else self.link.bulk if bulk else self.link.small
         self.link.requests += 1
         try:
-            return await (self.link.bulk if bulk else self.link.small).call(call)
+            return await peer.call(call)
         finally:
             self.link.requests -= 1
 
     async def wait_for(self, call: asyncio.Future[Any], patience: float) -> None:
         """Until it has ended. Raises Unavailable if its gateway is silent, and another is not."""
         while self.link:
-            received = self.link.bulk.received
+            received = self.link.bulk_received
             if await self.link.outlasts(call, patience):
                 return
-            if received == self.link.bulk.received and self.routes.has_stand_in(self.link):
+            if received == self.link.bulk_received and self.routes.has_stand_in(self.link):
                 raise Unavailable(f"{self.link.name} has fallen silent")
         await asyncio.wait([call])
 

@@ -25,6 +25,7 @@ from cubelake.flow.workshop import Workshop, analyst
 from cubelake.gateway.reading.arrival import arrival
 from cubelake.gateway.reading.batches import Batch, Batcher, Batches, RowRange
 from cubelake.gateway.reading.calls import (
+    FIRST_WINDOW,
     CopiedSeries,
     Digests,
     FirstHeeded,
@@ -98,6 +99,7 @@ class SiteReads:
         self.grid_files = self._batcher.grid_files
         self._opened, self._turnstile = asyncio.Event(), Turnstile()
         self._batch_turns, self._message_turns = FairQueue(BATCH_TURNS), FairQueue(BATCH_TURNS)
+        self._short_turns = FairQueue(BATCH_TURNS)  # so that none waits for a long answer's batch
         turns = reducing_turns(section)
         self._new_reducer = partial(Reducer, site_name, reader, settings, threads, turns=turns)
         self.handlers: Handlers = {
@@ -226,7 +228,8 @@ class SiteReads:
             async with self._message_turns.turn(snapshot.call.analyst, cost):
                 return (await self._read(snapshot, call.number)).reply()
         patience = snapshot.batches.cost.answer_bytes / count / LEAST_BUSY_RATE
-        async with self._batch_turns.turn(snapshot.call.analyst, cost) as turn:
+        turns = self._short_turns if count <= FIRST_WINDOW else self._batch_turns
+        async with turns.turn(snapshot.call.analyst, cost) as turn:
             lapses = runtime().monotonic() + patience
             with turn.for_at_most(patience):
                 batch = await self._read(snapshot, call.number)
