@@ -24,8 +24,8 @@ TRIALS = [(run, site) for site in ("orca", "lynx") for run in ("once", "copy")]
 
 @click.command(help=__doc__)
 @click.option("--days", default=3000)
-@click.option("--requests", default=300, help="In each trial.")
-@click.option("--rounds", default=5)
+@click.option("--requests", default=50, help="In each trial.")
+@click.option("--rounds", default=40)
 def main(days: int, requests: int, rounds: int) -> None:
     dice, stored = np.random.default_rng(), {}
     with tempfile.TemporaryDirectory() as folder, LocalCluster(folder) as cluster:
@@ -65,8 +65,8 @@ def main(days: int, requests: int, rounds: int) -> None:
                 figures[at, turn] = 1e3 * (cpu_seconds() - before) / requests, crossed / requests
     for (run, site), (cpu, crossed) in zip(TRIALS, figures.transpose(0, 2, 1), strict=True):
         click.echo(
-            f"{'copied' if run == 'copy' else 'single'}, asked at {site}: {np.median(cpu):.2f} ms"
-            f" ({cpu.min():.2f} to {cpu.max():.2f}), {crossed.mean():,.0f} bytes over the link"
+            f"{'copied' if run == 'copy' else 'single'}, asked at {site}: {cpu.mean():.2f} ms,"
+            f" {crossed.mean():,.0f} bytes over the link"
         )
 
 
