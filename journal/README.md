@@ -156,6 +156,8 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Breaking sites and inputs](breaking-sites-and-inputs.md) | What other inputs of the same kinds did to the new rules for sites, files, statistics and rights |
 | [The checks under the explicit rules](checks-under-the-explicit-rules.md) | Which tests and fault checks became weaker, and which demands were restored |
 | [Uploads behind a cut](uploads-behind-a-cut.md) | The rest of a half replaced step is listed as mixed, and nothing is hidden before its bytes are compared |
+| [Which sites a request waits for](which-sites-a-request-waits-for.md) | All are asked, a late one that holds nothing is named and not waited for, and keys are filled in from kept summaries |
+| [Reading copies once](reading-copies-once.md) | Far sites skip what nearer ones are thought to have, and versions replace digests |
 | [Repeated fields](repeated-fields.md) | An upload's unchanged fields count as saved by it, for a racing withdrawal and for a retry |
 | [Breaking the explicit rules](breaking-the-explicit-rules.md) | What racing calls and faults did to attempts, versions and subscriptions on real processes |
 | [Calendars](calendars.md) | A time shows its calendar, and a request is read again in that of each run |

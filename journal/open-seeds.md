@@ -36,8 +36,8 @@ A seed repeats only on its own commit. Those that begin with 11 or 12 are of the
 
 None delivered half a step, as 1101519 did. That is too few seeds to close any row above.
 
-**3100009 is open.** While Lynx's links were lossy, a request at Kestrel listed Orca as unreachable after 0.7 s, though the link between those two was sound. The answer was marked partial, and the seed repeats.
-The cause was not traced. A site now [compares bytes before it takes the news of a higher attempt](uploads-behind-a-cut.md), so Orca may have been waiting for Lynx. 1101901 broke the same rule before that change.
+**3100009 has been fixed.** While Lynx's links were lossy, a request at Kestrel listed Orca as unreachable after 0.7 s, though the link between those two was sound. The answer was marked partial, and the seed repeats.
+Orca [was dropped when Lynx's stream broke off](bugs/1020-sound-site-listed-as-unreachable.md). 1101901 broke the same rule, and has not been run again.
 
 ## A foreign disk of version 0.1 was accepted
 
