@@ -16,7 +16,7 @@ from cubelake.catalog.records import ListGateways
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.flow.hedging import Hedging, first_of
-from cubelake.flow.tasks import all_of
+from cubelake.flow.tasks import abandon
 from cubelake.membership.gateways import GatewayLink, Gateways
 from cubelake.runtime import runtime
 from cubelake.transport import Call
@@ -106,20 +106,28 @@ class Siblings:
                 self._begun = own = self._begun + 1
                 if (links := self._to_ask()) is None:
                     raise Unavailable("the list of gateways cannot be relied on")
-                await all_of(list(map(self._ask, links)))
+                await self._ask(links)
                 logged = catalog.log_replicas.highest() - 1  # The last may not be committed yet.
                 if max(logged, catalog.committed_elsewhere) > catalog.state.index:
                     raise Unavailable("others have heard of later entries")
                 self._finished = own
         return catalog.view
 
-    async def _ask(self, sibling: GatewayLink) -> None:
+    async def _ask(self, siblings: list[GatewayLink]) -> None:
+        """All at once, and without a task for each."""
         catalog, state = self._catalog, self._catalog.state
-        mark = state.mark()
-        news = (await sibling.control.call(AskNews(state.generation, mark))).value
-        if news is None or state is not catalog.state or not catalog.ready:
-            raise Unavailable(f"{sibling.name} cannot vouch for the catalog")
-        catalog.apply_committed(mark.entry + 1, news)
+        call = AskNews(state.generation, state.mark())
+        replies = [sibling.control.begin(call) for sibling in siblings]
+        try:
+            for sibling, reply in zip(siblings, replies, strict=True):
+                news = (await reply).value
+                if news is None or state is not catalog.state or not catalog.ready:
+                    raise Unavailable(f"{sibling.name} cannot vouch for the catalog")
+                if news:
+                    catalog.apply_committed(call.mark.entry + 1, news)
+        except BaseException:
+            abandon(replies)
+            raise
 
     async def _tell(self, call: AskNews, body: memoryview) -> list[bytes] | None:
         return self.news_after(call.generation, call.mark)

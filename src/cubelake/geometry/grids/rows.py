@@ -2,7 +2,7 @@
 
 import bisect
 import math
-from typing import Protocol
+from typing import Protocol, cast
 
 import numpy as np
 
@@ -187,6 +187,8 @@ class RowGrid(Grid):
         found = self._search_one(latitude.item(), longitude.item()) if len(latitude) == 1 else None
         row, column = found or self._search(latitude, longitude, _FIRST_REACH)
         cells = self.cells(row, column)
+        if found:
+            cells = FoundCells(*[np.array([number]) for number in cells])
         if self._extent is None:
             return cells, None
         south, north, west, east = self._extent
@@ -226,7 +228,7 @@ class RowGrid(Grid):
         (apart, row, column), second = sorted(candidates)[:2]
         if apart * _CLEAR_LEAD >= min(second[0], acrosses[0], acrosses[-1]):
             return None
-        return np.array([row]), np.array([column])
+        return cast("tuple[Ints, Ints]", (row, column))  # They index as arrays do, but quicker.
 
     def _search(self, latitude: Floats, longitude: Floats, reach: int) -> tuple[Ints, Ints]:
         """The best of each nearby row's nearest cell, looking further until none can be better."""
