@@ -1,7 +1,10 @@
 """What is missing from an answer and what is left out of it, given what the sites said."""
 
+import bisect
+import dataclasses
 from collections import Counter
 from dataclasses import dataclass, field
+from itertools import accumulate
 from typing import NamedTuple
 
 import msgspec
@@ -145,10 +148,14 @@ class Judge:
         proofs = kept.proofs if kept else []
         if evidence.silent or not (ruling := await self._by_proof(proofs, request, results)):
             ruling = await self._rule_anew(evidence, by_site, heard)
-            proofs = [ruling.proof, *proofs][:PROOFS_KEPT] if ruling.proof else proofs
-        size = len(key) + len(facts[0]) + _size_of(results, ruling, proofs)
-        if not ruling.missing and size < KEPT_BYTES // 2:
-            self._kept[key] = _Kept(*facts, ruling, proofs, size)
+            if ruling.proof:
+                proofs = [ruling.proof, *proofs][:PROOFS_KEPT]
+                ruling = dataclasses.replace(ruling, proof=None)
+        size = len(key) + len(facts[0]) + _size_of(results, ruling)
+        sizes = list(accumulate([SERIES_BYTES * proof.series for proof in proofs], initial=size))
+        count = bisect.bisect(sizes, KEPT_BYTES // 2) - 1  # of the proofs that there is room for
+        if not ruling.missing and count >= 0:
+            self._kept[key] = _Kept(*facts, ruling, proofs[:count], sizes[count])
         return ruling
 
     async def _by_proof(
@@ -199,8 +206,8 @@ def _pasts(evidence: Evidence, heard: dict[str, float]) -> object:
     return [own.rivals for own in histories], restarted and (restarted, heard)
 
 
-def _size_of(results: list[SiteResult], ruling: Ruling, proofs: list[Proof]) -> int:
-    size, series = LEAST_BYTES, len(ruling.last_known) + sum([proof.series for proof in proofs])
+def _size_of(results: list[SiteResult], ruling: Ruling) -> int:
+    size, series = LEAST_BYTES, len(ruling.last_known)
     for result in results:
         size, series = size + sum(map(len, result.timelines)), series + len(result.series)
     for duplicate in ruling.duplicates:
