@@ -258,12 +258,10 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         first, base, lead, base_stride, lead_stride = self._stretch(sequence)
         return base + (sequence - first) * base_stride, lead + (sequence - first) * lead_stride
 
-    def live_beat(self, first: int, last: int) -> Beat | None:
-        """The beat of these steps, if they make one and none has expired."""
+    def beat(self, first: int, last: int) -> Beat | None:
+        """The beat of these steps, if they make one."""
         start, base, lead, stride, lead_stride = self._stretch(last)
-        if first < max(start, self.first_kept) or lead_stride or not stride:
-            return None
-        if not self.expiry_array()[first - self.first_kept : last + 1 - self.first_kept].all():
+        if first < start or lead_stride or not stride:
             return None
         return Beat(base + (first - start) * stride, base + (last - start) * stride, stride, lead)
 

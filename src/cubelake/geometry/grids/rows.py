@@ -188,7 +188,7 @@ class RowGrid(Grid):
         row, column = found or self._search(latitude, longitude, _FIRST_REACH)
         cells = self.cells(row, column)
         if found:
-            cells = FoundCells(*[np.array([number]) for number in cells])
+            cells = FoundCells._make([np.array([number]) for number in cells])
         if self._extent is None:
             return cells, None
         south, north, west, east = self._extent

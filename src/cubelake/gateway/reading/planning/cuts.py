@@ -13,6 +13,7 @@ from cubelake.catalog.state.spans import Bound
 from cubelake.catalog.state.stream import EXPIRED, STRETCH, STRETCH_ROW, Stream, timeline_rows
 from cubelake.errors import TooLarge
 from cubelake.gateway.reading.planning.location import within
+from cubelake.gateway.reading.planning.prepared import Group
 from cubelake.model.arrays import Ints, ramps
 from cubelake.model.moments import Moments
 from cubelake.model.slices import (
@@ -25,7 +26,7 @@ from cubelake.model.slices import (
     gather,
     table_of,
 )
-from cubelake.query import Request, Timing
+from cubelake.query import Request
 
 MANY_STREAMS, SHORT_STREAM = 4, 512
 STEPS = struct.Struct("<3q")  # the first, their count and their spacing
@@ -55,18 +56,18 @@ def check_size(fields: int, most: int) -> None:
 
 
 class Cutter:
-    """Cuts streams whose variables have one timing. No moment outside `ends` is asked for."""
+    """Cuts copies of a group's streams. No moment outside `ends` is asked for."""
 
     def __init__(
         self,
         request: Request,
-        timing: Timing,
+        group: Group,
         streams: list[Stream],
         ends: tuple[Bound, Bound],
         most_fields: int,
     ) -> None:
-        self.streams = streams
-        self._request, self._timing, self._ends = request, timing, ends
+        self.streams, self._group = streams, group
+        self._request, self._timing, self._ends = request, group.timing, ends
         self._most_fields = most_fields
         self._windows: dict[str, tuple[int, int]] = {}  # of steps, by stream
         self._cuts: dict[tuple[str, int], Cut] = {}  # by stream and track
@@ -136,8 +137,8 @@ class Cutter:
 
     def _choose(self, stream: Stream, steps: bytes) -> Choice:
         start, count, gap = STEPS.unpack_from(steps)
-        is_dense = gap == 1 and len(steps) == STEPS.size
-        beat = stream.live_beat(start, start + count - 1) if is_dense else None
+        is_plain = gap == 1 and len(steps) == STEPS.size and start >= self._group.live_from(stream)
+        beat = stream.beat(start, start + count - 1) if is_plain else None
         if beat and self._request.takes_all(self._timing, beat):  # the usual case
             return Choice(None, beat.pack(), b"")
         first, counts, spacing = table_of(steps, IN_VOLUME).T

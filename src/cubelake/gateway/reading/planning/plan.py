@@ -80,7 +80,7 @@ class Planner:
             runs[name] = min(first, low), max(last, high)
         ends = (low, -math.inf), (high, math.inf)
         near = [*map(copy.copy, group.streams.reaching(*ends))]
-        return Cutter(self._request, group.timing, near, ends, self._most_fields)
+        return Cutter(self._request, group, near, ends, self._most_fields)
 
     def _base_bounds(self, calendar: Calendar) -> tuple[int, int]:
         """The first and last run times that the request reaches, given the stored steps."""

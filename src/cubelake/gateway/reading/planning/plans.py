@@ -59,7 +59,7 @@ class Plans:
             planner = Planner(view, self._site, request, self._most_fields, prepared=prepared)
             plan = await planner.plan_in_turns()
             plan.site_result.series = keep_packed(plan.site_result.series)
-            size = _size_of(plan, prepared, view) + KEY_GROWS * len(key) + len(times)
+            size = _size_of(plan, prepared) + KEY_GROWS * len(key) + len(times)
             if view.whole is self._view and size < KEPT_BYTES // 2:
                 self._kept[key] = _Kept(prepared, times, plan, size)
         if plan.undated and request.feature is not None:
@@ -82,13 +82,13 @@ class Plans:
         return before if is_current else Prepared(view, before.selection)
 
 
-def _size_of(plan: Plan, prepared: Prepared, view: View) -> int:
+def _size_of(plan: Plan, prepared: Prepared) -> int:
     result = plan.site_result
     size = LEAST_BYTES + sum(map(len, result.timelines))
     size += SERIES_BYTES * (len(result.series) + len(prepared.variables) + len(result.holes))
     size += VARIABLE_BYTES * len(prepared.selection.variables)
     for slices in plan.slices.values():
         size += slices.nbytes
-    if view.as_of is not None or view.closed or prepared.selection.request.streams:
-        size += STREAM_BYTES * sum(len(group.streams) for group in prepared.groups)  # its own
+    for group in prepared.groups:
+        size += STREAM_BYTES * len(group.streams)
     return size

@@ -1,11 +1,12 @@
 """A prepared selection: all of a site's result that does not depend on the dates or the cells."""
 
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import lru_cache
 from typing import NamedTuple
 
 from cubelake.catalog.state.spans import Streams
+from cubelake.catalog.state.stream import EXPIRED, Stream
 from cubelake.catalog.view import View
 from cubelake.catalog.views.fields import asked_of
 from cubelake.gateway.reading.planning.ends import packed_ends
@@ -27,6 +28,14 @@ class Group:
     timing: Timing
     # From all their streams: a restart that has not reached the times asked still hides those.
     default_names: set[str]
+    _live_from: dict[str, int] = field(default_factory=dict)  # by stream
+
+    def live_from(self, stream: Stream) -> int:
+        """The first of its steps from which on none has expired."""
+        if stream.name not in self._live_from:
+            expired = (stream.expiry_array() == EXPIRED).tobytes()
+            self._live_from[stream.name] = stream.first_kept + expired.rfind(True) + 1
+        return self._live_from[stream.name]
 
 
 class Selected(NamedTuple):
