@@ -186,3 +186,14 @@ def test_the_ballast_takes_its_room_on_a_file_system_that_compresses(tmp_path, l
         (tmp_path / "ballast").write_bytes(left)
     Journal(tmp_path).trim(1)
     assert len(zlib.compress((tmp_path / "ballast").read_bytes(), 1)) >= BALLAST_BYTES
+
+
+def test_a_journal_that_fails_to_open_leaves_no_lock(tmp_path):
+    Journal(tmp_path).close()
+    (wal := tmp_path / "journal.sqlite-wal").unlink(missing_ok=True)
+    wal.symlink_to("nowhere/file")
+    with pytest.raises(Unavailable) as failure:
+        Journal(tmp_path)
+    wal.unlink()
+    Journal(tmp_path).close()
+    assert "unable to open" in str(failure.value)

@@ -75,7 +75,11 @@ class Journal:
         self.restored = True  # from a copy, and so perhaps older, until the next checkpoint
         found = self._files()  # Opening the database makes a write-ahead log, if it has none.
         self._database = self._connect()
-        self.verify()
+        try:
+            self.verify()
+        except Unavailable:
+            self.close()  # Its lock would keep the next try out.
+            raise
         with contextlib.suppress(Unavailable):
             stamps = self._run("SELECT files FROM stamp")
             self.restored = any(str(files).split()[: len(found)] != found for (files,) in stamps)
