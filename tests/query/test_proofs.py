@@ -63,3 +63,10 @@ def test_a_proof_holds_only_where_the_judge_finds_all_there():
         elif verdict and verdict.proof:
             known.append(verdict.proof)
     assert outcomes[False, False] > 50 and outcomes[True, True] > 200
+
+
+def test_a_series_that_gives_way_to_another_spelling_leaves_no_proof():
+    days = every("2020-01-01", 3)
+    lake = Lake().add(variable(), days).add(variable(timespan="24h"), days)
+    keys, verdict = lake.ask("param=167, gridspec=h64, date=all, time=0")
+    assert (len(keys), verdict.missing, verdict.proof) == (3, [], None)

@@ -243,7 +243,7 @@ class _PartJudge:
     def proof(
         self, results: list[SiteResult], singled_out: set[str], omitted: list[Omission]
     ) -> Proof | None:
-        """For an answer that lacks nothing. None unless every series that was judged delivers."""
+        """For an answer that lacks nothing. None unless each series delivers, and none was cut."""
         table, (codes, stocks) = self.table, self.table.stocks
         sites = {result.site: at for at, result in enumerate(results)}
         has_gaps = any(stock.expired or stock.site not in sites for stock in stocks)
@@ -294,10 +294,11 @@ class _PartJudge:
         return sorted({site for site, held in spans if held.first <= high and held.last >= low})
 
     def _account_for(self, candidate: Candidate, case: Ints, *, only_holes: bool = False) -> bool:
-        self.all_deliver &= delivers(candidate) and not only_holes
         holdings = settle_precedence(candidate.holdings, self.timelines)
         if len(holdings) > 1 and not self.listing and len({h.soft for h in holdings}) > 1:
             holdings = settle_soft_keys(holdings, self.request, self.part, self.timelines)
+        is_cut = only_holes or any(holding.rows is not None for holding in holdings)
+        self.all_deliver &= delivers(candidate) and not is_cut
         self.ledger.keep(holdings, case)
         return self._report_gaps(candidate, holdings, case, only_holes=only_holes)
 
