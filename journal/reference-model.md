@@ -55,3 +55,18 @@ The model's mistakes were nearly all about uploads with no number and about riva
 Those are the manual's hardest sentences. New kinds of disagreement still came about once in 500 histories at the end, so more remain.
 
 Commands on older pages of this journal that say `supersede` or `job=` need commit 238e1e2e.
+
+## Since then
+
+The five seeds above were the lake's faults, and are fixed: bugs 992, 997, 1000, 1001 and 1040.
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| `--seeds 70001:71001` | fbd8adae | 3 of 1,000 disagreed. Two were the lake's faults, and 70072 led to a new sentence in the manual |
+| `--seeds 73001:74001` | 10783e39 | All 1,000 agreed |
+
+One history that was drawn with more cuts still disagrees, and its cause is not traced. The lake lets attempt 1 add a variable beside attempt 0's field, where the model expects `Conflict`:
+
+```sh
+python -m checks.histories --seeds 1:2 --calls 'ingest members=2 params=165 days=3/4 site=orca attempt=0; ingest members=2 params=165 days=4 site=orca attempt=1; cut site=lynx; ingest members=2 params=165 days=3/4 site=lynx; heal; ingest members=2 params=167 days=3/4 site=lynx attempt=1'
+```
