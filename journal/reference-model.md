@@ -65,7 +65,8 @@ The five seeds above were the lake's faults, and are fixed: bugs 992, 997, 1000,
 | `--seeds 70001:71001` | fbd8adae | 3 of 1,000 disagreed. Two were the lake's faults, and 70072 led to a new sentence in the manual |
 | `--seeds 73001:74001` | 10783e39 | All 1,000 agreed |
 
-One history that was drawn with more cuts still disagrees, and its cause is not traced. The lake lets attempt 1 add a variable beside attempt 0's field, where the model expects `Conflict`:
+One history that was drawn with more cuts still disagrees. The lake lets attempt 1 add a variable beside attempt 0's field, where the model expects `Conflict`.
+By our reading, the lake ranks keys and the model versions. That field has a rival with no number, which ranks higher, so its key counts as having no number. Reads of the key get `Conflict` until one rival is withdrawn.
 
 ```sh
 python -m checks.histories --seeds 1:2 --calls 'ingest members=2 params=165 days=3/4 site=orca attempt=0; ingest members=2 params=165 days=4 site=orca attempt=1; cut site=lynx; ingest members=2 params=165 days=3/4 site=lynx; heal; ingest members=2 params=167 days=3/4 site=lynx attempt=1'
