@@ -30,6 +30,8 @@ class DiskHealth:
     for_repair: int = 0  # bytes of `free` that ingest must leave
     for_sealing: int = 0  # bytes besides `free`, which only sealing may borrow
     stripe_bytes: int = 0  # the size of the stripes for which it keeps that room, if it does
+    node: str = ""  # the process that serves it, and any other disks of its machine
+    capacity: int = 0  # bytes, used or not; 0 until it has answered
 
     @property
     def for_ingest(self) -> int:

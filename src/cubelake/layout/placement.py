@@ -109,7 +109,7 @@ def choose_replacements(
 
 def rendezvous(disk: DiskHealth, *seed: object) -> float:
     """Each disk has the least for a share of the seeds that follows its free space."""
-    return -math.log(_dice(*seed, disk.name)) / disk.free
+    return -math.log(dice(*seed, disk.name)) / disk.free
 
 
 def spread(candidates: Sequence[T], beside: Sequence[T], wanted: int) -> list[T]:
@@ -131,7 +131,7 @@ def _replica_set(
     """The predecessor's disks, less any that has had its turn or is fuller or busier than most."""
     usual_free = statistics.median(disk.free for disk in roomy)
     stay_bytes = min(STAY_VOLUMES * policy.volume_bytes, MOST_OF_FREE * usual_free)
-    moves_on = _dice(after.number) < policy.copies * after.bytes / stay_bytes
+    moves_on = dice(after.number) < policy.copies * after.bytes / stay_bytes
     least_room = LEAST_ROOM * statistics.median(disk.room for disk in roomy)
     writes_a_byte = writing.total() / sum(disk.free for disk in roomy)
     fit = {
@@ -147,6 +147,6 @@ def _count_domains(disks: Iterable[DiskHealth]) -> int:
     return len({disk.domain for disk in disks})
 
 
-def _dice(*seed: object) -> float:
+def dice(*seed: object) -> float:
     """In (0, 1], and the same on every gateway."""
     return (xxhash.xxh3_64_intdigest(repr(seed).encode()) + 1) / 2**64

@@ -2,20 +2,17 @@
 
 import functools
 import statistics
-from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Container, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from cubelake.layout.base import Layout
 from cubelake.layout.health import WAITED_FOR, DiskHealth, SiteHealth
-from cubelake.layout.placement import LEAST_ROOM, rendezvous, spread
+from cubelake.layout.placement import LEAST_ROOM, spread
 from cubelake.node.calls import SPARE_FROM
 
 MOST_DATA_SHARDS = 10  # A repair reads this many bytes for each that it makes.
 EXTRA_PARITY_FROM = 10  # domains
-# After so many, a family moves to other disks, so that a lost disk's stripes are read from all.
-STRIPES_A_HOME = 64
 LEAST_FILL = 0.75  # of the site's mean, below which a disk is given shards of others
 
 
@@ -46,7 +43,7 @@ def site_code(health: SiteHealth, copies: int, size: int = 0) -> StripeCode:
 
     A disk that is only briefly down still counts, and is waited for.
     """
-    domains = _domains(health)
+    domains = domains_of(health)
     staying = [disk for name, disk in health.disks.items() if health.is_staying(name)]
     code = code_for(len({domains[disk.name] for disk in staying}), copies)
     while True:
@@ -58,44 +55,6 @@ def site_code(health: SiteHealth, copies: int, size: int = 0) -> StripeCode:
         if len(usable) >= code.shards or code.data == 1:
             return code
         code = code_for(len(usable), copies)
-
-
-def next_home(earlier: Sequence[tuple[tuple[str, ...], int]], *, turned: bool) -> tuple[str, ...]:
-    """Where a family's next stripe should lie, from the disks and bytes of its earlier ones.
-
-    It keeps their disks in their order, so that one call reads a place's series. A hard disk would
-    take too long over that. So if `turned`, it starts at the disk with the least of first shards.
-    """
-    home = earlier[-1][0] if earlier else ()
-    if sum(set(disks) == set(home) for disks, _ in earlier) >= STRIPES_A_HOME:
-        return ()
-    if not turned:
-        return home
-    firsts = Counter[str]()
-    for disks, size in earlier:
-        firsts[disks[0]] += size
-    start = min(range(len(home)), key=lambda at: firsts[home[at]], default=0)
-    return home[start:] + home[:start]
-
-
-def choose_shard_disks(
-    health: SiteHealth, code: StripeCode, size: int, after: Sequence[str], seed: object
-) -> tuple[str, ...] | None:
-    """For a new stripe, if so many disks can take one.
-
-    Each shard goes to its disk in `after`, if that can take it.
-    """
-    candidates = _takers(health, size // code.data)
-    fit = _fit(candidates)
-
-    def rank(disk: DiskHealth) -> tuple[bool, bool, float]:
-        return disk.name not in fit, disk.name not in after, rendezvous(disk, seed)
-
-    chosen = _apart(health, sorted(candidates, key=rank), [], code.shards, code)
-    if len(chosen) < code.shards or health.crowding(SealedLayout(tuple(chosen), code.data)):
-        return None
-    kept = [name if name in chosen else None for name in after[: code.shards]]
-    return _filled([*kept, *[None] * (code.shards - len(kept))], chosen)
 
 
 @dataclass(slots=True)
@@ -122,13 +81,15 @@ class SealedLayout(Layout):
         A shard that needs a new disk goes to the one of least `cost`.
         """
         plan = [self._holder(index, health, found) for index in range(len(self.disks))]
+        if None not in plan:
+            return plan
         beside = [health.disks[name] for name in plan if name and name in health.disks]
         candidates = [
             disk
-            for disk in _takers(health, size)
+            for disk in with_room(health, size)
             if disk.name not in found and disk.name not in plan
         ]
-        fit = _fit(candidates)
+        fit = fit_among(candidates)
         candidates.sort(key=lambda d: (d.name not in fit, cost(d.name), -d.free))
         new = iter(_apart(health, candidates, beside, plan.count(None), self.code))
         return [name or next(new, None) for name in plan]
@@ -142,7 +103,7 @@ class SealedLayout(Layout):
         return _filled(kept, self.disks)
 
     def may_move(self, health: SiteHealth, giver: str, taker: str) -> bool:
-        domains = _domains(health)
+        domains = domains_of(health)
         if taker in self.disks or not all(map(health.is_up, (*self.disks, taker))):
             return False
         others = {domains[name] for name in self.disks if name != giver}
@@ -158,46 +119,23 @@ class SealedLayout(Layout):
         return holder if not health.is_up(holder) or health.disks[holder].writable else None
 
 
-class Takers:
-    """Spreads repair evenly over a site's disks, yet keeps neighbouring stripes together."""
-
-    def __init__(self) -> None:
-        self._given: dict[str, set[frozenset[str]]] = defaultdict(set)  # homes, by disk
-
-    def plan(
-        self, layout: SealedLayout, health: SiteHealth, found: Mapping[str, int], size: int
-    ) -> list[str | None]:
-        home = frozenset(layout.disks)
-
-        def cost(disk: str) -> int:
-            return -1 if home in self._given[disk] else len(self._given[disk])
-
-        plan = layout.repaired(health, found, size, cost)
-        for disk in plan:
-            if disk and disk not in layout.disks:
-                self._given[disk].add(home)
-        return plan
-
-    def forget(self) -> None:
-        self._given.clear()
-
-
 def underfilled(disks: Collection[DiskHealth]) -> list[DiskHealth]:
     """Those that should be given shards, the emptiest first."""
     mean = statistics.fmean(disk.fill for disk in disks) if disks else 0.0
     return sorted((d for d in disks if d.fill < LEAST_FILL * mean), key=lambda disk: disk.fill)
 
 
-def _takers(health: SiteHealth, size: int) -> list[DiskHealth]:
+def with_room(health: SiteHealth, size: int) -> list[DiskHealth]:
     return [d for d in health.up() if d.writable and not d.draining and d.free > size]
 
 
-def _fit(disks: list[DiskHealth]) -> set[str]:
+def fit_among(disks: Collection[DiskHealth]) -> set[str]:
+    """Those that are neither slow nor much fuller than most."""
     least_room = LEAST_ROOM * statistics.median([disk.room for disk in disks] or [0])
     return {disk.name for disk in disks if disk.room >= least_room and not disk.lag}
 
 
-def _domains(health: SiteHealth) -> dict[str, str]:
+def domains_of(health: SiteHealth) -> dict[str, str]:
     """A site that is all one domain can survive only the loss of nodes."""
     is_one = len({disk.domain for disk in health.disks.values()}) == 1
     return {name: name if is_one else disk.domain for name, disk in health.disks.items()}
@@ -213,7 +151,7 @@ def _apart(
     """Only whole copies may share a domain."""
     if code.data == 1:
         return [disk.name for disk in spread(candidates, beside, wanted)]
-    domains, chosen = _domains(health), list[str]()
+    domains, chosen = domains_of(health), list[str]()
     taken = {domains[disk.name] for disk in beside}
     for disk in candidates:
         if len(chosen) < wanted and domains[disk.name] not in taken:

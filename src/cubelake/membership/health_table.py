@@ -55,6 +55,7 @@ class HealthTable:
 
     def _describe(self, disk: str, node: NodeLink) -> DiskHealth:
         vitals, silent_for = node.vitals, node.silent_for()
+        spare = vitals.free + vitals.for_repair + vitals.for_sealing if vitals else 0
         return DiskHealth(
             disk,
             node.domain,
@@ -71,4 +72,6 @@ class HealthTable:
             for_repair=vitals.for_repair if vitals else 0,
             for_sealing=vitals.for_sealing if vitals else 0,
             stripe_bytes=vitals.stripe_bytes if vitals else 0,
+            node=node.section.name,
+            capacity=vitals.used + spare if vitals else 0,
         )

@@ -12,15 +12,9 @@ from cubelake.gateway.upkeep.decisions import is_short, safety
 from cubelake.gateway.upkeep.sealing import balance, plan
 from cubelake.gateway.upkeep.sealing.plan import Decay, Unit
 from cubelake.layout import DiskHealth, ReplicatedLayout, SealedLayout, SiteHealth
-from cubelake.layout.sealed import (
-    StripeCode,
-    Takers,
-    choose_shard_disks,
-    code_for,
-    next_home,
-    site_code,
-    underfilled,
-)
+from cubelake.layout.rebuilding import RebuildLoad
+from cubelake.layout.ring import Series, choose_shard_disks
+from cubelake.layout.sealed import StripeCode, code_for, site_code, underfilled
 from cubelake.node.storage.removal import USUAL_VOLUMES
 
 
@@ -55,16 +49,17 @@ def test_no_code_survives_less_than_copies_or_narrows_as_a_site_grows():
 
 def test_shards_are_in_domains_of_their_own_and_follow_their_family():
     health, code = site(42, 14), StripeCode(10, 3)
-    first = choose_shard_disks(health, code, 10, (), seed=1)
+    first = choose_shard_disks(health, code, 10, Series(0, 0), seed=1)
     assert len({health.disks[name].domain for name in first}) == 13
-    assert choose_shard_disks(health, code, 10, first, seed=2) == first
-    next_one = choose_shard_disks(site(42, 14, **{first[4]: GONE}), code, 10, first, seed=1)
+    series = Series(0, 0, [first])
+    assert choose_shard_disks(health, code, 10, series, seed=2) == first
+    next_one = choose_shard_disks(site(42, 14, **{first[4]: GONE}), code, 10, series, seed=1)
     assert [at for at in range(13) if next_one[at] != first[at]] == [4]
 
 
 def test_a_node_that_is_briefly_down_is_waited_for_and_one_that_is_gone_is_not():
     down = site(6, n0={"up": False, "writable": False})
-    assert choose_shard_disks(down, site_code(down, 3), 10, (), 1) is None
+    assert choose_shard_disks(down, site_code(down, 3), 10, Series(0, 0), 1) is None
     assert site_code(site(6, n0=GONE), 3) == (3, 2)
 
 
@@ -106,7 +101,7 @@ def test_only_the_disk_that_replaces_a_full_one_may_repair_into_its_room_for_sea
     full = {"free": 0, "for_sealing": 500}
     for replaces, taker in (["old"], "n3"), ([], None):
         health = site(4, n3=full | {"replaces": frozenset(replaces)}).for_repair_of(layout)
-        assert Takers().plan(layout, health, found, 400) == ["n0", "n1", "n2", taker]
+        assert RebuildLoad().plan(layout, health, found, 400) == ["n0", "n1", "n2", taker]
 
 
 def test_the_most_endangered_stripe_is_put_foremost():
@@ -120,7 +115,7 @@ def test_the_most_endangered_stripe_is_put_foremost():
 
 
 def test_a_lost_disks_homes_are_shared_evenly_and_each_goes_to_one_disk():
-    health, takers = site(40, n0=GONE), Takers()
+    health, takers = site(40, n0=GONE), RebuildLoad()
     others = [name for name in health.disks if name != "n0"]
     homes = [("n0", *random.Random(seed).sample(others, 12)) for seed in range(10 * 39)]
 
@@ -178,26 +173,12 @@ def test_a_round_of_moves_cannot_stop_the_clean_up_of_a_disk_that_gives():
     assert given.keys() == set(old) and max(given.values()) < USUAL_VOLUMES
 
 
-def test_a_series_keeps_its_disks_but_each_deep_stripe_starts_at_another():
-    health, code, deep = site(42, 14), StripeCode(10, 3), []
-    for number in range(13):
-        earlier = list(deep)
-        for size in [1] * 32 + [32]:  # Shallow ones, and the one that they merge into.
-            home = next_home(earlier, turned=True)
-            earlier.append((choose_shard_disks(health, code, 1, home, number), size))
-        deep.append(earlier[-1])
-    homes = [disks for disks, _ in deep]
-    assert len({frozenset(disks) for disks in homes}) == 1
-    assert all(len(set(holders)) == 13 for holders in zip(*homes, strict=True))
-    assert next_home(deep, turned=False) == homes[-1]
-
-
 def test_no_stripe_is_sealed_onto_one_machine_while_the_others_take_no_writes():
     def choose(writable):
         disks = [DiskHealth(name, "one", free=1000) for name in "abc"]
         disks.append(DiskHealth("d", "another", free=1000, writable=writable))
         health = SiteHealth({disk.name: disk for disk in disks})
-        return choose_shard_disks(health, StripeCode(1, 2), 10, ("a", "b", "c"), 0)
+        return choose_shard_disks(health, StripeCode(1, 2), 10, Series(0, 0, [("a", "b", "c")]), 0)
 
     assert "d" in choose(writable=True)
     assert choose(writable=False) is None

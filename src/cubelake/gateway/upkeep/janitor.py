@@ -120,7 +120,7 @@ class Janitor:
             repairer.stripes.moves or len(self.scheduler.repairs) or len(self.scheduler.strays)
         )
         if is_idle:
-            repairer.stripes.takers.forget()
+            repairer.stripes.load.forget()
         was_idle, self._was_idle = self._was_idle, is_idle  # Heartbeats have brought the new sizes.
         is_due = was_idle and runtime().monotonic() >= self._next_rebalance
         is_settled = self._view is self._catalog.view and self._gateways.siblings_agree()

@@ -11,9 +11,17 @@ from cubelake.gateway.upkeep.sealing import plan, room
 from cubelake.gateway.upkeep.sealing.backlog import Backlog
 from cubelake.gateway.upkeep.sealing.job import SealJob, scratch_bytes
 from cubelake.gateway.upkeep.sealing.plan import Unit
-from cubelake.layout import SealedLayout, SiteHealth
-from cubelake.layout.sealed import StripeCode, choose_shard_disks, next_home, site_code
+from cubelake.layout import SealedLayout
+from cubelake.layout.depth import WORTH_A_STRIPE
+from cubelake.layout.ring import (
+    STRIPES_A_FLASH_DISK,
+    STRIPES_A_HARD_DISK,
+    Series,
+    choose_shard_disks,
+)
+from cubelake.layout.sealed import StripeCode, site_code
 from cubelake.membership.nodes import Nodes
+from cubelake.model.run_names import simulation_keys
 from cubelake.node.calls import SEALING_ROOM
 
 JOBS_A_NODE = 2
@@ -81,7 +89,7 @@ class Round:
         size, code = _bytes_of(units), self.code_for(units)
         scratch = scratch_bytes(size, by_copying=self.can_copy(units))
         roomy = room.for_shards(self._left, self._held(units), {})
-        disks = self._shard_disks(0, code, size, roomy)
+        disks = choose_shard_disks(roomy, code, size, Series(None, 0), seed=0)
         return bool(code == self.code and room.builders(self.health, scratch, Counter()) and disks)
 
     def can_copy(self, units: list[Unit]) -> bool:
@@ -112,7 +120,8 @@ class Round:
         if nodes and not idle:
             return None
         code = self.code_for(units)
-        disks = self._shard_disks(family, code, size, room.for_shards(self._left, held, promised))
+        left, series = room.for_shards(self._left, held, promised), self._series(family, units)
+        disks = choose_shard_disks(left, code, size, series, seed=units[0].number)
         if not (disks and idle):
             self._note_no_room(code, size)
             return None
@@ -122,14 +131,30 @@ class Round:
         job.cubes, job.by_copying = self.cubes, by_copying
         return job
 
-    def _shard_disks(
-        self, family: int, code: StripeCode, size: int, health: SiteHealth
-    ) -> tuple[str, ...] | None:
-        volumes, stripes = self.view.volumes, sorted(self.view.stripes_of.get(family, ()))
-        earlier = [(volumes[number].disks, volumes[number].bytes) for number in stripes]
-        earlier += [(j.layout.disks, j.bytes) for j in self._backlog.jobs if j.family == family]
-        after = next_home(earlier, turned=self._nodes.usual_disk.must_seek)
-        return choose_shard_disks(health, code, size, after, (family, stripes[-1:]))
+    def _series(self, family: int, units: list[Unit]) -> Series:
+        """On hard disks, a stripe avoids the disks of those that it will be read with.
+
+        Those are not the ones that it replaces, nor much smaller ones, which will soon merge too.
+        A small one may be left over for good, and must not be pushed away by passing shallow ones.
+        """
+        each, least, most, replaced = STRIPES_A_FLASH_DISK, 1.0, math.inf, set[int]()
+        if self._nodes.usual_disk.must_seek:
+            each, least = STRIPES_A_HARD_DISK, plan.SMALL * _bytes_of(units)
+            replaced = {unit.number for unit in units}
+            if _bytes_of(units) < (small := WORTH_A_STRIPE * self.most_bytes):
+                most = small
+        numbers = sorted(self.view.stripes_of.get(family, ()))
+        stored = (self.view.volumes[number] for number in numbers if number not in replaced)
+        sized = [(stripe.disks, stripe.bytes) for stripe in stored]
+        sized += [(j.layout.disks, j.bytes) for j in self._backlog.jobs if j.family == family]
+        earlier = [disks for disks, size in sized if least <= size < most]
+        return Series(self._run_of(family), family, earlier, each)
+
+    def _run_of(self, family: int) -> object:
+        try:
+            return sorted(simulation_keys(self.view.variable(family)).items())
+        except IndexError:  # A rescued stripe has its family from the catalog that was lost.
+            return family
 
     def _note_no_room(self, code: StripeCode, size: int) -> None:
         self.refused_bytes = min(self.refused_bytes, size)

@@ -15,7 +15,8 @@ LEAST_GAP = 1 << 20  # bytes between two disks. Their journals alone differ by l
 def moves(view: View, health: SiteHealth) -> Iterator[tuple[int, str, str]]:
     """Each is a stripe, the disk that gives up its shard, and the one that takes it.
 
-    A family's shards move together, so that its series keep to few nodes.
+    A family's shards move together, and within their machine while its other disks are full
+    enough, so that its series keep to few nodes.
     """
     if not all(disk.up and not disk.draining for disk in health.disks.values()):
         return
@@ -25,12 +26,14 @@ def moves(view: View, health: SiteHealth) -> Iterator[tuple[int, str, str]]:
         disk = health.disks[name]
         return (disk.used + gained[name] + more) / max(1, disk.used + disk.free)
 
-    for taker in underfilled(disks):
+    takers = underfilled(disks)
+    for taker in takers:
         left = MOVES_A_DISK
         givers = (disk for disk in disks if given[disk.name] < MOVES_A_DISK)
-        for giver in sorted(givers, key=lambda disk: -fill(disk.name))[:GIVERS]:
+        near = {d.name for d in disks if d.node and d.node == taker.node and d not in takers}
+        for giver in sorted(givers, key=lambda d: (d.name not in near, -fill(d.name)))[:GIVERS]:
             if not left or giver.used - taker.used < LEAST_GAP:
-                break
+                continue
             for _, number, size, layout in sorted(_stripes_on(view, giver.name)):
                 evens_out = fill(taker.name, size) <= fill(giver.name, -size)
                 is_free = left and given[giver.name] < MOVES_A_DISK and number not in moved

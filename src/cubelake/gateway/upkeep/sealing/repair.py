@@ -4,6 +4,7 @@ A new holder enters the catalog only once it has its shard, so a move never lowe
 """
 
 import asyncio
+import copy
 import logging
 
 from cubelake.catalog.log.replica import Replica
@@ -17,7 +18,7 @@ from cubelake.gateway.upkeep.sealing.backlog import Backlog
 from cubelake.gateway.upkeep.sealing.inspection import inspect
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.layout import SealedLayout, SiteHealth
-from cubelake.layout.sealed import Takers
+from cubelake.layout.rebuilding import RebuildLoad
 from cubelake.membership.nodes import Nodes
 from cubelake.node.calls import FillShard, ShardReport
 
@@ -77,7 +78,7 @@ class StripeRepairer:
         backlog: Backlog,
     ) -> None:
         self.moves: dict[int, tuple[str, str]] = {}  # by stripe: from which disk, to which
-        self.takers = Takers()
+        self.load = RebuildLoad()
         self._catalog, self._nodes, self._locator = catalog, nodes, locator
         self._reader = reader
         self._strays, self._losses, self._backlog = strays, losses, backlog
@@ -104,7 +105,8 @@ class StripeRepairer:
         asked = set(self._nodes.answering(layout.disks))
         shards = await self._find_shards(number, stripe, layout)
         health = self._nodes.health().for_repair_of(layout)
-        plan = self.takers.plan(layout, health, shards.found, stripe.shard_bytes)
+        together = not self._nodes.usual_disk.must_seek
+        plan = self.load.plan(layout, health, shards.found, stripe.shard_bytes, together=together)
         is_move = self._add_move(plan, number, layout, health, shards)
 
         # 2. Have each of those disks make its shard whole.
@@ -147,15 +149,21 @@ class StripeRepairer:
         self, number: int, stripe: Stripe, plan: Plan, health: SiteHealth, shards: _Shards
     ) -> Lacking:
         sources = self._locator.holders_of([number], shards.sources)
-        call = FillShard(number, self._catalog.view.index, 0, stripe.mark, sources)
+        entry = self._catalog.view.index
 
         async def fill(index: int, disk: str | None) -> int | None:
             if disk is None or not health.is_up(disk):
                 return None
             if shards.is_sound(disk, index) and not self._reports(disk, number):
                 return 0
-            can_be_made = shards.are_enough or shards.sources[index]
-            return await self._fill(disk, call, index) if can_be_made else None
+            if not (shards.are_enough or shards.sources[index]):
+                return None
+            holders = copy.copy(sources)
+            if not shards.sources[index]:  # The node asks for slow shards only if others fail.
+                holders.slow = self.load.spared(
+                    shards.sources, holders.slow, stripe.data_shards, stripe.shard_bytes
+                )
+            return await self._fill(disk, FillShard(number, entry, index, stripe.mark, holders))
 
         return await asyncio.gather(*map(fill, range(len(plan)), plan))
 
@@ -164,11 +172,10 @@ class StripeRepairer:
         node = self._nodes.by_disk.get(disk)
         return bool(node and node.vitals and number in node.vitals.damaged)
 
-    async def _fill(self, disk: str, call: FillShard, index: int) -> int | None:
+    async def _fill(self, disk: str, call: FillShard) -> int | None:
         node = self._nodes.by_disk.get(disk)
-        own = FillShard(call.stripe, call.entry, index, call.mark, call.holders)
         try:
-            return await node.control.ask(own) if node else None
+            return await node.control.ask(call) if node else None
         except CubelakeError as error:
             log.warning("%s could not make its shard of stripe %d: %s", disk, call.stripe, error)
             if node:
