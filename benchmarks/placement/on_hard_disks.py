@@ -108,7 +108,7 @@ def rebuild(
 ) -> None:
     """How fast the busiest disk moves a rebuild's bytes. full_site.py says how many it has."""
     settings = {"volume_bytes": 256 << 20, "lane_step_bytes": 1}
-    settings |= {"repair_after": 5, "scrub_rate": 1000}
+    settings |= {"repair_after": 10, "scrub_rate": 1000}
     with lake_of(["orca"], machines, disks, settings) as cluster:
         shape = "--nside", 128, "--years", days // 365 + 1, "--days", days, "--series", 4
         bench(cluster, "load", *shape, "--packing", "noisy-16", "--as-it-is", "--processes", 3)
@@ -129,15 +129,19 @@ def lose_a_disk(cluster: LocalCluster, points: float) -> None:
             {n: c["shard_read_bytes"] + 2 * c["repaired_bytes"] for n, c in counts.items()}
         )
 
+    def rebuilt(disks: list[Any]) -> int:
+        left = (disk for disk in disks if disk["name"] != victim["name"])
+        return sum(disk["counters"].get("repaired_bytes", 0) for disk in left)
+
     def lose() -> tuple[float, float]:
-        """Returns when the disk was given up, and when nothing was missing."""
+        """Returns when the rebuild began, and when nothing was missing."""
         time.sleep(10)
         if victim["name"] in cluster.names():
             cluster.kill(victim["name"])
         shutil.rmtree(cluster.data(victim["name"]))
-        while not (status := lake.status())["missing_copies"] or not status["repairs_waiting"]:
+        while rebuilt(lake.status()["nodes"]) <= rebuilt(up):
             time.sleep(0.05)
-        began = time.monotonic()
+        began = time.monotonic() - configs.Settings().heartbeat  # which brought that news
         while lake.status()["missing_copies"]:
             time.sleep(0.05)
         return began, time.monotonic()
@@ -156,10 +160,8 @@ def lose_a_disk(cluster: LocalCluster, points: float) -> None:
         f" in {ended - began:.1f} s."
         f" The busiest disk moved {max(work.values()) / 1e6 / (ended - began):.0f} MB/s."
     )
-    for name, start, stop in (
-        ("Before", min(asked) + 2, min(asked) + 9),
-        ("Meanwhile", began, ended),
-    ):
+    spans = {"Before": (min(asked) + 2, min(asked) + 9), "Without it": (began - 7, began - 1)}
+    for name, (start, stop) in (spans | {"During the rebuild": (began, ended)}).items():
         waits = [one.result() - due for due, one in asked.items() if start <= due < stop]
         print(f"  {name}, points took {np.median(waits):.2f} s, and at most {max(waits):.2f} s.")
     for one in asked.values():

@@ -1,6 +1,10 @@
 import asyncio
+from types import SimpleNamespace
+
+import pytest
 
 from cubelake.flow import right_of_way
+from cubelake.flow.disk_queue import UPKEEP, DiskUser, disk_user
 from cubelake.flow.right_of_way import RightOfWay
 
 
@@ -19,3 +23,29 @@ def test_background_work_waits_for_readers_but_is_never_starved(monkeypatch):
         await waiting
 
     asyncio.run(main())
+
+
+@pytest.mark.parametrize(
+    ("seek", "in_use", "rate"), [(1 / 150, True, 30e6), (1 / 150, False, 0), (1e-4, True, 0)]
+)
+def test_repair_is_paced_only_on_a_hard_disk_in_use(monkeypatch, seek, in_use, rate):
+    slept = []
+
+    async def sleep(seconds):
+        slept.append(seconds)
+
+    async def main():
+        disk_user.set(DiskUser(SimpleNamespace(seconds_a_read=seek), UPKEEP))
+        way = RightOfWay()
+        if in_use:
+            with way.taken():
+                pass
+        for _ in range(11):
+            await way.pace_repair(4_000_000)
+
+    monkeypatch.setattr(
+        right_of_way, "runtime", lambda: SimpleNamespace(monotonic=lambda: sum(slept))
+    )
+    monkeypatch.setattr(asyncio, "sleep", sleep)
+    asyncio.run(main())
+    assert sum(slept) == pytest.approx(rate and 40e6 / rate)

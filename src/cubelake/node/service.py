@@ -394,6 +394,8 @@ class DiskService:
 
     async def _read_shards(self, call: calls.ReadShards) -> Reply[bytes]:
         size, readers = int(call.table[:, calls.LENGTH].sum()), self._peers.readers
+        if call.haste == 1 and call.verify:  # A stripe that has lost more shards cannot wait.
+            await readers.pace_repair(size)
         if call.haste:
             await readers.give_way(size, call.haste)
         pool = None if call.verify else self._bulk_readers if call.bulk else self._readers

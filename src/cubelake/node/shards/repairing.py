@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from cubelake.config import Settings
 from cubelake.errors import Conflict, Unavailable
 from cubelake.flow.rate import Rate
+from cubelake.flow.right_of_way import seek_seconds
 from cubelake.flow.tasks import all_of
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.node.calls import LENGTH, FillShard, InspectShard, ShardInfo, ShardReport
@@ -52,10 +53,14 @@ class ShardRepairer:
                 await asyncio.to_thread(check, batch)
                 self._disk.counters["scrubbed_bytes"] += size
 
-    async def finish(self, info: ShardInfo, head: Buffer, lost: set[int] | None = None) -> None:
+    async def finish(
+        self, info: ShardInfo, head: Buffer, lost: set[int] | None = None, *, paced: bool = False
+    ) -> None:
         """A draft becomes the shard once it is synced, and all of it has been read back."""
         draft = await asyncio.to_thread(self._store.sync_draft, info, head)
         for some in _all_blocks(info, file.CHECK_BLOCKS):
+            if paced:
+                await self._peers.readers.pace_repair(_size(info, some))
             damaged = (block for block, data in draft.reread(some) if data is None)
             if await asyncio.to_thread(set, damaged) - (lost or set()):
                 raise Unavailable("a shard was damaged as it was written")
@@ -83,7 +88,7 @@ class ShardRepairer:
 
         async def work_on(batches: Iterator[Ints]) -> None:
             for batch in batches:
-                got = await self._get(group, info, batch)
+                got = await self._get(call, group, info, batch)
                 if not got.sound.all() and group.unreached:
                     raise Unavailable(f"too few shards of stripe {call.stripe} answer")
                 lost.update(batch[~got.sound].tolist())
@@ -91,7 +96,7 @@ class ShardRepairer:
 
         left = iter(_all_blocks(info))
         await all_of([work_on(left) for _ in range(BATCHES_AT_ONCE)])
-        await self.finish(info, head, lost)
+        await self.finish(info, head, lost, paced=_can_wait(call))
 
     def _put(self, info: ShardInfo, body_at: int, first: int, got: Got) -> None:
         """A block that is lost gets a checksum that fails, so it never passes for sound."""
@@ -102,7 +107,7 @@ class ShardRepairer:
         info, damage = shard.info, self._disk.damage.get(call.stripe, set())
         group = StripeGroup(self._peers, call.holders, info, verify=True, upkeep=True)
         for batch in file.in_batches(np.array(sorted(damage), np.int64)):
-            got = await self._get(group, info, batch)
+            got = await self._get(call, group, info, batch)
             await asyncio.to_thread(self._overwrite, shard, batch, got)
             damage.difference_update(batch[got.sound].tolist())
         if not damage:
@@ -114,8 +119,10 @@ class ShardRepairer:
         with writing():
             shard.mend(blocks[got.sound], b"".join(parts))
 
-    async def _get(self, group: StripeGroup, info: ShardInfo, blocks: Ints) -> Got:
+    async def _get(self, call: FillShard, group: StripeGroup, info: ShardInfo, blocks: Ints) -> Got:
         async with self._repairing.turn(_size(info, blocks)):
+            if _can_wait(call):
+                await self._peers.readers.pace_repair(_size(info, blocks))
             got = await group.get(info.index, file.block_ranges(info, blocks))
         self._disk.counters["repaired_bytes"] += len(got.data)
         return got
@@ -126,12 +133,18 @@ class _Pace:
 
     def __init__(self, bytes_a_second: float) -> None:
         self._batches, self._rate = asyncio.Semaphore(BATCHES_AT_ONCE), Rate(bytes_a_second)
+        self._one_batch = asyncio.Lock()
 
     @contextlib.asynccontextmanager
     async def turn(self, size: int) -> AsyncIterator[None]:
-        async with self._batches:
+        # Each hard disk serves ten rebuilds at once, and would keep further batches waiting.
+        async with self._batches, self._one_batch if seek_seconds() else contextlib.nullcontext():
             await self._rate.wait_for(size)
             yield
+
+
+def _can_wait(call: FillShard) -> bool:
+    return call.holders.sources.count(None) <= 1
 
 
 def _all_blocks(info: ShardInfo, each: int = file.BATCH_BLOCKS) -> list[Ints]:
