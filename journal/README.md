@@ -56,7 +56,8 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Format gate](format-gate.md) | One number, raised when every process reads it, and marks that stop the older release |
 | [Believing a catalog](believing-a-catalog.md) | Evidence that a node's log is current or a copy, and eras that show a fork. **Partly replaced:** a site now [waits without limit](retiring-nodes.md) for a silent node, and trusts no sign on a disk |
 | [Read cost](read-cost.md) | Where a gateway's CPU goes, what was cut, and why a third of it was not reached |
-| [Planning](planning.md) | Requests with new dates, and what the mix costs at true size |
+| [Planning](planning.md) | Requests with new dates, and what the mix costs at true size. **Partly replaced:** selections are now [prepared](prepared-selections.md) |
+| [Prepared selections](prepared-selections.md) | What follows from the keys is kept, siblings are asked once, and why messages rule out a third of the CPU |
 | [TLS on the loop](tls-on-the-loop.md) | A faster OpenSSL under calls and HTTP, a slice a turn, and why a point gets little cheaper |
 | [Final timings](final-timings.md) | The second and third releases, each beside the one before and the baseline: faster, but short of their aims |
 | [Fresh reads](fresh-reads.md) | A read asks the gateways that the catalog lists. Asking those of the config could miss a step |
