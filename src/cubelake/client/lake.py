@@ -377,13 +377,13 @@ class Lake:
             schedule=schedule,
             attempt=attempt,
         )
-        site, path = options.site, options.target("step")
+        site = options.site
         if stream or part is not None:
             turn = zlib.crc32((stream or "").encode()) + (part or 0)
         else:  # only the gateway will know the stream's name
             turn = self._own_turn
         arrays = Arrays(self, site, options.overrides)
-        return Step(self._gateways, site, path, self._affinity(site, turn), arrays)
+        return Step(self._gateways, options, self._affinity(site, turn), arrays)
 
     def restart(
         self,

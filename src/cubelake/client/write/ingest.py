@@ -4,6 +4,7 @@ import threading
 import zlib
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from typing import Any
 
 from cubelake.client.net.connection import Endpoint
@@ -15,6 +16,8 @@ from cubelake.client.write.spool import Kept, Spool, size_of
 from cubelake.client.write.survey import survey
 from cubelake.client.write.upload import OutgoingUpload
 from cubelake.errors import BadGrib
+from cubelake.grib.naming.stated import holds_stated
+from cubelake.model.arrays import Buffer
 from cubelake.protocol.api import Receipt, RunSchedule
 
 BATCH_BYTES = 64 << 20
@@ -33,9 +36,16 @@ def ingest(
 ) -> Receipt:
     """`once_read` is called when every source has been read, and nothing has been sent."""
     spool, target = Spool(), options.target("files")
+
+    def see(field: Buffer) -> None:
+        nonlocal options, target
+        if not options.has_stated and holds_stated(field):
+            options = replace(options, has_stated=True)
+            target = options.target("files")
+
     try:
         streams: dict[str, Steps] = {}
-        for (name, base, lead), field in survey(flatten(sources), options.overrides, spool):
+        for (name, base, lead), field in survey(flatten(sources), options.overrides, spool, see):
             steps = streams.setdefault(options.stream or name, {})
             steps.setdefault((base, lead), []).append(field)
         if not streams:

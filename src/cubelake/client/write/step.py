@@ -2,6 +2,7 @@
 
 import threading
 from collections.abc import Iterator
+from dataclasses import replace
 from types import TracebackType
 from typing import Any
 
@@ -10,10 +11,12 @@ from cubelake.client.net.exchange import Exchange
 from cubelake.client.net.gateways import Endpoints
 from cubelake.client.write.affinity import Affinity
 from cubelake.client.write.arrays import Arrays
+from cubelake.client.write.options import WriteOptions
 from cubelake.client.write.sources import is_xarrays
 from cubelake.client.write.spool import Kept, Spool, chunks
 from cubelake.client.write.upload import OutgoingUpload
 from cubelake.errors import BadGrib, BadRequest, CubelakeError, Unavailable
+from cubelake.grib.naming.stated import holds_stated
 from cubelake.model.arrays import Buffer
 from cubelake.protocol.api import Receipt
 
@@ -22,10 +25,11 @@ class Step:
     """One HTTP call, of which each `put` is a chunk. Only a clean exit ends its body."""
 
     def __init__(
-        self, gateways: Endpoints, site: str, target: str, affinity: Affinity, arrays: Arrays
+        self, gateways: Endpoints, options: WriteOptions, affinity: Affinity, arrays: Arrays
     ) -> None:
-        self._arrays = arrays
-        self._gateways, self._site, self._target, self._affinity = gateways, site, target, affinity
+        self._gateways, self._site = gateways, options.site
+        self._affinity, self._arrays = affinity, arrays
+        self._options, self._target = options, options.target("step")
         self._spool = Spool()
         self._kept: list[Kept] = []
         self._call: tuple[Endpoint, Exchange] | None = None
@@ -76,6 +80,11 @@ class Step:
 
     def _send(self, message: memoryview | bytes) -> None:
         self._kept.append(self._spool.keep(message))
+        if not self._options.has_stated and holds_stated(message):  # The call's head must say so.
+            self._hang_up()
+            self._options = replace(self._options, has_stated=True)
+            self._target = self._options.target("step")
+            self._upload = OutgoingUpload(self._gateways, self._site, self._target)
         if self._call:
             try:
                 return self._upload.send(*self._call, [message])

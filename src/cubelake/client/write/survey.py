@@ -34,13 +34,17 @@ class _Found(NamedTuple):
 
 
 def survey(
-    sources: Iterable[Path | Buffer], overrides: Mapping[str, str], spool: Spool
+    sources: Iterable[Path | Buffer],
+    overrides: Mapping[str, str],
+    spool: Spool,
+    see: Callable[[Buffer], None] = lambda field: None,
 ) -> Iterator[tuple[StepName, Kept]]:
     """Each field's step, and where to find its bytes again, in the order given."""
     queue: list[tuple[StepName | _Found, Kept]] = []
     unknown = put_off_bytes = 0
     for source in sources:
         for found, kept in _fields(source, spool):
+            see(found.field)
             step = found.name(grib.glance, overrides)
             if step is None:
                 unknown += 1

@@ -69,6 +69,7 @@ class IngestQuery(AtSite):
     dry_run: bool = False
     schedule: str | None = None
     project: str | None = None
+    cf: bool = False  # Release 0.3 refuses it, and would misname the fields that come with it.
 
 
 class PermitQuery(IngestQuery):

@@ -5,15 +5,17 @@ Its reference time counts in its own calendar, and is the start of its period if
 Nothing in section 2 changes along a series, which keeps naming quick and sealed fields small.
 """
 
+import contextlib
 import re
 from struct import Struct
 
 import msgspec
 
 from cubelake.errors import BadGrib, BadRequest
-from cubelake.grib.messages.sections import Sections, signed
+from cubelake.grib.messages.sections import Sections, fields_of, message_length, signed
 from cubelake.grib.naming.overrides import Overrides
 from cubelake.grib.naming.steps import forecast_time
+from cubelake.model.arrays import Buffer
 from cubelake.model.field import CELL_METHODS, GRID_FILE_KEY, Variable
 from cubelake.model.run_names import simulation_name
 
@@ -31,6 +33,7 @@ _STEP_TYPES = {
     "minimum": "min",
     "standard_deviation": "sd",
 }
+_START, _CENTRE_AT = re.compile(b"GRIB"), 21
 _COMMENT = re.compile(r"\([^()]*\)")
 _METHOD_OVER_TIME = re.compile(r"\btime:\s*(?:\w+:\s*)*+([a-z_]+)")
 _PERIOD = re.compile(r"[1-9][0-9]{0,8}[hms]|[1-9][0-9]{0,3}(mo|y)")
@@ -89,6 +92,17 @@ def check_complete(variable: Variable) -> None:
 
 def is_stated(field: Sections) -> bool:
     return field.local[5 : 5 + len(MARK)] == MARK and field.identification[5:7] == NO_CENTRE
+
+
+def holds_stated(messages: Buffer) -> bool:
+    """Whether any of these messages is, up to the first that cannot be read."""
+    rest = memoryview(messages)
+    with contextlib.suppress(BadGrib):
+        while (found := _START.search(rest)) and (size := message_length(rest[found.start() :])):
+            message, rest = rest[found.start() :][:size], rest[found.start() + size :]
+            if message[_CENTRE_AT:][:2] == NO_CENTRE and any(map(is_stated, fields_of(message))):
+                return True
+    return False
 
 
 def read_statement(field: Sections) -> Statement:
