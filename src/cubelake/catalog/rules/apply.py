@@ -14,7 +14,7 @@ from cubelake.catalog.rules import (
     stripes,
     volumes,
 )
-from cubelake.catalog.rules.forgetting import forget
+from cubelake.catalog.rules.forgetting import forget, forget_if_misdescribed
 from cubelake.catalog.simulations import cursors, elsewhere, projects, recording, same_bytes
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.tables import Known
@@ -144,7 +144,7 @@ def _define(state: State, record: r.Define) -> None:
         state.tables.grids.setdefault(grid.name, grid)
     for variable in record.variables:
         number = state.numbers.get(variable.identity)
-        if number is None:
+        if number is None or forget_if_misdescribed(state, number, variable):
             state.tables.variables.append(Known(variable.with_shared_texts()))
             state.index_variable(variable)
         else:

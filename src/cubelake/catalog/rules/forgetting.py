@@ -25,6 +25,7 @@ from cubelake.catalog.state.tables import Known, Lapsed, SimulationRow, Tables
 from cubelake.model.arrays import Ints
 from cubelake.model.calendars import calendars_among
 from cubelake.model.field import SOFT_KEYS, Variable
+from cubelake.model.quantities import quantity_of
 from cubelake.model.slices import table_of
 from cubelake.query import Request, VariableIndex
 from cubelake.query.parse.spelling import canonical_key
@@ -153,14 +154,30 @@ def forget(state: State, names: list[str]) -> None:
     _forget_records(state, {name for stream in gone for name in stream.default_names})
     variables = {number: tables.variables[number].variable for number in sorted(unheld)}
     state.searchable.remove_all(variables)
+    _forget_variables(state, variables)
+    if tables.format >= 5:
+        open_names(state, {stream.simulation for stream in gone})
+
+
+def forget_if_misdescribed(state: State, number: int, variable: Variable) -> bool:
+    """A dry run or a refused upload must not settle a variable's units. True if it has gone."""
+    known = state.tables.variables[number]
+    if known.latest or quantity_of(known.variable) == quantity_of(variable):
+        return False
+    if state.streams_of[number] or number in state.staged_fields()["variable"]:
+        return False
+    _forget_variables(state, {number: known.variable})  # An upload with this number cannot commit.
+    return True
+
+
+def _forget_variables(state: State, variables: dict[int, Variable]) -> None:
+    tables = state.tables
     for number, variable in variables.items():
         del state.numbers[variable.identity]
         tables.variables[number] = NO_VARIABLE
     state.note_reshaped(list(variables))
     if variables and tables.format >= 5:
         scheduling.forget_changes(tables)
-    if tables.format >= 5:
-        open_names(state, {stream.simulation for stream in gone})
 
 
 def _forget_records(state: State, names: set[str]) -> None:

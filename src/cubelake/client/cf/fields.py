@@ -128,6 +128,7 @@ def _fields_of(
     dated = len(times.dimensions)
     for place, values in slabs(read, shape, chunks, dated + len(others)):
         yield writer(*place[dated:]).field_at(values, times.each[place[:dated]])
+    source.check_range(name)
 
 
 def _names_of(source: Source, name: str) -> dict[str, str]:

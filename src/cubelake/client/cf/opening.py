@@ -19,6 +19,7 @@ _ONLY_VALUES: dict[str, Any] = dict.fromkeys(
     ("decode_times", "decode_timedelta", "decode_coords"), False
 )
 _DEFAULT_FILL = netCDF4.default_fillvals["f4"]
+_FAULTS = (BadRequest, OSError, RuntimeError, ValueError, KeyError, OverflowError, TypeError)
 
 
 class Source:
@@ -34,6 +35,8 @@ class Source:
             *(self.text(name, "coordinates").split() for name in self.variables)
         )
         self.used: set[str] = set()  # the variables that are saved, or that describe saved ones
+        self._with_values: set[str] = set()
+        self._with_invalid: set[str] = set()  # values that xarray has and netCDF4 masks
 
     def text(self, name: str, attribute: str) -> str:
         """xarray moves an attribute into `encoding` once it has applied it."""
@@ -85,7 +88,19 @@ class Source:
                 xr.decode_cf(piece, **_ONLY_VALUES)["values"].values,
                 np.ma.getmask(raw),
             )
+        if name not in self._with_values:
+            present = ~np.isnan(values) & (values != _DEFAULT_FILL)
+            if present.any():
+                (self._with_values if (present & ~masked).any() else self._with_invalid).add(name)
         return np.where(masked, np.nan, values) if masked.any() else values
+
+    def check_range(self, name: str) -> None:
+        """Once all of it is read. A range outlives a change of units, or ignores the packing."""
+        if name in self._with_invalid - self._with_values:
+            raise BadRequest(
+                f"every value of {name} lies outside its `valid_range`, `valid_min` or"
+                " `valid_max`, so none would be saved: correct or delete that attribute"
+            )
 
 
 @contextlib.contextmanager
@@ -95,7 +110,7 @@ def opened(given: Any) -> Iterator[Source]:
         with contextlib.ExitStack() as stack:
             stack.enter_context(warnings.catch_warnings(action="ignore", category=RuntimeWarning))
             yield _open(given, stack)
-    except (BadRequest, OSError, RuntimeError, ValueError, KeyError, OverflowError) as error:
+    except _FAULTS as error:
         cause = error.strerror if isinstance(error, OSError) and error.strerror else error
         raise BadRequest(f"{name_of(given)}: {cause}") from error
 

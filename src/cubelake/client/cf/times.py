@@ -31,6 +31,11 @@ from cubelake.model.field import TIME_OFFSET_KEY
 _FREQUENCIES = {"1hr": "1h", "3hr": "3h", "6hr": "6h", "day": "24h", "mon": "1mo", "yr": "1y"}
 _NAMES = ("time", "times", "time_counter", "valid_time")
 _LENGTHS = ("seconds", "minutes", "hours", "days", "months", "years")
+_REFERENCE = re.compile(
+    r"(?P<date>[+-]?\d+-\d\d?-\d\d?)"
+    r"([ T_](?P<hour>\d\d?)(?P<rest>:\d\d?(:\d\d?(\.\d+)?)?)?)?"
+    r"( ?(Z|UTC?|GMT))?( ?(?P<zone>[+-]\d\d?(:?\d\d)?)| 00?(:?00)?)?( UTC)?"
+)
 _GIVE_A_LENGTH = "Say how long each period is, as in `--set timespan=24h` or `--set timespan=1mo`"
 
 
@@ -172,6 +177,15 @@ def _holds_dates(source: Source, name: str) -> bool:
     return own.dtype.kind == "M" or " since " in source.text(name, "units")
 
 
+def _spelt_out(time: str, units: str) -> str:
+    """cftime passes over whatever it cannot read of a date, such as an hour without minutes."""
+    unit, _, reference = " ".join(units.split()).partition(" since ")
+    if not (found := _REFERENCE.fullmatch(reference.upper())):
+        raise BadRequest(f"{time} counts from {reference!r}: write that as in 1850-01-31 12:00")
+    clock = (found["hour"] or "0") + (found["rest"] or ":00")
+    return f"{unit} since {found['date']} {clock} {found['zone'] or 'Z'}"
+
+
 def _seconds(
     source: Source, time: str, variable: xr.Variable, overrides: Mapping[str, str]
 ) -> Ints:
@@ -192,7 +206,7 @@ def _seconds(
                 raise BadRequest(
                     f"{time} has the calendar {stated!r}: give one by `--set calendar=`"
                 )
-            values = np.asarray(cftime.num2date(values, units, stated))
+            values = np.asarray(cftime.num2date(values, _spelt_out(time, units), stated))
         calendar = BY_NAME[values.flat[0].calendar]
         seconds = cftime.date2num(values.ravel(), UNITS, calendar.name).reshape(values.shape)
     times: Ints = np.rint(seconds).astype(np.int64) + calendar.origin * DAY

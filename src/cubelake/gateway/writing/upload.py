@@ -17,6 +17,7 @@ from cubelake.errors import StorageFull, TooLarge, Unavailable
 from cubelake.flow.tasks import abandon, all_of
 from cubelake.flow.threads import Threads
 from cubelake.gateway.reading.fetching.reader import FieldReader
+from cubelake.gateway.writing.committing.units import described_otherwise, refuse_other_units
 from cubelake.gateway.writing.copying import Copying, MayLeave
 from cubelake.gateway.writing.deposits import Deposited, is_stand_in
 from cubelake.gateway.writing.fields import Terms, UploadedField
@@ -435,16 +436,20 @@ class Upload:
 
     async def _numbered(self) -> list[UploadedField]:
         headers = {one.variable: one.header for one in self._received}
+        described = {id(one.header.variable): one.header.variable for one in self._received}
+        stated = [own for own in described.values() if own.cell_methods is not None]
+        other = {own.identity for own in described_otherwise(self._catalog.view, stated)}
         new = [
             header
             for identity, header in headers.items()
-            if self._catalog.view.needs_defining(identity)
+            if self._catalog.view.needs_defining(identity) or identity in other
         ]
         if new:
             grids = {
                 h.grid.name: h.grid for h in new if h.grid.name not in self._catalog.view.grids
             }
             await self._catalog.propose(Define([h.variable for h in new], list(grids.values())))
+        refuse_other_units(self._catalog.view, stated)
         return [
             UploadedField(
                 self._catalog.view.numbers[one.variable],

@@ -17,7 +17,8 @@ from cubelake.errors import Missing
 from cubelake.flow.effort import charge
 from cubelake.model.arrays import Ints
 from cubelake.model.dating import DATING_KEYS, RUN_KEYS, dating_of
-from cubelake.model.field import SOFT_KEYS
+from cubelake.model.field import CELL_METHODS, SOFT_KEYS
+from cubelake.model.quantities import refuse_mixed_series
 from cubelake.protocol.answer import Omission, SiteResult
 from cubelake.protocol.api import LastKnownVariable
 from cubelake.query.completeness.advice import MOST_COMMANDS, commands, declaration_for
@@ -126,6 +127,8 @@ def judge(
     asked, (request, by_site) = request, as_joined(request, unreachable if is_judged else {})
     timelines, lacking = Timelines(), [hole for own in results if is_judged for hole in own.holes]
     table = SeriesTable(results, by_site, lacking)
+    if is_judged and any(CELL_METHODS in own for own in table.attribute("step_type").values):
+        refuse_mixed_series(own.variable for one in results for own in one.series if own.timeline)
     if listing and whole:
         request = _with_all_for_left_out(request, table)
     if is_judged and (more := holes(request, table, timelines)):

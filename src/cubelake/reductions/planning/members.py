@@ -13,6 +13,7 @@ from cubelake.model.calendars import CALENDAR_KEY
 from cubelake.model.ensembles import ROLE_KEY, are_members, product_of
 from cubelake.model.field import SOFT_KEYS, Identity, Variable
 from cubelake.model.moments import Moments
+from cubelake.model.quantities import refuse_mixed_units
 from cubelake.model.reduction import MEMBER_KEYS, Stage
 from cubelake.model.winds import NEEDS_BOTH, SPEED_OF, Speed
 from cubelake.reductions.planning.tracks import Grouping, InputSeries, Times, without_keys
@@ -88,6 +89,7 @@ def _ensembles_of(
     models = set(map(member, keys)) if stage.over == "model" else set()
     found = []
     for own in teams.values():
+        refuse_mixed_units(track.variable for track in own)
         key = own[0].variable.key
         members = seen.get((key["param"], (*map(key.get, names),)), set())
         members = members | models | {member(track.variable.key) for track in own}

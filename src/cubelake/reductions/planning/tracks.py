@@ -12,6 +12,7 @@ from cubelake.model.dating import Dating, dating_of
 from cubelake.model.field import SOFT_KEYS, Identity, Variable
 from cubelake.model.meaning import Meaning, meaning_of
 from cubelake.model.moments import Moments
+from cubelake.model.quantities import refuse_mixed_units
 from cubelake.protocol.answer import Basis
 from cubelake.protocol.delivery import Delivery, deliveries
 from cubelake.query.completeness.timetable import Timetable
@@ -108,6 +109,8 @@ def stored_tracks(basis: Basis, *, over_time: bool) -> list[InputSeries]:
     known: dict[object, Times] = {}
     tracks = []
     for identity, own in parts.items():
+        if len(own) > 1:
+            refuse_mixed_units(part.series.variable for part in own)
         meanings = [meaning_of(part.series.variable) for part in own]
         datings = [meaning.dating for meaning in meanings]
         alike = *datings, *map(_timeline_of, own), frozenset(stocks[identity])

@@ -1,0 +1,25 @@
+"""The catalog describes a variable once, so all its fields need the same units and method."""
+
+from collections.abc import Iterator
+
+from cubelake.catalog.view import View
+from cubelake.errors import Conflict
+from cubelake.model.field import Variable, key_text
+from cubelake.model.quantities import quantity_of
+
+
+def described_otherwise(view: View, variables: list[Variable]) -> Iterator[Variable]:
+    for own in variables:
+        number = view.numbers.get(own.identity)
+        if number is not None and quantity_of(view.variable(number)) != quantity_of(own):
+            yield own
+
+
+def refuse_other_units(view: View, variables: list[Variable]) -> None:
+    """Call it once they are defined."""
+    if own := next(described_otherwise(view, variables), None):
+        known = view.variable(view.numbers[own.identity])
+        raise Conflict(
+            f"some fields of {key_text(own.key)} are {quantity_of(known)}, and these are"
+            f" {quantity_of(own)}: convert them, or give them another name by `--set param=NAME`"
+        )

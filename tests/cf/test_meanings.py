@@ -1,0 +1,144 @@
+"""Files whose units, methods, ranges or reference dates would give their values another meaning."""
+
+import numpy as np
+import pytest
+import xarray as xr
+
+from cubelake.client.cf.fields import Reader
+from cubelake.client.net.gateways import Endpoints
+from cubelake.errors import BadRequest, Conflict
+from tests.calendars.runs import POINT
+from tests.cf.datasets import cmip
+from tests.lake import Simulation
+
+LATER = "2000-01-05"
+
+
+@pytest.fixture(scope="module")
+def lake(make_module_cluster):
+    return make_module_cluster(sites=["kestrel", "orca"], gateways=1, nodes=1, copies=1).connect()
+
+
+def restated(dataset, **about):
+    return dataset.assign(tas=dataset.tas.assign_attrs(about or {"units": "degC"}))
+
+
+def read(lake, model, more=None, **options):
+    request = {"model": model, "param": "tas", "date": "all"} | (more or {})
+    result = lake.extract(request, feature=POINT, **options)
+    return [(one.units, len(one.times)) for one in result.series()]
+
+
+def test_an_upload_cannot_change_a_variables_units_or_method(lake):
+    first, later = cmip(model="one"), cmip(model="one", start=LATER)
+    with pytest.raises(Conflict, match="degC"):
+        lake.ingest([first, restated(later)])
+    lake.ingest(restated(first, units="degF"), dry_run=True)
+    lake.ingest(first)
+    for other, replace in [
+        (restated(later), False),
+        (restated(first), True),
+        (restated(later, cell_methods="time: maximum"), False),
+    ]:
+        with pytest.raises(Conflict, match=r"are avg in 'K', and these .*--set param=NAME"):
+            lake.ingest(other, replace=replace)
+    lake.ingest(restated(later), set={"param": "celsius"})
+    lake.ingest(restated(later, long_name="Another", cell_methods="time: mean"))
+    assert read(lake, "one") == [("K", 8)]
+
+
+def test_two_sites_units_make_no_one_series(lake):
+    lake.ingest(cmip(model="two"), "kestrel")
+    lake.ingest(restated(cmip(model="two", start=LATER)), "orca")
+    assert read(lake, "two", {"date": "20000101/to/20000104"}) == [("K", 4)]
+    assert read(lake, "two", {"date": "20000105/to/20000108"}) == [("degC", 4)]
+    with pytest.raises(BadRequest, match="partly avg in 'K' and partly avg in 'degC'"):
+        read(lake, "two", {"date": "20000101/to/20000108"})
+    with pytest.raises(BadRequest, match="partly"):
+        lake.open_dataset({"model": "two", "param": "tas"})
+    with pytest.raises(Conflict, match="degC"):
+        lake.copy({"model": "two"}, to="kestrel")
+
+
+def test_a_join_and_a_statistic_need_the_same_units(lake):
+    lake.ingest([cmip(model="k"), restated(cmip(model="c"))])
+    lake.ingest(restated(cmip(model="k", start=LATER, experiment_id="ssp585")))
+    past = {"experiment": "historical"}
+    assert read(lake, "c/k", past) == [("degC", 4), ("K", 4)]
+    with pytest.raises(BadRequest, match="needs the same units"):
+        read(lake, "c/k", past, reduce="model-mean")
+    with pytest.raises(BadRequest, match="partly"):
+        read(lake, "k", {"experiment": "historical/ssp585"}, join="experiment")
+
+
+def test_a_statistic_over_periods_of_two_lengths_needs_the_same_units(lake):
+    lake.ingest([cmip(model="long"), restated(cmip(model="long", start=LATER, freq="2D"))])
+    with pytest.raises(BadRequest, match="needs the same units"):
+        read(lake, "long", {"date": "20000104/20000105"}, reduce="overall-mean")
+
+
+def counted_from(reference, path):
+    own = cmip(model=path.stem).drop_vars("time_bnds")
+    own = own.assign_coords(time=("time", [0, 1, 2, 3], {"units": f"days since {reference}"}))
+    restated(own, cell_methods="time: point").to_netcdf(path)
+    return path
+
+
+def test_a_reference_time_is_read_to_its_end(lake, tmp_path):
+    clocks = " 12", "T12Z", "  06:00", " 15:15:42 -6:00", " 0:0:0.0 UTC", " 03:00 +0530", "Z"
+    for number, clock in enumerate(clocks):
+        lake.ingest(path := counted_from(f"2000-1-1{clock}", tmp_path / f"clock{number}.nc"))
+        result = lake.extract({"model": path.stem, "param": "tas", "date": "all"}, feature=POINT)
+        assert np.array_equal(result.to_xarray().time, xr.load_dataset(path).time), clock
+
+
+@pytest.mark.parametrize("reference", ["01-02-2000", "2000-01-01 06:00 PM", "2000-01-01 0:00 EST"])
+def test_a_reference_time_that_cftime_reads_in_part_is_refused(reference, tmp_path):
+    with pytest.raises(BadRequest, match=f"time counts from '{reference}'"):
+        list(Reader({}).fields(counted_from(reference, tmp_path / "a.nc")))
+
+
+def test_a_valid_range_may_not_mask_a_whole_variable(tmp_path):
+    restated(cmip(), valid_range=np.float32([-90, 60])).to_netcdf(tmp_path / "a.nc")
+    with pytest.raises(BadRequest, match="every value of tas lies outside its `valid_range`"):
+        list(Reader({}).fields(tmp_path / "a.nc"))
+    for own in restated(cmip(), valid_max=np.float32(270)), cmip().assign(tas=cmip().tas * np.nan):
+        own.to_netcdf(tmp_path / "b.nc")
+        assert len(list(Reader({}).fields(tmp_path / "b.nc"))) == 4
+
+
+def test_a_gateway_that_knows_no_cf_gets_no_such_field(lake, monkeypatch):
+    upload = Endpoints.upload
+
+    def refuse():
+        raise BadRequest("bad query parameters: Object contains unknown field `cf`")
+
+    def as_in_release_0_3(self, endpoint, target, *more):
+        exchange = upload(self, endpoint, target, *more)
+        if "&cf=true" in target:
+            exchange.end_chunks = refuse
+        return exchange
+
+    def put(*things, **options):
+        with lake.step(stream="old", **options) as step:
+            for one in things:
+                step.put(one)
+        return step.receipt
+
+    dataset, plain = cmip(model="old", periods=1), Simulation("0001").steps([0], ["2t"])
+    [stated] = Reader({}).fields(cmip("tas", "old", "proleptic_gregorian", "1990-01-01", 1))
+    with monkeypatch.context() as patch:
+        patch.setattr(Endpoints, "upload", as_in_release_0_3)
+        for send in (
+            lambda: lake.ingest(dataset),
+            lambda: lake.ingest(plain + stated),
+            lambda: lake.ingest(plain, set={"Calendar": "noleap"}),
+            lambda: put(dataset),
+            lambda: put(plain, stated),
+            lambda: put(plain + b"\0\0" + stated),
+            lambda: put(plain, set={"calendar": "noleap"}),
+        ):
+            with pytest.raises(BadRequest, match="too old for NetCDF"):
+                send()
+        assert lake.ingest(Simulation("0002").steps([0], ["2t"])).fields == 1
+    assert put(plain, stated).fields == 2
