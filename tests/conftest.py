@@ -11,6 +11,8 @@ from cubelake.local import LocalCluster
 
 LONGEST_FILES = {
     "test_long_histories.py",
+    "test_model_histories.py",
+    "test_open_histories.py",
     "test_old_bugs.py",
     "test_rolling_upgrade.py",
     "test_runs.py",

@@ -110,8 +110,10 @@ class Batch(msgspec.Struct):
                 # Only a caller that knows of gaps can do better by asking again.
                 kind_of_failure = NodesSilent if call.tolerated else Unavailable
                 raise kind_of_failure(f"fields at {site} are {reason}")
-            log.warning("%d fields of a read are %s", slices[:, COUNT].sum(), reason)
             self.gaps.append(Gap(grid, slices[:, [ROW, COUNT]].tobytes(), reason))
+        for reason in dict(fetched.gaps):
+            count = sum(slices[:, COUNT].sum() for why, slices in fetched.gaps if why == reason)
+            log.warning("%d fields of a read are %s", count, reason)
 
     def reply(self, seconds: float = 0.0) -> Reply[int | ShortBatch]:
         short = ShortBatch(self.read_bytes, self.gaps, seconds)
