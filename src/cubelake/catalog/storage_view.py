@@ -135,6 +135,12 @@ class StorageView:
     def staged_in(self, number: int) -> Ints:
         return self._state.staged_in(number)
 
+    def mean_field_bytes(self, number: int) -> int:
+        """Of a volume that is not empty. Its own counts leave out the parts that still wait."""
+        volume, staged = self._tables.volumes[number], self._state.staged_fields()
+        waiting = staged["size"][staged["volume"] == number]
+        return (volume.bytes + int(waiting.sum())) // (volume.fields + len(waiting))
+
     def staging(self) -> set[int]:
         """The volumes that hold parts of unfinished steps."""
         return set(self._state.staged_fields()["volume"].tolist())

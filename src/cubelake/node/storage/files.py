@@ -68,7 +68,8 @@ def lock_folder(folder: Path) -> IO[str] | None:
             return file
     file.close()
     raise BadRequest(
-        f"the file system of {folder} has no file locks, which a node needs: use a local disk"
+        f"the file system of {folder.resolve()} has no file locks, which a node needs:"
+        " use a local disk"
     )
 
 
