@@ -9,12 +9,14 @@ import asyncio
 import contextlib
 import functools
 import logging
+import math
 from collections.abc import Iterable, Iterator
 from weakref import WeakValueDictionary
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Place
 from cubelake.catalog.state.tables import Volume
+from cubelake.flow.rounds import Rounds
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.upkeep.decisions import Stray, fate_of_stray, spare_copy_deletion
 from cubelake.gateway.upkeep.readers import RunningRequests
@@ -54,6 +56,7 @@ class Strays:
         self._expired: dict[int, bytes] = {}  # of volumes dropped lately, for a node that missed it
         self._read_back: dict[int, float] = {}  # stripes, in order, and when
         self._rereading: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
+        self._glances = WeakValueDictionary[int, Rounds[list[bool | None]]]()
         self._deletions = 0
 
     def found(self, disk: str, numbers: list[int]) -> None:
@@ -148,16 +151,18 @@ class Strays:
 
     async def _check_stripe(self, number: int, *, reread: bool = True) -> list[bool | None]:
         check = functools.partial(sound_shards, self._catalog, self._nodes, number)
-        if not reread:
-            return await check(reread=False)
+        glance = self._glances.setdefault(number, Rounds(functools.partial(check, reread=False)))
+        if not reread or self._is_trusted(number):
+            return await glance.next()  # All the stripes that a merge replaced ask at once.
         async with self._rereading.setdefault(number, asyncio.Lock()):
-            read_back = self._read_back.get(number)
-            is_due = read_back is None or read_back + TRUSTED_FOR < runtime().monotonic()
-            sound = await check(reread=False)
+            is_due, sound = not self._is_trusted(number), await glance.next()
             if is_due and all(sound) and all(sound := await check(reread=True)):
                 self.trust(number)
-                sound = await check(reread=False)
+                sound = await glance.next()
         return sound
+
+    def _is_trusted(self, stripe: int) -> bool:
+        return self._read_back.get(stripe, -math.inf) + TRUSTED_FOR >= runtime().monotonic()
 
     async def _settle(self, number: int) -> bool:
         volume = self._catalog.view.volumes.get(number)
