@@ -48,7 +48,7 @@ def expiry(runs: int, nside: int, stripes: int, nearly_full: bool) -> None:
     shape = {"capacity": capacity} if nearly_full else {}
     with site(nodes=14, settings=settings, **shape) as (_, lake):
         if nearly_full:
-            fill_up(lake, nside, 1.2 * NEARLY_FULL * capacity)
+            fill_up(lake, nside, 0.9 * NEARLY_FULL * capacity)
         names = "sealed_bytes", "merged_bytes", "shard_written_bytes"
         before = {name: counted(lake, name) for name in names}
         began, rooms = time.monotonic(), []

@@ -49,10 +49,10 @@ NO_CUBES = CodedLayer(b"", np.zeros(0, np.uint16))
 class ReadAhead:
     """Lets large fields be read side by side, in long transfers that go past the page cache."""
 
-    def __init__(self, direct_fds: Sequence[int]) -> None:
-        """Takes each field's file, open for direct reads."""
+    def __init__(self, direct_fds: Sequence[int], spare: memoryview) -> None:
+        """Takes each field's file, open for direct reads, and whole pages that it may use."""
         sizes = (WINDOWS.sum(axis=1) + buffers.PAGE).repeat(len(direct_fds))
-        self._room = buffers.take_pages(int(sizes.sum()))
+        self._room = spare if len(spare) >= sizes.sum() else buffers.take_pages(int(sizes.sum()))
         starts = (sizes.cumsum() - sizes).reshape(len(WINDOWS), -1).T
         self.windows: Ints = np.zeros((*starts.shape, 6), np.int64)
         self.windows[..., 0] = np.array(direct_fds)[:, None]

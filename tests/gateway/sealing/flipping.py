@@ -62,11 +62,11 @@ def around(owner):
 
 
 @around(_Job)
-def _build(plain, job):
+def _build(plain, job, spare):
     for entries, fds in zip(job._entries, job._fds, strict=True):
         for (_, _, offset, length, *_), fd in zip(entries.tolist(), fds.tolist(), strict=True):
             in_file("source", fd, offset, length)
-    return plain(job)
+    return plain(job, spare)
 
 
 @around(Scratch)
@@ -100,10 +100,10 @@ def read(plain, layer, fields, start, stop, windows):
 
 
 @around(_Job)
-async def make(plain, job):
+async def make(plain, job, spare):
     for path in ARMED.glob("* in a merge") if job._call.copy_from else ():
         path.rename(ARMED / path.name.split()[0])
-    stripe, fd = await plain(job), job._body_file.fileno()
+    stripe, fd = await plain(job, spare), job._body_file.fileno()
     in_file("proven", fd, 0, os.fstat(fd).st_size)
     in_memory("proven-memory", LAST_SCRATCH[fd]._memory[: LAST_SCRATCH[fd].tell()[1]])
     return stripe

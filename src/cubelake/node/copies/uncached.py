@@ -81,11 +81,12 @@ class DirectWriter:
 
     def write(self, data: Buffer) -> None:
         rest = np.frombuffer(data, np.uint8)
+        if not (self._filled or buffers.to_next_page(rest.data)):
+            cut = len(rest) - len(rest) % WRITE_BYTES if len(rest) % PAGE else len(rest)
+            self._write_pages(rest[:cut].data)
+            rest = rest[cut:]
         while len(rest):
             taken, rest = np.split(rest, [WRITE_BYTES - self._filled])
-            if not (self._filled or len(taken) % PAGE or buffers.to_next_page(taken.data)):
-                self._write_pages(taken.data)
-                continue
             self._room[self._filled : self._filled + len(taken)] = taken
             self._filled += len(taken)
             if self._filled == WRITE_BYTES:
@@ -98,6 +99,8 @@ class DirectWriter:
         self._filled = 0
 
     def _write_pages(self, pages: memoryview) -> None:
+        if not pages:
+            return
         try:
             fcntl.fcntl(self._file, fcntl.F_SETFL, os.O_DIRECT * self._direct)
             done = write_in_turns(self._file.fileno(), pages, self._offset)

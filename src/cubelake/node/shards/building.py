@@ -14,7 +14,7 @@ import numpy as np
 from cubelake import kernel, sealed
 from cubelake.config import Settings
 from cubelake.errors import Conflict, StorageFull, Unavailable
-from cubelake.model.arrays import Buffer, Ints
+from cubelake.model.arrays import Ints
 from cubelake.model.slices import SLOT_POSITIONS, FieldList, expand, table_of
 from cubelake.node import table
 from cubelake.node.calls import BuildStripe, Holders, ShardInfo, StripeMember
@@ -23,7 +23,7 @@ from cubelake.node.copies.volume import VolumeCopy, address_keys
 from cubelake.node.shards import file
 from cubelake.node.shards.gathering import Got, Peers, StripeGroup
 from cubelake.node.shards.memory import SealingMemory
-from cubelake.node.shards.merging import memory_wanted, merged
+from cubelake.node.shards.merging import longest_window, merged
 from cubelake.node.shards.sending import NewStripe, ShardSender
 from cubelake.node.storage.disk import Disk, writing
 from cubelake.node.storage.files import write_at
@@ -34,6 +34,8 @@ from cubelake.transport.admission import Handler
 T = TypeVar("T")
 SCRATCH_A_BYTE = 1.3
 MEMORY_A_BYTE = 1.02  # Cubes seldom take more. The scratch file has the rest.
+NOTES_A_BYTE = 1 / 512  # of a merge. The lengths of cubes are the most.
+WINDOW_BYTES = 240 << 20  # in which sealing reads its fields ahead, and later cuts its shards
 NICENESS = 10  # not the lowest priority, since a starved thread may be holding the GIL
 
 
@@ -57,21 +59,26 @@ class Builder:
         spare = await asyncio.to_thread(self._disk.measure_spare)
         if not call.copy_from and SCRATCH_A_BYTE * call.bytes > spare:
             raise StorageFull("the node has no room to seal in")
-        async with self._memory.lease(self._memory_for(call)) as memory:
-            job = _Job(self._disk, self._peers, call, self.pool, memory, self._piece_scale)
+        windows, scratch = self._memory_for(call)
+        async with self._memory.lease(windows + scratch) as memory:
+            job = _Job(
+                self._disk, self._peers, call, self.pool, memory[windows:], self._piece_scale
+            )
             try:
                 sender = ShardSender(self._peers, self._put_own, call, job)
-                info = await sender.send(await job.make())
+                info = await sender.send(await job.make(memory[:windows]), memory[:windows])
             finally:
                 job.end()
         self._disk.counters["merged_bytes" if call.copy_from else "sealed_bytes"] += info.bytes
         return info
 
-    def _memory_for(self, call: BuildStripe) -> int:
-        """A merge takes long, and so leaves half of the node's memory to sealing."""
-        if call.copy_from:
-            return min(memory_wanted(call), self._memory.largest_lease // 2)
-        return int(MEMORY_A_BYTE * call.bytes) + file.BLOCK
+    def _memory_for(self, call: BuildStripe) -> tuple[int, int]:
+        """For windows, and for scratch. A merge takes long, and so leaves half to sealing."""
+        most, whole = self._memory.largest_lease, 2 * call.bytes + call.data_shards * file.BLOCK
+        if not call.copy_from:
+            return min(WINDOW_BYTES, whole), int(MEMORY_A_BYTE * call.bytes) + file.BLOCK
+        notes = min(int(NOTES_A_BYTE * call.bytes) + file.BLOCK, most // 8)
+        return min(call.data_shards * longest_window(call), whole, most // 2 - notes), notes
 
 
 class _Job(Executor):
@@ -100,20 +107,21 @@ class _Job(Executor):
         self._body_file: IO[bytes]
         self._fetched_bytes = 0
 
-    async def make(self) -> NewStripe:
+    async def make(self, spare: memoryview) -> NewStripe:
+        """It may use `spare` until it returns."""
         call = self._call
         await self._run(self._open_scratch)
         if call.copy_from:
             scratch = self._body_file.fileno(), self._memory
             return await merged(call, self._peers, self, *scratch, self._go_on, self._piece_scale)
         recoded = call.same_as and await self._recode(*call.same_as)
-        built, fields, size = recoded or await self._seal()
+        built, fields, size = recoded or await self._seal(spare)
 
-        async def read(shard: int, start: int, length: int) -> Buffer:
+        async def read_into(start: int, out: memoryview) -> None:
             with writing():
-                return await self._run(built.read, start, length)
+                await self._run(built.read_into, start, out)
 
-        return NewStripe(built, read, fields, size)
+        return NewStripe(built, read_into, fields, size)
 
     def submit(self, work: Callable[..., T], /, *arguments: Any, **named: Any) -> Future[T]:
         self._go_on()
@@ -137,11 +145,11 @@ class _Job(Executor):
     def _run(self, work: Callable[..., T], *arguments: Any) -> asyncio.Future[T]:
         return asyncio.wrap_future(self.submit(work, *arguments))
 
-    async def _seal(self) -> tuple[sealed.Built, int, int]:
+    async def _seal(self, spare: memoryview) -> tuple[sealed.Built, int, int]:
         """With its fields, and their bytes of GRIB."""
         for slot, member in enumerate(self._call.members):
             await self._collect(slot, member)
-        built, entries = await self._run(self._build), np.concatenate(self._entries)
+        built, entries = await self._run(self._build, spare), np.concatenate(self._entries)
         return built, len(entries), int(entries[:, LENGTH].sum())
 
     async def _recode(self, holders: Holders, mark: int) -> tuple[sealed.Built, int, int] | None:
@@ -210,7 +218,7 @@ class _Job(Executor):
         entries[:, AT_POSITION] += slot * SLOT_POSITIONS
         self._fds.append(np.full(len(entries), fd))
 
-    def _build(self) -> "sealed.Built":
+    def _build(self, spare: memoryview) -> "sealed.Built":
         entries, fds = np.concatenate(self._entries), np.concatenate(self._fds)
         order = address_keys(entries).argsort()
         entries, fds = entries[order], fds[order]
@@ -227,6 +235,7 @@ class _Job(Executor):
                     piece_scale=self._piece_scale,
                     cubes=self._call.cubes,
                     memory=self._memory,
+                    spare=spare,
                 )
         except sealed.Unsealable as error:
             if not self._finds_damage():

@@ -10,35 +10,23 @@ import msgspec
 from cubelake import sealed
 from cubelake.errors import Conflict, Unavailable
 from cubelake.flow.tasks import all_of
-from cubelake.model.arrays import Buffer
 from cubelake.model.slices import POSITION, VOLUME, table_of
 from cubelake.node.calls import NOT_WHOLE_LAYERS, BuildStripe, Holders
-from cubelake.node.shards.file import BLOCK
 from cubelake.node.shards.gathering import Gatherer, Peers
 from cubelake.node.shards.reading import drive, wanting
 from cubelake.node.shards.sending import SEND_BYTES, NewStripe
 from cubelake.node.storage.disk import writing
 
 T = TypeVar("T")
-READ_BYTES = 2 << 20  # that a window takes from each old stripe, or a hard disk would mostly seek
+READ_BYTES = 4 << 20  # that a window takes from each old stripe, or a hard disk would mostly seek
 LARGEST_WINDOW = 32 * READ_BYTES
 STRIPES_A_CALL = 4  # to a disk that has the same shard of each
 SHARDS_AT_ONCE = 2  # whose old cubes are being fetched
-NOTES_A_BYTE = 1 / 512  # of which the lengths of cubes are the most
 
 
-def memory_wanted(call: BuildStripe) -> int:
-    """For a window of each data shard, and for the notes."""
-    return call.data_shards * _window(call) + _note_bytes(call)
-
-
-def _window(call: BuildStripe) -> int:
-    size = min(max(SEND_BYTES, READ_BYTES * len(call.copy_from)), LARGEST_WINDOW)
-    return min(size, (2 * call.bytes // call.data_shards // BLOCK + 1) * BLOCK)
-
-
-def _note_bytes(call: BuildStripe) -> int:
-    return BLOCK + int(NOTES_A_BYTE * call.bytes)
+def longest_window(call: BuildStripe) -> int:
+    """Of each data shard."""
+    return min(max(SEND_BYTES, READ_BYTES * len(call.copy_from)), LARGEST_WINDOW)
 
 
 def _by_disks(stripes: list[Holders]) -> list[Holders]:
@@ -65,8 +53,7 @@ async def merged(
     found = await all_of([peers.fetch_head(holders, mark) for holders, mark in call.copy_from])
     infos, heads = {info.stripe: info for info, _ in found}, {i.stripe: head for i, head in found}
     holders = msgspec.msgpack.encode(_by_disks([holders for holders, _ in call.copy_from]))
-    cut = len(memory) - min(_note_bytes(call), len(memory) // 4)
-    windows, notes, turns = memory[:cut], memory[cut:], asyncio.Semaphore(SHARDS_AT_ONCE)
+    turns = asyncio.Semaphore(SHARDS_AT_ONCE)
 
     async def run(task: sealed.Task[T]) -> T:
         gatherer = Gatherer(peers, holders, bulk=False, upkeep=True)
@@ -82,15 +69,14 @@ async def merged(
     for slices, member in zip(members, call.members, strict=True):
         slices[:, VOLUME] = member.origins[-1].volume
         slices[:, POSITION] += member.origins[-1].shift
-    body = await run(sealed.merge(heads, members, scratch_fd, go_on, piece_scale, notes))
+    body = await run(sealed.merge(heads, members, scratch_fd, go_on, piece_scale, memory))
     await run(sealed.check_merged(body))
 
-    async def read(shard: int, start: int, length: int) -> Buffer:
+    async def read_into(start: int, out: memoryview) -> None:
         async with turns:
-            await run(body.read_into(start, out := windows[shard * length :][:length]))
-        return out
+            await run(body.read_into(start, out))
 
     # Chunks are read whole, so a window is smaller if it leaves out some of their layers.
     kept = body.length / sum(info.length * info.data_shards for info in infos.values())
-    window = min(int(_window(call) * min(kept + 0.1, 1)), len(windows) // call.data_shards)
-    return NewStripe(body, read, body.fields, body.grib_bytes, max(1, window // BLOCK) * BLOCK)
+    window = int(longest_window(call) * min(kept + 0.1, 1))
+    return NewStripe(body, read_into, body.fields, body.grib_bytes, window)

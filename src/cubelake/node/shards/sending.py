@@ -20,7 +20,7 @@ from cubelake.node.shards.gathering import Peers, code_of
 from cubelake.transport import Call
 from cubelake.transport.admission import Handler
 
-SEND_BYTES = 8 << 20  # of each shard at a time; whole blocks
+SEND_BYTES = 16 << 20  # of each shard at a time; whole blocks
 CALL_WAIT, LEAST_RATE = 20.0, 10e6
 
 Puts = list[tuple[PutShard, list[Buffer]]]  # one for each shard
@@ -35,8 +35,7 @@ class Window(NamedTuple):
 
 class NewStripe(NamedTuple):
     body: sealed.Built | sealed.Merged
-    # Takes a shard, a start and a length. The bytes are valid until its next call for that shard.
-    read: Callable[[int, int, int], Coroutine[Any, Any, Buffer]]
+    read_into: Callable[[int, memoryview], Coroutine[Any, Any, None]]  # from that start
     fields: int
     bytes: int  # of GRIB
     window: int = SEND_BYTES
@@ -58,19 +57,20 @@ class ShardSender:
         self._peers, self._put_own, self._call, self._pool = peers, put_own, call, pool
         self._code = code_of(call.data_shards, len(call.targets) - call.data_shards)
 
-    async def send(self, stripe: NewStripe) -> ShardInfo:
-        """Returns once every shard is synced."""
+    async def send(self, stripe: NewStripe, room: memoryview) -> ShardInfo:
+        """Returns once every shard is synced. `room` takes a window of each data shard."""
         loop, targets, head = asyncio.get_running_loop(), self._call.targets, stripe.body.head
         info = await loop.run_in_executor(self._pool, self._describe, stripe)
         infos = [replace(info, index=index) for index in range(len(targets))]
         body_at = len(file.header_of(info, head))
+        window = max(1, min(stripe.window, len(room) // info.data_shards) // BLOCK) * BLOCK
 
         async def read(shard: int, offset: int) -> Window:
-            length = min(stripe.window, info.length - offset)
-            data = await stripe.read(shard, shard * info.length + offset, length)
+            data = room[shard * window :][: min(window, info.length - offset)]
+            await stripe.read_into(shard * info.length + offset, data)
             return await loop.run_in_executor(self._pool, _checked, infos[shard], offset, data)
 
-        for offset in range(0, info.length, stripe.window):
+        for offset in range(0, info.length, window):
             windows = await all_of([read(shard, offset) for shard in range(info.data_shards)])
             await self._send_window(infos, body_at, offset, windows)
         pairs = zip(targets, infos, strict=True)

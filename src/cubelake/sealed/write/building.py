@@ -8,6 +8,7 @@ import xxhash
 
 from cubelake import kernel
 from cubelake.errors import BadGrib
+from cubelake.host import buffers
 from cubelake.kernel import StoredFields, sheets
 from cubelake.kernel.layers import LAYER_ROWS
 from cubelake.kernel.sheets import OPAQUE, ROW, Records, read_ranges
@@ -40,10 +41,15 @@ class Built:
     _scattered: Scattered
 
     def read(self, start: int, length: int) -> Buffer:
+        self.read_into(start, out := buffers.take(length))
+        return out
+
+    def read_into(self, start: int, out: memoryview) -> None:
         """Zeros past the body's end."""
-        held = max(0, min(length, self.length - start))
-        data = self._scattered.read(np.array([[min(start, self.length), held]]))
-        return data if held == length else bytes(data) + bytes(length - held)
+        held = max(0, min(len(out), self.length - start))
+        parts = self._scattered.read_apart(np.array([[min(start, self.length), held]]))
+        zeros = np.zeros(len(out) - held, np.uint8)
+        np.concatenate([*map(np.asarray, parts), zeros], out=np.asarray(out))
 
 
 def build(
@@ -55,17 +61,19 @@ def build(
     piece_scale: int = 1,
     cubes: bool = False,
     memory: memoryview = NO_MEMORY,
+    spare: memoryview = NO_MEMORY,
 ) -> Built:
     """Returns once every message has come back with its digest. `go_on` may raise to stop it.
 
     `addresses` are rows of column and position, and `digests` rows of two int64. With `cubes`,
     each column is stored as those if its messages can be encoded again, and otherwise as records.
+    The body stays in `memory`, as far as it fits. `spare` is pages that are free again afterwards.
     """
     if not len(addresses):
         raise ValueError("there is nothing to seal")
     is_large = bool(fields.message_lengths.sum() >= UNCACHED_FROM)
     scratch, digests = (
-        Scratch(scratch_fd, memory, go_on, uncached=is_large),
+        Scratch(scratch_fd, memory, go_on, uncached=is_large, spare=spare),
         np.ascontiguousarray(digests, np.int64),
     )
     headers, status = sheets.read_headers(fields)

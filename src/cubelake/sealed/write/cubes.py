@@ -118,7 +118,7 @@ def write_cube_sheet(
     layer = Layer(len(headers), int(np.diff(cell_edges).max()))
     greatest = np.zeros(len(headers), np.uint32)
     slabs = zip(pairwise(cell_edges), pairwise(tile_edges), strict=True)
-    with _windows_of(fields) as windows:
+    with _windows_of(fields, scratch.spare) as windows:
         for (start, stop), own_tiles in slabs:
             coded, small = [], []
             for first in range(0, len(headers), LAYER_ROWS):
@@ -137,14 +137,14 @@ def write_cube_sheet(
 
 
 @contextlib.contextmanager
-def _windows_of(fields: StoredFields) -> Iterator[Ints]:
+def _windows_of(fields: StoredFields, spare: memoryview) -> Iterator[Ints]:
     """There are none for fields that are better read through the page cache."""
     fds, ahead = fields.fds.tolist(), None
     with contextlib.ExitStack() as stack:
         if len(fds) <= MOST_READ_AHEAD and fields.message_lengths.max() >= LARGE_BYTES:
             opened = {fd: stack.enter_context(own) for fd in {*fds} if (own := open_directly(fd))}
             if opened.keys() == {*fds}:
-                ahead = ReadAhead([opened[fd].fileno() for fd in fds])
+                ahead = ReadAhead([opened[fd].fileno() for fd in fds], spare)
         yield ahead.windows if ahead else NO_WINDOWS
 
 

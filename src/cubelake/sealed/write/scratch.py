@@ -58,11 +58,17 @@ class Scratch:
     """
 
     def __init__(
-        self, fd: int, memory: memoryview, go_on: Callable[[], object], *, uncached: bool
+        self,
+        fd: int,
+        memory: memoryview,
+        go_on: Callable[[], object],
+        *,
+        uncached: bool,
+        spare: memoryview = NO_MEMORY,
     ) -> None:
         self._direct = open_directly(fd) if uncached else None
         self.fd, self.go_on, self._end = fd, go_on, 0
-        self.workspace = new_workspace()
+        self.workspace, self.spare = new_workspace(), spare  # for the making of one part
         self._memory, self._used = memory[:-SLACK], 0  # The kernel may read a little too far.
         self._parts: list[_Part] = []
 
@@ -112,6 +118,9 @@ class Scratch:
 
     def read(self, offsets: Ints, lengths: Ints) -> memoryview:
         """End to end."""
+        return buffers.joined(self.read_apart(offsets, lengths))
+
+    def read_apart(self, offsets: Ints, lengths: Ints) -> list[memoryview]:
         wanted = [
             (part, start - part.start, start + size - part.start)
             for start, size in _joined(offsets, lengths).tolist()
@@ -128,7 +137,7 @@ class Scratch:
             if block_checksums(data, BLOCK) != part.checksums:
                 raise BadScratch
             found.append(data[max(0, start) : stop])
-        return buffers.joined(found)
+        return found
 
     def _parts_with(self, start: int, stop: int) -> Iterator[_Part]:
         at = bisect_right(self._parts, start, key=_START) - 1
@@ -184,6 +193,9 @@ class Scattered:
 
     def read(self, ranges: Ints) -> memoryview:
         """Rows of start and length, end to end."""
+        return buffers.joined(self.read_apart(ranges))
+
+    def read_apart(self, ranges: Ints) -> list[memoryview]:
         start, length = ranges.T
         stop = start + length
         first = self._edges.searchsorted(start, "right") - 1
@@ -191,4 +203,4 @@ class Scattered:
         part = aranges(first, counts)
         low = np.maximum(self._edges[part], start.repeat(counts))
         high = np.minimum(self._edges[part + 1], stop.repeat(counts))
-        return self._scratch.read(low + self._shifts[part], high - low)
+        return self._scratch.read_apart(low + self._shifts[part], high - low)
