@@ -180,6 +180,7 @@ class Settings(Section):
     piece_scale: Annotated[int, msgspec.Meta(gt=0)] = 1
     sealing: bool = True  # closed volumes are rewritten in time order, with parity for copies
     sealing_memory: Annotated[int, msgspec.Meta(ge=1 << 30)] | None = None  # bytes of each node
+    open_steps_memory: Annotated[int, msgspec.Meta(ge=0)] | None = None  # likewise
     seal_after: Annotated[float, msgspec.Meta(gt=0)] = 5.0  # a writer's pause that closes a volume
     format_workers: int = 4  # processes of a gateway that write CoverageJSON and other formats
     spool_bytes: int = 16 << 30  # of such answers, on a gateway's disk

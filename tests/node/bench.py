@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from cubelake import kernel
+from cubelake.config import Settings
 from cubelake.flow.disk_queue import DiskQueue
 from cubelake.model.slices import rows_of, table_of
 from cubelake.node import table
@@ -11,6 +12,7 @@ from cubelake.node.calls import Read
 from cubelake.node.reads.at_once import AtOnce
 from cubelake.node.reads.reading import Reading
 from cubelake.node.storage.disk import Disk
+from cubelake.node.storage.removal import Remover
 from tests.kernel.fields import cut, decode_by_both, encode, patchwork, with_holes
 
 VOLUME = 7
@@ -41,8 +43,8 @@ def varied_fields(rng, count, cells=CELLS):
 
 
 class Bench:
-    def __init__(self, folder, capacity=None):
-        self.disk = Disk(folder, capacity)
+    def __init__(self, folder, capacity=None, memory=None):
+        self.disk = Disk(folder, capacity, field_memory=memory)
         self.held = {}
 
     def append(self, fields, first=0, column=0):
@@ -58,15 +60,16 @@ class Bench:
 
     def release(self, first, count):
         volume = self.disk.volume(VOLUME)
-        volume.release(volume.look_up(np.array([[VOLUME, 0, first, count, 1, 0]])))
+        entries = volume.look_up(np.array([[VOLUME, 0, first, count, 1, 0]]))
+        Remover(self.disk, Settings()).release_fields(volume, entries, unused_too=True)
         for position in range(first, first + count):
             self.held.pop((0, position), None)
 
-    def check(self, ranges, first, count, stride=1, column=0):
+    def check(self, ranges, first, count, stride=1, column=0, request=""):
         """Asserts ecCodes' bytes for all held fields."""
         ranges = np.array(ranges)
         piece = np.array([VOLUME, column, first, count, stride, 0])
-        call = Read("values", piece.tobytes(), ranges.tobytes())
+        call = Read("values", piece.tobytes(), ranges.tobytes(), request=request)
         reply, short = read_alone(self.disk, call), AtOnce(self.disk, DiskQueue()).on_thread(call)
         assert short.value == reply.value and short.buffers == reply.buffers
         values = np.full((count, int(np.diff(ranges).sum())), -1.0)

@@ -21,9 +21,11 @@ from cubelake.kernel.sheets import direct_counts
 from cubelake.model.arrays import Buffer
 from cubelake.model.slices import COUNT, VOLUME, table_of
 from cubelake.node import calls
+from cubelake.node.budgets import Budgets
 from cubelake.node.connections import Connections
 from cubelake.node.copies.deposits import DepositMemory, Deposits
-from cubelake.node.copies.popular import LOOK_EVERY, PopularFields
+from cubelake.node.copies.loading import AGE_EVERY, LOAD_EVERY, age_followed, load_followed
+from cubelake.node.copies.memory import FieldMemory
 from cubelake.node.copies.repairing import CopyRepairer, restore, serve_fetch
 from cubelake.node.journal import CHECKPOINT, ENTRY, Journal
 from cubelake.node.reads.at_once import AtOnce, plain_cells
@@ -34,7 +36,7 @@ from cubelake.node.reads.screening import Screen
 from cubelake.node.shards.building import Builder
 from cubelake.node.shards.gathering import Gatherer, Peers
 from cubelake.node.shards.layers import LayerDecoder
-from cubelake.node.shards.memory import SealingMemory, budget_of
+from cubelake.node.shards.memory import SealingMemory
 from cubelake.node.shards.reading import drive, fetch_sealed
 from cubelake.node.shards.repairing import ShardRepairer
 from cubelake.node.shards.shared import SharedWork
@@ -92,7 +94,9 @@ class Commons:
         self.credentials = Credentials.of(config, section.name)
         self.connections = Connections(self.credentials)
         self.deposit_memory, self.shared_work = DepositMemory(), SharedWork()
-        self.sealing_memory = SealingMemory(budget_of(config, section))
+        self.budgets = Budgets.of(config, section)
+        self.sealing_memory = SealingMemory(self.budgets.sealing)
+        self.field_memory = FieldMemory(self.budgets.open_steps, config.settings.piece_scale)
 
 
 class DiskService:
@@ -100,7 +104,8 @@ class DiskService:
 
     def __init__(self, commons: Commons, section: DiskConfig, folder: Path) -> None:
         settings, is_alone = commons.settings, not commons.section.disks
-        self.disk = Disk(folder, section.capacity or commons.section.capacity, commons.disks)
+        capacity, heads = section.capacity or commons.section.capacity, commons.budgets.shard_tables
+        self.disk = Disk(folder, capacity, commons.disks, heads, commons.field_memory)
         try:
             self.label = DiskLabel(self.disk.root, commons.site)
         except Exception:
@@ -140,7 +145,6 @@ class DiskService:
             CpuCounter(self.disk.counters),
         )
         self._screen = Screen(self.disk)
-        self._popular = PopularFields(self.disk, self._disk_queue, settings.piece_scale)
         self.shards = ShardStore(self.disk)
         self._peers = Peers(
             commons.connections,
@@ -215,7 +219,8 @@ class DiskService:
         self.context.enter()
         self.upkeep.start(self.background)
         self.background.repeat(self.probe_disk, PROBE_PAUSE)
-        self.background.repeat(self._popular.bring_in, LOOK_EVERY)
+        self.background.repeat(partial(load_followed, self.disk), LOAD_EVERY)
+        self.background.repeat(partial(age_followed, self.disk), AGE_EVERY)
 
     async def probe_disk(self) -> None:
         await asyncio.to_thread(self._probe)
@@ -365,7 +370,6 @@ class DiskService:
         return reply
 
     async def _read_screened(self, call: calls.Read) -> Reply[calls.Tiles]:
-        self._popular.note(call)
         at_once, count, cells = self._at_once, self._cpu.count, plain_cells(call)
         reply = count(at_once.on_loop, call, cells) if cells else None
         if not reply:

@@ -84,8 +84,8 @@ class VolumeCopy:
     def stored_bytes(self) -> int:
         return os.fstat(self.fd).st_blocks * 512
 
-    def append(self, entries: Ints, records: memoryview, index: Buffer = b"") -> None:
-        """Returns once the fields are synced. A lone field's index may be given apart."""
+    def append(self, entries: Ints, records: memoryview, index: Buffer = b"") -> Ints:
+        """Returns their entries once the fields are synced. A lone field's index may be apart."""
         sizes = table.sizes(entries)
         starts = sizes.cumsum() - sizes
         for entry, start, size in zip(entries, starts, sizes, strict=True):
@@ -114,6 +114,7 @@ class VolumeCopy:
                 self._name_is_synced = True
             with self._lock:
                 self._table.put(placed)
+            return placed
         finally:
             with self._lock:
                 del self._being_written[offset]

@@ -14,7 +14,6 @@ from cubelake import kernel
 from cubelake.flow.disk_queue import SLOW_READ, DiskQueue
 from cubelake.kernel import sheets
 from cubelake.kernel.sheets import ABSENT, FATE
-from cubelake.model.ranges import as_ranges
 from cubelake.model.slices import COUNT, VOLUME, WIDTH, table_of
 from cubelake.node.calls import Read, Tile, Tiles
 from cubelake.node.reads.reading import VOLUMES_AT_ONCE, Reading
@@ -116,7 +115,7 @@ class AtOnce:
         """None unless they are few, and every field is here, is sound and has a byte index."""
         if len(parts) > VOLUMES_AT_ONCE:
             return None
-        volumes, found, fds, spans = [], [], array("i"), array("q")
+        volumes, found, fds, numbers, spans = [], [], array("i"), array("q"), array("q")
         try:
             for number, column, first, count, stride, row, *_ in parts:
                 if not (volume := self._disk.volume(number)):
@@ -124,12 +123,15 @@ class AtOnce:
                 volumes.append(volume)  # Its file stays open.
                 found.append(volume.entries_at(column, first, count, stride))
                 fds.extend([volume.fd] * count)
+                numbers.extend([number] * count)
                 spans.extend((row, count))
             entries = np.concatenate(found).T
             if entries.shape[1] != len(fds) or not entries[LENGTH].all():
                 return None
             stored = entries[OFFSET], entries[LENGTH], entries[INDEX_LENGTH], entries[SEAL]
-            tile, status, read_bytes = kernel.extract(fds, *stored, as_ranges(call.ranges))
+            tile, status, read_bytes = self._disk.followed.cut(
+                np.asarray(numbers), entries.T, kernel.StoredFields.of(fds, *stored), call
+            )
         except (OSError, ValueError):
             return None
         if status.any():

@@ -116,7 +116,9 @@ class Reading:
     def _values(self, found: FoundFields) -> None:
         entries, ranges = found.entries, as_ranges(self._call.ranges)
         try:
-            result = kernel.extract(*found.stored(), ranges)
+            result = self._disk.followed.cut(
+                found.fields.volume, entries, found.stored(), self._call
+            )
         except ValueError:  # Indexed by a release that took its grid for a smaller one.
             return self._decode_whole(found, ranges)
         self._disk.counters["indexed_fields"] += len(entries)

@@ -5,21 +5,11 @@ import contextlib
 import mmap
 from collections.abc import AsyncIterator
 
-from cubelake.config import LakeConfig, NodeConfig
 from cubelake.flow.budget import Budget
-from cubelake.host.limits import memory_allowed
 
-LEAST_BUDGET, MOST_BY_DEFAULT = 1 << 30, 32 << 30
-FOR_OTHER_WORK = 8 << 30  # of a machine. By default, sealing has half of the rest.
 BUFFER_BYTES = 384 << 20  # that a job uses besides its lease, to read, code and send
 MOST_JOBS = 8
 KEPT_FOR = 600.0  # seconds. Fresh pages can cost a fifth as much as all the rest of sealing.
-
-
-def budget_of(config: LakeConfig, node: NodeConfig) -> int:
-    neighbours = sum(one.host == node.host for site in config.sites.values() for one in site.nodes)
-    share = (memory_allowed() - FOR_OTHER_WORK) // 2 // neighbours
-    return config.settings.sealing_memory or min(max(share, LEAST_BUDGET), MOST_BY_DEFAULT)
 
 
 class SealingMemory:

@@ -13,7 +13,10 @@ import numpy as np
 
 from cubelake.errors import BadRequest, StorageFull, Unavailable
 from cubelake.model.arrays import Buffer, Ints
+from cubelake.node import budgets
 from cubelake.node.calls import digest_volumes
+from cubelake.node.copies.followed import FollowedFields
+from cubelake.node.copies.memory import FieldMemory
 from cubelake.node.copies.volume import VolumeCopy, address_keys, volume_files
 from cubelake.node.shards.file import Shard
 from cubelake.node.storage.files import LOCK, lock_folder, sync_folder
@@ -27,7 +30,6 @@ log = logging.getLogger(__name__)
 
 LAYOUT = "v1"  # Each later format adds an empty folder beside it, which older releases refuse.
 RESERVE_BYTES = 32 << 20  # left for the journal, so that a full disk can still record expiry
-HEAD_MEMORY = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // 4  # for open shards
 MOST_OPEN_SHARDS = 1 << 17  # Each may have two descriptors.
 
 
@@ -47,8 +49,15 @@ def shard_file(folder: Path, stripe: int) -> Path:
 class Disk:
     """Holds copies and shards. A shard's stripe counts as a volume, but `volume` gives None."""
 
-    def __init__(self, data: Path, capacity: int | None, disks: int = 1) -> None:
-        """`disks` share the node's memory and descriptors."""
+    def __init__(
+        self,
+        data: Path,
+        capacity: int | None,
+        disks: int = 1,
+        head_memory: int = budgets.LEAST,
+        field_memory: FieldMemory | None = None,
+    ) -> None:
+        """`disks` share the node's descriptors, and its memory for shards' heads and open steps."""
         readable = {f"v{number}": number for number in range(FIRST_FORMAT, NEWEST_FORMAT + 1)}
         layouts = [path.name for path in data.glob("v[0-9]*")]
         if others := [name for name in layouts if name not in readable]:
@@ -78,13 +87,14 @@ class Disk:
         self.largest_in_parts = Largest({})  # of those stripes
         self.shard_changes = 0
         self._open_shards: Recent[int, Shard] = Recent(
-            HEAD_MEMORY // disks, MOST_OPEN_SHARDS, share=1 / 4 / disks
+            head_memory // disks, MOST_OPEN_SHARDS, share=1 / 4 / disks
         )
         self.opened_shards = self._open_shards.values  # to look at without the lock
         self.holdings = digest_volumes(self._sizes)
         self.field_bytes = sum(self._sizes.values())
         self.aside_bytes = 0
         self.counters: Counter[str] = Counter()
+        self.followed = FollowedFields(field_memory or FieldMemory(0), self.counters)
         self.damage: dict[int, set[int]] = {}  # address keys by volume
         self.finished: set[int] = set()  # volumes that a late writer must not add to
         self.whole: set[int] = set()  # closed volumes in which a Fill left nothing lacking
@@ -110,6 +120,7 @@ class Disk:
             self._recent, self._open_shards = Recent(), Recent()
             self.opened_shards = self._open_shards.values
         del last_references
+        self.followed.close()
         self._claim.close()
 
     def upgrade(self, newer: int) -> None:
@@ -205,9 +216,10 @@ class Disk:
                 volume = self._load(number)
                 if number not in self._sizes:
                     self._set_size(number, 0)
-            volume.append(entries, records, index)
+            placed = volume.append(entries, records, index)
         self.recount(volume)
         self.counters["written_bytes"] += size
+        self.followed.appended(volume, placed, records, index)
 
     def recount(self, volume: VolumeCopy) -> None:
         with self._lock:
@@ -251,9 +263,11 @@ class Disk:
             self._open.pop(number, None)
             last_reference = self._recent.pop(number), self._open_shards.pop(number)
         del last_reference  # Closing frees the blocks, which is too slow to do under the lock.
+        self.followed.forget(number)
 
     def report_damage(self, volume: VolumeCopy, entries: Ints) -> None:
         """Notes damaged fields, but not those released or replaced since they were read."""
+        self.followed.forget(volume.number, entries)
         current = np.isin(entries[:, OFFSET], volume.entries()[:, OFFSET])
         if current.any():
             log.warning("volume %d has %d damaged fields", volume.number, current.sum())

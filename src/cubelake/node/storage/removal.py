@@ -110,13 +110,20 @@ class Remover:
         if call.others:
             table_is_sound &= bool(named[:, LENGTH].all())
             expired = volume.look_up(table_of(call.expired))
-            volume.release(expired, unused_too=table_is_sound)
+            self.release_fields(volume, expired, unused_too=table_is_sound)
             unnamed = _without(volume.entries(), named)
             if len(unnamed) and self._copy_aside(volume, unnamed):
-                volume.release(unnamed, unused_too=table_is_sound)
+                self.release_fields(volume, unnamed, unused_too=table_is_sound)
         else:
-            volume.release(named, unused_too=table_is_sound)
+            self.release_fields(volume, named, unused_too=table_is_sound)
         self._disk.recount(volume)
+
+    def release_fields(self, volume: VolumeCopy, entries: Ints, *, unused_too: bool) -> None:
+        """From the disk, and from memory."""
+        try:
+            volume.release(entries, unused_too=unused_too)
+        finally:
+            self._disk.followed.forget(volume.number, entries)
 
     @_unavailable_on_failure()
     def delete(self, number: int, call: Delete) -> bool:
@@ -128,7 +135,7 @@ class Remover:
             expired = volume.look_up(slices[slices[:, VOLUME] == number])
             if call.reason not in AT_ONCE or len(_without(volume.entries(), expired)):
                 if len(expired):
-                    volume.release(expired, unused_too=False)
+                    self.release_fields(volume, expired, unused_too=False)
                     self._disk.recount(volume)
                 reason = "unnamed" if call.reason in AT_ONCE else call.reason
                 return self._move_aside(number, reason, call.until)

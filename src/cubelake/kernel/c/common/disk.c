@@ -43,10 +43,13 @@ static ssize_t read_without_waiting(int fd, uint64_t offset, size_t length, void
     if (disk_turns.hides_cache || (disk_turns.is_slow && ask_cache(fd, offset) == NOT_CACHED))
         return 0;
 #ifdef RWF_NOWAIT
-    return preadv2(fd, &(struct iovec){to, length}, 1, offset, RWF_NOWAIT);
-#else
-    return errno = EOPNOTSUPP, -1;
+    ssize_t got = preadv2(fd, &(struct iovec){to, length}, 1, offset, RWF_NOWAIT);
+    if (got >= 0 || errno != EOPNOTSUPP) return got;
+    /* Only a field that the node keeps in memory is closed to writes. It needs no disk's turn. */
+    int seals = fcntl(fd, F_GET_SEALS);
+    if (seals > 0 && seals & F_SEAL_WRITE) return pread(fd, to, length, offset);
 #endif
+    return errno = EOPNOTSUPP, -1;
 }
 
 bool read_cached(int fd, uint64_t offset, size_t length, void *to) {

@@ -1,0 +1,186 @@
+"""Keeps in memory those of a disk's unsealed fields that analysts follow.
+
+A point seeks to each unsealed field, so a few requests a second for a running simulation would
+fill its hard disks. A field is read whole once its seeks have taken as long as that does, and its
+series' new steps are kept as they arrive. Only values are cut from memory: whatever checks, copies
+or seals a field reads the disk. See journal/open-steps-in-memory.md.
+"""
+
+import logging
+from collections import Counter
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from cubelake import kernel
+from cubelake.flow.disk_queue import BYTES_A_READ, SLOW_READ, disk_user
+from cubelake.kernel import StoredFields
+from cubelake.model.arrays import Buffer, Flags, Ints
+from cubelake.model.ranges import as_ranges
+from cubelake.node import table
+from cubelake.node.calls import Read
+from cubelake.node.copies.memory import Demand, FieldMemory, Slot
+from cubelake.node.copies.volume import VolumeCopy, address_keys
+from cubelake.node.table import AT_COLUMN, AT_POSITION, LENGTH, OFFSET
+
+log = logging.getLogger(__name__)
+
+HALF_LIFE = 300.0  # seconds, of a field's count of cuts
+FOLLOWED_FROM, FORGOTTEN_BELOW = 4.0, 0.5  # cuts
+SEEKS_A_CUT = 2  # to the index, and to the values
+LOADED_AT_ONCE = 256 << 20  # bytes. A disk that hangs keeps no more than that reserved.
+
+
+class Loan(NamedTuple):
+    which: Flags  # of a read's fields are in memory
+    slots: list[object]  # They stay open for as long as this lives.
+
+
+class FollowedFields:
+    """Thread-safe."""
+
+    def __init__(self, memory: FieldMemory, counters: Counter[str]) -> None:
+        self._memory, self._counters = memory, counters
+        self._demands: dict[int, Demand] = {}  # by volume
+        self._is_on = memory.most_bytes > 0
+
+    def cut(
+        self, volumes: Ints, entries: Ints, on_disk: StoredFields, call: Read
+    ) -> kernel.Extracted:
+        """As `kernel.extract`. A field is given as damaged only if it is so on the disk."""
+        stored = on_disk._replace(fds=on_disk.fds.copy(), offsets=on_disk.offsets.copy())
+        ranges = as_ranges(call.ranges)
+        loan = self._redirect(volumes, entries, stored, call.request)
+        result = kernel.extract(*stored, ranges)
+        if not loan.slots:
+            return result
+        if (spoilt := loan.which & (result.status == kernel.DAMAGED)).any():
+            log.warning("%d fields were damaged in memory", spoilt.sum())
+            for number in np.unique(volumes[spoilt]).tolist():
+                self.forget(number, entries[spoilt & (volumes == number)])
+            return kernel.extract(*on_disk, ranges)
+        self._counters["fields_from_memory"] += int(np.count_nonzero(loan.which))
+        return result
+
+    def _redirect(self, volumes: Ints, entries: Ints, stored: StoredFields, request: str) -> Loan:
+        """Points `stored` at memory for the fields that are there, and counts a cut of each.
+
+        A request counts once, in however many parts it cuts a field, so a scan follows nothing.
+        The entries come from the disk's tables, and memory serves only one that is the same in
+        every column, the digest included.
+        """
+        user, loan = disk_user.get(), Loan(np.zeros(len(entries), bool), [])
+        seeks = user is not None and user.queue.seconds_a_read > SLOW_READ
+        if not (seeks or self._demands):
+            return loan
+        with self._memory.lock:
+            for number in np.unique(volumes).tolist():
+                if seeks and self._is_on and number not in self._demands:
+                    self._demands[number] = Demand(self._counters)
+                    self._memory.demands.append(self._demands[number])
+                if demand := self._demands.get(number):
+                    own = np.flatnonzero(volumes == number)
+                    rows = demand.rows_of(wanted := entries[own])
+                    demand.count(rows, request)
+                    held = (demand.fds[rows] >= 0) & (demand.entries[rows] == wanted).all(axis=1)
+                    own, rows = own[held], rows[held]
+                    stored.fds[own], stored.offsets[own] = demand.fds[rows], 0
+                    loan.which[own] = True
+                    loan.slots.append(demand.slots[rows])
+        return loan
+
+    def appended(
+        self, volume: VolumeCopy, entries: Ints, records: memoryview, index: Buffer
+    ) -> None:
+        """These fields have been checked and synced, and replace any at their addresses."""
+        with self._memory.lock:
+            if not (demand := self._demands.get(volume.number)):
+                return
+            expected = demand.most_in_columns(demand.cuts, entries[:, AT_COLUMN])
+            replaced = demand.remove(np.isin(address_keys(demand.entries), address_keys(entries)))
+            followed = np.flatnonzero(expected >= FOLLOWED_FROM)
+            rows = demand.rows_of(entries[followed])
+            demand.expected[rows] = expected[followed]
+        del replaced
+        if len(followed):
+            edges = np.append(0, table.sizes(entries).cumsum())
+            for place, slot in self._memory.reserve(entries[followed], expected[followed]).items():
+                at = followed[place]
+                self._keep(volume, entries[at], slot, [records[edges[at] : edges[at + 1]], index])
+
+    def forget(self, number: int, entries: Ints | None = None) -> None:
+        """The fields at these entries' addresses, or the whole volume."""
+        if entries is None:
+            self._remove(number, lambda demand: np.ones(len(demand.entries), bool))
+        else:
+            keys = address_keys(entries[entries[:, LENGTH] > 0])
+            self._remove(number, lambda demand: np.isin(address_keys(demand.entries), keys))
+
+    def close(self) -> None:
+        with self._memory.lock:
+            self._is_on = False
+        for number in self.volumes():
+            self.forget(number)
+
+    def volumes(self) -> list[int]:
+        """Those that have been cut of late."""
+        return list(self._demands)
+
+    def age(self, seconds: float) -> None:
+        """Lets old cuts count for less, and forgets the series that nobody asks for any more."""
+
+        def forgotten(demand: Demand) -> Flags:
+            demand.age(0.5 ** (seconds / HALF_LIFE))
+            columns = demand.entries[:, AT_COLUMN]
+            return demand.most_in_columns(demand.cuts, columns) < FORGOTTEN_BELOW
+
+        for number in self.volumes():
+            self._remove(number, forgotten)
+
+    def due(self, number: int) -> list[tuple[Ints, Slot]]:
+        """Entries of that volume that are now worth reading whole, and room for each."""
+        with self._memory.lock:
+            if not (demand := self._demands.get(number)):
+                return []
+            sizes = table.sizes(demand.entries) * self._memory.piece_scale
+            enough = np.maximum(FOLLOWED_FROM, sizes / BYTES_A_READ / SEEKS_A_CUT)
+            rows = np.flatnonzero((demand.fds < 0) & (demand.cuts >= enough))
+            if not len(rows):
+                return []
+            rows = rows[np.argsort(-demand.cuts[rows] / sizes[rows], kind="stable")]
+            rows = rows[: max(1, np.count_nonzero(sizes[rows].cumsum() <= LOADED_AT_ONCE))]
+            entries, cuts = demand.entries[rows], demand.cuts[rows]
+        return [(entries[at], slot) for at, slot in self._memory.reserve(entries, cuts).items()]
+
+    def load(self, volume: VolumeCopy, entry: Ints, slot: Slot) -> bool:
+        """False if the disk has not the field's bytes."""
+        if (record := volume.read_record(entry)) is not None:
+            self._counters["open_steps_loaded_bytes"] += len(record)
+            self._keep(volume, entry, slot, [record])
+        return record is not None
+
+    def _keep(self, volume: VolumeCopy, entry: Ints, slot: Slot, parts: Sequence[Buffer]) -> None:
+        """Unless the field has been removed or replaced meanwhile, or the system has no room."""
+        try:
+            slot.fill(parts)
+        except OSError as error:
+            log.warning("a field cannot be kept in memory: %s", error)
+            return self.forget(volume.number, entry[None])
+        with self._memory.lock:
+            if demand := self._demands.get(volume.number):
+                for row in np.flatnonzero(demand.entries[:, OFFSET] == entry[OFFSET]).tolist():
+                    if demand.fds[row] < 0 and (demand.entries[row] == entry).all():
+                        demand.hold(row, slot)
+        stored = volume.entries_at(entry[AT_COLUMN], entry[AT_POSITION], 1, 1)
+        if not np.array_equal(stored, entry[None]):
+            self.forget(volume.number, entry[None])
+
+    def _remove(self, number: int, choose: Callable[[Demand], Flags]) -> None:
+        with self._memory.lock:
+            if not (demand := self._demands.get(number)):
+                return
+            slots = demand.remove(chosen) if (chosen := choose(demand)).any() else []
+            if not len(demand.entries):
+                self._memory.demands.remove(self._demands.pop(number))
+        del slots
