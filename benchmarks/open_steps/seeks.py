@@ -23,7 +23,7 @@ from cubelake.grib.synthetic import climate_field
 from cubelake.local import LocalCluster
 
 FIRST_DAY, TRUE_NSIDE = datetime(2020, 1, 1), 2048
-FOLLOWED, UNREAD = "2t", "tp"
+FOLLOWED, UNREAD = "2t", "msl"
 SEEKS_A_SECOND, BYTES_A_SECOND, REQUESTS_A_SECOND = 150, 200e6, 50_000 / 3600
 
 
@@ -67,8 +67,8 @@ def report(label: str, log: TextIO, requests: int, lake: cubelake.Lake) -> None:
     kept = max(one["counters"].get("open_steps_bytes", 0) for one in lake.status()["nodes"])
     click.echo(
         f"{label}: {seeks.sum() / requests:.1f} seeks and {size.sum() / requests / 1e6:.1f} MB a"
-        f" request; the busiest disk needs {seconds.max() / requests * REQUESTS_A_SECOND:.0%} of its"
-        f" time at 50,000 an hour; a node keeps up to {kept / 2**30:.1f} GiB"
+        f" request; the busiest disk needs {seconds.max() / requests * REQUESTS_A_SECOND:.0%} of"
+        f" its time at 50,000 an hour; a node keeps up to {kept / 2**30:.1f} GiB"
     )
 
 
