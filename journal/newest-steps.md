@@ -1,5 +1,7 @@
 # A running simulation's newest steps on hard disks
 
+The page cache's part in this has been replaced by [open steps in memory](open-steps-in-memory.md).
+
 ## The problem
 
 With one simulation running, 14 disks of 150 operations a second did not hold 15,000 requests an hour. Merged data alone was served at 75,000.

@@ -63,3 +63,9 @@ It answered 39,805 requests and saved 55,739 steps, with no miss. These are MB o
 
 Nodes and etcd level off. Gateways swing by 20 MB from minute to minute, and gained about 20 more in the last 50 minutes. The archive that was asked for grew by half meanwhile, and the catalog remembers
 each expired step for a time, so that may be no leak. An hour cannot tell.
+
+## One sum for the machine
+
+The manual said 12 GB for a node of several disks. But sealing took half of the machine beyond 8 GiB, and shards' tables a quarter of the whole machine, for each node on it and whatever its control group allowed.
+On 64 GiB the limits came to 52. `node/budgets.py` now divides what lies beyond 8 GiB: half for sealing, and a quarter each for [open steps](open-steps-in-memory.md) and the tables.
+Of the 8 GiB, 6.3 are limits in the code, and the rest is an allowance. The sum is still arithmetic: no node was driven to all its limits at once.
