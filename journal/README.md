@@ -103,7 +103,8 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Tests that failed by chance](steady-tests.md) | Pauses and stalls that make rare failures common, and a cure for each kind |
 | [Caveats](caveats.md) | Each caveat of the manual with a verdict, and the five that excused a fault |
 | [Open seeds](open-seeds.md) | What the last 1,600 seeds and one test found, none of which is fixed |
-| [The newest steps](newest-steps.md) | On hard disks, copies share a running simulation's unsealed fields, and popular ones are read whole into the page cache |
+| [The newest steps](newest-steps.md) | On hard disks, copies share a running simulation's unsealed fields |
+| [Open steps in memory](open-steps-in-memory.md) | A node keeps the unsealed series that analysts follow, within a budget, and takes their new steps as they arrive |
 | [Sharing a hard disk](sharing-disks.md) | One queue for each disk, stripes that turn, and the rules that took a busy disk for an ill one |
 | [One node for a machine's disks](many-disks.md) | What disks share and what they must not, and why shared connections alone left an idle gateway busy |
 | [A true-size benchmark](true-size-benchmark.md) | Small grids that are cut as large ones, with real texture, cold reads and new dates |
