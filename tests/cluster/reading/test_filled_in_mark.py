@@ -3,12 +3,14 @@
 import csv
 import io
 import json
+import pickle
 
 import pyarrow.parquet
 import pytest
 import requests
 import xarray as xr
 
+from cubelake.errors import Incomplete
 from cubelake.local import LocalCluster
 from tests.lake import BOX, Simulation, eventually
 
@@ -79,6 +81,13 @@ def test_every_format_names_the_keys_and_the_site(cluster, asked, run_cli, tmp_p
     assert (beside := tmp_path / "a.grib.filled-in.txt").read_text() == note
     assert lake.download(asked | {"model": "icon", "time": 0}, grib).filled_in == []
     assert not beside.exists()
+
+
+def test_a_lake_that_fills_nothing_in_stays_so_in_a_worker(cluster, asked):
+    strict = cluster.connect("orca").without_filling_in()
+    for lake in strict, pickle.loads(pickle.dumps(strict)):
+        with pytest.raises(Incomplete, match="kestrel"):
+            lake.extract(asked, feature=BOX)
 
 
 def test_a_client_that_would_not_show_it_is_refused(cluster, asked):

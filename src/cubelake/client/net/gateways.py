@@ -122,6 +122,7 @@ class Recipe(NamedTuple):
     sites: tuple[tuple[str, tuple[str, ...]], ...]
     entry: str
     login: Path | None = None  # A process that can read this file renews the token.
+    may_fill_in: bool = True
 
 
 class Endpoints:
@@ -153,14 +154,15 @@ class Endpoints:
     def recipe(self) -> Recipe:
         sites = tuple((name, tuple(each.url for each in own)) for name, own in self.sites.items())
         authority = self._ca.read_text() if isinstance(self._ca, Path) else self._ca
-        return Recipe(self._token(), authority, self._timeouts, sites, self.entry, self._login_path)
+        rest = self.entry, self._login_path, self._may_fill_in
+        return Recipe(self._token(), authority, self._timeouts, sites, *rest)
 
     @classmethod
     def from_recipe(cls, recipe: Recipe) -> "Endpoints":
         login = recipe.login and Login.find(recipe.login)
         gateways = cls(login or recipe.token, recipe.authority, recipe.timeouts)
         gateways.adopt({name: list(urls) for name, urls in recipe.sites})
-        gateways.entry = recipe.entry
+        gateways.entry, gateways._may_fill_in = recipe.entry, recipe.may_fill_in
         return gateways
 
     def with_token(self, token: str) -> "Endpoints":
