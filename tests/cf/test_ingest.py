@@ -8,6 +8,7 @@ import pyproj
 import pytest
 import xarray as xr
 
+from cubelake.client.cf.grids import Grids
 from cubelake.client.cf.opening import Source
 from cubelake.errors import BadRequest, Conflict
 from cubelake.geometry.grids.healpix import healpix_grid
@@ -238,6 +239,41 @@ def test_a_file_gives_areas_or_coordinates(lake, tmp_path):
         assert area_sum(lake, request) == pytest.approx(areas @ np.arange(12))
     with pytest.raises(BadRequest, match="no areas or bounds for the cells"):
         cells_of(lake, curvilinear(21)[0], grid=tmp_path / "a.nc")
+
+
+def test_runs_on_the_same_coordinates_keep_their_own_areas(lake):
+    dataset, _, areas = curvilinear(40)
+    dataset.v.attrs["cell_measures"] = "area: area"
+    for own in np.where(np.arange(12) < 6, areas, np.nan), areas:
+        with_own = dataset.assign_coords(area=(("j", "i"), own.reshape(3, 4), {"units": "m2"}))
+        request = cells_of(lake, with_own)[-1]
+        assert area_sum(lake, request) == pytest.approx(np.nansum(own * np.arange(12)))
+
+
+def on_a_plane(mapping, x, y, units):
+    axes = {"y": y, "x": x}
+    about = {name: {"standard_name": f"projection_{name}_coordinate"} for name in axes}
+    places = {name: (name, [own], about[name] | {"units": units}) for name, own in axes.items()}
+    return Source(on_cells(places, grid_mapping="crs").assign(crs=((), 0, mapping)))
+
+
+@pytest.mark.parametrize(
+    ("code", "place", "metres"),
+    [(27572, (3, 48), 1), (31281, (10, 47), 1), (2263, (-74, 40.7), 1200 / 3937)],
+)
+def test_a_projection_may_count_in_grads_from_ferro_or_in_feet(code, place, metres):
+    x, y = pyproj.Transformer.from_crs(4326, code, always_xy=True).transform(*place)
+    source = on_a_plane(pyproj.CRS(code).to_cf(), x * metres, y * metres, "m")
+    north, east, *_ = Grids(source, None).of("v").columns
+    assert degrees_apart(north, east, *np.array([place]).T[::-1]) < 1e-5
+
+
+@pytest.mark.parametrize(("units", "cause"), [("km", "in metres or in km"), ("", "x has no units")])
+def test_a_projection_whose_lengths_are_in_doubt_is_refused(units, cause):
+    mapping = pyproj.CRS(3035).to_cf() | {"false_easting": 4321.0, "false_northing": 3210.0}
+    del mapping["crs_wkt"]
+    with pytest.raises(BadRequest, match=cause):
+        Grids(on_a_plane(mapping, 4300.0, 3000.0, units), None).of("v")
 
 
 def with_time(dataset, **about):

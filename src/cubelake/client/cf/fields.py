@@ -52,7 +52,7 @@ class Reader:
         """The grids that need one, once all fields are read."""
         if self._grid_file and not self._has_placed:
             with opened(self._grid_file) as source:
-                grids = Grids(source, None)
+                grids = Grids(source, None, is_grid_file=True)
                 own = [(name, grid) for name in _candidates(source) if (grid := grids.of(name))]
                 fitting = [pair for pair in own if pair[1].keys.get("uuidOfHGrid") in self._listed]
                 if self._listed and not any(len(grid.columns) == 3 for _, grid in fitting):

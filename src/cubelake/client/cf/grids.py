@@ -37,8 +37,11 @@ class Grid(NamedTuple):
 class Grids:
     """Those of one source. Variables with the same coordinates share the work."""
 
-    def __init__(self, source: Source, grid_file: Path | None) -> None:
+    def __init__(
+        self, source: Source, grid_file: Path | None, *, is_grid_file: bool = False
+    ) -> None:
         self._source, self._grid_file = source, grid_file
+        self._keeps_own_areas = not (grid_file or is_grid_file)
         self._known: dict[object, Grid | None] = {}
         self.misfits: list[str] = []  # why the grid file is not that of some variables
         self.has_used_file = False
@@ -54,15 +57,26 @@ class Grids:
 
     def _find(self, name: str, north: str | None, east: str | None) -> Grid | None:
         source = self._source
-        mapped = _by_mapping(source, name)
+        mapped = _by_mapping(source, name, is_alone=not (north and east))
         if north and east:
             grid: Grid | None = _by_coordinates(source, north, east, mapped)
         else:
             grid = mapped or self._by_grid_file(name)
         if not grid or grid.keys:
             return grid and grid._replace(columns=())
+        if own := self._own_areas(name, north, grid.dimensions):
+            return listed(grid.dimensions, *grid.columns[:2], *own, by_areas=True)
         areas = _stated_areas(source, name, grid.dimensions)
         return listed(grid.dimensions, *grid.columns[:2], *(areas or grid.columns[2:]))
+
+    def _own_areas(self, name: str, north: str | None, dimensions: tuple[str, ...]) -> list[Floats]:
+        """Those that come with the data. Models that share coordinates may mask other cells."""
+        source = self._source
+        data = [own for own in source.variables if source.text(own, "standard_name") != "cell_area"]
+        measured = (own for own in [name, *data] if source.text(own, "cell_measures"))
+        alike = (own for own in measured if _coordinate(source, own, "latitude") == north)
+        found = filter(None, (_stated_areas(source, own, dimensions) for own in alike))
+        return next(found, []) if self._keeps_own_areas and name in data else []
 
     def _by_grid_file(self, name: str) -> Grid | None:
         """The cells are along the variable's last dimension, or its last two."""
@@ -80,10 +94,11 @@ class Grids:
         return None
 
 
-def listed(dimensions: tuple[str, ...], *columns: NDArray) -> Grid:
-    """Equal coordinates give one name, whatever file they came in."""
+def listed(dimensions: tuple[str, ...], *columns: NDArray, by_areas: bool = False) -> Grid:
+    """Equal coordinates give one name, whatever file they came in. `by_areas`, those count too."""
     checked = checked_columns(columns[0].size, columns)
-    places = np.array([checked[0], checked[1] % 360], np.float32) + np.float32(0)
+    named_by = [checked[0], checked[1] % 360, *(checked[2:] if by_areas else ())]
+    places = np.array(named_by, np.float32) + np.float32(0)
     keys: GridKeys = {"gridType": "unstructured_grid", "numberOfDataPoints": len(checked[0])}
     keys |= {"uuidOfHGrid": sha256(places.tobytes()).hexdigest()[:32]}
     return Grid(dimensions, keys, tuple(checked))
@@ -171,7 +186,7 @@ def _stated_areas(source: Source, name: str, dimensions: tuple[str, ...]) -> lis
     return [np.nan_to_num(areas) * factor_of(source.text(own, "units"), "area", own)]
 
 
-def _by_mapping(source: Source, name: str) -> Grid | None:
+def _by_mapping(source: Source, name: str, *, is_alone: bool) -> Grid | None:
     """A rotated grid has its keys and its cells, so that those can be compared with the file's."""
     import pyproj
 
@@ -185,13 +200,31 @@ def _by_mapping(source: Source, name: str) -> Grid | None:
     if not (x and y) or about.get("grid_mapping_name") == "latitude_longitude":
         return None
     system = pyproj.CRS.from_cf(about)
-    to_degrees = pyproj.Transformer.from_crs(system, system.source_crs or system, always_xy=True)
+    # A projection's own angles may be grads, or count from another meridian than Greenwich's.
+    target = "EPSG:4326" if system.is_projected else system.source_crs or system
+    to_degrees = pyproj.Transformer.from_crs(system, target, always_xy=True)
     rows, columns = (source.take(own).values for own in (y, x))
     keys = about.get("grid_mapping_name") == _ROTATED and templates.rotated(rows, columns, about)
-    metres = factor_of(source.text(x, "units"), "length", x) if system.is_projected else 1.0
-    axes = rows.astype(np.float64) * metres, columns.astype(np.float64) * metres
+    units, scale = source.text(x, "units"), 1.0
+    if system.is_projected and units:
+        scale = factor_of(units, "length", x) / system.axis_info[0].unit_conversion_factor
+    if system.is_projected and is_alone and about.keys().isdisjoint(("crs_wkt", "spatial_ref")):
+        _check_lengths(x, units, about)
+    axes = rows.astype(np.float64) * scale, columns.astype(np.float64) * scale
     dimensions = tuple(str(source.variables[own].dims[0]) for own in (y, x))
     return Grid(dimensions, keys or {}, _cells_on_plane(to_degrees.transform, *axes))
+
+
+def _check_lengths(x: str, units: str, mapping: dict) -> None:
+    """CF has a false origin in the units of x, but pyproj and many files have it in metres."""
+    if not units:
+        raise BadRequest(f"{x} has no units, so nothing places the cells")
+    has_origin = mapping.get("false_easting") or mapping.get("false_northing")
+    if has_origin and factor_of(units, "length", x) != 1:
+        raise BadRequest(
+            f"false_easting and false_northing may be in metres or in {units}, as {x} is: give"
+            " them all in metres, or add latitudes and longitudes"
+        )
 
 
 def _healpix(source: Source, variable: xr.Variable, about: dict) -> Grid | None:
