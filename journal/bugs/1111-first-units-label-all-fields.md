@@ -1,0 +1,15 @@
+# A variable's first units labelled all its fields
+
+**Status.** Fixed.
+
+**Found by.** [An independent tester](../breaking-prepared-reads.md).
+
+**How it showed.** `tas` was saved in K, and its later days in degC. They came back as one series in K. So did a correction, a second site's part and a joined scenario. Maxima came back as means, and `model-mean` averaged K with degC.
+
+**Cause.** GRIB's `param` fixes the units, so the catalog describes a variable once and nothing compared descriptions. A CF name fixes nothing.
+
+**Fix.** An upload with other units or another method gets `Conflict`. The judge refuses one series of two kinds, and the planner one statistic. A variable that was never saved, as after a dry run, is described anew under a new number.
+
+**Cost.** Units are compared as written, so `K` and `kelvin` differ. Wrong units cannot be corrected under the same keys until the run has expired and been forgotten.
+
+**Tests.** `tests/cf/test_meanings.py`.
