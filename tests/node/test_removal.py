@@ -15,6 +15,7 @@ from cubelake.node.calls import Delete, Fill, Release
 from cubelake.node.copies.repairing import CopyRepairer
 from cubelake.node.copies.volume import volume_files
 from cubelake.node.storage.disk import Disk
+from cubelake.node.storage.files import Anchor
 from cubelake.node.storage.removal import USUAL_VOLUMES, Remover
 from cubelake.node.table import AT_POSITION, ROW_BYTES
 from cubelake.runtime import Runtime
@@ -223,3 +224,12 @@ def test_a_spare_copy_is_kept_only_until_its_first_field_expires(disk):
         remover.note_time(now)
         remover.free()
         assert len(list((disk.root / "aside").iterdir())) == left
+
+
+def test_the_log_names_a_folder_that_an_operator_can_find(tmp_path, caplog):
+    disk = Disk(Anchor(tmp_path).path, None)
+    for position in range(2):
+        disk.append(1, *field(position))
+    Remover(disk, Settings()).release(Release(1, slices(0), others=True))
+    (folder,) = tmp_path.resolve().glob("v1/aside/*")
+    assert f"are kept in {folder}" in caplog.text

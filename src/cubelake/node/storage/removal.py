@@ -164,7 +164,7 @@ class Remover:
                     sync_folder(self._disk.folder)
                 elif not self._disk.attach(kept.volume, folder):
                     self._merge(VolumeCopy(folder, kept.volume))
-                log.warning("volume %d: brought back what was kept in %s", kept.volume, folder)
+                log.warning("volume %d: brought back from %s", kept.volume, folder.resolve())
                 self._free(folder)
 
     def free(self, *, early: bool = False) -> None:
@@ -172,7 +172,7 @@ class Remover:
         with self._lock:
             for folder, kept in list(self._aside.items()):
                 if early or self._is_due(folder):
-                    log.info("volume %d: freed what was kept in %s", kept.volume, folder)
+                    log.info("volume %d: freed what was kept in %s", kept.volume, folder.resolve())
                     self._free(folder)
 
     def _is_due(self, folder: Path) -> bool:
@@ -232,7 +232,8 @@ class Remover:
         kept = self._aside[folder] = KeptAside(number, reason, since, _stored_bytes(folder), until)
         self._seen_at[folder] = runtime().monotonic()
         self._disk.aside_bytes += kept.bytes
-        log.warning("volume %d: %d bytes (%s) are kept in %s", number, kept.bytes, reason, folder)
+        place = folder.resolve()  # The disk's anchor means nothing outside this process.
+        log.warning("volume %d: %d bytes (%s) are kept in %s", number, kept.bytes, reason, place)
         sync_folder(folder)
 
     def _merge(self, kept: VolumeCopy) -> None:
