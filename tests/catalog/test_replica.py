@@ -178,7 +178,7 @@ def test_a_lagging_gateway_does_not_write_over_what_an_old_store_forgot(tmp_path
                 "UPDATE state SET head = head - 1, shown = shown - 1",
             )
             with contextlib.suppress(Unavailable):
-                await lagging.propose(Drain("b", True))
+                await lagging.propose(Drain("c", True))
             assert "a" in (await lagging.sync()).draining
 
     asyncio.run(main())
@@ -198,7 +198,7 @@ def test_an_index_is_not_given_out_twice_before_a_heartbeat_tells_of_the_first(t
             )
             log_replicas.highest = lambda: heard
             with pytest.raises(Unavailable):
-                await lagging.propose(Drain("b", True))
+                await lagging.propose(Drain("c", True))
             assert (await lagging.sync()).draining == {"a"}
 
     asyncio.run(main())
@@ -441,3 +441,33 @@ def test_a_gateway_without_its_store_pins_only_what_its_siblings_still_have():
     replica.committed_elsewhere = 40
     with replica.pinned():
         assert replica.oldest_pin() == 40
+
+
+def test_a_checkpoint_that_loads_slowly_takes_back_no_acknowledged_change(tmp_path):
+    """Reads and siblings rely on the state without asking the store, so it must never go back."""
+
+    async def main():
+        path, log_replicas = tmp_path / "catalog", LogReplicas()
+        async with gateway(path, log_replicas) as other, gateway(path, log_replicas) as lagging:
+            mark = (await lagging.sync()).index
+            for name in "ab":  # A checkpoint trims what the one before it covers.
+                await other.propose(Drain(name, True))
+                await other.checkpoint()
+            news = [entry for index, entry in log_replicas.entries.items() if index > mark]
+            load, read, seen = lagging.store.load_checkpoint, lagging.store.read, []
+
+            async def load_slowly():
+                lagging.apply_committed(mark + 1, news)
+                await lagging.propose(Drain("c", True))
+                lagging.store.read = look_and_read
+                return await load()
+
+            async def look_and_read(after):
+                seen.append(set(lagging.view.draining))
+                return await read(after)
+
+            lagging.store.load_checkpoint = load_slowly
+            await lagging.sync()
+            assert seen == [{"a", "b", "c"}]
+
+    asyncio.run(main())

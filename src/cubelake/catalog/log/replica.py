@@ -556,11 +556,14 @@ class Replica:
         self._refute(state.generation, str(error))
 
     async def _load(self, outdated: State) -> None:
+        """Keeps a state that has passed the checkpoint meanwhile, since readers rely on it."""
         async with self._loading:
-            if self.state is outdated:
-                self.state = await asyncio.to_thread(replay, await self.store.load_checkpoint())
-                self.view, self._loaded_at = View(self.state), self.state.index
-                self._believed = self.state if self._trusted else None
+            if self.state is not outdated:
+                return
+            loaded = await asyncio.to_thread(replay, await self.store.load_checkpoint())
+            if loaded.generation != outdated.generation or loaded.index > outdated.index:
+                self.state, self.view, self._loaded_at = loaded, View(loaded), loaded.index
+                self._believed = loaded if self._trusted else None
 
     async def _anchor(self, state: State, page: Page) -> None:
         """Copies a new generation's checkpoint to the nodes. It is not used before that."""
