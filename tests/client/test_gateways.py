@@ -10,6 +10,7 @@ import pytest
 
 import cubelake
 from cubelake.client.net.connection import proxy_for
+from cubelake.client.net.exchange import GatewayLate
 from cubelake.protocol.answer import End, frame_head
 from tests.client.answers import days, site_frames, variable
 
@@ -97,6 +98,31 @@ def test_a_read_leaves_a_silent_gateway_for_one_that_answers(servers, patient):
         assert [len(server.calls) for server in servers] == [0, 2, 0]
     finally:
         resumed.set()
+
+
+def test_gateways_that_are_late_in_turn_do_not_drive_reads_from_their_site(servers, lake):
+    """Another site may be cut off from this one, and would then call its fields unreachable."""
+    asked = []
+
+    def attempt(endpoint):
+        asked.append(endpoint.url)
+        if len(asked) <= 2:
+            raise GatewayLate("another answered first")
+
+    for _ in range(2):
+        lake._gateways.call(attempt)
+    assert len(asked) == 4 and servers[2].url not in asked
+
+
+def test_a_read_leaves_a_site_with_one_gateway_late_and_the_other_failing(servers, lake):
+    failures = {servers[0].url: GatewayLate("late"), servers[1].url: cubelake.Unavailable("no")}
+
+    def attempt(endpoint):
+        if failure := failures.get(endpoint.url):
+            raise failure
+        return endpoint.url
+
+    assert [lake._gateways.call(attempt) for _ in range(3)] == [servers[2].url] * 3
 
 
 def test_a_read_stays_with_a_busy_gateway_that_passes_its_health_checks(servers, patient):

@@ -145,6 +145,8 @@ class Endpoints:
         self._failed_relays = Suspects(timeouts.connect)
         # Likewise, one that refuses a step may still serve reads.
         self._refusers = Suspects(timeouts.connect)
+        # One that was only late goes behind its own site's others, and no further.
+        self._late = Suspects(timeouts.connect)
         self._hedges = HedgeBudget()
         self._turns = itertools.count(random.SystemRandom().randrange(1 << 20))
         self.sites: dict[str, list[Endpoint]] = {}
@@ -225,7 +227,8 @@ class Endpoints:
         """For one call that may be left for another gateway of the same site, if there is one."""
         site = next((own for own in self.sites.values() if endpoint in own), [])
         at = site.index(endpoint) if site else 0
-        others = sorted(site[at + 1 :] + site[:at], key=self._suspects.__contains__)
+        others = site[at + 1 :] + site[:at]
+        others.sort(key=lambda one: (one in self._suspects, one in self._late))
         pulses = [one.pulse for one in others]
         return Lateness(endpoint.pulse, pulses, self._hedges) if pulses else None
 
@@ -291,6 +294,7 @@ class Endpoints:
         deadline, pause = None, 0.05
         while True:
             order, said, distrust = self._in_order(site, turn), {}, None
+            not_late = set(self.sites.get(site or self.entry, order))
             for endpoint in suspects.put_last(self._refusers.put_last(order) if site else order):
                 try:
                     outcome = self._renewing(attempt, endpoint)
@@ -301,14 +305,18 @@ class Endpoints:
                     failure = error
                     if relayed and not isinstance(error, GatewayLost):
                         said[order.index(endpoint)] = error  # It names the site that is silent.
-                    if site and not relayed:
+                    if (is_late := isinstance(error, GatewayLate)) or (site and not relayed):
                         self.suspect(endpoint, error)
                     else:
                         suspects.add(endpoint)
                     time_limit = self._timeouts.retry if retry is None else retry
                     deadline = deadline or time.monotonic() + time_limit
+                    not_late -= {endpoint} if is_late else set()
+                    if is_late and not not_late:
+                        break  # The last was left for one of the others, so that one is back.
                 else:
                     suspects.discard(endpoint)
+                    self._late.discard(endpoint)
                     return outcome
             if deadline is None:
                 raise distrust or Unavailable(f"the site {site or self.entry} has no gateway")
@@ -322,8 +330,11 @@ class Endpoints:
             pause = min(2 * pause, LONGEST_PAUSE)
 
     def suspect(self, endpoint: Endpoint, error: Unavailable) -> None:
-        """It has failed a call that only its site can take."""
-        (self._suspects if isinstance(error, GatewayLost) else self._refusers).add(endpoint)
+        """It was late, or has failed a call that only its site can take."""
+        if isinstance(error, GatewayLate):
+            self._late.add(endpoint)
+        else:
+            (self._suspects if isinstance(error, GatewayLost) else self._refusers).add(endpoint)
 
     def close(self) -> None:
         for endpoint in list(self._endpoints.values()):
@@ -358,7 +369,7 @@ class Endpoints:
         order = []
         for own in (sites.get(name, []) for name in names):
             first = turn % len(own) if own else 0
-            order += own[first:] + own[:first]
+            order += self._late.put_last(own[first:] + own[:first])
         return order
 
     def _relearn(self, suspects: Suspects) -> None:
