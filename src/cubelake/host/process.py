@@ -98,7 +98,7 @@ class Pacer:
 
 
 class Failures:
-    """Jobs that have failed, for status. Each stays until it succeeds."""
+    """Jobs that have failed, for status. Each stays until it succeeds, or is ended."""
 
     def __init__(self) -> None:
         self._latest: dict[Hashable, tuple[str, str, float]] = {}
@@ -139,9 +139,12 @@ class Background:
 
     def repeat(self, once: Callable[[], Awaitable[object]], pause: float) -> asyncio.Task[Any]:
         async def loop() -> None:
-            while True:
-                failed = await self._watched(once(), once, repeats=True)
-                await asyncio.sleep(until_tick(max(pause, PAUSE_AFTER_FAILURE * failed)))
+            try:
+                while True:
+                    failed = await self._watched(once(), once, repeats=True)
+                    await asyncio.sleep(until_tick(max(pause, PAUSE_AFTER_FAILURE * failed)))
+            finally:
+                self.failures.clear(once)
 
         return self.spawn(loop())
 

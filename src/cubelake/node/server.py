@@ -20,6 +20,7 @@ from cubelake.transport.admission import Grant
 POLL = 0.01
 SWITCH_INTERVAL = 0.0005  # seconds. See journal/many-disks.md.
 UNLISTED = "its node started with a config that lacks it: deploy, and restart the node"
+JOINED = "the node has `disks` now, which this gateway's config lacks: deploy, or reload"
 
 
 class Node:
@@ -29,6 +30,8 @@ class Node:
             section.name, commons.credentials, {}, for_nodes=FOR_NODES, admit_guest=self._admit
         )
         self.server.serve(all_disks_of(section.name), {PulseDisks: self._pulse})
+        if section.disks:
+            self.server.stop_serving(section.name, JOINED)
         self._bays = {d.name: Bay(commons, d, self.server, strict) for d in section.all_disks()}
         self._background, self._silence = Background(), config.settings.silence
 

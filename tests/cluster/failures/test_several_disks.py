@@ -195,8 +195,10 @@ def test_joining_nodes_copies_nothing_and_the_site_outlives_any_of_them(make_clu
     del nodes[1::2]
     save_config(config, cluster.config_path)
     cluster.start(*cluster.names(role="node"), wait=False)
+    eventually(lambda: "reload" in (down(lake).get(NODE) or ""))
     cluster.reload()
     eventually(lambda: not down(lake) and is_mended(lake))
+    assert not lake.status()["failing_jobs"]
     assert {disk["disk"]: disk["volumes"] for disk in seen(lake).values()} == placed
     assert not any(disk["counters"].get("written_bytes") for disk in seen(lake).values())
     cluster.kill(NODE)
