@@ -2,6 +2,8 @@ import asyncio
 import random
 from collections import Counter
 
+import pytest
+
 from cubelake.flow.fair_queue import FairQueue
 
 
@@ -20,6 +22,20 @@ def test_a_newcomer_passes_a_greedy_subjects_queue():
     queue = FairQueue(1)
     turns = [queue.turn(*one) for one in [("greedy", 5)] * 4 + [("modest", 2)] * 3]
     assert order_of(turns) == ["greedy"] + ["modest"] * 3 + ["greedy"] * 3
+
+
+@pytest.mark.parametrize("costs", [(1, 1), (1, 1, 1, 1), (5,)])
+def test_a_stream_of_newcomers_passes_a_turn_only_for_as_long_as_it_costs(costs):
+    queue, crowd = FairQueue(1), 20
+    others = [queue.turn(f"early-{number}") for number in range(crowd)]
+    own, served = [queue.turn("ana", cost) for cost in costs], 0
+    while not own[-1].started:
+        turn = next(turn for turn in own + others if turn.started and not turn.ended)
+        if turn not in own:
+            others.append(queue.turn(f"late-{served}"))
+        turn.end()
+        served += 1
+        assert served <= (crowd + 2) * sum(costs)
 
 
 def test_equals_take_turns():

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import contextvars
+import random
 import selectors
 from collections import Counter, defaultdict
 from types import SimpleNamespace
@@ -9,10 +11,11 @@ from types import SimpleNamespace
 import pytest
 
 from cubelake.errors import Overloaded
+from cubelake.flow.gate import Gate
 from cubelake.flow.hedging import HedgeBudget, Hedging, first_of
 from cubelake.flow.overload import Backlog, Door
 from cubelake.flow.stragglers import Stragglers
-from cubelake.gateway.coordinator.admission import Admission, Quota
+from cubelake.gateway.coordinator.admission import AWAITING_SITES, Admission, Quota
 from cubelake.gateway.reading.fetching.fanout import LOOKS_GROW, Watch
 from cubelake.runtime import runtime
 
@@ -36,10 +39,12 @@ def run(monkeypatch):
     loop.close()
 
 
-async def offer(*phases):
+async def offer(*phases, counted_from=None):
     """Each phase is a rate and its seconds. Returns the last half's waits, by kind and outcome."""
     admission, lake, clock = Admission(), asyncio.Lock(), runtime().monotonic
-    waits, counted_from = defaultdict(list), sum(own for _, own in phases) - phases[-1][1] / 2
+    waits, rng = defaultdict(list), random.Random(1)
+    if counted_from is None:
+        counted_from = sum(own for _, own in phases) - phases[-1][1] / 2
 
     async def work(points):
         for _ in range(points):
@@ -65,7 +70,8 @@ async def offer(*phases):
     async with asyncio.TaskGroup() as asking:
         for rate, seconds in phases:
             for number in range(int(rate * seconds)):
-                asking.create_task(ask(f"analyst-{number}", "point" if number % 10 else "area"))
+                kind = "area" if rng.random() < 0.1 else "point"
+                asking.create_task(ask(f"analyst-{number}", kind))
                 await asyncio.sleep(1 / rate)
     return waits
 
@@ -88,6 +94,85 @@ def test_a_burst_waits_and_is_not_refused(run):
     waits = run(offer((1, 5), (50 * CAPACITY, 0.5)))
     assert ("point", "refused") not in waits
     assert max(waits["point", "answered"]) > 20
+
+
+def test_the_start_of_an_overload_leaves_no_long_line(run):
+    waits = run(offer((1, 5), (10 * CAPACITY, 10), counted_from=0))
+    assert max(waits["point", "answered"]) < 3.5  # Its first second is 17 s of work.
+
+
+def test_a_burst_is_not_sent_away_because_a_few_follow_it(run):
+    waits = run(offer((1, 5), (20 * CAPACITY, 0.5), (2, 5), counted_from=0))
+    assert len(waits["point", "answered"]) >= 180
+    assert max(waits["point", "refused"]) == 0
+
+
+async def points(rate, seconds, answer):
+    """The wait of each, or None if it was refused."""
+
+    async def ask(number):
+        await asyncio.sleep(number / rate)
+        began = runtime().monotonic()
+        with contextlib.suppress(Overloaded):
+            await answer(f"analyst-{number}")
+            return runtime().monotonic() - began
+
+    return await asyncio.gather(*map(ask, range(int(rate * seconds))))
+
+
+@pytest.mark.parametrize("round_trip", [0.6, 2.0])
+def test_waiting_for_another_site_takes_no_turn(run, round_trip):
+    admission = Admission()
+
+    async def answer(analyst):
+        async with admission.opening(analyst) as opening:
+            await asyncio.sleep(0.01)
+            opening.await_other_sites()
+            await asyncio.sleep(round_trip)
+
+    assert run(points(100, 20, answer)) == [pytest.approx(round_trip + 0.01)] * 2000
+
+
+def test_those_that_wait_for_other_sites_are_bounded(run):
+    admission, inside, counts = Admission(), set(), []
+
+    async def answer(analyst):
+        async with admission.opening(analyst) as opening:
+            opening.await_other_sites()
+            inside.add(analyst)
+            counts.append(len(inside))
+            await asyncio.sleep(5)
+            inside.remove(analyst)
+
+    run(points(500, 12, answer))
+    assert AWAITING_SITES < max(counts) < 3 * AWAITING_SITES
+
+
+def test_slow_disks_that_a_crowd_makes_no_slower_are_no_overload(run):
+    admission = Admission()
+
+    async def answer(analyst):
+        async with admission.opening(analyst):
+            await asyncio.sleep(0.7)
+
+    assert run(points(35, 20, answer))[350:] == [pytest.approx(0.7)] * 350
+
+
+def test_a_site_limits_the_work_that_other_sites_send_it(run):
+    entry, far, nodes = Admission(), Gate(), asyncio.Lock()
+
+    async def read(analyst):
+        async with far.reading(analyst), nodes:
+            await asyncio.sleep(1 / CAPACITY)
+
+    async def answer(analyst):
+        async with entry.opening(analyst) as opening:
+            opening.await_other_sites()
+            await asyncio.create_task(read(analyst), context=contextvars.Context())
+
+    waits = [wait for wait in run(points(5 * CAPACITY, 30, answer))[1000:] if wait]
+    assert len(waits) > 0.95 * CAPACITY * 20
+    assert max(waits) < 1.1
 
 
 def test_a_long_line_that_moves_quickly_is_no_overload(run):

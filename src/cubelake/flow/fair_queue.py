@@ -44,6 +44,13 @@ class Turn:
         if self._called:
             self._called.set()
 
+    def dismiss(self) -> None:
+        """Unless it has started, it never will, and its wait ends."""
+        if not self.started:
+            self.end()
+            if self._called:
+                self._called.set()
+
     def end(self) -> None:
         if not self.ended:
             self.ended = True
@@ -71,13 +78,17 @@ class Turn:
 
 
 class FairQueue:
-    """Runs `turns` at once, and `each` for one subject. A heavy turn counts as several."""
+    """Runs `turns` at once, and `each` for one subject. A heavy turn counts as several.
+
+    A newcomer starts at the clock, which moves with every turn that is served. So newcomers pass
+    a waiting turn only until each subject present could have had as much as it costs.
+    """
 
     def __init__(self, turns: int, each: float = math.inf) -> None:
         self.present = 0  # by weight, waiting or running
         self._turns = self._free = turns
         self._each = each
-        self._clock = 0.0  # in cost: where the latest turn began
+        self._clock = 0.0  # in cost: what a subject that was always present would have had
         self._lines: dict[str, _Line] = {}
         self._next: list[tuple[float, int, _Line]] = []  # lines whose first may start
         self._order = itertools.count()
@@ -88,7 +99,11 @@ class FairQueue:
 
     @property
     def waiting(self) -> int:
-        return self.present - (self._turns - self._free)
+        return self.present - self.running
+
+    @property
+    def running(self) -> int:
+        return self._turns - self._free
 
     @property
     def turns(self) -> int:
@@ -119,6 +134,7 @@ class FairQueue:
         if turn.started:
             line.running -= turn.weight
             self._free += turn.weight
+            self._clock += (turn.finish - turn.start) / len(self._lines)
         else:
             line.waiting.remove(turn)
         line.present -= turn.weight

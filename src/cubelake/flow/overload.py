@@ -34,24 +34,36 @@ class Door:
 
     def __init__(self, patience: float) -> None:
         self._patience = patience
-        self._served: deque[float] = deque()  # when, of late
+        self._came, self._served = deque[float](), deque[float]()  # when, of late
         self._too_long = Spell()
 
     def note_served(self) -> None:
-        self._served.append(runtime().monotonic())
-        self._served_lately()
+        self._note(self._served)
 
     def lets_in(self, waiting: int) -> bool:
-        if waiting < max(SHORT_LINE, self._served_lately()):
+        self._note(self._came)
+        if waiting < self._room():
             return True
         self._too_long.note()
         return not self._too_long.lasts()
 
-    def _served_lately(self) -> int:
+    def excess(self, waiting: int) -> int:
+        """Once it is shut: how many were let in as a burst that has proved to be an overload."""
+        room = self._room()
+        return waiting - room if self._lately(self._came) > room and waiting > 2 * room else 0
+
+    def _room(self) -> int:
+        return max(SHORT_LINE, self._lately(self._served))
+
+    def _note(self, times: deque[float]) -> None:
+        times.append(runtime().monotonic())
+        self._lately(times)
+
+    def _lately(self, times: deque[float]) -> int:
         since = runtime().monotonic() - self._patience
-        while self._served and self._served[0] < since:
-            self._served.popleft()
-        return len(self._served)
+        while times and times[0] < since:
+            times.popleft()
+        return len(times)
 
 
 class Backlog:

@@ -121,7 +121,7 @@ class Gateway:
         self._keeper = SummaryKeeper(summaries, gateways, Path(config.locate(name).section.data))
 
         # Requests and subscriptions.
-        self.admission, self.judge = Admission(), Judge(threads, summaries)
+        self.admission, self.judge = Admission(reader.gate), Judge(threads, summaries)
         nearest = Nearest(catalog, gateways, summaries)
         self.coordinator = Shared(routes, threads, self.judge, self.admission, nearest)
         self.directory = Directory(threads, summaries)

@@ -11,8 +11,8 @@ import uvloop
 
 import cubelake
 from cubelake.client.read.assembly import assemble
+from cubelake.flow.gate import MOST_TURNS
 from cubelake.gateway.coordinator.admission import (
-    OPENING,
     OPENING_EACH,
     WAITING_EACH,
     Admission,
@@ -39,7 +39,7 @@ def test_a_crowd_waits_its_turn_and_only_the_greedy_are_refused():
         analysts = ["greedy"] * 100 + [f"analyst-{number}" for number in range(2000)]
         outcomes = await asyncio.gather(*map(ask, analysts), return_exceptions=True)
         refused = [who for who, outcome in zip(analysts, outcomes, strict=True) if outcome]
-        assert (refused, most) == (["greedy"] * (100 - WAITING_EACH), OPENING)
+        assert (refused, most) == (["greedy"] * (100 - WAITING_EACH), MOST_TURNS)
 
     asyncio.run(scenario())
 
@@ -64,7 +64,7 @@ def test_requests_that_wait_for_a_site_hold_up_no_others():
     async def scenario():
         admission = Admission()
         async with contextlib.AsyncExitStack() as waiting, asyncio.timeout(30):
-            for number in range(OPENING + 1):
+            for number in range(MOST_TURNS + 1):
                 await waiting.enter_async_context(admission.opening(f"analyst-{number}"))
         return True
 

@@ -8,6 +8,7 @@ import contextlib
 import math
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -16,19 +17,20 @@ from cachetools import LRUCache
 from cubelake.errors import Overloaded
 from cubelake.flow.effort import Size
 from cubelake.flow.fair_queue import FairQueue, Turn
+from cubelake.flow.gate import LONGEST_TURN, MOST_TURNS, Gate, Visit
 from cubelake.flow.overload import Door, Spell
 from cubelake.flow.turnstile import Turnstile
 from cubelake.gateway.coordinator.window import LinkWindow
 from cubelake.gateway.reading.calls import Guess
-from cubelake.runtime import runtime
 
-OPENING, OPENING_EACH = 32, 4
-FEWEST_OPENING = 6  # when they are slow. More than one analyst can have.
-LONGEST_TURN = 0.5  # While most are quick, one that takes longer is only waiting for a site.
-LONGEST_WAIT, LONGEST_LARGE_WAIT = 0.25, 2.0  # in line, that an overload should cause
+OPENING_EACH = 4
+AWAITING_SITES = 256  # requests, each of which may hold a batch of every site that has answered
+LONGEST_LARGE_WAIT = 2.0  # in line, that an overload should cause
+SLOW_OPENING = 0.25  # seconds of a request's work here, from which large answers make room
 NOTICED_WAIT = 0.05
 WAITING, WAITING_EACH = 4096, 64
 LARGE_ANSWERS, LARGE_ANSWERS_EACH = 48, 24
+FEWEST_LARGE_ANSWERS = 9
 LARGE_WAITING = 512
 READ_AHEAD, READ_AHEAD_EACH = 72, 40  # batches
 LARGE_BODIES = 2
@@ -85,6 +87,10 @@ class Slots:
     @property
     def present(self) -> int:
         return self._queue.present
+
+    @property
+    def total(self) -> int:
+        return self._queue.turns
 
     def resize(self, total: int) -> None:
         self._queue.resize(total)
@@ -149,18 +155,28 @@ class Opening:
     """A request that has been let in."""
 
     own: Turn  # among its analyst's
-    turn: Turn  # among all
-    waited: float  # for the latter
+    visit: Visit  # among all
+    awaiting: set[Visit]  # those that only wait for other sites
 
     def step_aside(self) -> None:
         self.own.end()
-        self.turn.end()
+        self.visit.step_aside()
+
+    def await_other_sites(self) -> None:
+        """That is no work, so it needs no turn. It does need memory."""
+        if not self.own.ended and len(self.awaiting) < AWAITING_SITES:
+            self.awaiting.add(self.visit)
+            self.visit.end()
+
+
+current_opening = ContextVar[Opening | None]("current_opening", default=None)
 
 
 @dataclass
 class Admission:
     """Together its limits bound the gateway's memory."""
 
+    gate: Gate = field(default_factory=Gate)
     places: dict[Size, Slots] = field(default_factory=_places)  # for answers of over one batch
     read_ahead: Quota = field(default_factory=lambda: Quota(READ_AHEAD, READ_AHEAD_EACH))
     # By site.
@@ -168,10 +184,9 @@ class Admission:
     guesses: LRUCache[int, Guess] = field(default_factory=lambda: LRUCache(GUESSED, Guess.size))
     large_bodies: FairQueue = field(default_factory=lambda: FairQueue(LARGE_BODIES, 1))
     _requests: FairQueue = field(default_factory=lambda: FairQueue(WAITING, OPENING_EACH))
-    _opening: FairQueue = field(default_factory=lambda: FairQueue(OPENING))
-    _door: Door = field(default_factory=lambda: Door(LONGEST_WAIT))
+    _awaiting: set[Visit] = field(default_factory=set)
     _waits: Spell = field(default_factory=Spell)  # of points
-    _surveying: FairQueue = field(default_factory=lambda: FairQueue(OPENING))
+    _surveying: FairQueue = field(default_factory=lambda: FairQueue(MOST_TURNS))
     _surveys: Turnstile = field(default_factory=Turnstile)
 
     @contextlib.asynccontextmanager
@@ -185,25 +200,19 @@ class Admission:
     @contextlib.asynccontextmanager
     async def opening(self, analyst: str) -> AsyncIterator[Opening]:
         """From reading a request's body until its sites have answered, or it steps aside."""
-        if not self._door.lets_in(self._opening.waiting):
-            raise Overloaded("the lake is too busy", retry_after=1.0)
-        clock = runtime().monotonic
-        async with self._own_turn(analyst) as own:
-            came = clock()
-            async with self._opening.turn(analyst) as turn:
-                began, patience = clock(), LONGEST_TURN * (OPENING / self._opening.turns) ** 2
-                try:
-                    with turn.for_at_most(patience):
-                        yield Opening(own, turn, began - came)
-                finally:
-                    self._door.note_served()
-                    if not own.ended:
-                        self._adapt(was_slow=clock() - began > LONGEST_TURN)
+        async with self._own_turn(analyst) as own, self.gate.entering(analyst) as visit:
+            visit.on_end.append(self._adapt)
+            token = current_opening.set(opening := Opening(own, visit, self._awaiting))
+            try:
+                yield opening
+            finally:
+                self._awaiting.discard(visit)
+                current_opening.reset(token)
 
     def put_points_first(self, opening: Opening, *, is_point: bool) -> None:
         """Anything else costs as much as several points, so it is refused while those must wait."""
         if is_point:
-            if opening.waited > NOTICED_WAIT:
+            if opening.visit.waited > NOTICED_WAIT:
                 self._waits.note()
         elif self._waits.lasts() and any(places.present for places in self.places.values()):
             raise Overloaded("the lake is too busy for anything but points", retry_after=5.0)
@@ -213,12 +222,10 @@ class Admission:
             raise Overloaded("too many requests are waiting", retry_after=1.0)
         return self._requests.turn(subject)
 
-    def _adapt(self, *, was_slow: bool) -> None:
-        """While most requests of a crowd are slow, more at once would only make them slower."""
-        turns = self._opening.turns
-        if not was_slow:
-            turns = min(turns + 1, OPENING)
-        elif self._opening.present >= FEWEST_OPENING or self.places["small"].present >= turns:
-            turns = max(turns - 1, FEWEST_OPENING)
-        self._opening.resize(turns)
-        self.places["small"].resize(LARGE_ANSWERS * turns // OPENING)
+    def _adapt(self, took: float) -> None:
+        """Large answers work on after their turns, so fewer run while they make requests slow."""
+        places = self.places["small"]
+        if took <= SLOW_OPENING:
+            places.resize(min(places.total + 1, LARGE_ANSWERS))
+        elif places.present >= FEWEST_LARGE_ANSWERS or self.gate.is_crowded:
+            places.resize(max(places.total - 1, FEWEST_LARGE_ANSWERS))

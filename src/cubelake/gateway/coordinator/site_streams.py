@@ -9,6 +9,7 @@ import msgspec
 from cubelake import query
 from cubelake.errors import Missing, NodesSilent, PeerBug, Unavailable
 from cubelake.flow.tasks import all_of
+from cubelake.gateway.coordinator.admission import current_opening
 from cubelake.gateway.coordinator.agreement import Agreement
 from cubelake.gateway.coordinator.gathering import gather
 from cubelake.gateway.coordinator.histories import marks_of, uncompared
@@ -110,8 +111,16 @@ class SiteStreams:
     async def open(self) -> None:
         heard = (name for name in self.names if not is_unheard(self._then.get(name, "")))
         far_first = sorted(heard, key=self._routes.here.__eq__)
-        arrived = arrival.get()
-        ask = functools.partial(self._open_stream, known=arrived.known if arrived else None)
+        arrived, opening = arrival.get(), current_opening.get()
+
+        async def ask(name: str) -> bool:
+            has_answered = await self._open_stream(name, known=arrived.known if arrived else None)
+            if opening and name == self._routes.here:
+                opening.await_other_sites()
+            return has_answered
+
+        if opening and self._routes.here not in far_first:
+            opening.await_other_sites()
         try:
             self.passed_over = await gather(self._summaries, self._order, far_first, ask)
         finally:

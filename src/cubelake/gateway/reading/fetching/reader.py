@@ -1,11 +1,13 @@
 """Reads stored fields by address, for requests, writers and upkeep alike."""
 
+import contextlib
 import functools
 from collections.abc import Iterator
 
 from msgspec.structs import replace
 
 from cubelake.catalog.log.replica import Replica
+from cubelake.flow.gate import Gate
 from cubelake.flow.overload import Backlog
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.operations.metrics import Metrics
@@ -31,6 +33,7 @@ class FieldReader:
         self._catalog, self._nodes, self._locator = catalog, nodes, locator
         self._gateways, self._metrics = gateways, metrics
         self._backlogs = {bulk: Backlog() for bulk in (False, True)}  # of calls to nodes
+        self.gate = Gate()
 
     def overdue(self) -> Overdue:
         """For the site's other gateways, since each sees only some of the analysts."""
@@ -58,8 +61,11 @@ class FieldReader:
         return Fanout(*site, self._backlogs[bulk], call, cost, bulk)
 
     async def read(self, call: Read, slices: Ints, cost: float, *, bulk: bool) -> Fetched:
+        """Batches of large answers and of statistics have queues of their own."""
         fanout_of = functools.partial(self.fanout, cost=cost, bulk=bulk)
-        return await read_across(self._locator, slices, call, fanout_of)
+        has_queued = bulk or call.reduce or not call.analyst
+        async with contextlib.nullcontext() if has_queued else self.gate.reading(call.analyst):
+            return await read_across(self._locator, slices, call, fanout_of)
 
     async def digests(
         self, addresses: list[Address], *, verify: bool = False
