@@ -216,7 +216,7 @@ def test_calls_that_pile_up_excuse_a_node_only_while_it_answers_some(run, is_sil
 
     node, stragglers, budget = Node(), Stragglers(), HedgeBudget()
     nodes = SimpleNamespace(
-        stragglers=stragglers, straggler=lambda: stragglers.worst(runtime().monotonic())
+        stragglers=stragglers, gone_round=lambda: stragglers.worst(runtime().monotonic())
     )
     while budget.spend():
         pass

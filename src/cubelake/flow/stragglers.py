@@ -1,10 +1,10 @@
 """Tells a node that is slow from a site that is busy.
 
 Going round a shard's node makes up to ten others each do its work. That helps if it is ill, and
-makes a busy site busier. So only one node is gone round, and only while the rest keep up.
+makes a busy site busier. So only one node's late disks are gone round, while the rest keep up.
 """
 
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
 from typing import Generic, NamedTuple, TypeVar
 
 K = TypeVar("K", bound=Hashable)
@@ -27,20 +27,25 @@ ON_TIME = Streak()
 
 
 class Stragglers(Generic[K]):
-    def __init__(self) -> None:
+    def __init__(self, node_of: Callable[[K], Hashable] = lambda disk: disk) -> None:
+        self._node_of = node_of
         self._streaks: dict[K, Streak] = {}
 
-    def note(self, node: K, began: float, now: float, limit: float, *, finished: bool) -> None:
+    def note(self, disk: K, began: float, now: float, limit: float, *, finished: bool) -> None:
         """A call that was given up within its limit says nothing, nor one that came close."""
-        streak = self._streaks.get(node, ON_TIME)
+        streak = self._streaks.get(disk, ON_TIME)
         if now - began > limit:
             if began >= streak.ended:
-                self._streaks[node] = Streak(streak.late + 1, now)
+                self._streaks[disk] = Streak(streak.late + 1, now)
         elif finished and now - began < limit / 3 and streak.late:
-            self._streaks[node] = Streak(streak.late // 2, streak.ended)
+            self._streaks[disk] = Streak(streak.late // 2, streak.ended)
             if streak.late == 1:  # so that asking for the worst of a healthy site costs nothing
-                del self._streaks[node]
+                del self._streaks[disk]
 
-    def worst(self, now: float) -> K | None:
-        late = [node for node, streak in self._streaks.items() if streak.holds(now)]
-        return late[0] if 0 < len(late) <= MOST_LATE else None
+    def worst(self, now: float) -> list[K]:
+        """The disks to go round."""
+        late: dict[Hashable, list[K]] = {}
+        for disk, streak in self._streaks.items():
+            if streak.holds(now):
+                late.setdefault(self._node_of(disk), []).append(disk)
+        return next(iter(late.values())) if 0 < len(late) <= MOST_LATE else []

@@ -71,13 +71,13 @@ class Locator:
         return msgspec.msgpack.encode(self._holders(alike, late)) if alike else b""
 
     def _holders(self, alike: dict[Disks, list[int]], late: Container[NodeLink]) -> list[Holders]:
-        by_disk, straggler, found = self._nodes.by_disk, self._nodes.straggler(), []
+        by_disk, slow, found = self._nodes.by_disk, self._nodes.gone_round(), []
         for disks, stripes in alike.items():
             found.append(holders := Holders(stripes, [], []))
             for at, disk in enumerate(disks):
                 node = by_disk.get(disk or "")
                 holders.sources.append(node.source if node and node.up else None)
-                if node and (node is straggler or node in late):
+                if node and (node in slow or node in late):
                     holders.slow.append(at)
         return found
 

@@ -66,7 +66,7 @@ class Nodes:
         """`gateway` is the name of this process."""
         self.site = site
         self.hedges, self.rebuilds = HedgeBudget(), HedgeBudget(REBUILD_COST)
-        self.stragglers = Stragglers[NodeLink]()
+        self.stragglers = Stragglers[NodeLink](lambda disk: disk.machine or disk)
         self._usual_disk, self._judged_disks = UsualDisk(), -math.inf
         # By kind of read. Sealing and the page cache move it a hundredfold.
         self.read_paces: defaultdict[tuple[str, bool], Pace] = defaultdict(Pace)
@@ -229,8 +229,8 @@ class Nodes:
             self._judged_disks = now
         return self._usual_disk
 
-    def straggler(self) -> NodeLink | None:
-        """The node whose shards it is quicker to rebuild than to read."""
+    def gone_round(self) -> list[NodeLink]:
+        """The disks whose shards it is quicker to rebuild than to read."""
         return self.stragglers.worst(runtime().monotonic())
 
     @kept_until_a_change

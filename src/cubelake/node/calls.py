@@ -385,10 +385,14 @@ class ReadShards(Call[bytes]):
     bulk: bool = False  # These two are as in Read.
     analyst: str = ""
     with_digest: bool = False  # from format 5 on
+    other_indexes: dict[int, int] = {}  # by stripe, where it is not `index`; from format 5 on
 
     @property
     def table(self) -> Ints:
         return table_of(self.ranges, LENGTH + 1)
+
+    def index_of(self, stripe: int) -> int:
+        return self.other_indexes.get(stripe, self.index)
 
     def digest(self, sound: bytes, body: Sequence[Buffer]) -> bytes:
         """Covers checked bytes on their way to the caller, and what they were asked as."""

@@ -6,6 +6,7 @@ import math
 from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping
 from functools import cache, cached_property
+from operator import itemgetter
 from typing import NamedTuple
 
 import msgspec
@@ -14,14 +15,14 @@ import xxhash
 
 from cubelake import sealed
 from cubelake.errors import Unavailable
-from cubelake.flow.disk_queue import analyst, longest_wait
+from cubelake.flow.disk_queue import longest_wait
 from cubelake.flow.fair_queue import FairQueue, Turn
 from cubelake.flow.hedging import REBUILD_COST, HedgeBudget, Hedging, Pace, first_of, hedge_delay
 from cubelake.flow.right_of_way import RightOfWay
 from cubelake.flow.stragglers import LATE_CALLS, Stragglers
 from cubelake.flow.tasks import abandon, all_of
 from cubelake.host import buffers
-from cubelake.model.arrays import Buffer, Flags, Ints, aranges
+from cubelake.model.arrays import Buffer, Ints, aranges
 from cubelake.node.calls import (
     LENGTH,
     OFFSET,
@@ -33,6 +34,7 @@ from cubelake.node.calls import (
     SourceNode,
 )
 from cubelake.node.connections import Connections, closing_on_failure
+from cubelake.node.shards.asking import Asking, Got, Manner
 from cubelake.node.shards.file import BLOCK, mark_of
 from cubelake.node.shards.scattered import FEWEST_RANGES, WIDEST_GAP
 from cubelake.node.shards.shared import SharedWork
@@ -70,12 +72,13 @@ class Peers:
     ) -> None:
         """Each of the node's `disks` has its own part of the memory, which a hung one keeps."""
         self.own_name, self.site_format = own_name, site_format
-        self.hedges, self.stragglers = HedgeBudget(REBUILD_COST), Stragglers[str]()
+        self.hedges = HedgeBudget(REBUILD_COST)
+        self.stragglers = Stragglers[tuple[str, str]](itemgetter(0))
         self.readers = RightOfWay()  # at this disk
         most_bytes = min(MOST_BYTES, NODE_BYTES // disks)
         self.gathering, self.rebuilding = FairQueue(most_bytes), FairQueue(most_bytes)
         rebuilds = max(FEWEST_REBUILDS, MOST_REBUILDS // disks)
-        self.small_rebuilds = {bulk: asyncio.Semaphore(rebuilds) for bulk in (False, True)}
+        self.small_rebuilds = {bulk: FairQueue(rebuilds) for bulk in (False, True)}
         self.merge_rebuilds = asyncio.Semaphore(FEWEST_REBUILDS)
         self.shared = shared or SharedWork()
         self._paces = Pace(), Pace()  # of small calls, and of large
@@ -96,10 +99,10 @@ class Peers:
                     return reply.value, bytes(reply.body)
         raise Unavailable(f"no node gives the head of stripe {stripe}")
 
-    def expect(self, ranges: Ints) -> float:
-        """The p90 of a read of these."""
-        size = int(ranges[:, LENGTH].sum())
-        estimate = CALL_COST + RANGE_COST * len(ranges) + BYTE_COST * size
+    def expect(self, ranges: Ints, times: int = 1) -> float:
+        """The p90 of a call for so many times these."""
+        size = times * int(ranges[:, LENGTH].sum())
+        estimate = CALL_COST + RANGE_COST * times * len(ranges) + BYTE_COST * size
         return self._paces[size >= BULK_BYTES].ratio * estimate
 
     async def read(self, source: SourceNode, call: ReadShards, ranges: Ints) -> Reply[bytes]:
@@ -115,17 +118,15 @@ class Peers:
         finally:
             now, limit = runtime().monotonic(), hedge_delay(expected, longest_wait())
             if not call.haste:
-                self.stragglers.note(source.name, began, now, limit, finished=bool(reply))
+                self.stragglers.note(_names(source), began, now, limit, finished=bool(reply))
                 if reply:
                     self._paces[is_large].observe(late=now - began > expected)
         return reply
 
 
-class Got(NamedTuple):
-    """Ranges end to end. Those that are not sound hold zeros."""
-
-    data: Buffer
-    sound: Flags
+def _names(source: SourceNode) -> tuple[str, str]:
+    """Of its node and its disk."""
+    return source.node or source.name, source.name
 
 
 class StripeGroup:
@@ -140,10 +141,13 @@ class StripeGroup:
         verify: bool,
         bulk: bool = False,
         upkeep: bool = False,
+        asking: Asking | None = None,
     ) -> None:
         """Upkeep gives way to users, but less for each shard that the stripe has lost."""
         self._haste = max(1, holders.sources.count(None)) ** 2 if upkeep else 0
         self._bulk = bulk or upkeep
+        self._manner = Manner(verify, self._haste, self._bulk)
+        self._asking = asking or Asking(peers.read, peers.site_format)
         self._misses = Counter[int]()  # calls that each shard did not answer in time
         self._getting, self._last_got = 0, -math.inf
         self.unreached = False  # A node did not answer, so what is lacking may yet exist.
@@ -152,10 +156,16 @@ class StripeGroup:
 
     async def get(self, index: int, ranges: Ints) -> Got:
         """From that shard, or from the others if its node is down or slow or its bytes are bad."""
+        if not self._holders.sources[index]:
+            return await self.rebuild(index, ranges)
         partial: list[Got] = []
 
         async def directly() -> Got:
-            got = await self._ask(index, ranges)
+            try:
+                got = await self._ask(index, ranges, int(ranges[:, LENGTH].sum()))
+            except Unavailable:
+                self.unreached = True
+                raise
             if got.sound.all():
                 return got
             return _patched(got, ranges, await self.rebuild(index, ranges[~got.sound]))
@@ -198,7 +208,8 @@ class StripeGroup:
         if self._haste:  # Repair has limits of its own.
             return contextlib.nullcontext() if self._verify else self._peers.merge_rebuilds
         if held < QUEUED_FROM:
-            return self._peers.small_rebuilds[self._bulk]
+            queue = self._peers.small_rebuilds[self._bulk]
+            return self._asking.sharing_a_turn(queue, held, QUEUED_FROM)
         return self._peers.rebuilding.turn(str(self._bulk), held, held)
 
     async def data_shards(self, ranges: Ints) -> list[Got]:
@@ -210,8 +221,9 @@ class StripeGroup:
 
     async def _gather(self, index: int | None, ranges: Ints) -> dict[int, Got]:
         """Asks as few others as will do, and one more whenever one is slow or falls short."""
+        size = int(ranges[:, LENGTH].sum())
         if self._haste:
-            await self._peers.readers.give_way(int(ranges[:, LENGTH].sum()), self._haste)
+            await self._peers.readers.give_way(size, self._haste)
         waiting, answers = self._helpers(index, int(ranges[0, STRIPE])), dict[int, Got]()
         running: dict[asyncio.Future[Got], int] = {}
         short, extra, asked, delay = self._needed, 0, list[int](), self._delay(ranges)
@@ -219,7 +231,7 @@ class StripeGroup:
             while short > 0 and (waiting or running):
                 while waiting and len(running) < short + extra:
                     helper = waiting.pop(0)
-                    running[asyncio.ensure_future(self._ask(helper, ranges))] = helper
+                    running[self._ask(helper, ranges, size)] = helper
                     asked.append(helper)
                 wait = delay if waiting else None
                 await asyncio.wait(running, timeout=wait, return_when=asyncio.FIRST_COMPLETED)
@@ -227,7 +239,9 @@ class StripeGroup:
                 extra += not done
                 for task in done:
                     helper = running.pop(task)
-                    if not isinstance(task.exception(), Unavailable):
+                    if isinstance(task.exception(), Unavailable):
+                        self.unreached = True
+                    else:
                         answers[helper] = task.result()
                 if done and answers:
                     short = self._needed - np.sum([a.sound for a in answers.values()], 0).min()
@@ -239,43 +253,36 @@ class StripeGroup:
     def _delay(self, ranges: Ints) -> float:
         if self._haste:
             return PATIENT_DELAY
-        return hedge_delay(self._peers.expect(ranges), longest_wait())
+        return hedge_delay(self._peers.expect(ranges, self._asking.groups), longest_wait())
 
     def _slow(self) -> list[int]:
         """Shards, as the gateway sees it or else as this node does."""
-        if self._holders.slow or not (name := self._peers.stragglers.worst(runtime().monotonic())):
+        if self._holders.slow or not (late := self._peers.stragglers.worst(runtime().monotonic())):
             return self._holders.slow
-        return [at for at, one in enumerate(self._holders.sources) if one and one.name == name]
+        return [at for at, one in enumerate(self._holders.sources) if one and _names(one) in late]
 
     def _is_own(self, index: int) -> bool:
         source = self._holders.sources[index]
         return source is not None and source.name == self._peers.own_name
 
     def _helpers(self, index: int | None, stripe: int) -> list[int]:
-        """This node first and slow ones last. The rest take turns, stripe by stripe."""
+        """This disk first, and slow ones last.
+
+        Those that the read calls anyway go before the rest, which take turns, stripe by stripe.
+        """
         sources, slow = self._holders.sources, self._slow()
+        names = {at: one.name for at, one in enumerate(sources) if one and at != index}
 
         def rank(at: int) -> tuple[int, ...]:
-            return not self._is_own(at), at in slow, self._misses[at], (at + stripe) % len(sources)
+            is_new, turn = names[at] not in self._asking.called, (at + stripe) % len(sources)
+            return not self._is_own(at), at in slow, self._misses[at], is_new, turn
 
-        return sorted((at for at, one in enumerate(sources) if one and at != index), key=rank)
+        return sorted(names, key=rank)
 
-    async def _ask(self, index: int, ranges: Ints) -> Got:
-        if (source := self._holders.sources[index]) is None:
-            raise Unavailable("that shard's node is down")
-        call = ReadShards(index, ranges.tobytes(), self._verify, self._haste, self._bulk, analyst())
-        call.with_digest = self._verify and self._peers.site_format() >= 5
-        try:
-            reply = await self._peers.read(source, call, ranges)
-        except Unavailable:
-            self.unreached = True
-            raise
-        data = reply.body if len(reply.buffers) == 1 else b"".join(reply.buffers)
-        sound, digest = reply.value[: len(ranges)], reply.value[len(ranges) :]
-        if call.with_digest and digest != call.digest(sound, [data]):
-            self.unreached = True
-            raise Unavailable(f"a shard was damaged on its way from {source.name}")
-        return Got(data, np.frombuffer(sound, bool))
+    def _ask(self, index: int, ranges: Ints, size: int) -> asyncio.Future[Got]:
+        source = self._holders.sources[index]
+        assert source
+        return self._asking.ask(source, index, ranges, size, self._manner)
 
     def _decode(self, index: int, ranges: Ints, answers: dict[int, Got]) -> Got:
         whole = [helper for helper, got in answers.items() if got.sound.all()][: self._needed]
@@ -317,6 +324,7 @@ class Gatherer:
         self._is_window, self._unreached = is_window, False
         self._groups: dict[tuple[int, int, bool], StripeGroup] = {}
         self._turn: Turn | None = None
+        self._asking = Asking(peers.read, peers.site_format)
         self.short: set[int] = set()  # stripes whose shards were checked, and fell short
         self._in_vain: dict[bytes, Buffer] = {}  # what came of that, by the ranges
 
@@ -377,6 +385,7 @@ class Gatherer:
         order, sizes = keys[edges[:-1]].tolist(), np.add.reduceat(ranges[:, LENGTH], edges[:-1])
         asked = {key: divmod(key, MOST_SHARDS) for key in order}
         groups = list(self._groups.values())
+        self._asking.groups = len({group for group, _ in asked.values()})
         got = await all_of(
             [groups[g].get(at, ranges[keys == key]) for key, (g, at) in asked.items()]
         )
@@ -423,7 +432,13 @@ class Gatherer:
         key = holders.stripes[0], info.data_shards, verify
         if key not in self._groups:
             self._groups[key] = StripeGroup(
-                self._peers, holders, info, verify=verify, bulk=self._bulk, upkeep=self._upkeep
+                self._peers,
+                holders,
+                info,
+                verify=verify,
+                bulk=self._bulk,
+                upkeep=self._upkeep,
+                asking=self._asking,
             )
         first = info.index if info.data_shards == 1 else 0  # Any whole copy will do.
         return list(self._groups).index(key) * MOST_SHARDS + first, info.length

@@ -90,7 +90,9 @@ class ShardStore:
         firsts = changes(ranges[:, STRIPE])
         stripes, counts = ranges[firsts, STRIPE].tolist(), np.diff(firsts, append=len(ranges))
         found = {
-            n: one for n, one in self.open_all(stripes).items() if one.info.index == call.index
+            n: one
+            for n, one in self.open_all(stripes).items()
+            if one.info.index == call.index_of(n)
         }
         sound, parts = np.ones(len(ranges), bool), []
         if not call.verify and found.keys() == set(stripes):

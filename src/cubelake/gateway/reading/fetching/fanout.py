@@ -16,7 +16,7 @@ from cubelake.flow.overload import Backlog
 from cubelake.flow.tasks import all_of
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.operations.metrics import Metrics
-from cubelake.gateway.reading.fetching.routing import route, share_among_copies
+from cubelake.gateway.reading.fetching.routing import helpers_fields, route, share_among_copies
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Ints
@@ -101,7 +101,7 @@ class Watch:
         looked, self._looked = self._looked, runtime().monotonic()
         if self._is_silent():
             self._nodes.stragglers.note(self._node, looked, self._looked, 0.0, finished=False)
-        return self._nodes.straggler() is self._node
+        return self._node in self._nodes.gone_round()
 
     def is_late(self) -> bool:
         return self._is_silent() or runtime().monotonic() >= self._due
@@ -253,8 +253,12 @@ class Fanout:
         )
         budget = self._nodes.rebuilds if stripe and stripe.data_shards > 1 else self._nodes.hedges
         asked, began = Asked(asked.tried | {node}, asked.lacking), runtime().monotonic()
-        # Its reply waits for the node's other disks, but never so long that it would be hedged.
         disk_wait = self._disk_wait(slices)
+        if helped := self._helpers_fields(node, slices, is_first_try=len(asked.tried) == 1):
+            # Else it would pass for slow, and its own shards would be rebuilt too. It gets the
+            # time to go round a slow helper itself.
+            cost, disk_wait = cost + self._cost * helped, 2 * disk_wait + LEAST_DELAY
+        # Its reply waits for the node's other disks, but never so long that it would be hedged.
         bundling = Bundling(call.request, hedge_delay(self._pace.ratio * cost, disk_wait) / 2)
         reply = (node.bulk if self._bulk else node.reads).begin(call, bundling)
         node.reading += cost
@@ -263,6 +267,12 @@ class Fanout:
         )
         reply.add_done_callback(functools.partial(self._observe, sent))
         return sent
+
+    def _helpers_fields(self, node: NodeLink, slices: Ints, *, is_first_try: bool) -> int:
+        nodes = self._nodes
+        if is_first_try and len(nodes.up()) == len(nodes.by_disk) and not nodes.gone_round():
+            return 0
+        return helpers_fields(self._catalog.view.volumes, nodes.disk_of(node), slices, self._call)
 
     def _is_map(self, slices: Ints) -> bool:
         is_costly = self._cost >= MAP_COST and not self._call.reduce

@@ -1,13 +1,15 @@
 """Which copy of each volume a read goes to: as few nodes as will do, and idle ones first.
 
 A sealed volume is read from its stripe, at the node whose shard has the cells. Hard disks seek to
-each unsealed field, so there all its copies share the work.
+each unsealed field, so there all its copies share the work. If a shard's node is away, another
+of the stripe rebuilds its bytes, which costs a read of each data shard.
 """
 
 import bisect
 import heapq
 import itertools
 from collections import defaultdict
+from collections.abc import Mapping
 
 import msgspec
 import numpy as np
@@ -19,7 +21,7 @@ from cubelake.gateway.locator import Located
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Ints
-from cubelake.model.slices import ROW, VOLUME, expand, gather
+from cubelake.model.slices import COUNT, ROW, VOLUME, expand, gather
 from cubelake.node.calls import Read
 from cubelake.sealed.head import WHOLE_GRID
 
@@ -81,6 +83,25 @@ def likely_readers(located: Located, call: Read) -> Ints:
     return np.array([numbers.setdefault(disk, len(numbers)) for disk in disks])[located.which]
 
 
+def helpers_fields(
+    volumes: Mapping[int, Volume], disk: str | None, slices: Ints, call: Read
+) -> int:
+    """The fields that further disks read, so that this one can rebuild others' shards."""
+    on_grid, fields = _place_of(call.ranges, call.grid_cells), 0
+    for number, count in slices[:, [VOLUME, COUNT]].tolist():
+        volume = volumes.get(number)
+        if volume and volume.stripe and _owner(volume, on_grid, call) not in (None, disk):
+            fields += count * (volume.stripe.data_shards - 1)
+    return fields
+
+
+def _owner(volume: Volume, on_grid: int | None, call: Read) -> str | None:
+    """The disk whose shard has the call's cells, if there is just one."""
+    if (shard := _shard(volume, on_grid)) is None or not volume.stripe:
+        return None
+    return volume.disks[min(call.shards[0], len(volume.stripe.cuts)) if call.shards else shard]
+
+
 def _shard(volume: Volume, on_grid: int | None) -> int | None:
     """The one that has that place, if the volume is a stripe of several data shards."""
     cuts = volume.stripe and volume.stripe.cuts
@@ -108,7 +129,7 @@ def share_among_copies(
     for disks, numbers in alike.items():
         fields = expand(located.slices[np.isin(located.slices[:, VOLUME], numbers)])
         usable = _usable(nodes, numbers[0], disks, tried)
-        usable = [node for node in usable if node is not nodes.straggler()] or usable
+        usable = [node for node in usable if node not in nodes.gone_round()] or usable
         takers = (fields.column + fields.position // STEPS_TOGETHER) % len(usable)
         for at, node in enumerate(usable):
             if len(own := fields[takers == at]):
@@ -137,23 +158,25 @@ def _bundles(
     """For each sound node, the stripes whose shard it has, and what else it could serve."""
     on_grid = _place_of(call.ranges, call.grid_cells)
     sealed_cost = field_cost * (SEALED_COST if call.ranges and not call.reduce else 1)
-    by_disk, straggler = nodes.by_disk, nodes.straggler()
+    by_disk, slow = nodes.by_disk, nodes.gone_round()
     filling: dict[tuple[str, ...], Bundle] = {}
     owned: defaultdict[NodeLink, Bundle] = defaultdict(Bundle)
     held: defaultdict[NodeLink, list[Bundle]] = defaultdict(list)
     for place, volume in enumerate(located.volumes):
         holders, stripe, owner = volume.disks if volume else (), volume and volume.stripe, None
         cost = located.fields[place] * (sealed_cost if stripe else field_cost)
-        if volume and stripe and (shard := _shard(volume, on_grid)) is not None:
-            shard = min(call.shards[0], len(stripe.cuts)) if call.shards else shard
-            owner = by_disk.get(holders[shard])
-        if owner and owner.up and owner is not straggler and owner not in tried:
-            bundle = owned[owner]  # Any other node would have to rebuild its bytes.
+        if volume and stripe and (disk := _owner(volume, on_grid, call)) is not None:
+            owner = by_disk.get(disk)
+            if not (owner and owner.up) or owner in slow or owner in tried:
+                owner, cost = None, cost * stripe.data_shards
+        if owner:
+            bundle = owned[owner]
         elif holders in filling and filling[holders].cost + cost <= portion:
             bundle = filling[holders]
         else:
             bundle = filling[holders] = Bundle()
-            for node in _usable(nodes, located.numbers[place], holders, tried):
+            usable = _usable(nodes, located.numbers[place], holders, tried)
+            for node in [node for node in usable if node not in slow] or usable:
                 held[node].append(bundle)
         bundle.cost += cost
         bundle.places.append(place)
