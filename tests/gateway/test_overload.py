@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import contextvars
 import random
 import selectors
 from collections import Counter, defaultdict
@@ -13,7 +12,7 @@ import pytest
 from cubelake.errors import Overloaded
 from cubelake.flow.gate import Gate
 from cubelake.flow.hedging import HedgeBudget, Hedging, first_of
-from cubelake.flow.overload import Backlog, Door
+from cubelake.flow.overload import Backlog, Door, Restraint
 from cubelake.flow.stragglers import Stragglers
 from cubelake.gateway.coordinator.admission import AWAITING_SITES, Admission, Quota
 from cubelake.gateway.reading.fetching.fanout import LOOKS_GROW, Watch
@@ -158,21 +157,23 @@ def test_slow_disks_that_a_crowd_makes_no_slower_are_no_overload(run):
     assert run(points(35, 20, answer))[350:] == [pytest.approx(0.7)] * 350
 
 
-def test_a_site_limits_the_work_that_other_sites_send_it(run):
-    entry, far, nodes = Admission(), Gate(), asyncio.Lock()
-
-    async def read(analyst):
-        async with far.reading(analyst), nodes:
-            await asyncio.sleep(1 / CAPACITY)
+@pytest.mark.parametrize("round_trip", [0.0, 0.6])
+def test_a_busy_site_is_sent_only_what_it_can_do(run, round_trip):
+    far, nodes, restraint, sent = Gate(), asyncio.Lock(), Restraint(), []
 
     async def answer(analyst):
-        async with entry.opening(analyst) as opening:
-            opening.await_other_sites()
-            await asyncio.create_task(read(analyst), context=contextvars.Context())
+        if restraint.turns_away():
+            raise Overloaded("")
+        sent.append(runtime().monotonic())
+        with restraint.calling():
+            await asyncio.sleep(round_trip)
+            async with far.reading(analyst), nodes:
+                await asyncio.sleep(1 / CAPACITY)
 
-    waits = [wait for wait in run(points(5 * CAPACITY, 30, answer))[1000:] if wait]
-    assert len(waits) > 0.95 * CAPACITY * 20
-    assert max(waits) < 1.1
+    waits = [wait for wait in run(points(5 * CAPACITY, 40, answer))[2000:] if wait]
+    assert len(waits) == sum(at >= 20 for at in sent) > 0.95 * CAPACITY * 20
+    assert max(waits) < 0.7 + round_trip
+    assert None not in run(points(CAPACITY / 2, 10, answer))
 
 
 def test_a_long_line_that_moves_quickly_is_no_overload(run):

@@ -95,6 +95,36 @@ def test_shards_that_were_checked_and_fall_short_are_not_asked_again(sound, call
     assert asked == [False, True, True, True][:calls]
 
 
+@pytest.mark.parametrize(("site_format", "calls"), [(4, 9), (5, 3)])
+def test_stripes_with_other_orders_of_disks_are_rebuilt_by_one_call_to_each(site_format, calls):
+    homes = {1: "xabcd", 2: "bxdac", 3: "cdxba"}  # The disk x is down.
+    rng, code, shards, infos, asked = np.random.default_rng(1), gathering.code_of(3, 2), {}, {}, []
+    for stripe in homes:
+        data = [rng.bytes(4096) for _ in range(3)]
+        shards[stripe] = data + list(map(bytes, code.parity(data)))
+        shape = {"data_shards": 3, "parity_shards": 2, "length": 4096}
+        infos[stripe] = msgspec.structs.replace(INFO, stripe=stripe, **shape)
+
+    async def read(source, call, ranges):
+        asked.append(call)
+        assert all(homes[n][call.index_of(n)] == source.name for n, _, _ in call.table)
+        body = [shards[n][call.index_of(n)][at : at + size] for n, at, size in call.table]
+        return Reply(b"\1" * len(body), [b"".join(body)])
+
+    peers = Peers(None, "a", None, lambda: site_format, disks=12)
+    peers.read = read
+    holders = [
+        Holders([stripe], [SourceNode(disk, "", 0) if disk != "x" else None for disk in home], [])
+        for stripe, home in homes.items()
+    ]
+    ranges = [(n, 4096 * home.index("x") + 7 * n, 100 * n, 0) for n, home in homes.items()]
+    gatherer = Gatherer(peers, msgspec.msgpack.encode(holders), bulk=False)
+    got = asyncio.run(gatherer.get(Wanted(np.array(ranges), infos)))
+    assert got == b"".join(b"".join(shards[n])[at : at + size] for n, at, size, _ in ranges)
+    assert len(asked) == calls
+    assert any(call.other_indexes for call in asked) == (site_format == 5)
+
+
 def test_a_node_rebuilds_for_only_so_many_reads_at_once_and_areas_hold_up_no_point():
     """Each rebuild here asks one shard, since the stripe has one for data and one for parity."""
     info = msgspec.structs.replace(INFO, parity_shards=1)

@@ -12,15 +12,15 @@ from contextvars import ContextVar
 
 from cubelake.errors import Overloaded
 from cubelake.flow.fair_queue import FairQueue, Turn
-from cubelake.flow.overload import Door
+from cubelake.flow.overload import Concurrency, Door
 from cubelake.runtime import runtime
 
-MOST_TURNS, FEWEST_TURNS = 32, 6  # Even the fewest are more than one analyst can have.
+MOST_TURNS = 32
 # A turn of over these seconds, and this multiple of the recent ones, is stuck and makes way.
 LONGEST_TURN, STUCK = 0.5, 10
 LONGEST_WAIT = 0.2  # in line, that an overload should cause
-QUICK, SLOWDOWN = 0.1, 1.5  # A slow turn takes more seconds, and this multiple of the usual ones.
-GUEST_COST = 0.25  # Guests mostly go first, since other sites have already worked for them.
+# Guests mostly go first, and are refused last, since other sites have already worked for them.
+GUEST_COST, GUESTS_LINE = 0.05, 24
 
 
 class Visit:
@@ -48,8 +48,8 @@ _is_inside = ContextVar("is_inside", default=False)
 
 
 class _Entrance:
-    def __init__(self, cost: float) -> None:
-        self.cost, self.door = cost, Door(LONGEST_WAIT)
+    def __init__(self, cost: float, door: Door) -> None:
+        self.cost, self.door = cost, door
         self.waiting: dict[Turn, None] = {}  # the oldest first
 
 
@@ -57,15 +57,15 @@ class Gate:
     """Requests enter the lake here, or come as guests, which another gateway has let in."""
 
     def __init__(self) -> None:
-        self._queue, self._turns = FairQueue(MOST_TURNS), float(MOST_TURNS)
-        self._working = 0  # requests, with those whose turns have lapsed
-        self._own, self._guests = _Entrance(1.0), _Entrance(GUEST_COST)
+        self._queue = FairQueue(MOST_TURNS)
+        self._work = Concurrency(MOST_TURNS)  # It counts those whose turns have lapsed too.
+        self._own = _Entrance(1.0, Door(LONGEST_WAIT))
+        self._guests = _Entrance(GUEST_COST, Door(LONGEST_WAIT, GUESTS_LINE))
         self._recent = deque([0.0], maxlen=15)  # the seconds that turns took
-        self._uncrowded = self._recent.copy()  # and those that ran beside few others
 
     @property
     def is_crowded(self) -> bool:
-        return self._working > FEWEST_TURNS
+        return self._work.is_crowded
 
     def entering(self, analyst: str) -> contextlib.AbstractAsyncContextManager[Visit]:
         return self._visiting(self._own, analyst)
@@ -79,11 +79,11 @@ class Gate:
     @contextlib.asynccontextmanager
     async def _visiting(self, entrance: _Entrance, analyst: str) -> AsyncIterator[Visit]:
         came, turn = runtime().monotonic(), await self._wait(entrance, analyst)
-        self._working += 1
+        self._work.running += 1
         began_in_a_crowd = self.is_crowded
 
         def leave() -> None:
-            self._working -= 1
+            self._work.running -= 1
             entrance.door.note_served()
             turn.end()
 
@@ -117,12 +117,6 @@ class Gate:
         raise Overloaded("the lake is too busy", retry_after=1.0)
 
     def _adapt(self, took: float, began_in_a_crowd: bool) -> None:
-        """While a crowd makes most requests slower, more at once would gain nothing."""
         self._recent.append(took)
-        if not (began_in_a_crowd or self.is_crowded):
-            self._uncrowded.append(took)
-        slow = max(QUICK, SLOWDOWN * statistics.median(self._uncrowded))
-        if took <= slow or began_in_a_crowd:
-            step = max(-1.0, 1 - took / slow)
-            self._turns = min(max(self._turns + step, FEWEST_TURNS), MOST_TURNS)
-            self._queue.resize(int(self._turns))
+        self._work.note(took, began_in_a_crowd=began_in_a_crowd)
+        self._queue.resize(int(self._work.limit))

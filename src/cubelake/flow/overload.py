@@ -5,13 +5,17 @@ journal/overload.md has the trials behind these rules.
 
 import contextlib
 import math
+import statistics
 from collections import deque
 from collections.abc import Iterable, Iterator
 
+from cubelake.errors import Overloaded
 from cubelake.runtime import runtime
 
 BURST, CALM = 1.0, 3.0  # seconds
 SHORT_LINE = 8
+FEW = 6  # requests at once, which is more than one analyst can have
+QUICK, SLOWDOWN = 0.2, 1.5  # A slow request takes more seconds, and this multiple of the usual.
 
 
 class Spell:
@@ -32,8 +36,8 @@ class Spell:
 class Door:
     """Keeps a queue so short that it is served within `patience` seconds, except in a burst."""
 
-    def __init__(self, patience: float) -> None:
-        self._patience = patience
+    def __init__(self, patience: float, short_line: int = SHORT_LINE) -> None:
+        self._patience, self._short_line = patience, short_line
         self._came, self._served = deque[float](), deque[float]()  # when, of late
         self._too_long = Spell()
 
@@ -53,7 +57,7 @@ class Door:
         return waiting - room if self._lately(self._came) > room and waiting > 2 * room else 0
 
     def _room(self) -> int:
-        return max(SHORT_LINE, self._lately(self._served))
+        return max(self._short_line, self._lately(self._served))
 
     def _note(self, times: deque[float]) -> None:
         times.append(runtime().monotonic())
@@ -64,6 +68,61 @@ class Door:
         while times and times[0] < since:
             times.popleft()
         return len(times)
+
+
+class Concurrency:
+    """How many requests should run at once: fewer only if running in a crowd makes them slower."""
+
+    def __init__(self, most: float) -> None:
+        self.running, self.limit, self._most = 0, most, most
+        self._uncrowded = deque([0.0], maxlen=15)  # the seconds of those that ran beside few
+
+    @property
+    def is_crowded(self) -> bool:
+        return self.running > FEW
+
+    def note(self, took: float, *, began_in_a_crowd: bool) -> None:
+        if not (began_in_a_crowd or self.is_crowded):
+            self._uncrowded.append(took)
+        slow = max(QUICK, SLOWDOWN * statistics.median(self._uncrowded))
+        if took <= slow or began_in_a_crowd:
+            self.limit = min(max(self.limit + max(-1.0, 1 - took / slow), FEW), self._most)
+
+
+class Restraint:
+    """Limits the calls to a site from when it refuses one, until they have kept under the limit.
+
+    A request that one site refuses has wasted the work of the others, so it is better not begun.
+    """
+
+    def __init__(self) -> None:
+        self._calls, self._until = Concurrency(math.inf), -math.inf
+
+    def is_in_force(self) -> bool:
+        return runtime().monotonic() < self._until
+
+    def is_idle(self) -> bool:
+        return not self._calls.running
+
+    def turns_away(self) -> bool:
+        if is_full := self.is_in_force() and self._calls.running + 1 > self._calls.limit:
+            self._until = runtime().monotonic() + CALM
+        return is_full
+
+    @contextlib.contextmanager
+    def calling(self) -> Iterator[None]:
+        calls, clock = self._calls, runtime().monotonic
+        calls.running += 1
+        began, began_in_a_crowd = clock(), calls.is_crowded
+        try:
+            yield
+        except Overloaded:
+            calls.limit, self._until = FEW, clock() + CALM
+            raise
+        else:
+            calls.note(clock() - began, began_in_a_crowd=began_in_a_crowd)
+        finally:
+            calls.running -= 1
 
 
 class Backlog:

@@ -18,7 +18,7 @@ from cubelake.errors import Overloaded
 from cubelake.flow.effort import Size
 from cubelake.flow.fair_queue import FairQueue, Turn
 from cubelake.flow.gate import LONGEST_TURN, MOST_TURNS, Gate, Visit
-from cubelake.flow.overload import Door, Spell
+from cubelake.flow.overload import Door, Restraint, Spell
 from cubelake.flow.turnstile import Turnstile
 from cubelake.gateway.coordinator.window import LinkWindow
 from cubelake.gateway.reading.calls import Guess
@@ -181,6 +181,10 @@ class Admission:
     read_ahead: Quota = field(default_factory=lambda: Quota(READ_AHEAD, READ_AHEAD_EACH))
     # By site.
     windows: dict[str, LinkWindow] = field(default_factory=lambda: defaultdict(LinkWindow))
+    # By site and kind of request, since a site may refuse only large answers.
+    restraints: dict[tuple[str, Size, bool], Restraint] = field(
+        default_factory=lambda: defaultdict(Restraint)
+    )
     guesses: LRUCache[int, Guess] = field(default_factory=lambda: LRUCache(GUESSED, Guess.size))
     large_bodies: FairQueue = field(default_factory=lambda: FairQueue(LARGE_BODIES, 1))
     _requests: FairQueue = field(default_factory=lambda: FairQueue(WAITING, OPENING_EACH))
@@ -216,6 +220,14 @@ class Admission:
                 self._waits.note()
         elif self._waits.lasts() and any(places.present for places in self.places.values()):
             raise Overloaded("the lake is too busy for anything but points", retry_after=5.0)
+
+    def is_too_busy(self, site: str, size: Size, *, may_be_large: bool) -> bool:
+        """While another site has no room for points, it is sent one other request at a time."""
+        own, points = (
+            self.restraints[site, size, may_be_large],
+            self.restraints[site, "small", False],
+        )
+        return own.turns_away() or (may_be_large and points.is_in_force() and not own.is_idle())
 
     def _own_turn(self, subject: str) -> Turn:
         if self._requests.present >= WAITING or self._requests.present_of(subject) >= WAITING_EACH:

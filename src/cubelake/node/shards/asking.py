@@ -47,6 +47,11 @@ class _Call:
     size: int = 0
     task: asyncio.Task[None] | None = None
 
+    def fail(self, error: Exception) -> None:
+        for wish in self.wishes:
+            if not wish.got.done():
+                wish.got.set_exception(error)
+
     def end_if_unwanted(self, _: object) -> None:
         if self.task and all(wish.got.done() for wish in self.wishes):
             self.task.cancel()
@@ -107,15 +112,15 @@ class Asking:
         try:
             data, sound = await self._read(source, call.wishes, manner)
         except Exception as error:
-            for wish in call.wishes:
-                if not wish.got.done():
-                    wish.got.set_exception(error)
-            call.wishes = []  # or the error would hold them, and they the error
-            return
-        for _, ranges, size, got in call.wishes:
-            if not got.done():
-                got.set_result(Got(data[:size], sound[: len(ranges)]))
-            data, sound = data[size:], sound[len(ranges) :]
+            call.fail(error)
+        else:
+            for _, ranges, size, got in call.wishes:
+                if not got.done():
+                    got.set_result(Got(data[:size], sound[: len(ranges)]))
+                data, sound = data[size:], sound[len(ranges) :]
+        finally:
+            while call.wishes:  # None is left waiting, nor held in a cycle by its error.
+                call.wishes.pop().got.cancel()
 
     async def _read(
         self, source: SourceNode, wishes: list[_Wish], manner: Manner

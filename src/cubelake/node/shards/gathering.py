@@ -251,8 +251,10 @@ class StripeGroup:
         return answers
 
     def _delay(self, ranges: Ints) -> float:
-        if self._haste:
-            return PATIENT_DELAY
+        if self._haste:  # A merge's call may wait behind its others to the same disk.
+            return PATIENT_DELAY + (
+                0 if self._verify else int(ranges[:, LENGTH].sum()) / LEAST_RATE
+            )
         return hedge_delay(self._peers.expect(ranges, self._asking.groups), longest_wait())
 
     def _slow(self) -> list[int]:
