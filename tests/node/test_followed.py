@@ -32,11 +32,12 @@ GIB = 1 << 30
 
 
 class HardDisk(DiskQueue):
-    seconds_a_read, turns = 1 / 150, 0
+    seconds_a_read, reads = 1 / 150, 0
 
     def enter(self, *arguments):
-        self.turns += 1
-        return super().enter(*arguments)
+        turn = super().enter(*arguments)
+        self.reads += turn.reads
+        return turn
 
 
 @pytest.fixture(autouse=True)
@@ -91,8 +92,19 @@ def test_fields_of_every_packing_are_cut_from_memory_without_a_turn_at_the_disk(
     bench.append(varied_fields(np.random.default_rng(1), 30))
     bench.ask(CUTS, count=30)
     os.ftruncate(bench.disk.volume(VOLUME).fd, 0)
-    queue.turns = 0
-    assert (bench.from_memory(count=30), queue.turns) == (30, 0)
+    queue.reads = 0
+    assert (bench.from_memory(count=30), queue.reads) == (30, 0)
+
+
+def test_beside_a_field_on_the_disk_those_in_memory_are_not_counted_as_its_reads(tmp_path, queue):
+    kernel.read_in_turns(take_turn, True)
+    bench = Followed(tmp_path, memory=room_for(8))
+    bench.append(FIELDS)
+    bench.ask(CUTS, first=1, count=7)
+    os.posix_fadvise(bench.disk.volume(VOLUME).fd, 0, 0, os.POSIX_FADV_DONTNEED)
+    queue.reads = 0
+    assert bench.from_memory(count=8) == 7
+    assert queue.reads <= 2 * SEEKS_A_CUT
 
 
 def test_new_steps_enter_as_they_are_appended_but_only_of_followed_series(bench):

@@ -29,6 +29,15 @@ bool is_in_memory(int fd) {
 #endif
 }
 
+bool is_kept_field(int fd) {
+#ifdef F_GET_SEALS
+    int seals = fcntl(fd, F_GET_SEALS);
+    return seals > 0 && seals & F_SEAL_WRITE;
+#else
+    return false;
+#endif
+}
+
 Cached ask_cache(int fd, uint64_t offset) {
 #if defined(__linux__) && (defined(__x86_64__) || defined(__aarch64__))
     const long cachestat = 451;
@@ -45,9 +54,7 @@ static ssize_t read_without_waiting(int fd, uint64_t offset, size_t length, void
 #ifdef RWF_NOWAIT
     ssize_t got = preadv2(fd, &(struct iovec){to, length}, 1, offset, RWF_NOWAIT);
     if (got >= 0 || errno != EOPNOTSUPP) return got;
-    /* Only a field that the node keeps in memory is closed to writes. It needs no disk's turn. */
-    int seals = fcntl(fd, F_GET_SEALS);
-    if (seals > 0 && seals & F_SEAL_WRITE) return pread(fd, to, length, offset);
+    if (is_kept_field(fd)) return pread(fd, to, length, offset);
 #endif
     return errno = EOPNOTSUPP, -1;
 }

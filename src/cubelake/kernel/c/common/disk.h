@@ -32,6 +32,9 @@ INLINE void end_turn(void *turn) {
 
 bool is_in_memory(int fd);
 
+/* Whether it is one that the node keeps in memory, closed to writes. It needs no disk's turn. */
+bool is_kept_field(int fd);
+
 /* Of one byte. Linux 6.5 and later can tell without starting a read. */
 typedef enum { NOT_CACHED, CACHED, CANNOT_TELL } Cached;
 Cached ask_cache(int fd, uint64_t offset);

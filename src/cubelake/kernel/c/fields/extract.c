@@ -137,6 +137,7 @@ static bool list_round(Cut *cut, const Batch *batch, size_t i, unsigned round, G
     const Layout *layout = &reader->layout;
     const StoredField field = field_at(batch, i);
     const FileRange head = head_of(&field);
+    if (!field.offset && is_kept_field(field.fd)) return false;
     if (!round) return head.length > 0 && push(reads, &head, sizeof head);
     if (open_field(reader, batch, i) != STATUS_OK) return false;
     const bool has_bitmap = layout->header.bitmap_offset, of_pieces = round % 2 == 0;
