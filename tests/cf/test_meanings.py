@@ -98,6 +98,12 @@ def test_a_reference_time_that_cftime_reads_in_part_is_refused(reference, tmp_pa
         list(Reader({}).fields(counted_from(reference, tmp_path / "a.nc")))
 
 
+def test_resampled_means_are_not_taken_for_those_of_their_old_frequency():
+    months = cmip(periods=6, freq="MS", frequency="mon")[["tas"]]
+    with pytest.raises(BadRequest, match="--set timespan="):
+        list(Reader({}).fields(months.resample(time="QE").mean(keep_attrs=True)))
+
+
 def test_a_valid_range_may_not_mask_a_whole_variable(tmp_path):
     restated(cmip(), valid_range=np.float32([-90, 60])).to_netcdf(tmp_path / "a.nc")
     with pytest.raises(BadRequest, match="every value of tas lies outside its `valid_range`"):

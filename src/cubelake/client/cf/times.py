@@ -148,7 +148,7 @@ def _periods(
     frequency = str(source.attributes.get("frequency"))
     usual = _around(stamps, _FREQUENCIES[frequency]) if frequency in _FREQUENCIES else None
     if stated is None:
-        if usual is None or (usual[0] == stamps).any():  # It could be the start or the end.
+        if usual is None or not _are_amid(stamps, *usual):
             raise BadRequest(f"{name} is a statistic over time, with no bounds. {_GIVE_A_LENGTH}")
         return usual
     starts, ends = stated
@@ -157,6 +157,11 @@ def _periods(
     if usual and (2 * (ends - starts) < usual[1] - usual[0]).all():
         raise BadRequest(f"the bounds of {time} are too short for {frequency!r}. {_GIVE_A_LENGTH}")
     return starts, ends
+
+
+def _are_amid(stamps: Ints, starts: Ints, ends: Ints) -> bool:
+    """As CMIP dates its periods. Other times may have been resampled, which keeps `frequency`."""
+    return bool((4 * np.abs(stamps - (starts + ends) // 2) <= ends - starts).all())
 
 
 def _around(stamps: Ints, timespan: str) -> tuple[Ints, Ints]:
