@@ -90,7 +90,7 @@ class FieldReader:
         view = self._catalog.view
         if volume not in view.volumes or not len(kept := view.contents(volume)[0]):
             return 0
-        size = view.volumes[volume].bytes // view.volumes[volume].fields
+        size = view.mean_field_bytes(volume)
         fanout = self.fanout(Read("digests", b"", verify=True), 1e-4 + 1e-8 * size, bulk=True)
         lost, fields, step = 0, int(kept[:, COUNT].sum()), max(1, CHECKED_BYTES // size)
         for start in range(0, fields, step):
