@@ -174,3 +174,11 @@ def test_a_node_whose_heartbeat_is_late_holds_up_neither_an_entry_nor_a_permit(m
     asked.clear()
     asyncio.run(permit([*log_replicas._nodes.all.values()], 1, HedgeBudget()))
     assert asked == ["b1"]
+
+
+def test_a_holder_that_is_drained_is_replaced_though_nothing_else_changes():
+    log_replicas, state = site_of(SEVEN, holders="a1 b1 c1 d1 e1")
+    site = SiteConfig(gateways=[], nodes=[])
+    assert log_replicas.wanted_holders(site) == ["a1", "b1", "c1", "d1", "e1"]
+    state.tables.draining.add("a1")
+    assert log_replicas.wanted_holders(site) == ["b1", "c1", "d1", "e1", "f1"]

@@ -86,7 +86,7 @@ class LogReplicas:
             return (node.up or may_return) and node.name not in view.draining
 
         down = [(node, is_fit(node)) for node in self._nodes.down()]
-        grounds = site, view.log_holders, view.draining, self._nodes.up(), down
+        grounds = site, view.log_holders, frozenset(view.draining), self._nodes.up(), down
         if grounds != self._wanted[0]:  # Choosing among 1,000 disks takes 5 ms.
             nodes = list(self._nodes.all.values())
             self._wanted = grounds, choose_holders(site, nodes, view.log_holders, is_fit)
