@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from cubelake import grib, kernel
 from cubelake.catalog.log.replica import Replica
@@ -425,7 +426,7 @@ class Upload:
             await node.writes.call(call, body, _time_limit(size), bundling=bundling)
         except StorageFull as error:
             if node.vitals:
-                node.vitals.free = 0
+                node.vitals = replace(node.vitals, free=0)
             self._volumes.choose_nodes(size)  # Raises if the whole site is full.
             node.shun()
             raise Unavailable(f"{node.name} is full; send the step again") from error
