@@ -4,6 +4,7 @@ Every answer is checked. A release whose nodes have one disk each gets a node fo
 """
 
 import contextlib
+import itertools
 import os
 import shutil
 import subprocess
@@ -129,29 +130,26 @@ def lose_a_disk(cluster: LocalCluster, points: float) -> None:
             {n: c["shard_read_bytes"] + 2 * c["repaired_bytes"] for n, c in counts.items()}
         )
 
-    def rebuilt(disks: list[Any]) -> int:
-        left = (disk for disk in disks if disk["name"] != victim["name"])
-        return sum(disk["counters"].get("repaired_bytes", 0) for disk in left)
-
     def lose() -> tuple[float, float]:
-        """Returns when the rebuild began, and when nothing was missing."""
+        """Returns when the first bytes were rebuilt, and when nothing was missing."""
         time.sleep(10)
         if victim["name"] in cluster.names():
             cluster.kill(victim["name"])
         shutil.rmtree(cluster.data(victim["name"]))
-        while rebuilt(lake.status()["nodes"]) <= rebuilt(up):
+        while not any(any(folder.glob("v1/drafts/*")) for folder in folders):
             time.sleep(0.05)
-        began = time.monotonic() - configs.Settings().heartbeat  # which brought that news
+        began = time.monotonic()
         while lake.status()["missing_copies"]:
             time.sleep(0.05)
         return began, time.monotonic()
 
     folders, asked = [cluster.data(disk["name"]) for disk in others], {}
+    places = itertools.cycle([analyst.place() for _ in range(200)])
     with page_cache.kept_cold(folders), ThreadPoolExecutor(32) as threads:
         loss, due = threads.submit(lose), time.monotonic()
         while not loss.done():
             time.sleep(max(0, (due := due + 1 / points) - time.monotonic()))
-            asked[due] = threads.submit(analyst.ask, analyst.place())
+            asked[due] = threads.submit(analyst.ask, next(places))
     began, ended = loss.result()
     time.sleep(2)  # for the last heartbeats
     work = moved(lake.status()["nodes"]) - moved(up)
