@@ -24,7 +24,8 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [What a read costs the nodes](cutting.md) | Steps are decoded side by side with AVX2 too, warm points need no thread, and each shard's node cuts its own cells |
 | [Wire tiles](wire-tiles.md) | Values travel as packed integers with their scaling |
 | [Volumes](volumes.md) | A field's address is a volume, a column and a position, and is written once |
-| [Placement](placement.md) | A series keeps a set of three nodes, which moves a node at a time. **Partly replaced:** on hard disks, [each stripe starts at another disk](sharing-disks.md) |
+| [Placement](placement.md) | A series keeps a set of three nodes, which moves a node at a time. **Partly replaced:** stripes follow [a ring of machines](shard-placement.md) |
+| [Shard placement](shard-placement.md) | A series lies on few machines but many disks, and the whole site rebuilds a lost disk. Five rules are compared on 720 disks |
 | [Layouts](layouts.md) | A volume says where to read, what is lacking and how to repair, and upkeep decides in pure functions |
 | [A gateway's parts](gateway-parts.md) | Each part is handed what it uses, and each word has one meaning |
 | [Disk identity](disk-identity.md) | Data is placed on labelled disks, and a disk without a label is judged by its contents |

@@ -47,7 +47,7 @@ class RightOfWay:
                     await self._free.wait()
 
     async def pace_repair(self, size: int) -> None:
-        """Spaces out repair's transfers, since a reader would else always find one under way."""
+        """Spaces out repair's transfers, which would else keep all of a site's disks busy."""
         if not (seek := seek_seconds()) or runtime().monotonic() > self._used_at + IN_USE_FOR:
             return
         seconds = seek * (2 + size / BYTES_A_READ)  # Their checksums take a seek of their own.
