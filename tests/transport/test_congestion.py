@@ -1,7 +1,9 @@
+import asyncio
 import contextlib
 import socket
 
 import pytest
+import uvloop
 
 from cubelake.transport.congestion import LongLink, TcpState, stop_pacing
 
@@ -88,3 +90,16 @@ def test_bulk_within_a_site_leaves_only_bbr(sender, in_use, asked):
     sender.getsockopt = lambda *_: in_use.ljust(16, b"\0")
     stop_pacing(sender)
     assert sender.granted == asked
+
+
+def test_a_connection_that_the_event_loop_has_closed_has_no_state():
+    async def main(listener):
+        loop = asyncio.get_running_loop()
+        transport, _ = await loop.create_connection(asyncio.Protocol, *listener.getsockname())
+        link = LongLink(transport.get_extra_info("socket"))
+        transport.abort()
+        await asyncio.sleep(0.01)
+        return link.state()
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        assert uvloop.run(main(listener)) is None

@@ -6,10 +6,12 @@ import pytest
 import uvloop
 
 from cubelake.local.ports import reserve_port
+from cubelake.protocol.messages import MessageKind
 from cubelake.transport import Call, Credentials, LongLink, Peer, Reply, Server, filler
 from cubelake.transport.congestion import TcpState
 from cubelake.transport.connection import TRAILER_DELAY
 from cubelake.transport.filler import ALLOWANCE, LEAST_WINDOW, Filler
+from cubelake.transport.peer import Asking
 
 TRIP, PACKET, WANTED = 0.06, 1448, 2 << 20
 
@@ -125,11 +127,11 @@ class Fetch(Call[int]):
 
 
 @pytest.mark.parametrize(
-    ("distant", "windows", "wanted"),
-    [(True, [], [LEAST_WINDOW]), (True, [WANTED], [WANTED]), (False, [WANTED], [])],
+    ("distant", "window", "wanted"),
+    [(True, 0, [LEAST_WINDOW]), (True, WANTED, [WANTED]), (False, WANTED, [])],
 )
 def test_filler_crosses_only_a_long_link_and_neither_it_nor_a_trailer_is_a_reply(
-    monkeypatch, distant, windows, wanted
+    monkeypatch, distant, window, wanted
 ):
     monkeypatch.setattr("cubelake.transport.congestion.LOOPBACK", "none")
     monkeypatch.setattr(LongLink, "_control_by", lambda *_: True)
@@ -146,7 +148,7 @@ def test_filler_crosses_only_a_long_link_and_neither_it_nor_a_trailer_is_a_reply
     async def scenario():
         with contextlib.closing(Server("a", credentials, {Fetch: fetch})) as server:
             await server.start("127.0.0.1", port := reserve_port(), distant=distant)
-            peer = Peer("a", "127.0.0.1", port, credentials, distant=True, windows=windows)
+            peer = Peer("a", "127.0.0.1", port, credentials, distant=True, window=window)
             for _ in range(3):
                 reply = await peer.call(Fetch())
                 assert (reply.value, reply.body) == (7, body)
@@ -154,3 +156,29 @@ def test_filler_crosses_only_a_long_link_and_neither_it_nor_a_trailer_is_a_reply
 
     monkeypatch.setattr(filler.Widened, "need", need_once)
     uvloop.run(scenario())
+
+
+def test_trailers_follow_a_large_reply_until_it_has_arrived(monkeypatch):
+    monkeypatch.setattr("cubelake.transport.congestion.LOOPBACK", "none")
+    monkeypatch.setattr(LongLink, "is_idle", lambda _: False)
+    credentials, on_message = Credentials(b"secret"), Asking.on_message
+
+    async def fetch(call, _):
+        return Reply(7, [bytes(100_000)])
+
+    async def scenario():
+        trailers = asyncio.Semaphore(0)
+
+        def count(connection, kind, *message):
+            if kind == MessageKind.TRAILER:
+                trailers.release()
+            on_message(connection, kind, *message)
+
+        monkeypatch.setattr(Asking, "on_message", count)
+        with contextlib.closing(Server("a", credentials, {Fetch: fetch})) as server:
+            await server.start("127.0.0.1", port := reserve_port(), distant=True)
+            await Peer("a", "127.0.0.1", port, credentials, distant=True).call(Fetch())
+            async with asyncio.timeout(30):
+                return [await trailers.acquire() for _ in range(3)]
+
+    assert all(uvloop.run(scenario()))

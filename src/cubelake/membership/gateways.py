@@ -21,9 +21,8 @@ from cubelake.transport.slices import SharedSlices
 PARTNERS = 2
 # One lost packet stalls a connection for a round trip, so a long link gets several.
 DISTANT_LINES = 8
-# The TCP windows of those for batches. A call takes the first idle one, so four carry a small
-# basin. Use widens each to the 4 MB that Linux allows, and a full basin then crosses in one flight.
-FIRST_BATCH_WINDOWS, BULK_WINDOWS = [2 << 20] * 4 + [1 << 20] * 4, [1 << 20] * 12
+BULK_LINES = 12  # With four for the first batches, they carry a full basin in one flight.
+BATCH_WINDOW = 2 << 20  # of TCP, on each. Use widens it to the 4 MB that Linux allows.
 
 
 class Overdue(msgspec.Struct):
@@ -93,10 +92,9 @@ class GatewayLink(Link):
         )
         if distant:
             self.small = peer(lines=DISTANT_LINES, distant=True, spread=True)
-            self.first_batches, self.bulk = (
-                peer(lines=len(windows), distant=True, windows=windows, slices=shared)
-                for windows, shared in [(FIRST_BATCH_WINDOWS, None), (BULK_WINDOWS, bulk_slices)]
-            )
+            wide = functools.partial(peer, distant=True, window=BATCH_WINDOW)
+            self.first_batches = wide(lines=DISTANT_LINES)
+            self.bulk = wide(lines=BULK_LINES, slices=bulk_slices)
         else:
             self.small = peer()
             self.first_batches = self.bulk = peer()

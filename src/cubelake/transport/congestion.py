@@ -87,7 +87,7 @@ class LongLink:
         try:
             info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO.size)
             buffer = self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF)
-        except (OSError, AttributeError):
+        except (OSError, AttributeError, ValueError):
             return None
         info = info.ljust(TCP_INFO.size, b"\xff")  # Before Linux 5.4 it lacks the peer's window.
         size, trip, congestion, again, packets, least_trip, offered = TCP_INFO.unpack(info)

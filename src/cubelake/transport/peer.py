@@ -120,8 +120,7 @@ class Asking(Connection):
 class Line:
     """A connection that is made when needed, and made again when lost."""
 
-    def __init__(self, window: int) -> None:
-        self.window = window
+    def __init__(self) -> None:
         self.connection: Asking | None = None
         self.dialling: asyncio.Task[Asking | None] | None = None
         self.calls = 0
@@ -202,8 +201,8 @@ class Member(Callee):
 class Peer(Callee):
     """A process, and the connections to it. Each call takes the least busy of `lines`.
 
-    `distant`: it is across a long link, where each line's TCP window is kept open, that of the
-    first ones to at least `windows` bytes. With `spread`, short replies come over several lines.
+    `distant`: it is across a long link, where each line's TCP window is kept open, to at least
+    `window` bytes. With `spread`, short replies come over several lines.
     """
 
     def __init__(
@@ -217,14 +216,15 @@ class Peer(Callee):
         certified_as: str | None = None,
         distant: bool = False,
         spread: bool = False,
-        windows: Sequence[int] = (),
+        window: int = 0,
         slices: SharedSlices | None = None,
     ) -> None:
         self.host, self.port = host, port
         self._credentials = credentials
         self._certified_as = certified_as or host
         self._distant, self._spread, self._slices = distant, spread, slices
-        self._lines = [Line(windows[at] if at < len(windows) else 0) for at in range(lines)]
+        self._lines = [Line() for _ in range(lines)]
+        self._window = window
         self._destination = Destination(name, host, port, credentials, self._certified_as, distant)
         self.carriers = Carriers(self._destination)
         self._replaced: set[Asking] = set()  # worn connections that still have calls
@@ -394,7 +394,7 @@ class Peer(Callee):
         if self._distant:
             name = runtime().random.randbytes(NAME_BYTES)
             connection.name = name if self._spread and connection.leaves_machine else b""
-            connection.send(MessageKind.FILLER, line.window, name)
+            connection.send(MessageKind.FILLER, self._window, name)
         if line.connection and line.connection.transport:
             self._replaced.add(line.connection)
             self._close_replaced()

@@ -19,12 +19,13 @@ from cubelake.transport.bulk_server import Sorter
 from cubelake.transport.bundles import Bundle, HeldReplies, decode_bundle, is_bundled
 from cubelake.transport.call import Credentials
 from cubelake.transport.congestion import BURST_BYTES, LongLink
-from cubelake.transport.connection import Connection
+from cubelake.transport.connection import NO_CALL, TRAILER_DELAY, Connection
 from cubelake.transport.encrypted import behind
 from cubelake.transport.filler import Filler
 from cubelake.transport.spreading import NAME_BYTES, PARTS, spread
 
 Handlers = dict[type, Handler]  # by the type of call
+LATER_TRAILERS = 3  # after a large reply, while it has not all arrived
 CUT_OFF = "cut off"  # the message with which a handler is cancelled when its connection is lost
 
 
@@ -173,6 +174,19 @@ class Answering(Connection):
             self.send_burst(kind, call_id, value, reply.buffers, size)
             if self._long_link:
                 self.trail()
+                if size >= BURST_BYTES.start:
+                    self._trail_again(LATER_TRAILERS)
+
+    def _trail_again(self, times: int, is_due: bool = False) -> None:
+        """A packet that is sent again may be lost again. Only a later one shows that at once."""
+        link = self._long_link
+        if not (link and self.transport and (state := link.state())) or (is_due and link.is_idle()):
+            return
+        if is_due:
+            self.send(MessageKind.TRAILER, NO_CALL, b"")
+        if times:
+            delay = state.least_round_trip + 2 * TRAILER_DELAY
+            self.loop.call_later(delay, self._trail_again, times - 1, True)
 
     def send_burst(
         self, kind: MessageKind, call_id: int, head: bytes, body: Sequence[Buffer], size: int
