@@ -39,8 +39,9 @@ class Trial:
         self._analysts = [lake.with_token(issued["token"]) for issued in tokens]
 
     def run(self) -> str:
-        start, sent, oracle = time.time(), [], self._oracle
+        sent, oracle = [], self._oracle
         with Meter(self._cluster) as meter, ThreadPoolExecutor(128) as threads:
+            start = time.time()
             for n, (place, lake) in enumerate(zip(self._places, itertools.cycle(self._analysts))):
                 sleep_until(due := start + n / self._rate)
                 dates = oracle.draw_dates(n, 0)

@@ -18,7 +18,7 @@ from tests.gateway.placement.paper_site import A_POINT, PaperSite
 DATA, STRIPES, STEPS = 4, 10, 1000
 
 
-async def send_points(count, *, down):
+async def send_points(count, down=(), slow=()):
     """All lie in the first shard, and none is answered. Returns each one's calls and patience."""
     site = PaperSite(6)
     stripe = Stripe(DATA, 0, (), tuple(WHOLE_GRID * n // DATA for n in range(1, DATA)), 1)
@@ -27,7 +27,9 @@ async def send_points(count, *, down):
         site.state.put_volume(number, volume)
     for node in site.nodes.all.values():
         node.reads = SimpleNamespace(begin=lambda *_: asyncio.Future())
-    site.nodes.by_disk["n0"].up = not down
+    for node in site.nodes.holding(down):
+        node.up = False
+    site.nodes.gone_round = lambda: site.nodes.holding(slow)
     call = Read("values", b"", np.array([0, 1]).tobytes(), grid_cells=1000)
     fanout = Fanout(
         site, site.nodes, Locator(site, site.nodes, None), None, Backlog(), call, A_POINT
@@ -41,13 +43,19 @@ async def send_points(count, *, down):
 
 
 def test_a_rebuild_is_given_the_time_of_a_read_of_each_data_shard():
-    ([plain],), usual_patience = asyncio.run(send_points(1, down=False))
-    ([rebuild],), patience = asyncio.run(send_points(1, down=True))
+    ([plain],), usual_patience = asyncio.run(send_points(1))
+    ([rebuild],), patience = asyncio.run(send_points(1, down=["n0"]))
     assert round(rebuild.cost / plain.cost) == DATA
     assert patience > 3 * usual_patience
 
 
+def test_a_slow_disk_is_gone_round_only_if_the_others_can_rebuild_its_shard():
+    for down, is_asked in (["n1"], False), (["n1", "n2"], True):
+        ([sent],), _ = asyncio.run(send_points(1, down, slow=["n0"]))
+        assert (sent.node.name == "n0") == is_asked
+
+
 def test_one_disk_rebuilds_all_of_a_point_and_the_disks_take_turns():
-    sent, _ = asyncio.run(send_points(20, down=True))
+    sent, _ = asyncio.run(send_points(20, down=["n0"]))
     calls = Counter(one.node.name for one in itertools.chain(*sent))
     assert calls == {f"n{number}": 4 for number in range(1, 6)}

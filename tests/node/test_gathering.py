@@ -64,7 +64,7 @@ def test_a_call_allows_for_a_busy_hard_disk_that_reads_through_its_gaps(monkeypa
     class Peer:
         peer = SimpleNamespace(received=0)
 
-        async def call(self, call, timeout, large_reply):
+        async def call(self, call, timeout, large_reply, bundling):
             return Reply(timeout)
 
     peers, starts = Peers(None, "own", None), np.arange(4096) << 16

@@ -41,7 +41,7 @@ from cubelake.node.shards.shared import SharedWork
 from cubelake.protocol.formats import OLDEST_FORMAT
 from cubelake.runtime import runtime
 from cubelake.sealed.read.fetching import FAILURES
-from cubelake.transport import Callee, Reply
+from cubelake.transport import Bundling, Callee, Reply
 
 CALL_COST, RANGE_COST, BYTE_COST = 5e-3, 1e-4, 1e-8  # seconds, which a Pace corrects
 PATIENT_DELAY = 2.0  # before a call that can wait is made of another node too
@@ -112,11 +112,15 @@ class Peers:
         is_large = size >= BULK_BYTES
         timeout = CALL_WAIT + RANGE_WAIT * len(ranges) + _passed_over(ranges, size) / LEAST_RATE
         peer, began, reply = self.to(source, bulk=call.bulk), runtime().monotonic(), None
+        limit = hedge_delay(expected, longest_wait())
+        bundling = Bundling(call.analyst, limit / 4) if source.node and not call.bulk else None
         try:
             with closing_on_failure(peer):
-                reply = await peer.call(call, timeout=timeout, large_reply=is_large)
+                reply = await peer.call(
+                    call, timeout=timeout, large_reply=is_large, bundling=bundling
+                )
         finally:
-            now, limit = runtime().monotonic(), hedge_delay(expected, longest_wait())
+            now = runtime().monotonic() - (reply.held if reply else 0)
             if not call.haste:
                 self.stragglers.note(_names(source), began, now, limit, finished=bool(reply))
                 if reply:
@@ -181,9 +185,10 @@ class StripeGroup:
             if self._is_own(index) and self._bulk and not (is_slow or self._haste):
                 return False  # Whoever asked this node can judge that better.
             waited, others_took = runtime().monotonic() - began, self._last_got - began
-            return self._getting <= self._code.spare and waited > 2 * others_took
+            return can_rebuild and self._getting <= self._code.spare and waited > 2 * others_took
 
-        is_slow = index in self._slow() or self._misses[index] >= LATE_CALLS
+        can_rebuild = self._holders.sources.count(None) < self._code.spare
+        is_slow = can_rebuild and (index in self._slow() or self._misses[index] >= LATE_CALLS)
         ways = [from_others, directly] if is_slow else [directly, from_others]
         hedging = Hedging(self._delay(ranges), growth=2, is_useful=lags_behind)
         began = runtime().monotonic()

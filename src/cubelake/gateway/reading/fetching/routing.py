@@ -167,7 +167,8 @@ def _bundles(
         cost = located.fields[place] * (sealed_cost if stripe else field_cost)
         if volume and stripe and (disk := _owner(volume, on_grid, call)) is not None:
             owner = by_disk.get(disk)
-            if not (owner and owner.up) or owner in slow or owner in tried:
+            is_slow = owner in slow and len(nodes.answering(holders)) > stripe.data_shards
+            if not (owner and owner.up) or is_slow or owner in tried:
                 owner, cost = None, cost * stripe.data_shards
         if owner:
             bundle = owned[owner]
