@@ -163,3 +163,11 @@ def test_a_short_volume_leaves_each_variable_in_one_sheet(tmp_path):
     olds = stripes_of(tmp_path, fields, [32, 13], columns=2)
     stretches = Head.decode(Merge(tmp_path, olds, whole(olds)).head).stretches
     assert len(set(stretches[["column", "sheet"]].tolist())) == 2
+
+
+def test_a_window_takes_one_read_of_each_old_stripe(tmp_path, monkeypatch):
+    monkeypatch.setattr(blocks, "FEWEST_CELLS", 1024)  # Block sums then lie between the values.
+    fields, _ = series_on("nested", 128, np.random.default_rng(7))
+    olds = stripes_of(tmp_path, fields, [32, 32], columns=2)
+    merge = Merge(tmp_path, olds, whole(olds))
+    assert next(merge._merged.read(0, merge.length))[:, 0].tolist() == list(olds)
