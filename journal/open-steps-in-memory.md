@@ -31,8 +31,29 @@ If a checksum fails in memory, the field is dropped and the call is cut from the
 
 A `memfd` refuses `RWF_NOWAIT`, so at first every cut from memory still queued for the disk: 62 turns in the test that now demands none.
 
+## Measured
+
+`benchmarks/open_steps/seeks.py` counts the turns at three nodes' disks, and checks every value. 20 runs are asked for by Zipf's law, with 60 requests between steps, and a scan of the unread variable every eight.
+Fields of 98 kB are cut, loaded and charged as if they had 100 MB. No hard disk was timed: a disk's share is seeks ÷ 150 plus bytes ÷ 200 MB/s, at 50,000 requests an hour, without ingest or scrubbing.
+Each cell has the seeks a request and the busiest disk's share, in the last third of the steps. The first row is three seeds, and the others one run each.
+
+| | 238e1e2e | With 32 GiB a node |
+| --- | --- | --- |
+| The page cache emptied before each request | 22.2 to 22.6; 92 to 98% | 2.4 to 3.1; 18 to 26% |
+| The same, in the first third, while nodes learn | 5.1 to 5.2; 22 to 25% | 3.6 to 3.8; 17 to 19% |
+| `--memory 8`, which holds half of one copy | | 4.4; 32% |
+| `--requests 400`, where the full site has 1,800 | 22.8; 98% | 0.0; 0% |
+| `--warm --nside 512 --runs 3 --steps 12 --requests 100` | 2.7; 13% | 0.0; 0% |
+| `--warm` | **2.0; 7%** | 1.1; 14% |
+
+- **The last row is a loss.** A field of 24 pages is soon all in the page cache, while its whole read is charged as 100 MB. True fields would behave so only if everyone asked for the same few places. Counting only the cuts that miss the page cache would mend that.
+- An emptied page cache is the old rule's worst case, since it reads whole fields and loses them. Small neighbours share reads, so a field costs 1.1 seeks here and not two or three.
+- The first build gave 7.6 to 10.5 seeks, and fewer with less memory. That was [a bug](bugs/1130-fields-in-memory-counted-as-seeks.md). The row of 400 requests is from before its fix.
+- The simulator's usual run serves nothing from memory. With the thresholds taken out, seeds 11301 to 11303 cut 10,625 of 17,211 fields from it under 25 faults, and kept every promise.
+
 ## Left open
 
 - A node knows columns and not series, so each new volume is learnt anew: 38 requests and one whole read for a copy's first steps.
+- The copy into memory comes before a step's acknowledgement. It was not timed.
 - Downloads of whole fields do not use it.
 - The files count as shared memory, not in the process's resident size. A control group does count them.
