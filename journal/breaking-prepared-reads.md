@@ -18,20 +18,20 @@ A tester who wrote none of these tried them on real processes, on one busy machi
 | Check | Commit | Size | Wrong |
 | --- | --- | --- | --- |
 | Stories at two sites | f58c66b9, 97bc8683 | 28,996 answers, 207 revocations | 0 |
-| Stories at three sites, of which one is slow, cut off or just healed | f58c66b9, 05457817 | 4,944 answers, 330 of them whole without a site; 32 revocations | 0 |
-| Shapes | 05457817 | 5,220 pairs of answers or refusals | 0 |
-| Races | 6035e298 | 6,123 answers beside 258 changes | 0 |
-| Faults midway | 05457817 | 24 answers | 0 |
+| Stories at three sites, of which one is slow, cut off or just healed | f58c66b9, d54a3454 with the first fixes, 356ec3e1 | 6,240 answers, 456 of them whole without a site; 43 revocations | 0 |
+| Shapes | 05457817, 356ec3e1 | 7,380 pairs of answers or refusals | 0 |
+| Races | 6035e298, 356ec3e1 | 10,368 answers beside 461 changes | 0 |
+| Faults midway | 05457817, and 1b1e8f7c with 0.2% loss | 52 answers, of which 49 were still on their way | 0 |
 | Rivals, projects and formats while a site is silent | 05457817, 6035e298 | About 50 cases | 1 |
 | Files as users save them | f58c66b9 and later | About 140 cases | See below |
 | Five calendars from four starting years | 97bc8683 | 120 statistics and selections, beside xarray's | 0 |
 
 - **A story** draws changes: new runs, steps, gaps, backfills, corrections, withdrawals, reinstatements, restarts, whole and partial copies, releases, seals, expiry and publishing. After each, a member or an outsider asks a few recurring selections at all gateways. Every answer is recorded, and judged by a model of the live fields.
-- **Shapes** draws ensembles, forecasts, levels, two grids, schedules, joins and statistics. One gateway must answer as its sibling does, whose caches are switched off. The first reused 4,796 plans and 737 verdicts, and the second none.
+- **Shapes** draws ensembles, forecasts, levels, two grids, schedules, joins and statistics. One gateway must answer as its sibling does, whose caches are switched off. The first reused 6,881 plans and 1,237 verdicts, and the second none.
 - **Races** has three readers and one writer of a 40-member run. Each step in an answer must be of one version, and no older than the last that was acknowledged before the request.
 - **Faults midway** kills, pauses or cuts off the nearest copy's site, or kills its nodes or the far site, or kills or pauses a gateway. Each answer has 300 fields of 65,160 cells, and every value is compared.
 
-Repair, etcd and lossy links were not tried. EDR was refused while a site was silent, since its query meant `all`, so its marks were not seen.
+Answers include refusals for missing fields. Repair and etcd were not tried, and links were emulated. EDR was refused while a site was silent, since its query meant `all`, so its marks were not seen.
 
 ## Finds
 
