@@ -137,7 +137,7 @@ class Janitor:
 
     @property
     def repairs_waiting(self) -> int:
-        owes_checkpoint = self._view is not None and self._checkpointer.owed > 0
+        owes_checkpoint = self._view is not None and self._checkpointer.is_owed
         return len(self.scheduler.repairs) + len(self._asking) + owes_checkpoint
 
     @property

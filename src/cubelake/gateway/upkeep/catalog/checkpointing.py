@@ -17,6 +17,10 @@ class Checkpointer:
         self._last_bytes, self._rests_until = 0, 0.0
         self._holders: tuple[str, ...] = ()
 
+    @property
+    def is_owed(self) -> bool:
+        return self.owed > 0 or self._holders != self._catalog.view.log_holders
+
     async def take_if_due(self) -> None:
         if self._holders != self._catalog.view.log_holders:  # A new one lacks the earlier entries.
             self._holders = self._catalog.view.log_holders
