@@ -40,6 +40,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Separate machines](separate-machines.md) | Sealed storage on VMs: cold disks, lost nodes, long links and true-size ingest, and what limited each |
 | [Earlier capacity trials](earlier-capacity.md) | The catalog at scale, and runs on separate machines before cubes |
 | [Long links](long-links.md) | BBR starts afresh before each small answer, and parity spares it the wait for a lost packet |
+| [Streaming basins](streaming-basins.md) | Batches are relayed as they arrive, and filler opens TCP's windows only as far as the path has room |
 | [etcd reads](etcd-reads.md) | Reads of etcd go through its Raft log, so none is stale. **Partly replaced:** most requests now [ask the other gateways](fresh-reads.md) |
 | [etcd supervisor](etcd-supervisor.md) | Every member's directory is doubted at start |
 | [Key identity](key-identity.md) | MARS keys, and more only where they would not tell two fields apart |
