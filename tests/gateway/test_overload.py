@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import random
 import selectors
 from collections import Counter, defaultdict
 from types import SimpleNamespace
@@ -41,7 +40,7 @@ def run(monkeypatch):
 async def offer(*phases, counted_from=None):
     """Each phase is a rate and its seconds. Returns the last half's waits, by kind and outcome."""
     admission, lake, clock = Admission(), asyncio.Lock(), runtime().monotonic
-    waits, rng = defaultdict(list), random.Random(1)
+    waits = defaultdict(list)
     if counted_from is None:
         counted_from = sum(own for _, own in phases) - phases[-1][1] / 2
 
@@ -69,8 +68,7 @@ async def offer(*phases, counted_from=None):
     async with asyncio.TaskGroup() as asking:
         for rate, seconds in phases:
             for number in range(int(rate * seconds)):
-                kind = "area" if rng.random() < 0.1 else "point"
-                asking.create_task(ask(f"analyst-{number}", kind))
+                asking.create_task(ask(f"analyst-{number}", "point" if number % 10 else "area"))
                 await asyncio.sleep(1 / rate)
     return waits
 

@@ -5,6 +5,7 @@ journal/overload.md has the trials behind these rules.
 
 import contextlib
 import math
+import random
 import statistics
 from collections import deque
 from collections.abc import Iterable, Iterator
@@ -39,14 +40,15 @@ class Door:
     def __init__(self, patience: float, short_line: int = SHORT_LINE) -> None:
         self._patience, self._short_line = patience, short_line
         self._came, self._served = deque[float](), deque[float]()  # when, of late
-        self._too_long = Spell()
+        self._too_long, self._lots = Spell(), random.Random(0)
 
     def note_served(self) -> None:
         self._note(self._served)
 
     def lets_in(self, waiting: int) -> bool:
+        """In an overload the last place goes by lot, or regular arrivals could always miss it."""
         self._note(self._came)
-        if waiting < self._room():
+        if waiting + (self._too_long.lasts() and self._lots.getrandbits(1)) < self._room():
             return True
         self._too_long.note()
         return not self._too_long.lasts()
