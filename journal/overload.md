@@ -1,5 +1,7 @@
 # Refusing an overload
 
+[A later entry](admission-by-work-done-here.md) changes what a turn covers, and when there are fewer.
+
 ## The problem
 
 At 500,000 requests an hour, a lake that was short of cores left 84% unanswered and refused almost none. Two rules from [flow control](flow-control.md) were the cause.

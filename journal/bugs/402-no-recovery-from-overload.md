@@ -14,7 +14,7 @@ Each gateway also ran 48 large answers, and those that began first kept all the 
 **Fix.** A gateway notes the calls to its site's nodes that are a second past their first hedge. While those of a crowd of analysts stay so, it refuses new requests for the site's fields.
 The crowd is 12 for small reads and 32 for bulk ones, [counted over the site's gateways](720-four-analysts-make-a-site-refuse-points.md). Bulk reads refuse only large answers. Reading ahead is shared equally.
 
-We did not refuse by the wait for a batch's turn, since a few long downloads would then shut out every basin. Routing still prices a rebuild as an ordinary read.
+We did not refuse by the wait for a batch's turn, since a few long downloads would then shut out every basin. Rebuilds were [priced later](../reads-round-a-machine.md).
 
 `benchmarks/overload.py` offered 75 requests a second of the mix, on ten years at nside 32 in stripes of 8+3. Three nodes were killed at 25 s, and started again at 40 s.
 Each column is one run, on cores that other work was also using, so only large differences count. Waits are p50 and p99 of answered requests, in seconds.
