@@ -71,3 +71,5 @@ By our reading, the lake ranks keys and the model versions. That field has a riv
 ```sh
 python -m checks.histories --seeds 1:2 --calls 'ingest members=2 params=165 days=3/4 site=orca attempt=0; ingest members=2 params=165 days=4 site=orca attempt=1; cut site=lynx; ingest members=2 params=165 days=3/4 site=lynx; heal; ingest members=2 params=167 days=3/4 site=lynx attempt=1'
 ```
+
+On 035c30ed, which has prepared selections and reads a copied run once, all 600 of `--seeds 74001:74601` agreed.
