@@ -1,6 +1,6 @@
 # Prepared selections, and one round of siblings
 
-**The aim was a third of 238e1e2e's CPU for a point, and half for the mix. Both are missed.** Planning and judging a request with new dates now cost half
+**The aim was a third of 238e1e2e's CPU for a point, and half for the mix. A point takes about three quarters, and the mix's points about as much as before.** Planning and judging a request with new dates now cost half
 as much in a running gateway, but they were under a third of its work.
 
 ## The problem
@@ -62,6 +62,20 @@ One round takes a point from four rounds to three, which a test counts. The prot
 | Noon out of hourly output | 2.8, 2.1; 2.0, 1.7 | 2.3, 2.0; 1.0, 0.9 |
 | 1,000 short streams | 144, 123; 116, 115 | 131, 130; 117, 127 |
 
+## Where it ended
+
+Commit 00c724b0, in the same way on the same busy VM. It includes other changes to nodes. Basins and the whole mix were not timed, and nothing was on a quiet machine.
+"The lake" leaves out ingest and upkeep, which were 12 to 18 ms a request in both.
+
+| Three rounds, ms | Gateways | Those of 238e1e2e | The lake | 238e1e2e |
+| --- | --- | --- | --- | --- |
+| A point | 14.7, 14.3, 17.4 | 21.0, 18.4, 23.2 | 37, 36, 50 | 49, 38, 55 |
+| Points over 45 selections, by Zipf's law | 14.5, 16.6, 15.0 | 17.0, 17.4, 17.4 | 32, 40, 36 | 33, 36, 38 |
+| Points that never repeat a selection | 17.1, 22.8, 25.7 | 20.2, 22.0, 26.9 | 40, 55, 64 | 49, 52, 63 |
+| A point, with one node of four disks a site in place of four nodes | 16.9, 18.0, 14.1 | 24.1, 25.3, 20.2 | 43, 48, 39 | 61, 67, 52 |
+
+Of the 45 selections' plans, 68, 93 and 97% were kept or extended in the three rounds of 200 requests, and 52, 73 and 86% of the verdicts.
+
 ## The roofline, and what is left
 
 A point makes the gateways send or receive 45 messages: 23 with disks, 12 with siblings, 8 between sites and 2 with the client. The table shares out 18 ms
@@ -81,7 +95,8 @@ by a profile of 7,000 samples of CPU time, less an estimate of the heartbeats' s
 | Site streams, histories and the rest | 1.9 |
 
 Messages, HTTP and siblings are 9 ms, or about 0.45 of 238e1e2e. **So a third cannot be reached with this many messages**, whatever is prepared.
-It takes fewer of them: nodes with several disks, and one gateway a site or a lease.
+It takes fewer calls: one for a machine and not one for each disk, and one gateway a site or a lease.
+Bundling the disks' calls into one message is not enough. We expected 2.7 ms from it, and the gateways' ratio stayed at 0.70.
 
 **Wrong guesses.** We expected the warm figures to carry over. A plan and a proof take 0.2 ms in a loop and 1.4 in a gateway that has just woken, where
 even a scan of 80 kB of expiries took 0.05 ms. The cost goes by how much distinct code and memory a request touches. A sampler that reads the process from outside also misled us:
