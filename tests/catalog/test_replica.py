@@ -178,7 +178,7 @@ def test_a_lagging_gateway_does_not_write_over_what_an_old_store_forgot(tmp_path
                 "UPDATE state SET head = head - 1, shown = shown - 1",
             )
             with contextlib.suppress(Unavailable):
-                await lagging.propose(Drain("c", True))
+                await lagging.propose(Drain("b", True))
             assert "a" in (await lagging.sync()).draining
 
     asyncio.run(main())
@@ -198,7 +198,7 @@ def test_an_index_is_not_given_out_twice_before_a_heartbeat_tells_of_the_first(t
             )
             log_replicas.highest = lambda: heard
             with pytest.raises(Unavailable):
-                await lagging.propose(Drain("c", True))
+                await lagging.propose(Drain("b", True))
             assert (await lagging.sync()).draining == {"a"}
 
     asyncio.run(main())

@@ -8,6 +8,7 @@ from checks.promises.judge import History
 from checks.promises.judge.oracle import Oracle
 from checks.promises.judge.simulations.answers import judge_answers
 from checks.promises.judge.simulations.timeline import timelines_of
+from checks.promises.workload.fields import SHARED_KEYS
 from cubelake.errors import Missing
 from tests.promises.test_judge_excuses import RUN, cut
 
@@ -55,6 +56,16 @@ def test_a_silent_site_excuses_only_the_steps_that_are_listed():
     assert not rules(fetch(10, [1], "orca", day=1))
     left_out = {"an acknowledged step of a simulation is left out"}
     assert rules(fetch(10, [1], "orca", day=5)) == left_out
+
+
+def test_a_whole_answer_without_a_site_names_its_keys_and_is_not_for_all():
+    named = fetch(10, [1, 2], unheard=["lynx"], filled_in=list(SHARED_KEYS))
+    unnamed = {"keys are filled in unnamed, or for `all`"}
+    assert rules(named) == unnamed
+    named.days, named.params = [0, 1], PARAMS
+    assert not rules(named)
+    named.filled_in.pop()
+    assert rules(named) == unnamed
 
 
 def test_a_superseded_step_is_excused_only_while_its_site_stays_cut_off():

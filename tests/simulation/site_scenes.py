@@ -122,8 +122,9 @@ def a_late_site_is_waited_for_once_it_may_hold_a_field(cluster):
     orca.ingest(RUN.steps(DAYS))
     time.sleep(1)
     trouble(cluster, "lynx", "slow")
-    first = orca.extract(NO_RUN_NAMED)
-    assert first.unheard == ["lynx"]
+    named, first = point(orca), orca.extract(NO_RUN_NAMED)
+    assert named.unheard == first.unheard == ["lynx"]
+    RUN.check(point(orca, as_of=named.snapshot), DAYS)
     assert point(orca, date="all").unheard == point(orca, site="orca/lynx").unheard == []
     lacking = orca.extract(RUN.request(range(5), feature=POINT), partial=True).missing
     assert {entry.reason for entry in lacking} == {"absent"}

@@ -5,6 +5,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 ROOT = Path(__file__).parents[2]
 PLAIN = "--machines", "apart", "--timers", "short"
 
@@ -42,8 +44,15 @@ def test_no_point_or_step_waits_for_a_heartbeat_to_fail():
     assert said.count("a point") == 13
 
 
-def test_disks_that_are_struck_under_a_running_node_break_no_promise():
-    faults = "--fault", "empty-two-disks", "--fault", "clone-disk"
-    status, said = simulate("--disks", 2, "--timers", "short", "--seconds", 20, *faults)
+@pytest.mark.parametrize(
+    ("kinds", "seconds"),
+    [
+        ("empty-two-disks old-disk swap-disks hung-disk kill", 40),
+        ("empty-two-disks clone-disk", 20),
+    ],
+)
+def test_disks_that_are_struck_under_a_running_node_break_no_promise(kinds, seconds):
+    faults = [word for kind in kinds.split() for word in ("--fault", kind)]
+    status, said = simulate("--disks", 2, "--timers", "short", "--seconds", seconds, *faults)
     assert status == 0, said
     assert "-disk-" in said
