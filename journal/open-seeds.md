@@ -39,6 +39,39 @@ None delivered half a step, as 1101519 did. That is too few seeds to close any r
 **3100009 has been fixed.** While Lynx's links were lossy, a request at Kestrel listed Orca as unreachable after 0.7 s, though the link between those two was sound. The answer was marked partial, and the seed repeats.
 Orca [was dropped when Lynx's stream broke off](bugs/1020-sound-site-listed-as-unreachable.md). 1101901 broke the same rule, and has not been run again.
 
+## At the full site
+
+These come from a few seeds that were run with each change, and not from one batch. That a seed passes on a later commit shows nothing, since it is then another history.
+
+| Seed | Commit | Rule | What we know |
+| --- | --- | --- | --- |
+| 7105, of 60 s | Just before 136fd2fa, with its change | Progress: a write's connection was reset after 7 s | **Open,** and not traced. The write began under a second before a gateway's power cut. Nothing was lost |
+| 71031 | 60a39929 | Files of a volume outlive its fields | **[Open](bugs/1142-dead-volume-stays-on-an-added-node.md).** It repeats |
+| 7101 | abbe785d | A call takes too long: two uploads were unavailable for 165 s | **Open,** and not traced. Filled-in keys cannot explain it. That commit had bug 1010 |
+| 1040 and 1042, with `--restarts` | eb136b15 | The site waits without cause | **[Open](log-holders.md#how-it-was-checked).** The trial has since [excused](checks-at-the-full-site.md#the-restart-trial) the second. No step was lost |
+| 71031 | 60a39929 | One of two fields that fit is chosen without a word | **The judge did not yet know filled-in keys.** We played the same history with the judge of 39f10cf6. Both answers name the silent sites and all ten keys, and pass |
+| 7101; 7401, of 60 s | abbe785d; not recorded | The same | Put down to filled-in keys, but not played again. Both came before 39f10cf6, and 7401's two requests did leave out those keys |
+| 98001 | 9cf5783f | Half a step is delivered | **The check is wrong,** and is [not yet mended](bugs/1140-judge-takes-another-grid-for-half-a-step.md) |
+| 99502, of 40 s | c84cecb2 | Two attempts conflict, and a step and its withdrawal are announced out of turn | [Fixed](bugs/1041-restated-claims-lose-their-uploader.md) |
+| 1037, with `--restarts` | e1a43d93 | An acknowledged step is lost | Fixed in 3f660fc7 |
+
+Seed 9711, with `--disks`, found bug 970, which is fixed. It was not run again.
+
+### Seed 98001
+
+A reader who wrote neither the lake nor the judge played it again, and took this from the clients' record of that step:
+
+| Second | Call | Result |
+| --- | --- | --- |
+| 8.1 | Variables 167, 151 and 165 are saved on a regular grid | They expire at 18.1 |
+| 19.2 | The step is sent again, with 167 on a HEALPix grid | `saved`, until 29.3 |
+| 21.3 | A request for all three **on the regular grid** | 151 and 165. It is marked partial, and lists 167 as expired |
+| 22.4, 24.9 and 27.3 | Requests that name no grid | All three |
+| 29.5 and later | The same | None |
+
+The request got all that the new step has on that grid, and the only 167 that was ever there had expired. The step came and went whole. So the lake is right.
+Seed 1101519 looks like the same thing, but had two variables expired, and this workload changes only one at a time. It stays open.
+
 ## A foreign disk of version 0.1 was accepted
 
 `test_a_disk_of_another_stored_lake_is_refused_though_they_were_fed_alike` failed in one of three full runs, and in one of four runs by itself. The test was right, and the cause has since been fixed (101).
