@@ -51,11 +51,14 @@ class Gateway:
             assert one.record.urgent != other.record.urgent
         return outcome
 
-    async def save(self, attempt):
+    async def commit(self, terms, digest):
         address = self._site.apply(Open(["n"], "g", 0)), 0, 0
-        field = UploadedField(0, NAME, (STEP * DAY, 0), address, 1, self._site.name.encode())
+        field = UploadedField(0, NAME, (STEP * DAY, 0), address, 1, digest)
+        await self._committer.commit(Order([field], terms, Owners(), 1e9))
+
+    async def save(self, attempt):
         try:
-            await self._committer.commit(Order([field], Terms(attempt=attempt), Owners(), 1e9))
+            await self.commit(Terms(attempt=attempt), self._site.name.encode())
         except Conflict as refusal:
             assert attempt == 1 and "belongs to attempt 2" in str(refusal)
         except Unavailable as refusal:
@@ -89,3 +92,12 @@ def test_two_slow_attempts_that_save_one_step_at_once_are_never_read_together(
     asyncio.run(race({"orca": orca, "lynx": lynx}, asks_first, commits_first))
     assert bool(lynx.holds(STEP)) != bool(orca.holds(STEP))
     assert lynx.holds(STEP) or version == 4  # During an upgrade, no saved step is replaced.
+
+
+def test_a_correction_waits_for_its_own_site_when_the_others_are_upgraded(monkeypatch):
+    orca, lynx, gateways = Site("orca", version=4), Site("lynx", version=5), {}
+    orca.save(STEP, 100, attempt=1, sees_others=True)
+    monkeypatch.setattr(type(orca.view), "format_of", lambda view, site: 5)
+    gateways |= {"orca": Gateway(orca, gateways), "lynx": Gateway(lynx, gateways)}
+    with pytest.raises(Unavailable, match="since orca must be upgraded"):
+        asyncio.run(gateways["orca"].commit(Terms(replace=True), b"other bytes"))

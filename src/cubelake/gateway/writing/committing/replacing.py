@@ -155,9 +155,10 @@ class Replacer:
         found, others, versions = self._found, self._others, set[tuple[Key, Version]]()
         differing = {one.key for one in self._sorting.differing}
         keys = ({one.key for one in upload.fields} - found.keys) & self._changed
-        if keys and others.not_upgraded:
+        behind = others.not_upgraded or [self._site] * (self._view.format < 5)
+        if keys and behind:
             raise Unavailable(
-                f"nothing was corrected, since {', '.join(others.not_upgraded)} must be upgraded"
+                f"nothing was corrected, since {', '.join(behind)} must be upgraded"
                 " first. `cubelake status` there shows what it waits for"
             )
         for key in keys:
