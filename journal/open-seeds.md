@@ -57,6 +57,16 @@ These come from a few seeds that were run with each change, and not from one bat
 
 Seed 9711, with `--disks`, found bug 970, which is fixed. It was not run again.
 
+Three small batches, of 60 s each, ran on later commits:
+
+| Commit | Seeds | Broke a rule |
+| --- | --- | --- |
+| 035c30ed | 8001 to 8012 | 0 |
+| b20dba0d | 8101 to 8112, with `--disks 2` | 8103: too few calls are served |
+| d3b03801 | 8201 to 8220, with the links' three faults alone | 0 |
+
+Seed 8103 tried a token only three times. One try timed out at Kestrel just after a gateway's power cut there, and one was refused at Lynx while that had another lake's machine. We think that three calls are too few for a share, and have not changed the judge.
+
 ### Seed 98001
 
 A reader who wrote neither the lake nor the judge played it again, and took this from the clients' record of that step:

@@ -73,3 +73,12 @@ python -m checks.histories --seeds 1:2 --calls 'ingest members=2 params=165 days
 ```
 
 On 035c30ed, which has prepared selections and reads a copied run once, all 600 of `--seeds 74001:74601` agreed.
+
+On d3b03801, four of the 2,000 of `--seeds 75001:77001` disagreed. They were found too late to fix, and their causes are not traced. `tests/simulations/test_histories_that_disagree.py` has each, shrunk, as an expected failure.
+
+| Seed | What happens |
+| --- | --- |
+| 75531 | One variable of a step has expired, and a higher attempt sends the same bytes again behind a cut. The other variable, at the silent site, is called `mixed` |
+| 75672 | After an expiry and a restart, `all` lists one gap of a partial answer, but not a withdrawn field in the last step |
+| 75981 | An upload with both `attempt` and `replace` hides one rival, and its receipt counts two |
+| 76610 | A lower attempt's part repeats a field that another site has, and gets a `Conflict` that the model does not give |

@@ -2,7 +2,7 @@
 
 **Status.** Fixed. Nothing was saved or lost.
 
-**Found by.** The rolling upgrade's check, in two of about 25 runs.
+**Found by.** The rolling upgrade's check, in two of about 30 runs.
 
 **Cause.** A correction waited for the other sites to reach format 5, but not for its own. In the moment when that was the last one, its fields had no versions to name.
 
