@@ -165,6 +165,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Reading copies once](reading-copies-once.md) | Far sites skip what nearer ones are thought to have, and versions replace digests |
 | [Repeated fields](repeated-fields.md) | An upload's unchanged fields count as saved by it, for a racing withdrawal and for a retry |
 | [Breaking the explicit rules](breaking-the-explicit-rules.md) | What racing calls and faults did to attempts, versions and subscriptions on real processes |
+| [Breaking the full site](breaking-the-full-site.md) | What faults did to nodes with several disks, the log's holders, the sequencer and sealing |
 | [Breaking prepared reads](breaking-prepared-reads.md) | What changes, silent sites and files as users save them did to the read path and to CF ingest |
 | [Calendars](calendars.md) | A time shows its calendar, and a request is read again in that of each run |
 | [NetCDF and Zarr](netcdf-and-zarr.md) | The client makes fields of them, so there is one storage path |
