@@ -62,6 +62,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Prepared selections](prepared-selections.md) | What follows from the keys is kept, siblings are asked once, and why messages rule out a third of the CPU |
 | [TLS on the loop](tls-on-the-loop.md) | A faster OpenSSL under calls and HTTP, a slice a turn, and why a point gets little cheaper |
 | [Final timings](final-timings.md) | The second and third releases, each beside the one before and the baseline: faster, but short of their aims |
+| [Timings at the full site](timings-at-the-full-site.md) | Three alternating runs beside the third release: commits and copies meet their targets, the idle gateway misses, and sealing went untimed |
 | [Fresh reads](fresh-reads.md) | A read asks the gateways that the catalog lists. Asking those of the config could miss a step |
 | [Flow control](flow-control.md) | Fair queues whose turns lapse, in place of feedback from the event loop. **Partly replaced:** a lasting [overload](overload.md) is now refused |
 | [The calls of a read](calls-of-a-read.md) | What gateways spend at true size, the little that could be cut, and the table over real TCP |
