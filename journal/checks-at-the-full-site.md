@@ -1,7 +1,7 @@
 # The checks at the full site
 
 Nodes with many disks, the log's holders, prepared reads, silent sites and calendars changed many tests and checks, by the hands that changed the code.
-So a reader who wrote none of it read each change to a fault check since fbd8adae, commit 85381e16, and every other test that lost a line.
+So a reader who wrote none of it read each change to a fault check from fbd8adae to 6c8b5432, commit 85381e16, and every other test that lost a line.
 
 A new excuse, rest, longer limit, narrower workload or feature switched off counts as weaker, however good its reason. A test may go only if its rule was abolished, and then needs a successor as strict.
 Numbers are pages in [bugs](bugs).
@@ -61,7 +61,7 @@ Each was written after the lake and the model had disagreed, and the model then 
 | An expired numbered field counts as other bytes | **An excuse,** on the safe side. A sound step is called incomplete because the lake kept no digest |
 | An upload that its site has not heard of counts as coming later | **An excuse.** A writer cannot tell what a site has heard, so the same calls have two outcomes |
 
-[One history](reference-model.md#since-then) still disagrees, and was rightly left so.
+[Other histories](reference-model.md#since-then) still disagree, and the model was not changed for them.
 
 ## The restart trial
 
