@@ -3,7 +3,7 @@
 Someone who wrote none of it tried to break the new storage side on real processes: [nodes with several disks](many-disks.md), [the log's holders](log-holders.md), [the sequencer](one-sequencer.md),
 [sealing in memory](sealing-in-memory.md), appends in one call, and [placement and repair](shard-placement.md).
 
-No record shows a lost, doubled or wrong field. Eight bugs were found and fixed. One of them could give a stale answer, and was found only by reading.
+No record shows a lost, doubled or wrong field. Eight bugs were found and fixed. One of them could give a stale answer, and was found only by reading. A ninth, in which a gateway died, is open.
 
 ## The promises
 
@@ -56,6 +56,7 @@ The promise check, with three sites:
 | 6c15d45c | `--seed 1091 --disks 3 --nodes 3 --seconds 240 --analysts 4 --isolate --timers short` | 49 | 14,435 | 5,225 | **Failed on progress:** bug 1094. One site's faults also stopped early, since `nft` was not installed. Its logs showed bug 1095 |
 | 6fa7d164 | `--seed 1092 --catalog embedded --disks 2 --seconds 200 --analysts 3 --isolate --timers short --setting volume_bytes=65536`, and 17 kinds of fault of disks, nodes and the catalog | 32 | 10,726 | 3,042 | Kept |
 | 65174663 | `--seed 1093 --disks 3 --seconds 150 --analysts 4 --tls --timers short` | 36 | 6,053 | 1,925 | Kept |
+| 65174663 | `--seed 1094 --catalog embedded --disks 3 --seconds 150 --analysts 4 --timers default-brakes` | 34 | 10,643 | 3,793 | **Failed on progress:** a gateway died, which is [bug 1098](bugs/1098-gateway-dies-as-its-catalog-is-replaced.md). It was not run again |
 
 ## Finds
 
@@ -80,6 +81,7 @@ But `--isolate` puts the promise check's disks there, so together with `--disks`
 
 ## Left as it is
 
+- The scrub of a failing disk logs a traceback when it cannot write a table again.
 - A step that is in flight to a disk that fails gets 503, and has to be sent again. The Python client does that.
 - A holder whose disk is full stays a holder, and lives on its ballast. The trials were too short to use that up.
 - On a young site of flash with six runs, each machine's new shards went mostly to one of its two disks. In the 150 s after all its nodes were joined, repair moved 38 MB, probably to level them. The two shorter trials of joining moved nothing.
