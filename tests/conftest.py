@@ -7,6 +7,7 @@ import sys
 
 import pytest
 
+from cubelake.grib import codes
 from cubelake.local import LocalCluster
 
 LONGEST_FILES = {
@@ -101,3 +102,11 @@ def pytest_collection_modifyitems(items):
 
 def pytest_runtest_setup():
     os.environ.pop("ECCODES_ECKIT_GEO", None)  # An earlier test may have imported earthkit-data.
+
+
+def pytest_sessionstart():
+    """ecCodes reads that setting once, when it first places cells. No test's import comes first."""
+    eccodes = codes.library()
+    handle = eccodes.codes_grib_new_from_samples("GRIB2")
+    eccodes.codes_get_array(handle, "latitudes")
+    eccodes.codes_release(handle)

@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Since then.** A gateway that inherited the variable refused to place a sound reduced Gaussian sub-area, since ecCodes' second opinion differed. Gateways now drop it too. `test_cells_that_were_stored_in_the_wrong_places_move` sets it.
+ecCodes reads the variable once in a process. So nine tests of sub-areas failed whenever their worker had first placed cells in a test that imports earthkit-data. The suite now places cells before any test runs.
