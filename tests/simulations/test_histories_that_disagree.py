@@ -21,18 +21,6 @@ HISTORIES = {
         "withdraw members=2 params=167 days=4;"
         "restart members=2 days=2 site=orca attempt=2"
     ),
-    75981: (
-        "ingest members=2 params=167 days=2 site=lynx;"
-        "cut site=lynx;"
-        "ingest members=2 params=167 days=2 site=orca;"
-        "heal;"
-        "ingest members=2 params=167 days=2 site=orca attempt=4 replace again"
-    ),
-    76610: (
-        "ingest members=1 params=165 days=1 site=lynx;"
-        "ingest members=1 params=167 days=1 site=orca attempt=2;"
-        "part members=1 params=167 days=1 site=lynx attempt=1 part=1 again"
-    ),
 }
 
 

@@ -47,6 +47,26 @@ def test_subscribers_hear_in_order_of_steps_that_expired_and_came_again_elsewher
     assert_agree(*histories)
 
 
+def test_a_receipt_counts_a_hidden_rival_once():
+    assert_agree(
+        "ingest members=2 params=167 days=2 site=lynx;"
+        "cut site=lynx;"
+        "ingest members=2 params=167 days=2 site=orca;"
+        "heal;"
+        "ingest members=2 params=167 days=2 site=orca attempt=4 replace again",
+        seed=75981,
+    )
+
+
+def test_a_part_that_repeats_another_sites_attempt_waits_beside_a_field_with_no_number():
+    assert_agree(
+        "ingest members=1 params=165 days=1 site=lynx;"
+        "ingest members=1 params=167 days=1 site=orca attempt=2;"
+        "part members=1 params=167 days=1 site=lynx attempt=1 part=1 again",
+        seed=76610,
+    )
+
+
 def test_a_snapshot_lasts_as_long_as_its_fields():
     restarted = "ingest site=orca expires=1; ingest site=orca attempt=2 again"
     histories = (

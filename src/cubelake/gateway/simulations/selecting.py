@@ -1,7 +1,7 @@
 """The steps of this site that a name or a selector stands for. No I/O."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from functools import cache
 from typing import NamedTuple
@@ -132,9 +132,20 @@ def summarize(view: View, site: str, selections: list[FieldSelection]) -> list[C
         ends = [one.stream.moment(int(at)) for one in own for at in one.steps[[0, -1]]]
         first, last = (time_key(own[0].stream.axes, *at) for at in (min(ends), max(ends)))
         steps = _count_moments((one.stream, one.steps) for one in own)
-        fields = sum(len(one.steps) * len(one.variables or ()) for one in own)
-        summaries.append(Changed(site, source, steps, fields, first, last))
+        summaries.append(Changed(site, source, steps, _count_fields(own), first, last))
     return summaries
+
+
+def _count_fields(chosen: list[Chosen]) -> int:
+    """Counts a field once, though both an attempt and an order may name it."""
+    naming = defaultdict[tuple[str, int], list[int]](list)
+    for at, one in enumerate(chosen):
+        for variable in one.variables or ():
+            naming[one.stream.name, variable].append(at)
+    return sum(
+        variables * len(distinct(np.concatenate([chosen[at].steps for at in named])))
+        for named, variables in Counter(map(tuple, naming.values())).items()
+    )
 
 
 def _count_moments(steps: Iterable[tuple[Stream, Ints]]) -> int:

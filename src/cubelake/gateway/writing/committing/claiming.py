@@ -104,6 +104,13 @@ class RunUpload:
         for step, fields in self._steps.items():
             yield from fields if self._own < self._top(step, fields) else ()
 
+    def in_numbered_steps(self) -> Iterator[UploadedField]:
+        """Yields the fields of the steps that the site serves from this attempt or a higher."""
+        for step, there in self.occupants().items():
+            ranks = (one.rank for one in there if one.is_readable and one.rank)
+            if any(rank >= self._own and not _has_no_number(rank) for rank in ranks):
+                yield from self._steps[step]
+
     def judge(self, keys: Likeness, others: Elsewhere) -> None:
         """Raises Conflict if any step breaks a rule. Other bytes may still need `replace`."""
         self._there = self.occupants(others)

@@ -76,6 +76,7 @@ class Order:
     completes: Sequence[tuple[str, float]] = ()  # the staged steps that the fields are from
     originals: dict[UploadedField, Original] = field(default_factory=dict)  # of a copy
     is_part: bool = False  # of steps that were found saved. It must never form one alone.
+    may_wait: frozenset[UploadedField] = frozenset()  # of a part. No attempt saved their step here.
     named: set[Address | None] = field(default_factory=set)  # by records that were proposed
     restored: set[Step] = field(default_factory=set)  # whose lost fields a part has put back
 
@@ -98,6 +99,8 @@ class Order:
 
     def still_applies(self, view: View, new: list[UploadedField]) -> bool:
         """Whether the steps that it completes still wait, or those that it is part of are saved."""
+        if any(one in self.may_wait and not view.locate(*one.key) for one in new):
+            return False
         staged, places = view.staged, defaultdict(list)
         gaining = {(one.stream, one.moment) for one in new}
         for one in self.fields if self.is_part and new else ():

@@ -126,7 +126,9 @@ class Parts:
         ]
         if there:
             fields = [one for step in there for one in self._waiting[step]]
-            order = dataclasses.replace(self._order, fields=fields, is_part=True)
+            saved.update(one for upload in uploads for one in upload.in_numbered_steps())
+            may_wait = frozenset(one for one in taken - saved if not view.is_terminated(one.stream))
+            order = dataclasses.replace(self._order, fields=fields, is_part=True, may_wait=may_wait)
             self._settle(there, await self._committer.commit(order))
 
     def _is_left_over(self, step: str) -> bool:
