@@ -24,8 +24,7 @@ def expired_halves(run: Run) -> list[Held]:
 
 def surely_missing(run: Run) -> set[Key]:
     readable = run.readable()
-    afresh = {claim.key[:2] for claim in run.claims if claim.kind == "restart"}
-    kept = (one for one in run.held if one.least > run.now or one.key[:2] not in afresh)
+    kept = (one for one in run.held if one.least > run.now or one.key[:2] not in run.afresh)
     saved = {one.key for one in kept if not _is_restarted(run, one)}
     series = Counter(key[:2] for key in saved)  # One date may be that of a constant field.
     daily = {key for key, said in run.declared.items() if said in ("daily", "dated")}
@@ -35,6 +34,7 @@ def surely_missing(run: Run) -> set[Key]:
         one.key
         for one in expired_halves(run)
         if run.declared.get(one.key) not in ("irregular", "unknown") or _is_last(run, one)
+        if not any(o.key == one.key and "withdrawn" in (o.state, o.was) for o in run.held)
         if one.ran_out and all(c.rank <= one.rank for c in run.claims if c.key.step == one.key.step)
     }
     expired = {one.key for one in run.held if one.least <= run.now}

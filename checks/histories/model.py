@@ -86,6 +86,7 @@ class Run:
     claims: list[Claim] = field(default_factory=list)
     parts: list[Part] = field(default_factory=list)  # that wait
     declared: dict[Key, str] = field(default_factory=dict)  # daily, dated, irregular or unknown
+    afresh: list[tuple[int, int]] = field(default_factory=list)  # series that may have started so
     readings: dict[str, bool] = field(default_factory=dict)
     is_forecast: bool = False
     silent: str | None = None

@@ -23,6 +23,9 @@ def restart(run: Run, call: Call) -> None:
     for one in run.live(side):
         if one.key in call.keys and one.rank > call.attempt and not one.is_numbered:
             raise Refused("Conflict")
+    kept = (one for one in run.held if one.state in THERE and one.site in side and not one.doubtful)
+    lasting = {one.key[:2] for one in kept if one.least > run.now and one.key not in call.keys}
+    run.afresh = sorted({*run.afresh} | {key[:2] for key in call.keys} - lasting)
     for key in call.keys:
         run.claims.append(Claim(key, call.attempt, "restart", side))
         _obey(run, run.claims[-1], side)
@@ -43,6 +46,10 @@ def agree(run: Run) -> None:
         if claim.kind == "numbered":
             _mix(run, claim, [one for one in live if one.state != "live"])
         claim.known_at = SITES
+    for claim in (claim for claim in run.claims if claim.kind == "unnumbered"):
+        for one in run.held:  # Rivals share the rank of their key.
+            if one.key == claim.key and one.state in THERE and one.rank < claim.rank:
+                one.rank, one.is_numbered = claim.rank, False
 
 
 def _obey(run: Run, claim: Claim, sites: tuple[str, ...]) -> None:
@@ -65,8 +72,9 @@ def _mix(run: Run, claim: Claim, hidden: list[Held]) -> None:
     replaced = {one.site for one in others if one in hidden and one.rank < claim.saved_as}
     unaware = set(SITES).difference(claim.known_at)
     is_uncompared = any(
-        one.key == claim.key and one.site in unaware and one.state == "expired" and one.is_numbered
+        one.state == "expired" and one.is_numbered and one.saved_as < claim.rank
         for one in run.held
+        if one.key == claim.key
     )
     for one in run.live(unaware):
         if one.key.step == claim.key.step and (others or (is_uncompared and one.is_numbered)):

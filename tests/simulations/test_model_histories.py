@@ -89,6 +89,38 @@ def test_a_snapshot_keeps_its_gaps_once_a_restart_covers_only_expired_steps():
     )
 
 
+def test_a_restart_of_one_sites_steps_leaves_gaps_among_those_of_another():
+    assert_agree(
+        "ingest members=2 days=1/4 site=orca; ingest members=2 days=2 site=lynx expires=1; wait;"
+        "ingest members=2 days=3 site=lynx; restart members=2 days=3 site=lynx attempt=2",
+        "ingest members=2 days=4 site=lynx; ingest members=2 days=1/2/4 site=orca expires=1 again;"
+        "wait; ingest members=2 params=167 days=1/2 site=lynx;"
+        "withdraw members=2 params=167 days=4; restart members=2 days=2 site=orca attempt=2",
+        "ingest members=2 days=1/4 site=orca; ingest members=2 days=2 site=lynx expires=1; wait;"
+        "ingest members=2 days=3 site=lynx; cut site=orca;"
+        "restart members=2 days=3 site=lynx attempt=2; heal",
+        seed=75672,
+    )
+
+
+def test_an_expired_field_cannot_show_that_an_upload_behind_a_cut_changed_nothing():
+    assert_agree(
+        "ingest members=1 params=165 days=4 site=lynx attempt=1 expires=1;"
+        "ingest members=1 params=167 days=4 site=orca attempt=1; wait; cut site=orca;"
+        "ingest members=1 params=165 days=4 site=lynx attempt=3 again; heal",
+        seed=75531,
+    )
+
+
+def test_rivals_share_the_rank_of_their_key():
+    assert_agree(
+        "ingest members=2 params=165 days=3/4 site=orca attempt=0;"
+        "ingest members=2 params=165 days=4 site=orca attempt=1; cut site=lynx;"
+        "ingest members=2 params=165 days=3/4 site=lynx; heal;"
+        "ingest members=2 params=167 days=3/4 site=lynx attempt=1"
+    )
+
+
 @pytest.fixture(scope="module")
 def stage(make_module_cluster):
     return Stage(make_module_cluster(sites=SITES))

@@ -1,6 +1,7 @@
 """Which fields of its steps a claim is for. A run's record keeps each scope once, by its code."""
 
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -15,7 +16,7 @@ from cubelake.query.parse.schedules import fits
 from cubelake.query.selection import Axis, KeyValues
 from cubelake.query.window import Window
 from cubelake.simulations import attempts
-from cubelake.simulations.attempts import MEMBER_KEY, Attempt, Claims
+from cubelake.simulations.attempts import MEMBER_KEY, Attempt, Claims, member_of
 
 
 class RestartRange(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
@@ -35,6 +36,16 @@ class RestartRange(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_
         return np.ones(len(moments), bool) if mask is None else mask
 
 
+class VariableSet(NamedTuple):
+    """Each of these variables, for each of these members."""
+
+    members: frozenset[int]  # as from `member_of`
+    variables: frozenset[int]  # as from `variable_code`
+
+    def has(self, variable: Variable) -> bool:
+        return member_of(variable) in self.members and variable_code(variable) in self.variables
+
+
 class Scope(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     variables: frozenset[int] = frozenset()  # that an upload brought, as from `variable_code`
     # If their bytes were there already: the rank of the attempt that had saved those bytes.
@@ -46,6 +57,9 @@ class Scope(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=
     changes: bool = False
     unchanged: frozenset[int] = frozenset()  # variables for which a site has found the same bytes
     uploader: str = ""  # the site that took the upload, if another has stated its claim again
+    # For a restart of a run that lies at several sites. See fresh_starts.py.
+    lasting: tuple[VariableSet, ...] = ()  # that keep an unexpired step outside its range
+    unasked: tuple[str, ...] = ()  # those of the run's sites that were silent
 
     @property
     def code(self) -> int:

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from cubelake.catalog.frozen import scheduling
 from cubelake.catalog.frozen.sparing import sent_before
 from cubelake.catalog.simulations import overtaking
 from cubelake.catalog.state.indexed import State
@@ -47,6 +48,11 @@ def hide_overtaken(
         selections = overtaken(state, before, own, kept)
         reason = _reason(tables.streams[selections[0].stream], own, site) if selections else ""
         overtaking.hide_for_attempt(state, before, own, selections, reason, site)
+        is_highest = rank >= claims_in(before.claims)["rank"].max(initial=0)
+        if is_highest and attempts.is_open_ended(own).any():
+            (base, lead), last = overtaking.ends(own)
+            variables = sorted({number for one in selections for number in one.variables or ()})
+            scheduling.note_restart(state, variables, (int(base), int(lead)), last[0])
 
 
 def _reason(stream: Stream, claims: Claims, site: str) -> str:

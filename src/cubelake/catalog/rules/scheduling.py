@@ -14,7 +14,7 @@ from cubelake.catalog.state.spans import ALL_TIME, SUPERSEDED, Streams
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Known, Redeclared, Rescheduled, Tables
 from cubelake.model.arrays import Ints
-from cubelake.model.moments import DAY, Moment
+from cubelake.model.moments import DAY
 from cubelake.model.run_names import simulation_name
 from cubelake.query import Schedule
 from cubelake.query.parse.schedules import fits
@@ -168,22 +168,14 @@ def copy_spacing(state: State, variables: list[int], original: Schedule) -> None
     state.note_reshaped(list(ended))
 
 
-def note_restart(state: State, variables: list[int], first: Moment, last_base: float) -> None:
-    """The steps from `first` to that base are superseded.
-
-    A variable that has no others, or only expired ones, starts afresh from the new attempt's steps.
-    """
-    if state.tables.format < 5:
-        return frozen.note_restart(state, variables, first, last_base)
+def start_afresh(state: State, variables: list[int]) -> None:
+    """Their schedules forget every step that has expired or been superseded."""
     knowns, ended = state.tables.variables, {}
 
     @functools.cache
     def restarted(packed: bytes, left: Schedule) -> bytes:
-        old = Schedule.unpack(packed)
-        takes_all = first <= (old.first, int(old.lead_bounds[0])) and old.last <= last_base
-        if not (takes_all or left.empty):
-            return packed
-        return replace(left, declared=old.declared.without(old.declared.inherited)).pack()
+        declared = Schedule.unpack(packed).declared
+        return replace(left, declared=declared.without(declared.inherited)).pack()
 
     groups = {state.streams_of[number] for number in variables}
     streams = {one.name: one for own in groups for one in own.reaching(*ALL_TIME, SUPERSEDED)}

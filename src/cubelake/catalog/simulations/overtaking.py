@@ -10,7 +10,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cubelake.catalog.rules import scheduling
 from cubelake.catalog.simulations import epochs, hiding
 from cubelake.catalog.simulations.field_states import change_fields
 from cubelake.catalog.state.indexed import State
@@ -111,19 +110,16 @@ def hide_overtaken(
     scopes: Scopes,
     site: str,
     spared: Sequence[FieldSelection],
-) -> None:
-    """Hides them, for one attempt after another. `site` made the new claims."""
-    run = before.run
-    for rank in np.unique(new["rank"]) if run.name in state.by_default_name else ():
-        own = attempts.chosen(new, new["rank"] == rank)
-        verb = "restarted" if attempts.is_open_ended(own).any() else "replaced"
-        reason = f"{verb} by attempt {own['number'].max()} at {site}"
-        restarts = attempts.is_restart(own)
-        restarted = overtaken(state, before, attempts.chosen(own, restarts), scopes)
-        replaced = overtaken(state, before, attempts.chosen(own, ~restarts), scopes)
-        selections = restarted + apart_from(replaced, spared)
-        hide_for_attempt(state, before, own, selections, reason, site)
-        _supersede_expired(state, restarted, reason)
+) -> list[FieldSelection]:
+    """Takes one attempt's new claims, which `site` made. Returns what its restarts have taken."""
+    verb = "restarted" if attempts.is_open_ended(new).any() else "replaced"
+    reason = f"{verb} by attempt {new['number'].max()} at {site}"
+    restarts = attempts.is_restart(new)
+    restarted = overtaken(state, before, attempts.chosen(new, restarts), scopes)
+    replaced = overtaken(state, before, attempts.chosen(new, ~restarts), scopes)
+    hide_for_attempt(state, before, new, restarted + apart_from(replaced, spared), reason, site)
+    _supersede_expired(state, restarted, reason)
+    return restarted
 
 
 def _supersede_expired(state: State, selections: list[FieldSelection], reason: str) -> None:
@@ -152,11 +148,6 @@ def hide_for_attempt(
     late_for = _late_for(state, before.run, claims, rank) if is_news else []
     if selections:
         hiding.hide(state, selections, "superseded", reason, rank)
-    is_highest = rank >= claims_in(before.claims)["rank"].max(initial=0)
-    if attempts.is_restart(claims).any() or (restarts and is_highest):
-        (base, lead), last = ends(claims)
-        variables = sorted({number for one in selections for number in one.variables or ()})
-        scheduling.note_restart(state, variables, (int(base), int(lead)), last[0])
     for simulation in map(state.tables.simulations.__getitem__, late_for):
         late = epochs.with_late(simulation, rank, claims["first"].min(), claims["last"].max())
         state.put_simulation(simulation.name, late)

@@ -12,6 +12,7 @@ from cubelake.catalog.records import AddFacts, Learn
 from cubelake.catalog.rules import scheduling
 from cubelake.catalog.simulations import (
     findings,
+    fresh_starts,
     half_steps,
     hiding,
     late_withdrawals,
@@ -181,9 +182,12 @@ def _hide_overtaken(
     spared: Sequence[FieldSelection],
 ) -> None:
     if state.tables.format < 5:
-        older_attempts.hide_overtaken(state, before, new, site, spared)
-    else:
-        overtaking.hide_overtaken(state, before, new, after.scopes, site, spared)
+        return older_attempts.hide_overtaken(state, before, new, site, spared)
+    for rank in np.unique(new["rank"]) if before.run.name in state.by_default_name else ():
+        own = attempts.chosen(new, new["rank"] == rank)
+        if restarted := overtaking.hide_overtaken(state, before, own, after.scopes, site, spared):
+            restarts = attempts.chosen(own, attempts.is_restart(own))
+            fresh_starts.start_afresh(state, before.run, restarts, after.scopes, restarted)
 
 
 def _note_half_steps(state: State, record: RunRecord, new: Claims) -> None:

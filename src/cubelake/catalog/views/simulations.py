@@ -12,6 +12,7 @@ from cubelake.catalog.frozen import migration
 from cubelake.catalog.rules import forgetting
 from cubelake.catalog.simulations import (
     changes,
+    fresh_starts,
     numbering,
     obeying,
     overtaking,
@@ -34,6 +35,7 @@ from cubelake.query import Request
 from cubelake.simulations.attempts import claims_in
 from cubelake.simulations.orders import Order
 from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Versions
+from cubelake.simulations.scopes import VariableSet
 
 CHANGES_KEPT = 1_000_000  # of the logs that subscribers merge, at about 100 bytes each
 
@@ -64,6 +66,9 @@ class SimulationView(FieldView):
     def out_of_reach(self, facts: RunRecord) -> list[FieldSelection]:
         before, new = self.record(facts.run), claims_in(facts.claims)
         return overtaking.out_of_reach(self._state, before, new, facts.scopes)
+
+    def lasting_through(self, restart: RunRecord) -> list[VariableSet]:
+        return fresh_starts.lasting_through(self._state, restart)
 
     def variables_of_run(self, stream: Stream, default_name: str) -> list[int]:
         return overtaking.variables_of_run(self._state, stream, default_name)

@@ -15,7 +15,7 @@ from cubelake.query.selection import Axis
 from cubelake.simulations import attempts
 from cubelake.simulations.attempts import MEMBER_KEY, claims_in
 from cubelake.simulations.record import RunRecord
-from cubelake.simulations.scopes import RestartRange, Scope
+from cubelake.simulations.scopes import RestartRange, Scope, VariableSet
 
 # What `..` stands for, at the start and at the end of a range. `valid` has open ends of its own.
 _ENDS = {"date": ("00010101", "99991231"), "year": ("1", "9999"), "step": ("0", "700000d")}
@@ -93,7 +93,16 @@ def facts_for(record: RunRecord, request: Request, number: int, forecast: int | 
     return RunRecord(record.run, claims=attempts.joined(rows).tobytes(), scopes={scope.code: scope})
 
 
+def with_other_sites(facts: RunRecord, lasting: list[VariableSet], unasked: set[str]) -> RunRecord:
+    """Adds what each site must know of the others, to tell which schedules start afresh."""
+    [scope], claims = facts.scopes.values(), claims_in(facts.claims).copy()
+    scope = replace(scope, lasting=tuple(dict.fromkeys(lasting)), unasked=tuple(sorted(unasked)))
+    claims["scope"] = scope.code
+    return replace(facts, claims=claims.tobytes(), scopes={scope.code: scope})
+
+
 def is_recorded(record: RunRecord, facts: RunRecord) -> bool:
-    known, new = claims_in(record.claims), claims_in(facts.claims)
-    alike = (known["scope"] == new["scope"][0]) & (known["rank"] == new["rank"][0])
+    known, new, [scope] = claims_in(record.claims), claims_in(facts.claims), facts.scopes.values()
+    codes = [code for code, one in record.scopes.items() if one.restart == scope.restart]
+    alike = attempts.has_scope(known, codes) & (known["rank"] == new["rank"][0])
     return set(new["member"].tolist()) <= set(known["member"][alike].tolist())

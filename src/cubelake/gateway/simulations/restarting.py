@@ -25,6 +25,7 @@ from cubelake.query import Request
 from cubelake.security.tokens import Identity, Projects, is_member
 from cubelake.simulations import doubt
 from cubelake.simulations.record import RunName, RunRecord
+from cubelake.simulations.scopes import VariableSet
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 
@@ -44,9 +45,13 @@ class FindRestartable(Call[list[FoundRun]]):
         return 5
 
 
-class PreviewRestart(Call[tuple[list[Changed], list[Changed]]]):
-    """Asks what the facts would hide, and which fields with no number they are too low to hide."""
+class Previewed(NamedTuple):
+    hidden: list[Changed]
+    staying: list[Changed]  # fields with no number, which the attempt is too low to hide
+    lasting: list[list[VariableSet]]  # for each of the facts, as in Scope
 
+
+class PreviewRestart(Call[Previewed]):
     facts: list[RunRecord]
 
     def needs_format(self) -> int:
@@ -76,19 +81,22 @@ class Restarter:
             for forecast in _forecasts_meant(request, run, found)
             for own in restart_ranges.in_calendars(request, _calendars_of(run, forecast, found))
         ]
-        hidden = await self._preview(facts, holders, request, order.attempt)
-        silent |= holders - hidden.keys()
+        previews = await self._preview(facts, holders, request, order.attempt)
+        silent |= holders - previews.keys()
         if not order.dry_run:
-            view, now = await self._catalog.sync(), self._nodes.now()
-            new = (
-                one for one in facts if not restart_ranges.is_recorded(view.record(one.run), one)
-            )
+            view, now, new = await self._catalog.sync(), self._nodes.now(), []
+            for at, one in enumerate(facts):
+                if not restart_ranges.is_recorded(record := view.record(one.run), one):
+                    sites = previews.values() if len(holders | silent) > 1 else ()
+                    lasting = [own for preview in sites for own in preview.lasting[at]]
+                    unasked = silent & (holders | record.sites)
+                    new.append(restart_ranges.with_other_sites(one, lasting, unasked))
             if added := [AddFacts(one, here, now, urgent=True) for one in new]:
                 await self._catalog.propose(Commit([], [], {}, facts=added))
             await self._catalog.until_visible()
             silent.update(await self._spreader.spread(runs))
         names = sorted({run.name for run in runs})
-        changes = [one for site in sorted(hidden) for one in hidden[site]]
+        changes = [one for site in sorted(previews) for one in previews[site].hidden]
         return Restarted(here, order.attempt, names, changes, sorted(silent))
 
     async def _find(
@@ -114,10 +122,10 @@ class Restarter:
 
     async def _preview(
         self, facts: list[RunRecord], holders: set[str], request: Request, attempt: int
-    ) -> dict[str, list[Changed]]:
+    ) -> dict[str, Previewed]:
         others = sorted(holders - {self._nodes.site})
         answers = await self._ask_here_and(others, PreviewRestart(facts))
-        for hidden, staying in answers.values():
+        for hidden, staying, _ in answers.values():
             if staying:
                 raise Conflict(
                     f"nothing was restarted, since {staying[0].site} has fields in that range which"
@@ -131,7 +139,7 @@ class Restarter:
                     f"nothing was restarted, since the run also has steps in that range under the"
                     f" name {min(unnamed)!r}: list that too, or select the run by its keys"
                 )
-        return {site: hidden for site, (hidden, _) in answers.items()}
+        return answers
 
     async def _ask_here_and(self, others: list[str], call: Call[Any]) -> dict[str, Any]:
         """Leaves out the other sites that are silent."""
@@ -154,13 +162,12 @@ class Restarter:
                 found[name, variable.calendar] = FoundRun(run, keys, ends, variable.calendar)
         return list(found.values())
 
-    async def _preview_here(
-        self, call: PreviewRestart, body: memoryview
-    ) -> tuple[list[Changed], list[Changed]]:
+    async def _preview_here(self, call: PreviewRestart, body: memoryview) -> Previewed:
         view, here = await self._catalog.current(), self._nodes.site
         hidden = view.readable_among([one for own in call.facts for one in view.hidden_by(own)])
         staying = view.readable_among([one for own in call.facts for one in view.out_of_reach(own)])
-        return summarize(view, here, hidden), summarize(view, here, staying)
+        lasting = list(map(view.lasting_through, call.facts))
+        return Previewed(summarize(view, here, hidden), summarize(view, here, staying), lasting)
 
 
 def _recorded_at(view: View, silent: set[str], call: FindRestartable) -> list[RunName]:
