@@ -4,7 +4,8 @@ Making such a field takes longer than saving it. So a few are made once, and eac
 sent is one of them, drawn by its key, with a date, a level and a reference value of its own.
 
 A writer starts a new simulation every `--run-steps`, as if its volumes had filled. Thus a short
-trial on small disks seals each field once, as a site with a long window does.
+trial on small disks seals each field once, as a site with a long window does. The writers' first
+simulations differ in length, so that their volumes do not all close together.
 """
 
 import itertools
@@ -12,13 +13,12 @@ import mmap
 import multiprocessing
 import queue
 import random
-import secrets
+import string
 import struct
 import tempfile
 import threading
 import time
-from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from datetime import datetime, timedelta
 from pathlib import Path
@@ -28,7 +28,10 @@ import click
 import numpy as np
 
 import cubelake
+from cubelake.bench.driving.asking import failure
 from cubelake.bench.driving.crew import sleep_until
+from cubelake.bench.figures.records import Measurement, Recording, Usage
+from cubelake.bench.figures.summary import commonest_causes, waits_by_kind
 from cubelake.grib import decode, describe
 from cubelake.grib.messages.sections import only_field
 from cubelake.grib.synthetic import climate_field
@@ -38,12 +41,14 @@ FIRST_DAY = datetime(2020, 1, 1)
 PLACES = [[48.86, 2.35], [-33.9, 151.2], [64.1, -21.9], [1.3, 103.8], [-54.8, -68.3], [30.0, 31.2]]
 DATE_AT, LEVEL_AT, REFERENCE_AT = 12, 23, 11  # in sections 1, 4 and 5
 MARGIN = 2.0  # seconds before its expiry, from which a step may be absent from an answer
+PATIENCE = 60.0  # seconds after the end, in which a writer may still send what was due
 
 
 @dataclass(frozen=True)
 class Trial:
     access: dict[str, Any]
     files: list[Path]
+    writers: int  # of all generators
     levels: int
     run_steps: int
     window: float
@@ -72,8 +77,7 @@ class Answer(NamedTuple):
     cell: int
     days: list[int]
     values: np.ndarray
-    asked: float
-    answered: float
+    record: Measurement
 
 
 def make_files(folder: Path, nside: int, count: int) -> list[Path]:
@@ -85,57 +89,72 @@ def make_files(folder: Path, nside: int, count: int) -> list[Path]:
     return files
 
 
-def simulations() -> Iterator[str]:
-    while True:
-        yield "".join(secrets.choice("abcdefghijklmnopqrstuvwxyz") for _ in range(4))
+class Fields:
+    """Makes any of the trial's fields in place. Processes share every page but the first."""
+
+    def __init__(self, trial: Trial) -> None:
+        self._trial, self._messages = trial, []
+        for path in trial.files:
+            with path.open("rb") as file:
+                mapped = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
+            self._messages.append(memoryview(mapped))
+        self._references = [describe(message).packing.reference for message in self._messages]
+
+    def make(self, expver: str, day: int, level: int) -> memoryview:
+        file, shift = self._trial.recipe(expver, day, level)
+        field, when = only_field(self._messages[file]), FIRST_DAY + timedelta(day)
+        struct.pack_into(">H2B", field.identification, DATE_AT, *when.timetuple()[:3])
+        struct.pack_into(">BI", field.product, LEVEL_AT, 0, 100 * level)
+        struct.pack_into(">f", field.representation, REFERENCE_AT, self._references[file] + shift)
+        return self._messages[file]
 
 
-def write(trial: Trial, first_due: float, events: "multiprocessing.Queue[Saved | str]") -> None:
-    lake, messages = cubelake.connect(**trial.access), []
-    for path in trial.files:
-        with path.open("rb") as file:  # Writers share every page but the first.
-            messages.append(memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)))
-    references = [describe(message).packing.reference for message in messages]
-    steps = ((expver, day) for expver in simulations() for day in range(trial.run_steps))
-    for number, (expver, day) in enumerate(steps):
+def steps_of(trial: Trial, writer: int) -> Iterator[tuple[str, int]]:
+    """Each step's expver and day. No two writers of a trial share an expver."""
+    first_day = trial.run_steps * writer // trial.writers
+    for number in itertools.count(int(trial.start) * 1009 + writer, trial.writers):
+        expver = "".join(string.ascii_lowercase[number // 26**place % 26] for place in range(4))
+        yield from ((expver, day) for day in range(first_day, trial.run_steps))
+        first_day = 0
+
+
+def write(trial: Trial, writer: int, events: "multiprocessing.Queue[Saved | Measurement]") -> None:
+    lake, fields = cubelake.connect(**trial.access), Fields(trial)
+    first_due = trial.start + trial.interval * writer / trial.writers
+    for number, (expver, day) in enumerate(steps_of(trial, writer)):
         due = first_due + number * trial.interval if trial.interval else max(first_due, time.time())
-        if max(due, time.time()) >= trial.end:
+        if due >= trial.end:
             return
+        if time.time() > trial.end + PATIENCE:
+            events.put(Measurement("ingest", due, 0, 0, "failed", cause="it was never sent"))
+            continue
         sleep_until(due)
-        when, size = FIRST_DAY + timedelta(day), 0
+        size = 0
         try:
             with lake.step(expires=f"{trial.window:.0f}s", set={"expver": expver}) as step:
                 for level in range(1, trial.levels + 1):
-                    file, shift = trial.recipe(expver, day, level)
-                    field = only_field(messages[file])
-                    struct.pack_into(">H2B", field.identification, DATE_AT, *when.timetuple()[:3])
-                    struct.pack_into(">BI", field.product, LEVEL_AT, 0, 100 * level)
-                    struct.pack_into(
-                        ">f", field.representation, REFERENCE_AT, references[file] + shift
-                    )
-                    step.put(messages[file])
-                    size += len(messages[file])
+                    step.put(message := fields.make(expver, day, level))
+                    size += len(message)
             (receipt,) = step.receipt.steps
             if receipt.status != "saved":
                 raise cubelake.CubelakeError(f"the receipt says {receipt.status}")
             events.put(Saved(expver, day, size, due, time.time(), receipt.expires))
         except cubelake.CubelakeError as error:
-            events.put(f"a step failed: {error}")
+            events.put(failure("ingest", due, 0, error))
             time.sleep(1)
 
 
 class Observer:
-    """Follows the writers, reads what they have saved, and prints the site's state."""
+    """Follows the writers, and reads what they have saved."""
 
     def __init__(self, trial: Trial) -> None:
         self.saved: list[Saved] = []
-        self.answers: list[Answer] = []
-        self.failures: Counter[str] = Counter()
-        self._trial = trial
-        self._first: Counter[str] = Counter()
+        self.answers: list[Answer] = []  # of points, to be checked afterwards
+        self.records: list[Measurement] = []
+        self._trial, self._fields = trial, Fields(trial)
         self._lake = cubelake.connect(**trial.access)
 
-    def follow(self, events: "multiprocessing.Queue[Saved | str]", writers: list[Any]) -> None:
+    def follow(self, events: "multiprocessing.Queue[Any]", writers: list[Any]) -> None:
         while any(writer.is_alive() for writer in writers) or not events.empty():
             try:
                 event = events.get(timeout=0.1)
@@ -143,76 +162,53 @@ class Observer:
                 continue
             if isinstance(event, Saved):
                 self.saved.append(event)
-            else:
-                self.failures[event] += 1
-        self.failures.update("a writer died" for writer in writers if writer.exitcode)
+                event = Measurement("ingest", event.due, 0, event.acknowledged - event.due, "ok")
+            self.records.append(event)
+        if any(writer.exitcode for writer in writers):
+            raise click.ClickException("a writer died")
 
-    def read(self, rate: float) -> None:
+    def read(self, rate: float, ask: Callable[[Saved, int, float], None]) -> None:
         """One request at a time, each timed from when it was due."""
-        for due in itertools.count(self._trial.start, 1 / rate):
-            if due >= self._trial.end:
+        trial = self._trial
+        for due in itertools.count(trial.start + random.random() / rate, 1 / rate):
+            if due >= trial.end:
                 return
             sleep_until(due)
-            if live := [step for step in self.saved if step.expires > time.time() + MARGIN]:
-                self._ask(random.choice(live).expver, due)
+            soon = time.time() + MARGIN + trial.window / 8
+            if live := [step for step in self.saved if step.expires > soon]:
+                ask(random.choice(live), random.randint(1, trial.levels), due)
 
-    def _ask(self, expver: str, due: float) -> None:
-        level = random.randint(1, self._trial.levels)
+    def download(self, step: Saved, level: int, due: float) -> None:
+        date = f"{FIRST_DAY + timedelta(step.day):%Y%m%d}"
+        request = {"expver": step.expver, "param": "t", "levelist": level, "date": date}
+        try:
+            message = self._lake.download(request)
+        except cubelake.CubelakeError as error:
+            self.records.append(failure("download", due, 0, error))
+            return
+        record = Measurement("download", due, 0, time.time() - due, "ok")
+        if message != self._fields.make(step.expver, step.day, level).tobytes():
+            record.outcome, record.cause = "wrong", "it has other bytes"
+        self.records.append(record)
+
+    def extract(self, step: Saved, level: int, due: float) -> None:
         point = {"type": "timeseries", "points": [random.choice(PLACES)]}
-        request = {"expver": expver, "param": "t", "levelist": level, "date": "all"}
+        request = {"expver": step.expver, "param": "t", "levelist": level, "date": "all"}
+        sent = time.time()
         try:
             (series,) = self._lake.extract(request, feature=point).series()
         except cubelake.CubelakeError as error:
-            self.failures[f"a read failed: {type(error).__name__}"] += 1
+            self.records.append(failure("point", due, sent - due, error))
             return
         days = (series.times.astype("M8[D]") - np.datetime64(FIRST_DAY, "D")).astype(int).tolist()
         cell, values = int(series.index[0]), series.values[:, 0]
-        self.answers.append(Answer(expver, level, cell, days, values, due, time.time()))
-
-    def watch(self, every: float) -> None:
-        """`sealed` is of the fields lately read."""
-        click.echo("      | MB/s         | the site's nodes")
-        click.echo("    s | here    site | fullest  used GB  unsealed GB  sealing MB/s  sealed")
-        sleep_until(self._trial.start)
-        self._first = before = self._totals()
-        for tick in itertools.count(1):
-            if (now := self._trial.start + tick * every) > self._trial.end:
-                return
-            sleep_until(now)
-            totals = self._totals()
-            new = totals - before
-            own = sum(step.size for step in self.saved if now - every < step.acknowledged <= now)
-            read = new["sealed_fields"] + new["indexed_fields"]
-            click.echo(
-                f"{tick * every:5.0f} | {own / every / 1e6:4.0f}"
-                f" {new['written_bytes'] / totals['copies'] / every / 1e6:7.0f} |"
-                f" {totals['fullest']:6}% {totals['used'] / 1e9:8.1f}"
-                f" {totals['unsealed'] / 1e9:12.1f}"
-                f" {new['sealed_bytes'] / every / 1e6:13.0f}"
-                f" {new['sealed_fields'] / max(read, 1):7.0%}"
-            )
-            before = totals
-
-    def await_sealing(self) -> None:
-        self._lake.seal(self._lake.site)
-        new = self._totals() - self._first
-        ingested = new["written_bytes"] / self._first["copies"]
-        click.echo(
-            f"All was sealed {time.time() - self._trial.end:.0f} s after the end;"
-            f" each byte {new['sealed_bytes'] / max(1, ingested):.2f} times."
+        self.records.append(
+            record := Measurement("point", due, sent - due, time.time() - due, "ok")
         )
-
-    def _totals(self) -> Counter[str]:
-        status = self._lake.status()
-        totals = Counter(copies=status["copies"], unsealed=status["unsealed_bytes"])
-        for node in status["nodes"]:
-            totals.update(node["counters"], used=node["used_bytes"])
-            room = node["used_bytes"] + node["free_bytes"]
-            totals["fullest"] = max(totals["fullest"], 100 * node["used_bytes"] // max(room, 1))
-        return totals
+        self.answers.append(Answer(step.expver, level, cell, days, values, record))
 
 
-def check(trial: Trial, saved: list[Saved], answers: list[Answer]) -> Iterator[str]:
+def check(trial: Trial, saved: list[Saved], answers: list[Answer]) -> None:
     """Each value against ecCodes' for its file, and each answer for the steps that it owed."""
     cells = sorted({answer.cell for answer in answers})
     references, offsets = [], []
@@ -226,21 +222,17 @@ def check(trial: Trial, saved: list[Saved], answers: list[Answer]) -> Iterator[s
             offsets[file][answer.cell] + float(np.float32(references[file] + shift))
             for file, shift in recipes
         ]
+        record, days = answer.record, set(answer.days)
         if answer.values.tobytes() != np.array(expected).tobytes():
-            yield "an answer has wrong values"
+            record.outcome, record.cause = "wrong", "it has other values"
         if any(
-            step.day not in answer.days
+            step.day not in days
             for step in saved
             if step.expver == answer.expver
-            and step.acknowledged < answer.asked
-            and step.expires > answer.answered + MARGIN
+            and step.acknowledged < record.due + record.late
+            and step.expires > record.due + record.wait + MARGIN
         ):
-            yield "an answer lacks a saved step"
-
-
-def spread(waits: list[float]) -> str:
-    p50, p99 = np.percentile(waits or [np.nan], [50, 99])
-    return f"{len(waits)}, waiting {p50:.3f} s at the median and {p99:.3f} s at p99"
+            record.outcome, record.cause = "wrong", "it lacks a saved step"
 
 
 @click.command(context_settings={"show_default": True})
@@ -255,9 +247,12 @@ def spread(waits: list[float]) -> str:
 @click.option("--window", default=60.0, help="Seconds after which a step expires.")
 @click.option("--run-steps", default=20, help="Of one simulation.")
 @click.option("--reads", default=5.0, help="Point series a second.")
+@click.option("--downloads", default=0.0, help="Whole fields a second.")
 @click.option("--distinct", default=3, help="Fields that are made.")
 @click.option("--keep", type=Path, default=Path(tempfile.gettempdir()) / "cubelake-true-size")
-@click.option("--every", default=10.0, help="Seconds from one line to the next.")
+@click.option("--generators", default=1, help="Machines that run this together.")
+@click.option("--generator", default=0, help="Which of them this is.")
+@click.option("--records", type=Path, help="A file for `cubelake bench report`.")
 @click.option("--start-at", default=0.0, help="Seconds since 1970, for machines to start together.")
 def main(address: str, token: str, ca: str, **options: Any) -> None:
     files = make_files(options["keep"], options["nside"], options["distinct"])
@@ -270,6 +265,7 @@ def main(address: str, token: str, ca: str, **options: Any) -> None:
     trial = Trial(
         access,
         files,
+        count * options["generators"],
         levels,
         options["run_steps"],
         options["window"],
@@ -279,29 +275,29 @@ def main(address: str, token: str, ca: str, **options: Any) -> None:
     )
     processes = multiprocessing.get_context("spawn")
     events, observer = processes.Queue(), Observer(trial)
-    writers = [
-        processes.Process(target=write, args=[trial, start + interval * at / count, events])
-        for at in range(count)
-    ]
-    threads = [threading.Thread(target=observer.watch, args=[options["every"]])]
-    if options["reads"]:
-        threads.append(threading.Thread(target=observer.read, args=[options["reads"]]))
+    own = range(options["generator"], trial.writers, options["generators"])
+    writers = [processes.Process(target=write, args=[trial, writer, events]) for writer in own]
+    readers = (options["reads"], observer.extract), (options["downloads"], observer.download)
+    threads = [threading.Thread(target=observer.read, args=one) for one in readers if one[0]]
     for worker in (*writers, *threads):
         worker.start()
     observer.follow(events, writers)
     for thread in threads:
         thread.join()
-    observer.await_sealing()
 
-    saved, answers = observer.saved, observer.answers
+    saved, records = observer.saved, observer.records
+    check(trial, saved, observer.answers)
+    if options["records"]:
+        an_hour = 3600 * options["reads"] * options["generators"]
+        Recording(an_hour, start, seconds, 0, 0, records, Usage()).save(options["records"])
     for name, since in (("whole trial", 0), ("second half", seconds / 2)):
         size = sum(step.size for step in saved if start + since < step.acknowledged <= trial.end)
         click.echo(f"Saved, {name}: {size / 1e9:.1f} GB, {size / 1e6 / (seconds - since):.0f} MB/s")
-    click.echo(f"Steps: {spread([step.acknowledged - step.due for step in saved])}")
-    click.echo(f"Points: {spread([answer.answered - answer.asked for answer in answers])}")
-    if failures := observer.failures + Counter(check(trial, saved, answers)):
-        raise click.ClickException("; ".join(f"{n} x {what}" for what, n in failures.items()))
-    click.echo(f"All {sum(len(answer.days) for answer in answers)} values read back exact.")
+    for kind, waits in waits_by_kind(records).items():
+        click.echo(f"{kind}: {waits.requests}, p50 {waits.p50:.3f} s, p99 {waits.p99:.3f} s")
+    if causes := commonest_causes(records):
+        raise click.ClickException("; ".join(f"{n} x {what}" for what, n in causes.items()))
+    click.echo(f"All {sum(len(answer.days) for answer in observer.answers)} values were exact.")
 
 
 if __name__ == "__main__":

@@ -178,3 +178,4 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Pacing upkeep](pacing-upkeep.md) | Seals and merges begin at 1.5 times the rate of ingest |
 | [Bundled appends](bundled-appends.md) | A step's appends to a node share a message, and each still fails alone |
 | [The write path's cost](write-cpu.md) | CPU, bytes and disk operations beside the release, and why CPU was not halved |
+| [The whole load](the-whole-load.md) | 4 GB/s, power cuts at 300 disks, and disks held to a hard disk's rate, on separate machines |

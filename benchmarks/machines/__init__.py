@@ -1,0 +1,1 @@
+"""Tools for a trial on separate machines. Each command runs on one machine."""
