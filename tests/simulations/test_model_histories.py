@@ -121,6 +121,30 @@ def test_rivals_share_the_rank_of_their_key():
     )
 
 
+def test_a_correction_does_not_take_an_expired_half_of_its_step_off_the_list():
+    assert_agree(
+        "ingest days=1 site=orca expires=1; copy days=1 site=lynx expires=1; wait;"
+        "ingest members=1 params=165 days=1 site=orca;"
+        "ingest members=1 params=165 days=1 site=orca replace"
+    )
+
+
+def test_a_withdrawn_variable_is_due_from_its_declared_start():
+    assert_agree(
+        "ingest members=2 params=165 days=2/3 site=lynx; declare members=2 params=165 days=2/3;"
+        "ingest members=1 days=4 site=orca; ingest days=3 site=lynx partly;"
+        "withdraw params=165 days=2/3/4"
+    )
+
+
+def test_a_part_can_only_repeat_once_its_attempt_has_saved_any_of_its_members():
+    assert_agree(
+        "ingest members=1 params=167 days=1 site=orca attempt=2;"
+        "ingest members=2 params=167 days=1 site=lynx attempt=3;"
+        "part params=167 days=1 site=orca attempt=2 part=1 again"
+    )
+
+
 @pytest.fixture(scope="module")
 def stage(make_module_cluster):
     return Stage(make_module_cluster(sites=SITES))

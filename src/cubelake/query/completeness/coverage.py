@@ -57,7 +57,8 @@ def cover(
     """
     asked = _Asked(request, timing, series, halves, lapsed)
     if only_holes:
-        return asked.report(united([asked.holes(), asked.after_its_end()]))
+        due = [asked.since_the_declared_start(), asked.holes(), asked.after_its_end()]
+        return asked.report(united(due))
     coverage = _cover_asked(request, series, asked)
     coverage.left_out = asked.left_out
     if any(stock.silent for stock in series.stocks):
@@ -173,12 +174,13 @@ class _Asked:
         order = lacking.sortable()
         return lacking[(complex(*ends[0]) <= order) & (order <= complex(*ends[1]))]
 
-    def _since_the_declared_start(self) -> Moments:
+    def since_the_declared_start(self) -> Moments:
         """What was to come before its run's first live step, unless the run's start has expired."""
         series, request = self._series, self._request
-        if not (series.schedule.declared and series.ends) or request.sites or request.streams:
+        ends = series.ends or series.run_ends
+        if not (series.schedule.declared and ends) or request.sites or request.streams:
             return NOTHING
-        start, first_day = series.ends[0][0], series.schedule.declared.first_day
+        start, first_day = ends[0][0], series.schedule.declared.first_day
         if series.schedule.first < start and not (series.expired.base < start).any():
             return NOTHING  # It expired so long ago that the steps are forgotten.
         due = self._lacking_between(first_day, start // DAY, declared=True)
@@ -207,7 +209,7 @@ class _Asked:
 
     def _cover_open(self, fixed: list[str]) -> Coverage:
         series = self._series
-        exact = united([self._since_the_declared_start(), self._due_under_all()])
+        exact = united([self.since_the_declared_start(), self._due_under_all()])
         unmet = NOTHING if len(series.delivered) else Moments.of([(0, 0)])
         if fixed:
             unmet = _projected(self._masked(series.named(*self._axes())), fixed)
@@ -230,7 +232,7 @@ class _Asked:
         """It begins where the run does, and lasts through each forecast begun."""
         due, ends = self._due_under_all(), self._series.ends
         due = due[due.sortable() >= complex(*ends[0])] if ends else NOTHING
-        return united([self._since_the_declared_start(), due])
+        return united([self.since_the_declared_start(), due])
 
     def _declared_beyond_ends(self, axes: tuple[Axis, Axis, Axis]) -> Moments:
         """What a writer declared and is not there, on the days asked or in a run begun."""

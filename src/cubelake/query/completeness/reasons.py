@@ -1,8 +1,9 @@
 """Tells withdrawn and superseded fields from expired ones, which the judge takes them all for."""
 
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Hashable, Mapping
 from functools import cache
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
@@ -81,22 +82,31 @@ def only_expired(
 def _by_cause(
     results: list[SiteResult], gone: Mapping[str, list[Gone]], has_notes: bool
 ) -> dict[Cause, dict[Place, Moments]]:
-    """A key whose versions went for different reasons gets only that of the latest version."""
-    found: defaultdict[Cause, dict[Place, Moments]] = defaultdict(dict)
-    named: dict[frozenset[tuple[str, str]], Moments] = {}
+    """A key whose versions went for different reasons gets only that of the latest version.
+
+    It gets it in every series from which it has gone, since what is due may rest on any of them.
+    """
+    causes = defaultdict[Hashable, dict[Cause, Moments]](dict)  # by variable
     parts = [(one, own) for own in results for one in gone.get(own.site) or _all_expired(own)]
-    parts.sort(key=lambda part: _precedence(part[0]))
-    for one, result in parts:
-        places = found[one.reason, one.note if has_notes else ""]
+    found: defaultdict[Cause, dict[Place, Moments]] = defaultdict(dict)
+    for one, result in sorted(parts, key=lambda part: _precedence(part[0])):
+        own = one.reason, one.note if has_notes else ""
         for number, packed in one.series.items():
-            key = result.series[number].variable.key
-            variable = frozenset(pair for pair in key.items() if pair[0] not in SOFT_KEYS)
-            moments, place = Moments.unpack(packed), (result.site, number)
-            if earlier := named.get(variable):
-                moments = moments[~among(moments, earlier)]
-            named[variable] = united([earlier, moments]) if earlier else moments
-            places[place] = united([places[place], moments]) if place in places else moments
+            key, place = result.series[number].variable.key, (result.site, number)
+            known = causes[frozenset(pair for pair in key.items() if pair[0] not in SOFT_KEYS)]
+            moments = Moments.unpack(packed)
+            for cause, earlier in known.items():
+                if (is_known := among(moments, earlier)).any():
+                    _add(found[cause], place, moments[is_known])
+                    moments = moments[~is_known]
+            if len(moments):
+                _add(known, own, moments)
+                _add(found[own], place, moments)
     return found
+
+
+def _add(found: dict[Any, Moments], name: Hashable, moments: Moments) -> None:
+    found[name] = united([found[name], moments]) if name in found else moments
 
 
 def _precedence(gone: Gone) -> tuple[bool, int, str]:

@@ -39,7 +39,6 @@ from cubelake.protocol.api import NO_SUPERSEDE, Receipt, StepReceipt
 from cubelake.simulations import doubt
 
 Whole = dict[str, Staged]  # all the parts of a step, by the names that they wait under
-RESEND_TIME = 3600.0  # seconds by which the same `expires` may come out later when sent again
 
 
 class Parts:
@@ -127,7 +126,9 @@ class Parts:
         if there:
             fields = [one for step in there for one in self._waiting[step]]
             saved.update(one for upload in uploads for one in upload.in_numbered_steps())
-            may_wait = frozenset(one for one in taken - saved if not view.is_terminated(one.stream))
+            unsaved = (own for own in self._waiting.values() if saved.isdisjoint(own))
+            taken &= {one for own in unsaved for one in own}
+            may_wait = frozenset(one for one in taken if not view.is_terminated(one.stream))
             order = dataclasses.replace(self._order, fields=fields, is_part=True, may_wait=may_wait)
             self._settle(there, await self._committer.commit(order))
 
