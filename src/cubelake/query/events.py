@@ -102,7 +102,7 @@ def has_too_few(error: BadRequest) -> bool:
 def check_reached(missing: list[Missing]) -> None:
     """An event waits for its result. It goes without fields that are gone, or not yet saved."""
     for entry in missing:
-        if entry.reason == "unreachable":
+        if entry.reason in ("unreachable", "maintenance"):
             raise Unavailable(f"an event's result cannot be read yet: {entry}")
 
 

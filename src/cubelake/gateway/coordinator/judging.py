@@ -23,7 +23,7 @@ from cubelake.protocol.answer import Omission, SiteResult
 from cubelake.protocol.api import LastKnownVariable
 from cubelake.protocol.delivery import deliveries
 from cubelake.protocol.snapshot import allows_filling_in, is_unheard, last_heard_in
-from cubelake.query.completeness.gaps import Gap, with_gaps
+from cubelake.query.completeness.gaps import MAINTENANCE, Gap, with_gaps
 from cubelake.query.completeness.proof import Proof, shape_of
 from cubelake.query.completeness.reasons import only_expired, with_reasons
 from cubelake.security.tokens import Projects
@@ -43,6 +43,11 @@ class Evidence(msgspec.Struct, frozen=True):
     projects: Projects = ()
     whole: bool = False  # a listing is judged as an extraction is
     may_fill_in: bool = False  # left-out keys, from what the silent sites last held
+
+    @property
+    def in_maintenance(self) -> list[str]:
+        """The sites whose accounts name some of the fields. All their rows are gaps."""
+        return [site for site, own in self.gaps.items() if own and own[0].reason == MAINTENANCE]
 
 
 @dataclass(frozen=True, slots=True)
@@ -79,7 +84,7 @@ def rule(
         return query.judge(request, narrowed, by_site, expired=expired, **terms).missing
 
     missing = with_reasons(verdict.missing, results, gone, again)
-    missing = missing + doubts(list(histories.values()), evidence.silent)
+    missing = missing + doubts(list(histories.values()), evidence.silent + evidence.in_maintenance)
     if evidence.whole or not evidence.listing:
         missing += [entry for history in histories.values() for entry in history.mixed]
     for site in evidence.silent:
@@ -137,16 +142,20 @@ class Judge:
             if not all(self._can_fill_in(name, evidence) for name in evidence.silent):
                 evidence = replace(evidence, may_fill_in=False)
             unsaid = by_site, evidence.may_fill_in, _pasts(evidence, heard)
-        if any(evidence.gaps.values()) or any([own.lapsed or own.mixed for own in histories]):
+        absent = evidence.in_maintenance
+        has_gaps = sum(map(bool, evidence.gaps.values())) > len(absent)
+        if has_gaps or any([own.lapsed or own.mixed for own in histories]):
             return await self._rule_anew(evidence, by_site, heard)
         key = selection_key(request, evidence.projects, evidence.listing, evidence.whole)
         results = [replace(own, cells={}, reach={}, whole_bytes=0) for own in evidence.site_results]
-        facts = request.packed_times, results, (unsaid, [own.gone for own in histories])
+        rivals = absent and (absent, [own.rivals for own in histories])
+        facts = request.packed_times, results, (unsaid, rivals, [own.gone for own in histories])
         if (kept := self._kept.get(key)) and kept[:3] == facts:
             self.outcomes["kept"] += 1
             return kept.ruling
         proofs = kept.proofs if kept else []
-        if evidence.silent or not (ruling := await self._by_proof(proofs, request, results)):
+        may_prove = not (evidence.silent or absent)
+        if not (may_prove and (ruling := await self._by_proof(proofs, request, results))):
             ruling = await self._rule_anew(evidence, by_site, heard)
             if ruling.proof:
                 proofs = [ruling.proof, *proofs][:PROOFS_KEPT]

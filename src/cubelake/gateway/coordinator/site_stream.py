@@ -157,7 +157,7 @@ class SiteStream:
         winner = None
         try:
             is_long = order.want == "messages" or order.size != "small"
-            winner = await routes.through_any(name, attempt, WHOLE_FIELD if is_long else 0.0)
+            winner = await routes.reach(name, OpenResult, attempt, WHOLE_FIELD if is_long else 0.0)
             return winner
         finally:
             for stream in streams:
@@ -174,9 +174,10 @@ class SiteStream:
 
     @property
     def is_spare(self) -> bool:
-        """Whether nearer sites send all its fields, so that the client need not hear of it."""
+        """Whether only other sites send its fields, so that the client need not hear of it."""
         opened = self.opened
-        return bool(opened.copied) and not (opened.cost.fields or opened.gaps)
+        is_skipped = opened.copied and not (opened.cost.fields or opened.gaps)
+        return bool(is_skipped or opened.account_mark)
 
     def start_early(self, inputs: ReductionInputs) -> None:
         """Has another site plan a reduction while this one does."""

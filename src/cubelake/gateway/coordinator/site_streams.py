@@ -79,8 +79,12 @@ class SiteStreams:
 
     def nearest_first(self) -> dict[str, SiteStream]:
         """Of a field's copies, an answer takes the first."""
-        names = self._nearer or self.names
+        names = sorted(self._nearer or self.names, key=self.in_maintenance().__contains__)
         return {name: self._streams[name] for name in names if name in self._streams}
+
+    def in_maintenance(self) -> dict[str, str]:
+        """The sites whose accounts have answered, with their marks."""
+        return {n: mark for n, own in self._streams.items() if (mark := own.opened.account_mark)}
 
     def get(self, name: str) -> SiteStream | None:
         return self._streams.get(name)
@@ -108,7 +112,8 @@ class SiteStreams:
         marks = marks_of(list(self._then or self._routes.sites), self.histories(), heard)
         marks |= {name: self._then[name] for name in self.passed_over if self._then}
         reread = (name for name, stream in self._streams.items() if stream.reread)
-        return marks | {name: with_later_orders(marks[name]) for name in reread}
+        marks |= {name: with_later_orders(marks[name]) for name in reread}
+        return marks | {n: self._then.get(n, own) for n, own in self.in_maintenance().items()}
 
     async def open(self) -> None:
         heard = (name for name in self.names if not is_unheard(self._then.get(name, "")))

@@ -21,11 +21,14 @@ LEAST_HEDGE_DELAY = 0.15
 class Route:
     routes: "Routes"
     link: GatewayLink | None  # None for this gateway itself
+    handlers: Handlers | None = None  # with which it answers for a site in maintenance
 
     async def call(self, call: Call[R], *, bulk: bool = False, first: bool = False) -> Reply[R]:
         """An answer's `first` batches go apart from other `bulk`, so that they wait behind none."""
         if self.link is None:
-            result = await self.routes.handlers[type(call)](call, memoryview(b""))
+            result = await (self.handlers or self.routes.handlers)[type(call)](
+                call, memoryview(b"")
+            )
             return result if isinstance(result, Reply) else Reply(result)
         peer = self.link.first_batches if first else self.link.bulk if bulk else self.link.small
         self.link.requests += 1
@@ -49,6 +52,7 @@ class Routes:
     def __init__(self, gateways: Gateways) -> None:
         self.here = gateways.site
         self.handlers: Handlers = {}  # for calls from gateways, this one included
+        self.answering_for: Callable[[str], Awaitable[Handlers]] | None = None  # as in Route
         self._gateways = gateways
 
     @property
@@ -79,6 +83,24 @@ class Routes:
         sites = [site for site, links in self._gateways.by_site.items() if link in links]
         others = [one for site in sites for one in self._gateways.partners(site)]
         return any(one.heard > link.heard and not one.is_doubted() for one in others)
+
+    async def is_up(self, name: str) -> bool:
+        """Whether any gateway of another site answers heartbeats."""
+        if not self._gateways.partners(name):
+            await self._gateways.look_for_starts(name)
+        return bool(self._gateways.partners(name))
+
+    async def reach(
+        self, name: str, kind: type, attempt: Callable[[Route], Awaitable[R]], expected: float
+    ) -> R:
+        """As `through_any`, unless the site's account answers that kind of call."""
+        if self.answering_for and kind in (handlers := await self.answering_for(name)):
+            try:
+                return await attempt(Route(self, None, handlers))
+            except Unavailable:
+                if await self.answering_for(name):  # Otherwise the site may be back.
+                    raise
+        return await self.through_any(name, attempt, expected)
 
     async def through_any(
         self, name: str, attempt: Callable[[Route], Awaitable[R]], expected: float = 0.0
@@ -131,7 +153,7 @@ class Routes:
 
     async def ask(self, name: str, call: Call[R], expected: float = 0.0) -> R:
         """Calls the site. The call must be safe to make twice."""
-        return (await self.through_any(name, lambda route: route.call(call), expected)).value
+        return (await self.reach(name, type(call), lambda route: route.call(call), expected)).value
 
 
 async def _any_serves(links: list[GatewayLink]) -> bool:

@@ -96,6 +96,7 @@ class Opened(msgspec.Struct):
     history: ResultHistory = msgspec.field(default_factory=ResultHistory)
     held_cells: dict[str, bytes] = {}  # by grid, a digest of those that `ReadCells` gives
     copied: dict[int, CopiedSeries] = {}  # the series of the runs in `nearer`, by their places
+    account_mark: str = ""  # Only of a site in maintenance: what the answer's snapshot has for it.
 
 
 class ShortBatch(msgspec.Struct):
@@ -117,6 +118,7 @@ class OpenResult(Call[Opened], tag="OpenShare"):
     newest_tiles: int = FIRST_TILES  # The encoding. An older gateway sends an older one.
     reread: Reread | None = None
     nearer: Nearer | None = None
+    names_only: bool = False  # The fields are chosen as for `want`, but none is read.
 
     @property
     def size(self) -> Size | None:

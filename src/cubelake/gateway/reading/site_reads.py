@@ -137,7 +137,7 @@ class SiteReads:
             copied: dict[int, CopiedSeries] = {}
             if call.nearer:
                 copied, plan.slices = copied_in(view, plan, call.nearer)
-            if call.want != "keys":
+            if call.want != "keys" and not call.names_only:
                 batches = await self._batcher.divide(plan, call, view.as_of)
             else:  # A lazy view places its cells by these.
                 batches = Batches()

@@ -163,7 +163,7 @@ class Restarter:
         return list(found.values())
 
     async def _preview_here(self, call: PreviewRestart, body: memoryview) -> Previewed:
-        view, here = await self._catalog.current(), self._nodes.site
+        here = (view := await self._catalog.current()).site
         hidden = view.readable_among([one for own in call.facts for one in view.hidden_by(own)])
         staying = view.readable_among([one for own in call.facts for one in view.out_of_reach(own)])
         lasting = list(map(view.lasting_through, call.facts))

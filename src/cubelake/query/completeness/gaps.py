@@ -18,7 +18,7 @@ from cubelake.query.completeness.verdict import Verdict
 from cubelake.query.match.rows import Duplicate
 from cubelake.query.selection import column
 
-LOST, UNREACHABLE = "lost", "unreachable"
+LOST, UNREACHABLE, MAINTENANCE = "lost", "unreachable", "maintenance"
 Place = tuple[str, int]  # a site, and a series of its SiteResult
 
 
@@ -27,7 +27,7 @@ class Gap(msgspec.Struct, array_like=True):
 
     grid: str
     spans: bytes
-    reason: str  # lost, uncovered, or unreachable if a node that may hold them did not answer
+    reason: str  # lost, uncovered, maintenance, or unreachable if their nodes did not answer
 
 
 def with_gaps(
