@@ -172,6 +172,11 @@ class Settings(Section):
     # It is off since it would only slow any other disk. See journal/sharing-disks.md.
     disk_operations: Annotated[float, msgspec.Meta(gt=0)] | None = None
     zfs_syncs: bool = False  # the operator's word for it, where no `zfs` command can be asked
+    # The operator's word that no disk is ever set back to a snapshot. A site that restarts as a
+    # whole then serves without a dead holder of its log or member of its etcd. It is off since such
+    # a start looks just like a restore, which would lose steps. Turn it on where disks have no
+    # snapshots. See journal/log-holders.md.
+    never_restored: bool = False
     volume_bytes: Annotated[int, msgspec.Meta(gt=0)] = 32 << 30  # at which a volume closes
     lane_step_bytes: Annotated[int, msgspec.Meta(gt=0)] = 64 << 20  # of a step, in one volume
     # Cuts each field as if it had this many times its cells, so that a benchmark on small grids

@@ -22,14 +22,14 @@ NODES = {
 }
 
 
-def reason(machines):
+def reason(machines, **options):
     """Spaces part the machines, and `+` the nodes of one."""
     standings = [
         ReplicaStanding(f"{kind}-{machine}-{disk}", str(machine), **NODES[kind])
         for machine, kinds in enumerate(machines.split())
         for disk, kind in enumerate(kinds.split("+"))
     ]
-    return doubt(standings, Quorum.of(2, standings))
+    return doubt(standings, Quorum.of(2, standings), **options)
 
 
 @pytest.mark.parametrize(
@@ -66,6 +66,21 @@ def reason(machines):
 )
 def test_what_is_believed(machines, believed):
     assert (reason(machines) is None) == believed
+
+
+@pytest.mark.parametrize(
+    ("machines", "believed"),
+    [
+        ("restarted restarted dead spared", True),
+        ("restarted restarted dead+dead", True),
+        ("restarted restarted restarted dead dead", False),
+        ("restarted restarted copy dead", False),
+        ("restarted restarted blank dead", False),
+        ("restarted restarted blank+dead", False),
+    ],
+)
+def test_where_nothing_is_restored_one_machine_of_holders_may_be_dead(machines, believed):
+    assert (reason(machines, never_restored=True) is None) == believed
 
 
 def test_the_doubt_names_only_the_nodes_that_are_awaited():

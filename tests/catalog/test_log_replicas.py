@@ -32,7 +32,7 @@ def site_of(names, down="", holders="", retired=""):
         node.tried.set()
     state.tables.log_holders = tuple(holders.split())
     state.tables.retired = frozenset(retired.split())
-    return LogReplicas(nodes, lambda: View(state)), state
+    return LogReplicas(nodes, lambda: View(state), Settings()), state
 
 
 @pytest.fixture
@@ -63,11 +63,11 @@ def save(log_replicas):
         ({"names": "a1 a2 b1", "down": "b1"}, "waits for b1"),
         ({"names": "a1 a2 a3", "down": "a3"}, "a1 a2"),
         ({"names": SEVEN}, "a1 b1 c1 d1 e1"),
-        ({"names": SEVEN, "holders": "b1 f1 g1"}, "b1 f1 g1"),
+        ({"names": SEVEN, "holders": "b1 f1 g1"}, "b1 f1 g1 a1 c1"),
         ({"names": SEVEN, "holders": SEVEN}, SEVEN),
         ({"names": SEVEN, "holders": "b1 f1 g1", "down": "b1 f1"}, "waits for b1, f1"),
         # The config has shrunk.
-        ({"names": "a1 b1 c1", "holders": "b1 c1 d1"}, "b1 c1"),
+        ({"names": "a1 b1 c1", "holders": "b1 c1 d1"}, "b1 c1 a1"),
         ({"names": "a1 b1 c1", "holders": "c1 d1 e1"}, "a1 b1 c1"),
         # Gateways of format 4 rely on these.
         ({"names": "a1 b1 c1 d1", "retired": "a1"}, "b1 c1 d1"),
@@ -75,7 +75,7 @@ def save(log_replicas):
         ({"names": "a1 b1 c1", "retired": "a1"}, "a1 b1 c1"),
     ],
 )
-def test_an_entry_goes_to_holders_only_and_needs_two_machines(asked, site, outcome):
+def test_an_entry_needs_holders_on_two_machines(asked, site, outcome):
     log_replicas, _ = site_of(**site)
     if outcome.startswith("waits"):
         with pytest.raises(Unavailable, match=f"{outcome}$"):
@@ -83,6 +83,21 @@ def test_an_entry_goes_to_holders_only_and_needs_two_machines(asked, site, outco
     else:
         save(log_replicas)
         assert asked == outcome.split()
+
+
+@pytest.mark.parametrize(
+    ("others", "turns"),
+    [
+        ("a2 d1 d2 e1 f1", ["d1 e1", "f1 d2", "e1 f1"]),
+        ("a2 a3 b2 d1", ["d1 a2", "d1 b2", "d1 a3"]),
+    ],
+)
+def test_two_other_machines_take_turns_to_keep_each_entry(asked, others, turns):
+    log_replicas, _ = site_of(f"a1 b1 c1 {others}", holders="a1 b1 c1")
+    for spares in turns:
+        asked.clear()
+        save(log_replicas)
+        assert asked == f"a1 b1 c1 {spares}".split()
 
 
 def test_the_holders_of_a_hung_machine_are_awaited_together_and_only_once(monkeypatch, asked):

@@ -37,7 +37,7 @@ def open_storage(
     store = open_store(config, site, gateway)
     register = _Register(site, lambda: catalog, read_digests)
     nodes = Nodes(site, credentials, settings, background, register, gateway)
-    log_replicas = LogReplicas(nodes, lambda: catalog.view, settings.repair_after)
+    log_replicas = LogReplicas(nodes, lambda: catalog.view, settings)
     catalog: Replica = Replica(store, log_replicas, settings.site_deadline)
     catalog.witness = stalls = Stalls(nodes.connected)
     background.repeat(stalls.watch, LOOK_EVERY)

@@ -159,6 +159,36 @@ def test_after_a_power_cut_a_site_needs_only_the_holders_of_its_log(make_cluster
     RUN.check_readable(lake, range(3))
 
 
+def test_other_disks_rebuild_a_catalog_that_was_restored_with_every_holder(make_cluster):
+    cluster = make_cluster(nodes=7, gateways=1)
+    lake, nodes = cluster.connect(), cluster.names(role="node")
+    lake.ingest(RUN.steps([0]), stream="run")
+    eventually(lambda: holders(lake) == set(nodes[:5]) and is_mended(lake))
+    cluster.pause(*cluster.names())
+    folders = cluster.folder / "data" / "kestrel-catalog", *map(cluster.data, nodes[:5])
+    snapshot = {path: path.read_bytes() for one in folders for path in one.rglob("*.sqlite*")}
+    cluster.resume(*cluster.names())
+    lake.ingest(RUN.steps([1]), stream="run")
+    cluster.kill(*cluster.names())
+    for path, content in snapshot.items():
+        path.write_bytes(content)
+    cluster.start(*(name for name in cluster.names() if name != nodes[6]))
+    assert lake.ingest(RUN.steps([2]), stream="run").steps[0].sequence == 3
+    RUN.check_readable(lake, range(3))
+
+
+def test_a_site_that_is_never_restored_starts_without_a_holder_and_a_member(make_cluster):
+    cluster = make_cluster(catalog="etcd", gateways=1, settings={"never_restored": True})
+    lake, dead = cluster.connect(), [ONE, cluster.names(role="catalog")[0]]
+    lake.ingest(RUN.steps([0]), stream="run")
+    cluster.kill(*cluster.names())
+    cluster.start(*(name for name in cluster.names() if name not in dead))
+    assert lake.ingest(RUN.steps([1]), stream="run").steps[0].sequence == 2
+    cluster.start(*dead)
+    eventually(lambda: is_mended(lake))
+    RUN.check_readable(lake, range(2))
+
+
 def test_subscribers_and_a_returning_disk_notice_that_the_site_was_restored(make_cluster):
     cluster = make_cluster()
     lake = cluster.connect()

@@ -62,8 +62,13 @@ def list_names(names: Sequence[str]) -> str:
     return ", ".join(names[:NAMES_SHOWN]) + (" and more" if names[NAMES_SHOWN:] else "")
 
 
-def doubt(nodes: Sequence[ReplicaStanding], quorum: Quorum) -> str | None:
-    """Returns why the log may go further than the nodes that answer know, or None."""
+def doubt(
+    nodes: Sequence[ReplicaStanding], quorum: Quorum, *, never_restored: bool = False
+) -> str | None:
+    """Returns why the log may go further than the nodes that answer know, or None.
+
+    With `never_restored`, a holder that has restarted vouches too, unless it shows signs of a loss.
+    """
     holders = [node for node in nodes if node.is_holder]
     unsure = [node for node in holders if not node.confirmed]
     if all(node.up for node in nodes) or not quorum.is_met_by(unsure):
@@ -76,9 +81,11 @@ def doubt(nodes: Sequence[ReplicaStanding], quorum: Quorum) -> str | None:
             return f"{waiting} than the restored disk of {restored[0]}"
         sound = len(holders) - len(unsound)
         return f"{waiting} than the {sound} nodes that answer with their records"
-    if not silent and (empty := [node.name for node in unsound if not node.logged]):
+    if silent and not never_restored:
+        return doubt_after_restart(waiting)
+    if empty := [node.name for node in unsound if node.up and not node.logged]:
         return f"{waiting} if the earlier disk of {empty[0]} was moved there"
-    return doubt_after_restart(waiting) if silent else None
+    return None
 
 
 def doubt_after_restart(waiting: str) -> str | None:

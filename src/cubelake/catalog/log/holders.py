@@ -2,9 +2,11 @@
 
 The log itself names its holders, and each entry goes to those that the entries before it name.
 So a site that starts needs no other node: see belief.py, and journal/log-holders.md.
+The other disks take turns to keep spare copies, in case every holder is set back to a snapshot.
 """
 
-from collections import Counter
+import itertools
+from collections import Counter, defaultdict
 from collections.abc import Callable, Container, Mapping, Sequence
 
 from cubelake.catalog.log.belief import Quorum
@@ -13,6 +15,7 @@ from cubelake.config import SiteConfig
 from cubelake.membership.node_link import NodeLink
 
 HOLDERS = 5  # Three may fail at once, as in the widest stripes, and a quorum is left.
+SPARE_COPIES = 2  # of each entry, so that one answers while a machine is dead
 
 
 def holders_of(view: StorageView, nodes: Mapping[str, NodeLink], quorum: int) -> list[NodeLink]:
@@ -26,6 +29,31 @@ def holders_of(view: StorageView, nodes: Mapping[str, NodeLink], quorum: int) ->
         named = [node for node in nodes.values() if node.name not in view.retired]
         quorum += 1
     return named if Quorum.of(quorum, nodes.values()).is_met_by(named) else list(nodes.values())
+
+
+class SpareKeepers:
+    """The disks that hold no log, in turn. Machines that have a holder are used last."""
+
+    def __init__(self, answering: Sequence[NodeLink], holders: Sequence[NodeLink]) -> None:
+        disks = defaultdict[tuple[str, str], list[NodeLink]](list)
+        for node in itertools.filterfalse(set(holders).__contains__, answering):
+            disks[_machine_of(node)].append(node)
+        taken = set(map(_machine_of, holders))
+        self._apart = [itertools.cycle(disks[one]) for one in disks if one not in taken]
+        self._beside = [itertools.cycle(disks[one]) for one in disks if one in taken]
+
+    def take_turn(self) -> list[NodeLink]:
+        """Returns those for the next entry, each on a machine of its own."""
+        chosen: list[NodeLink] = []
+        for machines in (self._apart, self._beside):
+            for _ in range(min(len(machines), SPARE_COPIES - len(chosen))):
+                machines.append(machines.pop(0))
+                chosen.append(next(machines[-1]))
+        return chosen
+
+
+def _machine_of(node: NodeLink) -> tuple[str, str]:
+    return node.domain, node.section.host
 
 
 def choose_holders(

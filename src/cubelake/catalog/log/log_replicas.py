@@ -11,11 +11,11 @@ from msgspec.structs import replace
 
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.belief import Quorum, ReplicaStanding, doubt, list_names
-from cubelake.catalog.log.holders import HOLDERS, choose_holders, holders_of
+from cubelake.catalog.log.holders import HOLDERS, SpareKeepers, choose_holders, holders_of
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.storage_view import StorageView
 from cubelake.catalog.stores.base import Checkpoint
-from cubelake.config import SiteConfig
+from cubelake.config import Settings, SiteConfig
 from cubelake.errors import Conflict, Unavailable
 from cubelake.flow.tasks import abandon
 from cubelake.layout.health import WAITED_FOR
@@ -60,13 +60,13 @@ class Recovered(NamedTuple):
 
 
 class LogReplicas:
-    def __init__(
-        self, nodes: Nodes, view: Callable[[], StorageView], repair_after: float = WAITED_FOR
-    ) -> None:
-        self._patience = min(WAITED_FOR, repair_after)
+    def __init__(self, nodes: Nodes, view: Callable[[], StorageView], settings: Settings) -> None:
+        self._patience = min(WAITED_FOR, settings.repair_after)
+        self._never_restored = settings.never_restored
         self._nodes = nodes
         self._view = view
         self._wanted: tuple[object, list[str]] = None, []  # on what grounds, and which holders
+        self._keepers: tuple[object, SpareKeepers] = None, SpareKeepers([], [])  # likewise
 
     @property
     def quorum(self) -> Quorum:
@@ -112,7 +112,8 @@ class LogReplicas:
 
     def doubt(self, standings: Sequence[ReplicaStanding], state: State) -> str | None:
         """Returns a reason if the log may go further than both the state and those who answered."""
-        reason = doubt(self._mark_holders(standings, state), self.quorum)
+        standings = self._mark_holders(standings, state)
+        reason = doubt(standings, self.quorum, never_restored=self._never_restored)
         refused = [node for node in self._nodes.all.values() if node.refusal and node.reported]
         cause = "".join(f" {node.name} is not used: {node.refusal}." for node in refused[:1])
         for node in self._nodes.all.values():
@@ -256,18 +257,19 @@ class LogReplicas:
         return [one._replace(is_holder=one.name in holders) for one in standings]
 
     async def _spread(self, call: SaveLog, body: bytes) -> None:
-        """Syncs it on every holder that answers, and at least on a quorum.
+        """Syncs it on every holder that answers, at least on a quorum, and on two other disks.
 
-        Once `log_copies` of them have it, one that lags is left behind, so a hung disk holds up
+        Once `log_copies` holders have it, a disk that lags is left behind, so a hung one holds up
         no commit.
         """
         call = replace(call, claim=self._nodes.claim)  # A later one is for a log that is read anew.
         await self._look_for_holders()
         saved: list[NodeLink] = []
         finishes: list[float] = []
+        holders = self._recipients()
         running = {
             asyncio.ensure_future(node.race(node.log.call(call, [body], SAVE_WAIT), finishes)): node
-            for node in self._recipients()
+            for node in (*holders, *self._spare_keepers())
         }
         try:
             while running:
@@ -280,7 +282,7 @@ class LogReplicas:
                     node, error = running.pop(task), task.exception()
                     if isinstance(error, Conflict):
                         raise error
-                    saved += [] if error else [node]
+                    saved += [node] if not error and node in holders else []
                 for node in () if done else running.values():
                     node.note_overdue()
         finally:
@@ -300,6 +302,14 @@ class LogReplicas:
         """The holders that answer. While every node is one, only a few of them are asked."""
         answering = sorted((node for node in self.holders() if node.up), key=_lags)
         return spread(answering, [], max(HOLDERS, len(self._view().log_holders)))
+
+    def _spare_keepers(self) -> list[NodeLink]:
+        if not self._view().log_holders:
+            return []
+        grounds = self._nodes.up(), self.holders()
+        if grounds != self._keepers[0]:
+            self._keepers = grounds, SpareKeepers(*grounds)
+        return self._keepers[1].take_turn()
 
     def _require_quorum(self, saved: list[NodeLink]) -> None:
         if not (quorum := self.quorum).is_met_by(saved):

@@ -2,6 +2,9 @@
 
 That needs every supervisor, so the first in the config can do it without being
 elected. It keeps no state that matters: a round cut short is simply begun again.
+
+If no directory is ever set back, a majority may resume, as in plain Raft. Then the first that
+answers does it. Two at once do no harm, since each halt voids the other's orders.
 """
 
 import asyncio
@@ -12,7 +15,7 @@ import time
 from cubelake.catalog.supervisor.calls import Found, GetStatus, Halt, Resume, Status
 from cubelake.catalog.supervisor.member import Member
 from cubelake.catalog.supervisor.plan import FoundCluster, ResumeCluster, Wait, majority, make_plan
-from cubelake.config import SiteConfig
+from cubelake.config import Settings, SiteConfig
 from cubelake.errors import Unavailable
 from cubelake.transport import Credentials, Peer
 
@@ -51,43 +54,48 @@ async def name_awaited(peers: list[Peer]) -> str | None:
 
 
 class Coordinator:
-    def __init__(self, member: Member, peers: list[Peer]) -> None:
-        """`peers` includes this supervisor."""
-        self._member = member
+    def __init__(self, name: str, member: Member, peers: list[Peer], settings: Settings) -> None:
+        """`peers` includes this supervisor, which has that name."""
+        self._name, self._member = name, member
+        self._must_answer = majority(len(peers)) if settings.never_restored else len(peers)
         self._peers = {peer.name: peer for peer in peers}
         self._stalled_since = time.monotonic()
         self._stalls = 0
         self._quorum = majority(len(peers))  # less if replacements were cut short
 
     async def run_once(self) -> None:
-        if await self._needs_restart():
-            await self._restart()
+        if names := await self._members_to_restart():
+            await self._restart(names)
             self._stalled_since = time.monotonic()
             await asyncio.sleep(ROUND_PAUSE)
         elif self._member.status().serving:
             await asyncio.sleep(CALM_PAUSE)
 
-    async def _needs_restart(self) -> bool:
+    async def _members_to_restart(self) -> list[str]:
         if self._member.status().serving:
             self._stalled_since, self._stalls = time.monotonic(), 0
             self._quorum = majority(len(self._peers))
-            return False
-        answers = await statuses(list(self._peers.values()))
-        heard = [status for status in answers if status]
-        if len(heard) < len(answers) or any(status.serving for status in heard):
+            return []
+        answers = zip(self._peers, await statuses(list(self._peers.values())), strict=True)
+        heard = {name: status for name, status in answers if status}
+        is_in_charge = len(heard) >= self._must_answer and next(iter(heard)) == self._name
+        if not is_in_charge or any(status.serving for status in heard.values()):
             self._stalled_since = time.monotonic()
-            return False
-        if sum(status.phase == "voting" for status in heard) < self._quorum:
-            return True
+            return []
+        if sum(status.phase == "voting" for status in heard.values()) < self._quorum:
+            return list(heard)
         if time.monotonic() - self._stalled_since < STALL_LIMIT * (1 + self._stalls):
-            return False
+            return []
         self._stalls += 1
-        return True
+        return list(heard)
 
-    async def _restart(self) -> None:
-        halted = await asyncio.gather(*(p.ask(Halt(), ORDER_WAIT) for p in self._peers.values()))
-        surveys = dict(zip(self._peers, halted, strict=True))
-        match make_plan(surveys, self._stalls):
+    async def _restart(self, heard: list[str]) -> None:
+        halted = await asyncio.gather(*(self._peers[one].ask(Halt(), ORDER_WAIT) for one in heard))
+        surveys = dict(zip(heard, halted, strict=True))
+        plan = make_plan(surveys, self._stalls)
+        if isinstance(plan, FoundCluster) and (silent := self._peers.keys() - heard):
+            plan = Wait(f"{', '.join(sorted(silent))} may have the log that the others lack")
+        match plan:
             case ResumeCluster(names):
                 self._quorum = len(names)
                 for name in names:

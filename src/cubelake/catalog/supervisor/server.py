@@ -62,8 +62,8 @@ async def serve(config_path: Path, name: str) -> None:
     try:
         member.note("waiting for the other members to have a quorum, or for all to answer")
         member.doubt()
-        if me == members[0]:
-            background.repeat(Coordinator(member, dial()).run_once, POLL)
+        if me == members[0] or config.settings.never_restored:
+            background.repeat(Coordinator(name, member, dial(), config.settings).run_once, POLL)
         await until_stopped()
     finally:
         background.cancel()
