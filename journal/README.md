@@ -60,6 +60,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Read cost](read-cost.md) | Where a gateway's CPU goes, what was cut, and why a third of it was not reached |
 | [Planning](planning.md) | Requests with new dates, and what the mix costs at true size. **Partly replaced:** selections are now [prepared](prepared-selections.md) |
 | [Prepared selections](prepared-selections.md) | What follows from the keys is kept, siblings are asked once, and why messages rule out a third of the CPU |
+| [The cost of a point](cost-of-a-point.md) | Where each millisecond of a point goes in nodes and gateways, and its roofline |
 | [TLS on the loop](tls-on-the-loop.md) | A faster OpenSSL under calls and HTTP, a slice a turn, and why a point gets little cheaper |
 | [Final timings](final-timings.md) | The second and third releases, each beside the one before and the baseline: faster, but short of their aims |
 | [Timings at the full site](timings-at-the-full-site.md) | Three alternating runs beside the third release: commits and copies meet their targets, the idle gateway misses, and sealing went untimed |

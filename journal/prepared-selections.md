@@ -1,6 +1,6 @@
 # Prepared selections, and one round of siblings
 
-**The aim was a third of 238e1e2e's CPU for a point, and half for the mix. A point takes about three quarters, and the mix's points about as much as before.** Planning and judging a request with new dates now cost half
+**The aim was a third of 238e1e2e's CPU for a point, and half for the mix. On a quiet machine a point took 0.90, and the mix 0.98.** Planning and judging a request with new dates now cost half
 as much in a running gateway, but they were under a third of its work.
 
 ## The problem
@@ -64,17 +64,19 @@ One round takes a point from four rounds to three, which a test counts. The prot
 
 ## Where it ended
 
-Commit 00c724b0, in the same way on the same busy VM. It includes other changes to nodes. Basins and the whole mix were not timed, and nothing was on a quiet machine.
-"The lake" leaves out ingest and upkeep, which were 12 to 18 ms a request in both.
+Commit 089aa051, in turn with 238e1e2e on a quiet machine of 32 vCPUs, by `benchmarks/read_cpu.py` with 6 s a case and nodes of one disk.
+The figures are ms of the lake's CPU for a request, without ingest and upkeep. The busy VM had made the gain look larger.
 
-| Three rounds, ms | Gateways | Those of 238e1e2e | The lake | 238e1e2e |
-| --- | --- | --- | --- | --- |
-| A point | 14.7, 14.3, 17.4 | 21.0, 18.4, 23.2 | 37, 36, 50 | 49, 38, 55 |
-| Points over 45 selections, by Zipf's law | 14.5, 16.6, 15.0 | 17.0, 17.4, 17.4 | 32, 40, 36 | 33, 36, 38 |
-| Points that never repeat a selection | 17.1, 22.8, 25.7 | 20.2, 22.0, 26.9 | 40, 55, 64 | 49, 52, 63 |
-| A point, with one node of four disks a site in place of four nodes | 16.9, 18.0, 14.1 | 24.1, 25.3, 20.2 | 43, 48, 39 | 61, 67, 52 |
+| Three runs | 238e1e2e | 089aa051 | Ratio of medians |
+| --- | --- | --- | --- |
+| A point | 41.9, 45.2, 51.3 | 40.8, 40.9, 46.0 | 0.90 |
+| Its gateways. Its nodes took about 23 in both | 20.8, 21.3, 23.1 | 16.1, 17.1, 16.5 | 0.77 |
+| A small basin | 237, 217, 251 | 233, 234, 208 | 0.98 |
+| A full basin | 1,463, 1,323, 1,630 | 1,306, 1,378, 1,281 | 0.89 |
+| The mix, with 56 to 59% of its plans prepared | 58.4, 63.0, 63.7 | 61.6, 61.9, 56.7 | 0.98 |
+| Points that never repeat a selection | 48.6, 53.0, 52.7 | 52.2, 48.8, 46.6 | 0.93 |
 
-Of the 45 selections' plans, 68, 93 and 97% were kept or extended in the three rounds of 200 requests, and 52, 73 and 86% of the verdicts.
+Only the gateways' two ranges do not overlap. [The next entry](cost-of-a-point.md) accounts for the rest.
 
 ## The roofline, and what is left
 
