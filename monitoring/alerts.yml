@@ -146,6 +146,16 @@ groups:
       action: Renew the certificates.
       runbook: docs/security.md#renewing
       status: RENEW THE CERTIFICATES
+  - alert: CubelakeMirrorBehind
+    expr: cubelake_mirror_longest_lag_seconds > 900
+    for: 1m
+    labels:
+      severity: warning
+    annotations:
+      summary: A mirror at the site of {{ $labels.instance }} lags by more than 15 minutes
+      action: List the mirrors with `cubelake mirror`, and see to the trouble that it names.
+      runbook: docs/mirrors.md#lag-and-trouble
+      status: BEHIND
   - alert: CubelakeSiteFillingUp
     expr: cubelake_full_at_seconds - time() < 7 * 86400
     for: 1h

@@ -8,23 +8,24 @@ import pytest
 
 from cubelake.errors import Conflict
 from cubelake.gateway.simulations.calls import StepQuery
-from cubelake.gateway.transfer import target
+from cubelake.gateway.transfer import copying
+from cubelake.gateway.transfer.target import Drawer
 from cubelake.protocol.api import Copied
 
 
 @pytest.mark.parametrize("conflicts", [2, 9])
 def test_only_other_bytes_that_stay_end_a_copy(monkeypatch, conflicts):
-    monkeypatch.setattr(target, "PAUSES", (0, 0), raising=False)
-    copier, done = target.Copier(AsyncMock(), AsyncMock(), None, None, Mock(), None), Copied("lynx")
+    monkeypatch.setattr(copying, "PAUSES", (0, 0))
+    drawer, done = Drawer(AsyncMock(), AsyncMock(), None, None, Mock(), None), Copied("lynx")
     offers = [{"orca": SimpleNamespace(simulation="run", project="", turn=n)} for n in range(3)]
-    copier._next_offers = AsyncMock(side_effect=[*offers, {}])
-    copier._round = AsyncMock(side_effect=[*[Conflict("other bytes")] * conflicts, None])
-    copier._prepare = copier._declare = copier._copy_spacing = AsyncMock()
-    work = copier.copy(StepQuery("run"), None, "ana", done)
+    monkeypatch.setattr(copying.CopyPass, "next_offers", AsyncMock(side_effect=[*offers, {}]))
+    drawer._round = AsyncMock(side_effect=[*[Conflict("other bytes")] * conflicts, None])
+    drawer._prepare = drawer._learn = drawer._declare = drawer._copy_spacing = AsyncMock()
+    work = copying.Copier(AsyncMock(), None, drawer).copy(StepQuery("run"), None, "ana", done)
     if conflicts == 2:
         asyncio.run(work)
     else:
         with pytest.raises(Conflict):
             asyncio.run(work)
     assert done.finished == (conflicts == 2)
-    assert [call.args[0] for call in copier._round.call_args_list] == offers
+    assert [call.args[0] for call in drawer._round.call_args_list] == offers

@@ -329,6 +329,14 @@ class Heir(NamedTuple):
     new: tuple[str, int]
 
 
+class MirrorBasis(NamedTuple):
+    """A mirror chose the fields of a commit by the catalog as it stood after this entry."""
+
+    id: str
+    simulation: str
+    entry: int
+
+
 class Commit(Record):
     appends: list[Append]
     lengthen: list[Lengthen]
@@ -352,6 +360,7 @@ class Commit(Record):
     unneeded: list[Address] = []  # of staged fields whose very bytes were saved already
     replayed: tuple[FieldSelection, ...] = ()  # which it found saved. They must still be readable.
     repeated: tuple[FieldSelection, ...] = ()  # as in Repeats, with its copies of other sites'
+    mirror: MirrorBasis | None = None  # It must still hold. See rules/mirroring.py.
 
 
 class Withdraw(Record):
@@ -377,6 +386,25 @@ class Release(Record):
     mark: str  # from before any other site was asked to keep them
     at: float
     steps: list[Lengthen]  # of those fields, with the expiries that they had at the mark
+
+
+class OrderMirror(Record):
+    """This site is to keep copying what the selector fits at the others."""
+
+    id: str
+    selector: bytes  # as JSON
+    expires: str | None
+    owner: Identity
+    at: float
+
+
+class EndMirror(Record):
+    id: str
+    changed: int | None = None  # as in its MirrorRow, if the order must not have been given again
+
+
+class NoteMirrored(Record):
+    mirrors: list[tuple[str, int, float]]  # each one's id, `changed` and `caught_up`
 
 
 class Learn(Record):
@@ -550,6 +578,9 @@ AnyRecord = (
     | Learn
     | Keep
     | Release
+    | OrderMirror
+    | EndMirror
+    | NoteMirrored
     | Publish
     | SetQuota
     | AcceptGridFile

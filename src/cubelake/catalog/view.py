@@ -6,8 +6,8 @@ from itertools import product
 
 import numpy as np
 
-from cubelake.catalog.records import MoveCursor, NoteRivals, Reach
-from cubelake.catalog.rules import filling
+from cubelake.catalog.records import MirrorBasis, MoveCursor, NoteRivals, Reach
+from cubelake.catalog.rules import filling, mirroring
 from cubelake.catalog.simulations import (
     cursors,
     elsewhere,
@@ -16,7 +16,7 @@ from cubelake.catalog.simulations.bookmarks import CursorPart
 from cubelake.catalog.simulations.publications import SingleRun, runs_in
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Known
+from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Known, MirrorRow
 from cubelake.catalog.views.fields import is_asked
 from cubelake.catalog.views.projects import ProjectView
 from cubelake.membership.editions import Edition
@@ -119,6 +119,15 @@ class View(ProjectView):
     def has_noted(self, rivals: NoteRivals) -> bool:
         noted = Moments.unpack(self._tables.rivals.get((rivals.name, rivals.site), b""))
         return bool(np.isin(Moments.unpack(rivals.found).sortable(), noted.sortable()).all())
+
+    # Mirrors
+
+    @property
+    def mirrors(self) -> Mapping[str, MirrorRow]:
+        return self._tables.mirrors
+
+    def still_holds(self, basis: MirrorBasis) -> bool:
+        return mirroring.still_holds(self._state, basis)
 
     # Cursors
 

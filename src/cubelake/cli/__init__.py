@@ -24,6 +24,7 @@ COMMANDS = {
     "subscribe": "data.subscribe:subscribe",
     "extend": "data.ingest:extend",
     "copy": "data.copy:copy",
+    "mirror": "data.mirror:mirror",
     "release": "data.copy:release",
     "withdraw": "data.withdraw:withdraw",
     "restart": "data.ingest:restart",

@@ -63,6 +63,7 @@ from cubelake.protocol.api import (
     Withdrawal,
     Withdrawn,
 )
+from cubelake.protocol.mirrors import Mirror, MirrorOrder, site_of
 from cubelake.protocol.simulations import Simulations
 from cubelake.protocol.status import ProjectUse
 from cubelake.query import jsonable
@@ -438,6 +439,26 @@ class Lake:
         order = CopyOrder(named, None if expires is None else expiry_text(expires))
         with reporting(progress, "copying") as report:
             return copy(self._gateways, site, order, report)
+
+    def mirror(
+        self, selector: Mapping[str, Any] | str, to: str, expires: Expiry | None = None
+    ) -> Mirror:
+        """Have the site `to` keep copying what the selector fits. It returns at once."""
+        site, named = self._gateways.site_named(to), self._as_name(selector) or jsonable(selector)
+        order = MirrorOrder(named, None if expires is None else expiry_text(expires))
+        return self._gateways.json(Mirror, "POST", "/v1/mirrors", order, site)
+
+    def mirrors(self, site: str | None = None) -> list[Mirror]:
+        """The mirrors that one site keeps, or all sites, and how far each lags."""
+        sites = [self._gateways.site_named(site)] if site else self.sites
+        ask = functools.partial(self._gateways.json, list[Mirror], "GET", "/v1/mirrors", None)
+        return [mirror for name in sites for mirror in ask(name)]
+
+    def end_mirror(self, mirror: Mirror | str) -> Mirror:
+        """End a mirror, given as it was listed or by its id. Its copies stay until they expire."""
+        name = mirror.id if isinstance(mirror, Mirror) else mirror
+        site = self._gateways.site_named(site_of(name))
+        return self._gateways.json(Mirror, "DELETE", target("/v1/mirrors", id=name), None, site)
 
     def release(
         self,

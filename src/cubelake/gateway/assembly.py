@@ -46,9 +46,12 @@ from cubelake.gateway.simulations.restarting import Restarter
 from cubelake.gateway.simulations.schedules import Declarer
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.storage import open_storage
+from cubelake.gateway.transfer.copying import Copier
+from cubelake.gateway.transfer.feeds import Means
 from cubelake.gateway.transfer.grid_files import GridFileComparer
+from cubelake.gateway.transfer.mirrors import RECORD_EVERY, Mirrors
 from cubelake.gateway.transfer.source import CopySource
-from cubelake.gateway.transfer.target import Copier
+from cubelake.gateway.transfer.target import Drawer
 from cubelake.gateway.upkeep.catalog.editions import record_edition
 from cubelake.gateway.upkeep.catalog.enrolment import enrol_disks
 from cubelake.gateway.upkeep.catalog.forgetting import forget_spent_streams
@@ -161,7 +164,8 @@ class Gateway:
             restorer,
         )
         grid_files = GridFileComparer(catalog, routes, reads.grid_files)
-        self.copier = Copier(catalog, routes, reader, spreader, self.ingest, grid_files)
+        drawer = Drawer(catalog, routes, reader, spreader, self.ingest, grid_files)
+        self.copier = Copier(catalog, routes, drawer)
         self._reconciler = Reconciler(catalog, gateways, routes, reader, comparer)
 
         # Upkeep and operators.
@@ -171,6 +175,10 @@ class Gateway:
         )
         self.access = Access(catalog, nodes, gateways, routes, credentials)
         self.token_lister = TokenLister(catalog, nodes, gateways, routes, self.access)
+        means = Means(
+            catalog, gateways, routes, summaries, drawer, nodes.now, self._damaged_volumes
+        )
+        self.mirrors = Mirrors(means, asker, background, self.access.is_revoked)
         self._reporter = Reporter(
             section, catalog, nodes, gateways, settings, credentials, background
         )
@@ -200,6 +208,7 @@ class Gateway:
             Summarizer(catalog, site),
             self._keeper,
             source,
+            self.mirrors,
         ):
             routes.handlers |= part.handlers
 
@@ -238,6 +247,8 @@ class Gateway:
         repeat(self._cursors.pass_on, 2 * beat)
         repeat(self._reconciler.look_for_rivals, 2 * beat)
         repeat(self._reconciler.recheck_rivals, 10 * beat)
+        repeat(self.mirrors.keep_running, beat)
+        repeat(self.mirrors.record_progress, RECORD_EVERY)
         repeat(self._reload_if_behind, beat)
         repeat(lambda: record_edition(catalog, gateways), beat)
         repeat(self.access.spread_revocations, 2 * beat)
@@ -248,7 +259,15 @@ class Gateway:
         await self.catalog.store.close()
 
     async def status(self, reader: Identity) -> SiteStatus:
-        return await self._reporter.status(self._janitor, self.ingest.lag(), reader)
+        status, mirrors = await asyncio.gather(
+            self._reporter.status(self._janitor, self.ingest.lag(), reader),
+            self.mirrors.report(reader),
+        )
+        status.mirrors, status.longest_mirror_lag = mirrors
+        return status
+
+    def _damaged_volumes(self) -> set[int]:
+        return self._janitor.repairer.losses.volumes(self.catalog.view)
 
     def reload(self) -> int:
         """Takes up all of a changed config but its settings. Returns its fingerprint."""

@@ -2,6 +2,8 @@
 
 import msgspec
 
+from cubelake.protocol.mirrors import Mirror
+
 
 class NodeStatus(msgspec.Struct):
     """One disk of a node, by its name in the config."""
@@ -117,3 +119,5 @@ class SiteStatus(msgspec.Struct):
     projects: list[ProjectUse] = []  # the caller's, or for an admin of the site all
     intake: float = 0.0  # bytes of GRIB a second, over the last week
     full_at: float | None = None  # if that goes on, expiry counted. None if not within 30 years
+    mirrors: list[Mirror] = []  # that the caller may know of
+    longest_mirror_lag: float = 0.0  # of all

@@ -7,6 +7,7 @@ from cubelake.catalog.frozen import migration
 from cubelake.catalog.frozen.apply import apply_frozen
 from cubelake.catalog.rules import (
     commits,
+    mirroring,
     releasing,
     revising,
     scheduling,
@@ -56,6 +57,12 @@ def apply(state: State, record: r.AnyRecord) -> int:
             return releasing.keep(state, record)
         case r.Release():
             return releasing.release(state, record)
+        case r.OrderMirror():
+            return mirroring.order(state, record)
+        case r.EndMirror():
+            mirroring.end(tables, record)
+        case r.NoteMirrored():
+            mirroring.note_progress(tables, record)
         case r.SetQuota():
             projects.set_quota(tables, record.project, record.bytes)
         case r.AcceptGridFile():

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from cubelake.catalog import records as r
 from cubelake.catalog.frozen import migration
-from cubelake.catalog.rules import filling, revising, scheduling, staging
+from cubelake.catalog.rules import filling, mirroring, revising, scheduling, staging
 from cubelake.catalog.rules.forgetting import forgotten_steps
 from cubelake.catalog.simulations import (
     elsewhere,
@@ -170,6 +170,8 @@ def _may_commit(state: State, record: r.Commit, completed: list[tuple[str, float
         for stream, alike, steps in hiding.groups_in(state, record.replayed)
     ):
         return False  # It may have been released, to a site that keeps its old expiry.
+    if record.mirror and not mirroring.still_holds(state, record.mirror):
+        return False
     if record.asked and elsewhere.inquirers(tables, *record.asked):
         return False
     if record.restarts_seen not in (None, len(tables.restarts)):

@@ -27,8 +27,16 @@ class Lifetimes(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     def may_have_lived(self, steps: Ints, entry: int) -> Flags:
         """Whether each of these expired steps may have been live after that entry."""
-        rows = np.sort(np.frombuffer(self.rows, ROW), order="first")
-        rows = rows[np.searchsorted(rows["first"], steps, "right") - 1]
-        has_row = (rows["first"] <= steps) & (steps <= rows["last"])
+        rows, has_row = self._rows_of(steps)
         lived = (rows["saved"] <= entry) & (entry < rows["expired"])
         return np.where(has_row, lived, entry < self.earlier)
+
+    def may_have_expired_since(self, steps: Ints, entry: int) -> Flags:
+        rows, has_row = self._rows_of(steps)
+        return entry < np.where(has_row, rows["expired"], self.earlier)
+
+    def _rows_of(self, steps: Ints) -> tuple[np.ndarray, Flags]:
+        """Returns each step's row, and whether it has one."""
+        rows = np.sort(np.frombuffer(self.rows, ROW), order="first")
+        rows = rows[np.searchsorted(rows["first"], steps, "right") - 1]
+        return rows, (rows["first"] <= steps) & (steps <= rows["last"])

@@ -10,7 +10,14 @@ import msgspec
 from msgspec.structs import replace
 
 from cubelake.catalog.eras import Era
-from cubelake.catalog.records import NoteInquiry, NoteRepeat, Restart, SameBytes, StagePart
+from cubelake.catalog.records import (
+    NoteInquiry,
+    NoteRepeat,
+    OrderMirror,
+    Restart,
+    SameBytes,
+    StagePart,
+)
 from cubelake.catalog.simulations.bookmarks import CursorPart
 from cubelake.catalog.state.stream import Stream
 from cubelake.membership.clocks import ClockNote
@@ -134,6 +141,14 @@ class Lapsed(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields
     entries: tuple[int, int]  # that began the first, and that expired the last step
 
 
+class MirrorRow(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    order: OrderMirror
+    began: int  # the entry that first gave the order
+    changed: int  # the entry that last gave it
+    ordered_at: float
+    caught_up: float | None = None  # as last noted
+
+
 class Tables(msgspec.Struct, forbid_unknown_fields=True):
     format: int = FIRST_FORMAT  # that the site uses
     lake: str = ""
@@ -203,6 +218,7 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     kept_digests: dict[str, bytes] = {}  # by default name: see kept_digests.py
     # By a run that fields in doubt may turn out to be of, those that its claims must then not hide.
     spared_in_doubt: dict[RunName, tuple[FieldSelection, ...]] = {}
+    mirrors: dict[str, MirrorRow] = {}  # by id
 
     def snapshot(self) -> "Tables":
         """A copy that later entries leave alone."""

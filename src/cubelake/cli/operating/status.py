@@ -26,6 +26,7 @@ from cubelake.protocol.status import CatalogStatus, NodeStatus, SiteStatus
 Report = dict[str, Any]
 SEALED_SIZE = 1.1  # about, beside the GRIB
 RENEW = 60 * 86400.0  # before a certificate ends
+LONG_LAG = 900.0  # seconds, of a mirror
 
 
 @click.command()
@@ -215,6 +216,12 @@ def _health_lines(seen: SiteStatus) -> Iterator[str]:
     last = "not seen" if seen.since_last_step is None else f"{seen.since_last_step:,.0f} s ago"
     pending = counted(seen.catalog.pending_steps, "step")
     yield f"ingest:  lag {seen.ingest_lag:.1f} s, last step {last}, {pending} lacking parts"
+    for mirror in seen.mirrors:
+        label = "BEHIND: " if mirror.lag > LONG_LAG else "mirror: "
+        runs, why = counted(len(mirror.simulations), "run"), mirror.trouble
+        yield f"{label} {mirror.id}, of {runs}, lags {mirror.lag:,.0f} s" + (
+            f": {why}" if why else ""
+        )
     links = [
         f"{link.gateway} {f'{link.round_trip * 1e3:.0f} ms' if link.up else 'DOWN'}"
         + ("" if link.same_config else " (ANOTHER CONFIG)")

@@ -8,6 +8,7 @@ from cubelake.frontends.formats import FORMATS
 from cubelake.frontends.web.places import Place, PlaceQuery
 from cubelake.frontends.web.stations import Stations, StationTable
 from cubelake.gateway.http.events import CursorQuery, EventsQuery
+from cubelake.gateway.http.mirrors import MirrorQuery
 from cubelake.gateway.http.operations import (
     DrainOrder,
     QuotaOrder,
@@ -23,6 +24,7 @@ from cubelake.protocol import api
 from cubelake.protocol.access import SignIn, TokenList
 from cubelake.protocol.answer import CONTENT_TYPE
 from cubelake.protocol.deposits import Permit
+from cubelake.protocol.mirrors import Mirror, MirrorOrder
 from cubelake.protocol.moves import MOVE_PATH, MoveOrder
 from cubelake.protocol.simulations import Simulations
 from cubelake.protocol.status import ProjectUse, SealProgress, SiteStatus
@@ -147,6 +149,13 @@ OPERATIONS = [
     Operation("copy", "POST", "/v1/copies", "write",
               "Copy a run to this site from the others", None, api.CopyOrder, AtSite,
               (api.JSON_LINES,), {"selector": {"expver": "0002"}, "expires": "1y"}),
+    Operation("mirror", "POST", "/v1/mirrors", "write",
+              "Keep copying a run to this site, with its later steps", Mirror, MirrorOrder, AtSite,
+              example={"selector": {"expver": "0002"}, "expires": "1y"}),
+    Operation("listMirrors", "GET", "/v1/mirrors", "read",
+              "List this site's mirrors, and how far each lags", list[Mirror], None, AtSite),
+    Operation("endMirror", "DELETE", "/v1/mirrors", "write",
+              "End one of this site's mirrors", Mirror, None, MirrorQuery),
     Operation("release", "POST", "/v1/releases", "write",
               "Free one site's copy of a run that other sites keep", None, api.ReleaseOrder, AtSite,
               (api.JSON_LINES,), {"selector": {"expver": "0002", "site": "orca"}}),

@@ -102,6 +102,8 @@ class SiteCollector:
         yield _gauge("project_bytes", "GRIB that has not expired", ["project"], use)
         quotas = {(one.project,): one.quota for one in projects if one.quota is not None}
         yield _gauge("project_quota_bytes", "The most that it may keep", ["project"], quotas)
+        lags = {(one.id,): one.lag for one in self._status.mirrors}
+        yield _gauge("mirror_lag_seconds", "Since it last had everything", ["mirror"], lags)
 
     def _site(self) -> Iterator[Metric]:
         status, catalog = self._status, self._status.catalog
@@ -126,6 +128,7 @@ class SiteCollector:
             ("last_step_age_seconds", "Since the site last committed", status.since_last_step),
             ("certificate_end_seconds", "When the site's first expires", status.certificate_end),
             ("intake_bytes_per_second", "GRIB saved, over the last week", status.intake),
+            ("mirror_longest_lag_seconds", "Of the site's mirrors", status.longest_mirror_lag),
             ("full_at_seconds", "When the site will be full at that rate", status.full_at),
         ):
             if value is not None:

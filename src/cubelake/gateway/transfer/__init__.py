@@ -1,1 +1,1 @@
-"""`copy`: the target site draws a run from the sites that hold it, and saves it as an upload."""
+"""`copy` and `mirror`: a site draws runs from the others, and saves them as uploads."""

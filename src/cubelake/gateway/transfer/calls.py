@@ -3,10 +3,12 @@
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from cubelake.gateway.simulations.calls import Place, StepCounts, StepQuery
+from cubelake.model.arrays import Flags
 from cubelake.model.field import GridSpec, Variable
-from cubelake.model.moments import Moment
+from cubelake.model.moments import Moment, Moments
 from cubelake.simulations.record import RunRecord
 from cubelake.simulations.versions import Origin
 from cubelake.transport import Call
@@ -24,6 +26,13 @@ class Offered(NamedTuple):
     moments: bytes
     origin: Origin
     numbers: list[int]  # of their versions
+
+    def only(self, variables: list[int], steps: Flags) -> "Offered":
+        sequences, numbers = (
+            np.array(own)[steps].tolist() for own in (self.sequences, self.numbers)
+        )
+        moments = Moments.unpack(self.moments)[steps].pack()
+        return Offered(self.stream, variables, sequences, moments, self.origin, numbers)
 
 
 class Offer(msgspec.Struct):
@@ -44,9 +53,17 @@ class Offer(msgspec.Struct):
     records: list[RunRecord]  # of its runs, without their orders
 
 
-class ListSteps(Call[Offer | None]):
+class Listed(msgspec.Struct):
+    offer: Offer | None
+    mark: str  # of the site's catalog
+    left_out: str | None = None  # why a mirror is not offered some steps
+
+
+class ListSteps(Call[Listed]):
     steps: StepQuery
     after: tuple[str, Moment] | None  # a simulation, and its last step that is done
+    since: str | None = None  # a mark. Steps that were there by then may be passed over.
+    is_mirror: bool = False  # It is offered what can be copied, where a copy would be refused.
 
     def needs_format(self) -> int:
         return 5

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import math
+from collections.abc import Callable
 
 from cubelake.errors import NotFound, Unavailable
 from cubelake.flow.tasks import abandon
@@ -42,9 +43,15 @@ class Pace:
 
 
 class Link:
-    """It outlasts a cut, since the commit that waits for its fields may be hours of work."""
+    """It outlasts a cut, since the commit that waits for its fields may be hours of work.
 
-    def __init__(self, routes: Routes, site: str, analyst: str) -> None:
+    While others wait for its turn, it holds out only for as long as it had worked.
+    """
+
+    def __init__(
+        self, routes: Routes, site: str, analyst: str, is_awaited: Callable[[], bool]
+    ) -> None:
+        self._is_awaited, self._began = is_awaited, runtime().monotonic()
         self._routes, self._site, self._analyst, self._pace = routes, site, analyst, Pace()
         self._name, self._numbers = runtime().random_name(8), itertools.count()
         self._on_their_way, self._has_room = 0, asyncio.Event()
@@ -55,15 +62,16 @@ class Link:
         abandon([self._watching])
 
     async def read(self, places: list[Place]) -> list[memoryview]:
-        gives_up = None
+        cut_at = None
         while True:
             try:
                 return await self._read_through(await self._route(), places)
             except NotFound as error:  # The next round lists what is left.
                 raise OriginalGone(str(error)) from error
             except Unavailable:
-                gives_up = gives_up or runtime().monotonic() + LONGEST_CUT
-                if runtime().monotonic() > gives_up:
+                cut_at = cut_at or runtime().monotonic()
+                waited = runtime().monotonic() - cut_at
+                if waited > LONGEST_CUT or (waited > cut_at - self._began and self._is_awaited()):
                     raise
                 await asyncio.sleep(RETRY_PAUSE)
 

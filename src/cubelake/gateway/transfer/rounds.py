@@ -3,7 +3,7 @@
 import asyncio
 import functools
 from collections import deque
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, field
 
 from cubelake import grib
@@ -24,7 +24,8 @@ from cubelake.model.moments import Moment, Moments
 from cubelake.protocol.api import Copied, CopyPosition
 from cubelake.runtime import runtime
 
-ROUND = 60.0  # seconds after which it begins no further commit, so that other copies get a turn
+ROUND = 60.0  # seconds after which it begins no further commit
+SHARED_ROUND = 2.0  # likewise, while other copies or mirrors wait for a turn
 AHEAD_BYTES = 3 * planning.COMMIT_BYTES  # read, and not yet handed to an upload
 LEAST_AHEAD = 3  # reads
 END_OF_TIME = 2**53
@@ -75,19 +76,21 @@ class Round:
         self._saving, self._committing = asyncio.Lock(), asyncio.Lock()
         self._reads: set[asyncio.Task[list[memoryview]]] = set()
 
-    async def run(self) -> None:
+    async def run(self, is_awaited: Callable[[], bool]) -> None:
         commits = deque(planning.commits_of(self._offers))
         try:
-            await all_of([self._read_ahead(commits), self._save(), self._save()])
+            await all_of([self._read_ahead(commits, is_awaited), self._save(), self._save()])
         finally:
             abandon(self._reads)
         if not (commits or any(offer.until for offer in self._offers.values())):
             # Otherwise it would follow a running job for ever.
             self._done.after = CopyPosition(self._done.sources, self._simulation, END_OF_TIME, 0)
 
-    async def _read_ahead(self, commits: deque[list[Wanted]]) -> None:
-        ends = runtime().monotonic() + ROUND
-        while commits and runtime().monotonic() < ends:
+    async def _read_ahead(
+        self, commits: deque[list[Wanted]], is_awaited: Callable[[], bool]
+    ) -> None:
+        began = runtime().monotonic()
+        while commits and runtime().monotonic() - began < (SHARED_ROUND if is_awaited() else ROUND):
             await self._batches.put(batch := await self._batch_of(commits.popleft()))
             for own in batch.reads:
                 await self._room.acquire()

@@ -2,17 +2,19 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 import numpy as np
 from msgspec.structs import replace
 
+from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import OPEN
 from cubelake.catalog.state.leftovers import why_mixed
+from cubelake.catalog.state.veils import sequences_in
 from cubelake.catalog.view import View
-from cubelake.errors import Conflict, Forbidden, Incomplete, NotFound, Unavailable
+from cubelake.errors import Conflict, CubelakeError, Forbidden, Incomplete, NotFound, Unavailable
 from cubelake.gateway.reading.batches import A_MESSAGE_BYTE
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations import selecting
@@ -22,6 +24,7 @@ from cubelake.gateway.transfer.calls import (
     CHUNK_BYTES,
     FIELDS_AN_OFFER,
     Echo,
+    Listed,
     ListSteps,
     Offer,
     Offered,
@@ -64,10 +67,10 @@ class CopySource:
             Echo: self._echo,
         }
 
-    async def _list(self, call: ListSteps, body: memoryview) -> Offer | None:
+    async def _list(self, call: ListSteps, body: memoryview) -> Listed:
         await self._catalog.current()
         await self._catalog.require_format(5, f"to be copied from, {self._site}")
-        return offer_of(self._catalog.view.narrowed(call.steps.projects), call)
+        return list_steps(self._catalog.view.narrowed(call.steps.projects), call)
 
     async def _read(self, call: ReadMessages, body: memoryview) -> list[int]:
         with self._catalog.pinned():
@@ -141,52 +144,97 @@ def _key_of(view: View, place: Place) -> str:
     return key_text(view.variable(place.variable).key_at(*stream.moment(place.sequence)))
 
 
-def offer_of(view: View, call: ListSteps) -> Offer | None:
-    chosen, by_simulation = selecting.select(view, call.steps), defaultdict(list)
-    for one in chosen:
+def list_steps(view: View, call: ListSteps) -> Listed:
+    listed, by_simulation = Listed(None, str(view.mark())), defaultdict(list)
+
+    def refuse(error: CubelakeError) -> None:
+        if not call.is_mirror:
+            raise error
+        listed.left_out = str(error)
+
+    for one in (chosen := _chosen(view, call)):
         for own in _readable_after(one, call.after):
-            by_simulation[own.stream.source].append(own)
-    if not by_simulation:
-        return None
-    owners = {name: (view.owner_by_name(name) or OPEN).project for name in by_simulation}
-    if not all(is_member(call.steps.projects, project) for project in owners.values()):
-        raise Forbidden("only the writers of its project may copy a simulation")
-    groups = by_simulation[name := min(by_simulation)]
-    if doubt.is_stand_in(owners[name]) or any(one.stream.name in view.unread for one in groups):
-        raise Unavailable(f"the project or the keys of {name!r} are not settled yet")
-    for one in groups:
-        _refuse_leftovers(view, one)
+            if is_member(call.steps.projects, _project_of(view, own.stream.source)):
+                by_simulation[own.stream.source].append(own)
+            elif not call.is_mirror:
+                raise Forbidden("only the writers of its project may copy a simulation")
+    left = sum(_count(one) for own in by_simulation.values() for one in own)
+    for name, groups in sorted(by_simulation.items()):
+        is_unread = any(one.stream.name in view.unread for one in groups)
+        if is_unread or doubt.is_stand_in(_project_of(view, name)):
+            refuse(Unavailable(f"the project or the keys of {name!r} are not settled yet"))
+        elif groups := _without_mixed_steps(view, groups, refuse):
+            listed.offer = _offer_of(view, groups, left, chosen)
+            break
+    return listed
+
+
+def _chosen(view: View, call: ListSteps) -> list[Chosen]:
+    """A mark from a history that the site has lost passes over nothing."""
+    if not (call.since and view.has_passed(mark := Mark.parse(call.since))):
+        return selecting.select(view, call.steps)
+    if not view.streams_changed_since(mark.entry):
+        return []
+    chosen = selecting.select(view, call.steps)
+    return [_shown_since(one, mark.entry) for one in chosen if one.stream.changed > mark.entry]
+
+
+def _shown_since(one: Chosen, entry: int) -> Chosen:
+    """Keeps the steps that later entries have saved or reinstated."""
+    stream, steps = one.stream, one.steps
+    later = stream.hidings[stream.count_hidings_by(entry) :]
+    again = tuple(ends for hiding in later if hiding.kind == "reinstated" for ends in hiding.steps)
+    are_new = (steps > stream.last_at(entry)) | np.isin(steps, sequences_in(again))
+    return one._replace(steps=steps[are_new])
+
+
+def _project_of(view: View, simulation: str) -> str:
+    return (view.owner_by_name(simulation) or OPEN).project
+
+
+def _offer_of(view: View, groups: list[Chosen], left: int, chosen: list[Chosen]) -> Offer:
+    project = _project_of(view, name := groups[0].stream.source)
     until = _end_of_offer(groups)
     numbers = sorted({number for one in groups for number in one.variables or ()})
     variables = {number: view.variable(number) for number in numbers}
     grids = {one.key["gridspec"]: view.grids[one.key["gridspec"]] for one in variables.values()}
     sizes = [one.stream.live_bytes // max(1, one.stream.live_fields) for one in groups]
-    runs = {RunName(simulation_name(one), owners[name]) for one in variables.values()}
+    runs = {RunName(simulation_name(one), project) for one in variables.values()}
     return Offer(
         name,
-        owners[name],
+        project,
         [steps for one in groups for steps in _offered(one, until)],
         until,
-        sum(_count(one) for own in by_simulation.values() for one in own),
+        left,
         max(1, *sizes, *(2 * grid.size for grid in grids.values())),
         any(_begins_sealed(view, one) for one in groups),
         variables,
         {number: view.cadence(number) for number in numbers},
         grids,
-        [file for file in map(gridfields.stream_of, grids) if _is_used(view, file, owners[name])],
+        [file for file in map(gridfields.stream_of, grids) if _is_used(view, file, project)],
         selecting.count(view, chosen),
         [replace(view.record(run), withdrawals={}, orders={}) for run in sorted(runs)],
     )
 
 
-def _refuse_leftovers(view: View, one: Chosen) -> None:
-    """The other site would serve their copies as part of a whole step."""
-    for number in sorted(one.variables or ()) if one.stream.leftovers else ():
-        for leftover, steps in one.stream.left_over(number, None):
-            if len(chosen := steps[np.isin(steps, one.steps)]):
-                key = _key_of(view, Place(one.stream.name, int(chosen[0]), number))
-                reason = why_mixed(leftover.attempt.number)
-                raise Conflict(f"{key} cannot be copied, since {reason}")
+def _without_mixed_steps(
+    view: View, groups: list[Chosen], refuse: Callable[[CubelakeError], None]
+) -> list[Chosen]:
+    """The other site would serve copies of left-over fields as part of a whole step."""
+    mixed = []
+    for one in (one for one in groups if one.stream.leftovers):
+        for number in sorted(one.variables or ()):
+            for leftover, steps in one.stream.left_over(number, None):
+                if len(chosen := steps[np.isin(steps, one.steps)]):
+                    key = _key_of(view, Place(one.stream.name, int(chosen[0]), number))
+                    reason = why_mixed(leftover.attempt.number)
+                    refuse(Conflict(f"{key} cannot be copied, since {reason}"))
+                    mixed.append(one.stream.moments(chosen).sortable())
+    if not mixed:
+        return groups
+    times = np.concatenate(mixed)
+    rest = (one.steps[~np.isin(one.stream.moments(one.steps).sortable(), times)] for one in groups)
+    return [one._replace(steps=own) for one, own in zip(groups, rest, strict=True) if len(own)]
 
 
 def _readable_after(one: Chosen, after: tuple[str, Moment] | None) -> list[Chosen]:

@@ -42,7 +42,11 @@ class LossRecord:
         self._sealed.clear()
         self.crowded.clear()
 
-    def summary(self, view: View) -> Losses:
+    def volumes(self, view: View) -> set[int]:
+        """Returns the volumes that have lost fields."""
+        return {number for number, (_, lost) in self._current(view).items() if lost}
+
+    def _current(self, view: View) -> dict[int, tuple[int, int]]:
         volumes = view.volumes
         self._found = {
             n: own for n, own in self._found.items() if n in volumes and volumes[n].disks
@@ -52,7 +56,10 @@ class LossRecord:
             for n, own in self._sealed.items()
             if n in volumes and volumes[n].sealed_in == own[0]
         }
-        found = {number: (0, lost) for number, (_, lost) in self._sealed.items()} | self._found
+        return {number: (0, lost) for number, (_, lost) in self._sealed.items()} | self._found
+
+    def summary(self, view: View) -> Losses:
+        volumes, found = view.volumes, self._current(view)
         streams = {span[0] for n, (_, lost) in found.items() if lost for span in volumes[n].spans}
         return Losses(
             faulty_copies=sum(faulty for faulty, _ in found.values()) + len(self.crowded),

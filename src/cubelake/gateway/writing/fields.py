@@ -5,6 +5,7 @@ from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 
 from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.records import MirrorBasis
 from cubelake.catalog.state.indexed import Saved
 from cubelake.catalog.state.stream import EXPIRED
 from cubelake.catalog.view import View
@@ -39,6 +40,7 @@ class Terms:
     means_open: bool = False  # It has said so, whether it is in any or not.
     has_rescued: bool = False  # whether it brings back fields that a rescue saved as files
     writer: Identity | None = None  # None for a copy
+    mirror: MirrorBasis | None = None
 
     @property
     def may_replace(self) -> bool:

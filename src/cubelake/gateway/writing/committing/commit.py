@@ -22,6 +22,7 @@ from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.writing.committing import correcting
 from cubelake.gateway.writing.committing.originals import (
     Original,
+    OriginalGone,
     lack_hidings,
     note_copies,
     still_stand,
@@ -82,9 +83,9 @@ class Order:
 
     @property
     def least_expiry(self) -> float:
-        """Of the steps that are there. A correction that names no expiry leaves theirs alone."""
+        """Of the steps that are there. A mirror, or a correction with no expiry, leaves theirs."""
         keeps = self.terms.replace and self.terms.expires is None and not self.completes
-        return 0.0 if keeps else self.expires
+        return 0.0 if keeps or self.terms.mirror else self.expires
 
     def charge(self, view: View, site: str, new: list[UploadedField]) -> dict[str, int]:
         """No waiting part keeps out a step that has waited too, or one of its own stream."""
@@ -203,6 +204,8 @@ class Committer:
 
     async def _decide(self, order: Order, *, saving: bool, turn: float = 0.0) -> Decision:
         terms, catalog = order.terms, self._catalog
+        if terms.mirror and not catalog.view.still_holds(terms.mirror):
+            raise OriginalGone("the mirror was changed, or its run released, during the copy")
         runs = order.owners.by_run(catalog.view, order.fields)
         keys = {run: [one.key for one in own] for run, own in runs.items()}
         times = ((run, [moment for _, moment in own]) for run, own in keys.items())
@@ -427,6 +430,7 @@ class Committer:
             ownership=order.owners.for_commit(steps, charges),
             at=self._nodes.now(),
             upload=order.terms.upload if steps else 0,
+            mirror=order.terms.mirror,
         )
         record.facts, record.records_seen = decision.replacement.facts, decision.records_seen
         if steps and self._comparer.others:

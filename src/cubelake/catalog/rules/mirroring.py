@@ -1,0 +1,44 @@
+"""The site's standing orders to mirror, and the rule that ties a mirror's commits to them."""
+
+from msgspec.structs import replace
+
+from cubelake.catalog.records import EndMirror, MirrorBasis, NoteMirrored, OrderMirror
+from cubelake.catalog.simulations.numbering import streams_of
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.tables import MirrorRow, Tables
+
+MOST_MIRRORS = 200
+
+
+def order(state: State, record: OrderMirror) -> bool:
+    """An order that is given again keeps its beginning, and so brings back nothing."""
+    mirrors = state.tables.mirrors
+    if known := mirrors.get(record.id):
+        caught_up = known.caught_up if known.order.owner.sees == record.owner.sees else None
+        mirrors[record.id] = replace(known, order=record, changed=state.index, caught_up=caught_up)
+    elif len(mirrors) < MOST_MIRRORS:
+        mirrors[record.id] = MirrorRow(record, state.index, state.index, record.at)
+    return record.id in mirrors
+
+
+def end(tables: Tables, record: EndMirror) -> None:
+    if (known := tables.mirrors.get(record.id)) and record.changed in (None, known.changed):
+        del tables.mirrors[record.id]
+
+
+def note_progress(tables: Tables, record: NoteMirrored) -> None:
+    for name, changed, caught_up in record.mirrors:
+        if (known := tables.mirrors.get(name)) and known.changed == changed:
+            tables.mirrors[name] = replace(known, caught_up=caught_up)
+
+
+def still_holds(state: State, basis: MirrorBasis) -> bool:
+    """Whether the order is as it was, and none of the simulation has been released since."""
+    known = state.tables.mirrors.get(basis.id)
+    later = (
+        hiding
+        for stream in streams_of(state, basis.simulation)
+        for hiding in stream.hidings[stream.count_hidings_by(basis.entry) :]
+    )
+    is_unchanged = known is not None and known.changed <= basis.entry
+    return is_unchanged and not any(hiding.kind == "released" for hiding in later)

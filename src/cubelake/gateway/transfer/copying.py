@@ -1,0 +1,73 @@
+"""`copy`: one pass over all the sources at once, for a caller who waits.
+
+Nothing is kept of a copy but its steps. So any gateway can go on with it, and one that is begun
+again verifies what is here, and passes over it.
+"""
+
+import asyncio
+
+from cubelake.catalog.log.replica import Replica
+from cubelake.errors import Conflict, CubelakeError, NotFound, Unavailable
+from cubelake.flow.tasks import all_of
+from cubelake.gateway.other_sites.routes import Routes
+from cubelake.gateway.simulations.amending import check_one_is_meant, described
+from cubelake.gateway.simulations.calls import StepQuery
+from cubelake.gateway.transfer.calls import ListSteps, Offer
+from cubelake.gateway.transfer.target import Drawer, Offers, Pass, sources_of
+from cubelake.gateway.writing.committing.originals import OriginalGone
+from cubelake.protocol.api import Copied
+
+PAUSES = 0.1, 0.3, 1.0  # seconds before each further try at a round that was overtaken
+
+
+class Copier:
+    def __init__(self, catalog: Replica, routes: Routes, drawer: Drawer) -> None:
+        self._catalog, self._routes, self._drawer = catalog, routes, drawer
+
+    async def copy(self, steps: StepQuery, expires: str | None, analyst: str, done: Copied) -> None:
+        """Goes on from `done.after`, and keeps `done` up to date."""
+        self._drawer.expiry(expires)
+        await self._catalog.require_format(5, "to take a copy, the site")
+        await self._drawer.run(CopyPass(self._routes, steps, expires, analyst, done))
+        # Steps that were written here come with no offer, and are to be kept as long.
+        done.expires = await self._drawer.keep(steps, expires)
+        done.left, done.finished = 0, True
+
+
+class CopyPass(Pass):
+    def __init__(
+        self, routes: Routes, steps: StepQuery, expires: str | None, analyst: str, done: Copied
+    ) -> None:
+        super().__init__(expires, analyst, done)
+        self._routes, self._steps = routes, steps
+
+    async def next_offers(self) -> Offers:
+        """Only the sites that had any steps at first are asked again."""
+        steps, done = self._steps, self.done
+        sites = sources_of(self._routes, steps, done.after.sites if done.after else ())
+        answers = await all_of([self._offer_of(site) for site in sites])
+        offers = {site: offer for site, offer in zip(sites, answers, strict=True) if offer}
+        if not (offers or done.after):
+            raise NotFound(f"no site but {self._routes.here} has any live {described(steps)}")
+        check_one_is_meant(steps, (offer.counts.keys for offer in offers.values()))
+        done.sources = sorted({*done.sources, *offers})
+        done.left = sum(offer.left for offer in offers.values())
+        name = min((offer.simulation for offer in offers.values()), default="")
+        lasting_first = sorted(offers.items(), key=lambda one: -(one[1].counts.first_expiry or 0))
+        return {site: offer for site, offer in lasting_first if offer.simulation == name}
+
+    async def _offer_of(self, site: str) -> Offer | None:
+        try:
+            call = ListSteps(self._steps, self.position)
+            return (await self._routes.ask(site, call, expected=2.0)).offer
+        except Unavailable as error:
+            raise Unavailable(
+                f"{site} may hold steps to copy, but {error}. Try again later, or name the other"
+                " sites in the selector's `site`"
+            ) from error
+
+    async def recover(self, error: CubelakeError, failures: int) -> None:
+        """Lists the steps again, if a change may have overtaken the offers."""
+        if failures > len(PAUSES) or not isinstance(error, Conflict | OriginalGone):
+            raise error
+        await asyncio.sleep(PAUSES[failures - 1])

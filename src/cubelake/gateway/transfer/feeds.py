@@ -1,0 +1,208 @@
+"""What one mirror draws from one other site. Each site has its own feed, so none holds up another.
+
+A feed keeps nothing that must last. It begins by comparing all that the site offers with this
+site's catalog, and from then on asks only for what is new.
+"""
+
+import asyncio
+from collections.abc import Callable, Set
+from dataclasses import dataclass, field
+
+import numpy as np
+from msgspec.structs import replace
+
+from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.records import MirrorBasis
+from cubelake.catalog.state.tables import MirrorRow
+from cubelake.errors import Conflict, CubelakeError, Incomplete, Unavailable
+from cubelake.flow.fair_queue import FairQueue
+from cubelake.flow.tasks import all_of
+from cubelake.gateway.other_sites.routes import Routes
+from cubelake.gateway.other_sites.summaries import Summaries
+from cubelake.gateway.simulations import selecting
+from cubelake.gateway.simulations.calls import StepQuery
+from cubelake.gateway.transfer.calls import ListSteps, Offer
+from cubelake.gateway.transfer.lacking import lacking
+from cubelake.gateway.transfer.rounds import END_OF_TIME
+from cubelake.gateway.transfer.target import Drawer, Offers, Pass
+from cubelake.gateway.writing.committing.originals import OriginalGone
+from cubelake.membership.gateways import Gateways
+from cubelake.model.arrays import distinct
+from cubelake.model.moments import Moment, Moments
+from cubelake.protocol.api import Copied, CopyPosition
+from cubelake.runtime import runtime
+
+LOOK_PAUSE = 0.5  # seconds after a pass that found nothing new
+RETRY_PAUSE = 2.0  # at least, before what could not be copied is tried again
+RETRY_SHARE = 0.1  # of the time, at most, goes on tries that copy nothing
+MOST_OVERTAKEN = 3  # rounds in a row, before the pass begins anew
+
+
+@dataclass(frozen=True)
+class Means:
+    """What all of a gateway's feeds work with."""
+
+    catalog: Replica
+    gateways: Gateways
+    routes: Routes
+    summaries: Summaries
+    drawer: Drawer
+    now: Callable[[], float]
+    damaged: Callable[[], Set[int]]  # the volumes in which upkeep has found lost fields
+
+
+@dataclass
+class Feed:
+    means: Means
+    mirror: MirrorRow
+    steps: StepQuery
+    site: str
+    turns: FairQueue  # of its mirror's feeds, so that two do not draw the same fields
+    trouble: str | None = None  # that stopped its last pass
+    left_out: str | None = None  # why its passes have gone on without some steps
+    passes: list["FeedPass"] = field(default_factory=list)  # that are running
+    _mark: str | None = None  # of the site's catalog, up to which the passes have come
+    _caught_up: float | None = None
+    _omissions: int = 0  # passes that have left out any step
+
+    async def run(self) -> None:
+        await all_of([self._follow(), self._mend()])
+
+    def caught_up(self) -> float | None:
+        """Returns a time before which all that the site acknowledged has been copied."""
+        summaries = self.means.summaries
+        if self._may_hold():
+            return self._caught_up
+        if self.steps.name and self.means.gateways.partners(self.site):
+            # A name that its writer chose is known only from the site's summary.
+            return summaries.last_heard(self.site) or None
+        return self.means.now()
+
+    def _may_hold(self) -> bool:
+        summaries, name, request = self.means.summaries, self.steps.name, self.steps.request
+        if request:
+            return summaries.may_hold(self.site, request, self.steps.projects)
+        assert name is not None
+        names = name, name.rpartition("_")[0]  # The second is without a forecast's time.
+        return summaries.holds(self.site, name, self.steps.projects) or any(
+            summaries.holders.streams(self.site, one)
+            or self.means.catalog.view.is_written_at(one, self.site)
+            for one in names
+        )
+
+    async def _follow(self) -> None:
+        while True:
+            pause = LOOK_PAUSE
+            if not self._may_hold():
+                self.trouble, self._caught_up = None, self.caught_up()
+            elif (work := await self._pass(self._mark)).trouble:
+                self.trouble, pause = work.trouble, work.retry_pause()
+            else:
+                self.trouble, self._mark = None, work.mark
+                if work.left_out:
+                    self.left_out, self._omissions = work.left_out, self._omissions + 1
+                elif not self.left_out:
+                    self._caught_up = work.asked_at
+                pause *= not work.done.fields
+            await asyncio.sleep(pause)
+
+    async def _mend(self) -> None:
+        """Goes over everything again while any step is left out or lost. New steps do not wait."""
+        pause = RETRY_PAUSE
+        while True:
+            await asyncio.sleep(pause)
+            pause, omissions = RETRY_PAUSE, self._omissions
+            if self._mark and (self.left_out or self._has_losses()):
+                work = await self._pass(None)
+                pause = work.retry_pause()
+                if omissions == self._omissions:
+                    self.left_out = work.trouble or work.left_out
+
+    def _has_losses(self) -> bool:
+        view = self.means.catalog.view
+        volumes = filter(None, map(view.volumes.get, self.means.damaged()))
+        if not (streams := {span[0] for volume in volumes for span in volume.spans}):
+            return False
+        chosen = selecting.select(view.narrowed(self.steps.projects), self.steps)
+        return any(one.stream.name in streams for one in chosen)
+
+    async def _pass(self, since: str | None) -> "FeedPass":
+        self.passes.append(work := FeedPass(self, since))
+        try:
+            await self.means.drawer.run(work)
+        except CubelakeError as error:
+            work.trouble, work.is_cut_off = str(error), isinstance(error, Unavailable)
+        finally:
+            self.passes.remove(work)
+        return work
+
+
+class FeedPass(Pass):
+    """It goes on past a step that cannot be copied, once a round of that step alone has failed."""
+
+    def __init__(self, feed: Feed, since: str | None) -> None:
+        order, means = feed.mirror.order, feed.means
+        super().__init__(order.expires, order.owner.subject, Copied(means.routes.here))
+        self.queues = [feed.turns]
+        self.asked_at, self._began = means.now(), runtime().monotonic()
+        self.mark: str | None = None  # of the site's first answer
+        self.trouble: str | None = None
+        self.left_out: str | None = None
+        self.is_cut_off = False
+        self._feed, self._means, self._since = feed, means, since
+        self._most_steps: int | None = None  # of the next round
+        self._round = "", list[Moment]()  # the simulation and the steps of the last one
+
+    def retry_pause(self) -> float:
+        wasted = 0.0 if self.is_cut_off or self.done.fields else runtime().monotonic() - self._began
+        return max(RETRY_PAUSE, wasted / RETRY_SHARE)
+
+    async def next_offers(self) -> Offers:
+        feed = self._feed
+        while True:
+            call = ListSteps(feed.steps, self.position, self._since, is_mirror=True)
+            listed = await self._means.routes.ask(feed.site, call, expected=2.0)
+            self.mark, self.left_out = self.mark or listed.mark, listed.left_out or self.left_out
+            if not (offer := listed.offer):
+                return {}
+            self.done.left = offer.left
+            await self._means.catalog.current()
+            if self._lacking(offer).steps:
+                self._round = offer.simulation, []
+                return {feed.site: offer}
+            self._go_past(offer.simulation, offer.until)
+
+    def choose(self, offers: Offers) -> tuple[Offers, MirrorBasis]:
+        offer, most = self._lacking(offers[self._feed.site]), self._most_steps
+        times = (Moments.unpack(one.moments).sortable() for one in offer.steps)
+        steps = [
+            (int(t.real), int(t.imag)) for t in distinct(np.concatenate([[], *times])).tolist()
+        ]
+        if most and len(steps) > most:
+            offer = replace(offer, until=steps[most - 1])
+        self._round, self._most_steps = (offer.simulation, steps[:most]), most and 2 * most
+        entry = self._means.catalog.view.index
+        basis = MirrorBasis(self._feed.mirror.order.id, offer.simulation, entry)
+        return {self._feed.site: offer}, basis
+
+    async def recover(self, error: CubelakeError, failures: int) -> None:
+        (simulation, steps), self._most_steps = self._round, 1
+        if isinstance(error, Unavailable):
+            if failures > MOST_OVERTAKEN or not isinstance(error, OriginalGone):
+                raise error
+        elif failures == 1:
+            return  # A change may have overtaken the offer, or a later step may be at fault.
+        elif steps and isinstance(error, Conflict | Incomplete):
+            self.left_out = str(error)
+            self._go_past(simulation, steps[0])
+        else:
+            self.trouble = str(error)
+            self._go_past(simulation, None)
+
+    def _lacking(self, offer: Offer) -> Offer:
+        view, damaged = self._means.catalog.view, self._means.damaged()
+        return lacking(view, offer, self._feed.mirror.began, damaged)
+
+    def _go_past(self, simulation: str, step: Moment | None) -> None:
+        """With None, it goes on to the next simulation."""
+        self.done.after = CopyPosition([], simulation, *(step or (END_OF_TIME, 0)))

@@ -1,0 +1,86 @@
+"""Which fields of an offer a mirror is to draw. No I/O, and no Python for each field."""
+
+from collections import defaultdict
+from collections.abc import Iterator, Set
+
+import numpy as np
+from msgspec.structs import replace
+
+from cubelake.catalog.state.stream import Stream
+from cubelake.catalog.state.veils import KINDS, SHOWN
+from cubelake.catalog.view import View
+from cubelake.gateway.transfer.calls import Offer, Offered
+from cubelake.model.arrays import Flags, Ints
+from cubelake.model.moments import Moments
+from cubelake.model.slices import VOLUME
+
+
+def lacking(view: View, offer: Offer, began: int, damaged: Set[int]) -> Offer:
+    """Leaves out the versions that this site has, unless they lie in `damaged` volumes.
+
+    It also leaves out what has gone since the entry `began`: versions that have expired here, and
+    keys that were released here and not saved again.
+    """
+    steps = [part for one in offer.steps for part in _lacking(view, offer, one, began, damaged)]
+    return replace(offer, steps=steps)
+
+
+def _lacking(
+    view: View, offer: Offer, offered: Offered, began: int, damaged: Set[int]
+) -> Iterator[Offered]:
+    moments, numbers = Moments.unpack(offered.moments), np.array(offered.numbers)
+    here = (view.numbers.get(offer.variables[theirs].identity) for theirs in offered.variables)
+    rows = {number: row for row, number in enumerate(here) if number is not None}
+    shape = len(offered.variables), len(moments)
+    had, released, held = np.zeros(shape, bool), np.zeros(shape, np.int64), []
+    for stream, alike, steps in _held(view, list(rows), moments):
+        columns = moments.sortable().searchsorted(stream.moments(steps).sortable())
+        held.append((stream, steps, at := np.ix_(np.array([rows[n] for n in alike]), columns)))
+        same = np.zeros(len(steps), bool)
+        for origin, own, logged in stream.versions_of(alike[0], steps):
+            places = steps.searchsorted(own)
+            same[places] = (logged == numbers[columns[places]]) & (origin == offered.origin)
+        had[at] |= same & _are_settled(stream, alike[0], steps, began, damaged)
+        released[at] = np.maximum(released[at], _releases(stream, alike[0], steps))
+    for entry in np.unique(released[released > began]).tolist():
+        for stream, steps, at in held:
+            released[at] *= (released[at] != entry) | (steps <= stream.last_at(entry))
+    wanted, alike_rows = ~had & (released <= began), defaultdict(list)
+    for row in np.flatnonzero(wanted.any(axis=1)).tolist():
+        alike_rows[wanted[row].tobytes()].append(row)
+    for own_rows in alike_rows.values():
+        yield offered.only([offered.variables[row] for row in own_rows], wanted[own_rows[0]])
+
+
+def _held(
+    view: View, variables: list[int], moments: Moments
+) -> Iterator[tuple[Stream, list[int], Ints]]:
+    """Yields this site's fields with those keys, whatever has become of them."""
+    groups = dict.fromkeys(map(view.streams_of, variables))
+    streams = {one.name: one for group in groups for one in group.reaching(*moments.ends(), 0)}
+    for stream in streams.values():
+        near = stream.steps_at(moments)
+        for alike in stream.alike(variables):
+            if len(steps := stream.steps_of(alike[0], near)):
+                yield stream, alike, steps
+
+
+def _are_settled(
+    stream: Stream, variable: int, steps: Ints, began: int, damaged: Set[int]
+) -> Flags:
+    """Whether each field is served and not in doubt, or has expired since that entry."""
+    live = stream.are_live(steps)
+    settled = live & (stream.veil_codes(variable, steps) % KINDS == SHOWN)
+    for at in np.flatnonzero(settled).tolist() if damaged else ():
+        address = stream.address(variable, int(steps[at]))
+        settled[at] = not (address and address[VOLUME] in damaged)
+    if stream.lifetimes and not live.all():
+        settled[~live] = stream.lifetimes.may_have_expired_since(steps[~live], began)
+    return settled
+
+
+def _releases(stream: Stream, variable: int, steps: Ints) -> Ints:
+    """Returns the entry that released each field, or 0."""
+    numbers, places = np.unique(stream.veil_codes(variable, steps) // KINDS, return_inverse=True)
+    hidings = (stream.hidings[number - 1] if number else None for number in numbers.tolist())
+    return np.array([one.entry if one and one.kind == "released" else 0 for one in hidings])[places]

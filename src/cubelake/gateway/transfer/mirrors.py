@@ -1,0 +1,239 @@
+"""`mirror`: standing orders in this site's catalog, which the gateway that runs upkeep obeys."""
+
+import asyncio
+import contextlib
+import functools
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+import xxhash
+
+from cubelake.catalog.records import EndMirror, NoteMirrored, OrderMirror
+from cubelake.catalog.rules.mirroring import MOST_MIRRORS
+from cubelake.catalog.state.tables import MirrorRow
+from cubelake.errors import BadRequest, Forbidden, NotFound, TooLarge, Unavailable
+from cubelake.flow.fair_queue import FairQueue
+from cubelake.flow.tasks import all_of, answers_from
+from cubelake.gateway.other_sites.asking import Asker
+from cubelake.gateway.simulations import selecting
+from cubelake.gateway.simulations.amending import check_one_is_meant
+from cubelake.gateway.simulations.calls import Amend, StepQuery
+from cubelake.gateway.transfer.feeds import Feed, Means
+from cubelake.gateway.transfer.target import sources_of
+from cubelake.host.process import Background
+from cubelake.membership.gateways import GatewayLink
+from cubelake.protocol.mirrors import Mirror, MirrorOrder
+from cubelake.query import parse_request
+from cubelake.security.tokens import Identity, Projects
+from cubelake.transport import Call
+from cubelake.transport.server import Handlers
+
+RECORD_EVERY = 60.0  # seconds, so that a mirror's lag outlasts a restart
+SIBLING_WAIT = 1.0
+REVOKED = "the token that ordered it was revoked: order it again, or end it"
+
+
+class Progress(msgspec.Struct):
+    changed: int  # as in the MirrorRow that it is of
+    caught_up: float | None = None
+    left: int = 0
+    trouble: str | None = None
+
+
+class TellProgress(Call[dict[str, Progress]]):
+    """Asks a gateway of this site about the mirrors that it runs."""
+
+    def needs_format(self) -> int:
+        return 5
+
+
+class Running:
+    """One mirror's feeds."""
+
+    def __init__(self, means: Means, row: MirrorRow, sites: list[str]) -> None:
+        steps, turns = steps_of(row.order), FairQueue(1)
+        self.changed, self.sites = row.changed, sites
+        self._feeds = [Feed(means, row, steps, site, turns) for site in sites]
+
+    async def mirror(self) -> None:
+        await all_of([feed.run() for feed in self._feeds])
+
+    def progress(self) -> Progress:
+        times = [feed.caught_up() or 0.0 for feed in self._feeds]
+        troubles = (feed.trouble or feed.left_out for feed in self._feeds)
+        left = max((one.done.left for feed in self._feeds for one in feed.passes), default=0)
+        trouble = next(filter(None, troubles), None)
+        return Progress(self.changed, min(times, default=0.0) or None, left, trouble)
+
+
+class Mirrors:
+    def __init__(
+        self,
+        means: Means,
+        asker: Asker,
+        background: Background,
+        is_revoked: Callable[[Identity], bool],
+    ) -> None:
+        self._means, self._catalog, self._routes = means, means.catalog, means.routes
+        self._gateways, self._asker = means.gateways, asker
+        self._background, self._is_revoked = background, is_revoked
+        self._running: dict[str, tuple[Running, asyncio.Task[Any]]] = {}
+        self.handlers: Handlers = {TellProgress: self._tell}
+
+    # Orders
+
+    async def order(self, asked: MirrorOrder, steps: StepQuery, writer: Identity) -> Mirror:
+        """A writer has one order for each selector, so it is safe to repeat."""
+        here, drawer = self._routes.here, self._means.drawer
+        drawer.expiry(asked.expires)
+        await self._catalog.require_format(5, "to keep a mirror, the site")
+        if not (sites := sources_of(self._routes, steps)):
+            raise BadRequest(f"a mirror at {here} needs another site to copy from")
+        found = await answers_from(sites, lambda site: self._asker.ask(site, Amend(steps), 2.0))
+        if any(one.foreign for one in found.values()):
+            raise Forbidden("only the writers of its project may mirror a simulation")
+        selector = msgspec.json.encode(asked.selector, order="sorted")
+        name = f"{here}-{xxhash.xxh3_64_hexdigest(selector + writer.subject.encode())[:12]}"
+        if name not in self._catalog.view.mirrors:
+            check_one_is_meant(steps, (one.keys for one in found.values()))
+        record = OrderMirror(name, selector, asked.expires, writer, self._means.now())
+        if not await self._catalog.propose(record):
+            raise TooLarge(f"{here} has {MOST_MIRRORS} mirrors, which is the limit: end one first")
+        await drawer.keep(steps, asked.expires)
+        return await self._find(name, writer)
+
+    async def end(self, name: str, writer: Identity) -> Mirror:
+        await self._catalog.current()
+        mirror = await self._find(name, writer)
+        if writer.subject != mirror.owner and writer.role != "admin":
+            raise Forbidden(f"only {mirror.owner!r} or an admin may end that mirror")
+        await self._catalog.propose(EndMirror(name))
+        return mirror
+
+    async def _find(self, name: str, reader: Identity) -> Mirror:
+        for mirror in await self.listing(reader):
+            if mirror.id == name:
+                return mirror
+        raise NotFound(f"{self._routes.here} has no mirror {name[:80]!r}")
+
+    # Reports
+
+    async def listing(self, reader: Identity) -> list[Mirror]:
+        return (await self.report(reader))[0]
+
+    async def report(self, reader: Identity) -> tuple[list[Mirror], float]:
+        """Returns the mirrors that the reader may know of, and the longest lag of any."""
+        if not (rows := dict(self._catalog.view.mirrors)):
+            return [], 0.0
+        siblings = [link for link in self._gateways.siblings if link.serving]
+        heard = [*(await answers_from(siblings, _ask_sibling)).values(), self._progress()]
+        manages = reader.role == "admin" and reader.site in (None, self._routes.here)
+        shown, longest = [], 0.0
+        for name, row in sorted(rows.items()):
+            mirror = self._describe(row, [own[name] for own in heard if name in own])
+            longest = max(longest, mirror.lag)
+            if self._may_see(reader, row, mirror.simulations):
+                shown.append(mirror)
+            elif manages or reader.subject == mirror.owner:
+                mirror.selector, mirror.simulations, mirror.left = None, [], 0
+                mirror.trouble = mirror.trouble and "the members of its project can see why"
+                shown.append(mirror)
+        return shown, longest
+
+    def _describe(self, row: MirrorRow, heard: list[Progress]) -> Mirror:
+        order, steps = row.order, steps_of(row.order)
+        current = [one for one in heard if one.changed == row.changed] or [Progress(row.changed)]
+        best = max(current, key=lambda one: one.caught_up or 0.0)
+        caught_up = max(best.caught_up or 0.0, row.caught_up or 0.0) or None
+        chosen = []
+        with contextlib.suppress(BadRequest):  # A later run's calendar may lack its dates.
+            chosen = selecting.select(self._catalog.view.narrowed(steps.projects), steps)
+        return Mirror(
+            order.id,
+            self._routes.here,
+            msgspec.json.decode(order.selector),
+            order.expires,
+            order.owner.subject,
+            max(0.0, self._means.now() - (caught_up or row.ordered_at)),
+            caught_up,
+            sorted({one.stream.source for one in chosen}),
+            best.left,
+            REVOKED if self._is_revoked(order.owner) else best.trouble,
+        )
+
+    def _may_see(self, reader: Identity, row: MirrorRow, simulations: list[str]) -> bool:
+        """A member's selector may name a secret, until its runs show that it does not."""
+        steps, holders = steps_of(row.order), self._means.summaries.holders
+        if reader.sees is None or (
+            steps.projects is not None and {*steps.projects} <= {*reader.sees}
+        ):
+            return True
+        if not (
+            simulations and all(map(self._catalog.view.narrowed(reader.sees).may_see, simulations))
+        ):
+            return False
+        return not (request := steps.request) or all(
+            {*holders.runs_at(site, request, steps.projects)}
+            <= {*holders.runs_at(site, request, reader.sees)}
+            for site in self._routes.sites
+        )
+
+    def _progress(self) -> dict[str, Progress]:
+        return {name: running.progress() for name, (running, _) in self._running.items()}
+
+    async def _tell(self, call: TellProgress, body: memoryview) -> dict[str, Progress]:
+        return self._progress()
+
+    # Upkeep
+
+    async def keep_running(self) -> None:
+        """Starts and stops mirrors as orders, sites and the site's janitor change."""
+        rows = self._catalog.view.mirrors if self._catalog.ready and self._gateways.leads() else {}
+        due = {name: row for name, row in rows.items() if not self._is_revoked(row.order.owner)}
+        for name, (running, task) in list(self._running.items()):
+            row = due.get(name)
+            if not row or (row.changed, self._sites(row)) != (running.changed, running.sites):
+                task.cancel()
+                del self._running[name]
+        for name, row in due.items():
+            if self._has_lapsed(row.order):
+                await self._catalog.propose(EndMirror(name, row.changed))
+            elif name not in self._running:
+                running = Running(self._means, row, self._sites(row))
+                self._running[name] = running, self._background.repeat(running.mirror, 1.0)
+
+    def _sites(self, row: MirrorRow) -> list[str]:
+        """A site that the selector names may have left the lake."""
+        request = steps_of(row.order).request
+        named = request and request.sites
+        return [site for site in self._asker.others if not named or site in named]
+
+    def _has_lapsed(self, order: OrderMirror) -> bool:
+        """Whether its `expires` is a date that has passed."""
+        try:
+            with contextlib.suppress(Unavailable):
+                self._means.drawer.expiry(order.expires)
+        except BadRequest:
+            return True
+        return False
+
+    async def record_progress(self) -> None:
+        progress = self._progress().items()
+        if times := [(name, one.changed, one.caught_up) for name, one in progress if one.caught_up]:
+            await self._catalog.propose(NoteMirrored(times))
+
+
+async def _ask_sibling(link: GatewayLink) -> dict[str, Progress]:
+    return await link.small.ask(TellProgress(), SIBLING_WAIT)
+
+
+def steps_of(order: OrderMirror) -> StepQuery:
+    return _parsed(order.selector, order.owner.sees)
+
+
+@functools.lru_cache(2 * MOST_MIRRORS)
+def _parsed(selector: bytes, projects: Projects) -> StepQuery:
+    if isinstance(given := msgspec.json.decode(selector), str):
+        return StepQuery(given, projects=projects)
+    return StepQuery(request=parse_request(given), projects=projects)

@@ -1,0 +1,307 @@
+"""The rules of docs/mirrors.md. See scenes.py."""
+
+import asyncio
+import functools
+import shutil
+import threading
+import time
+from datetime import UTC, datetime
+
+import pytest
+
+import cubelake
+from cubelake.errors import BadRequest, Forbidden, Incomplete, NotFound
+from cubelake.gateway.transfer.link import Link
+from tests.lake import PARAMS, Simulation, eventually
+from tests.simulation.scenes import scene_in
+from tests.simulation.site_scenes import RIVAL, RUN, start, trouble
+
+SCENES = {}
+scene = functools.partial(scene_in, SCENES)
+WHOLE, OTHER = {"expver": RUN.expver}, Simulation("0002", nside=2)
+TWO = ["orca", "lynx"]
+
+
+def fields(run, days, params=PARAMS):
+    return {run.field(day, param) for day in days for param in params}
+
+
+def held(lake, site="lynx", run=RUN):
+    try:
+        return set(lake.download(run.request(range(12), site=site), partial=True).messages())
+    except (NotFound, Incomplete):
+        return set()
+
+
+def catch_up(lake, within=10):
+    now = time.time()
+    eventually(lambda: all((one.caught_up or 0) > now for one in lake.mirrors("lynx")), within)
+
+
+def trouble_of(lake):
+    return eventually(lambda: lake.mirrors("lynx")[0].trouble, 20)
+
+
+def watch_reads(before=None):
+    """Returns a list that gains each field which is drawn over a link."""
+    drawn, real = [], Link.read
+
+    async def read(self, places):
+        messages = await real(self, places)
+        drawn.extend(places)
+        if before:
+            await before()
+        return messages
+
+    Link.read = read
+    return drawn
+
+
+def user(cluster, admin, subject, role="write", site="lynx", projects=()):
+    token = admin.issue_token(subject, role, None if role == "read" else site, projects=projects)
+    return cubelake.connect(cluster.url(site), token=token["token"])
+
+
+def wipe(cluster, site):
+    cluster.kill(node := cluster.names(site, "node")[0])
+    shutil.rmtree(cluster.data(node))
+    cluster.start(node)
+
+
+@scene("keys", "name")
+def it_copies_what_exists_and_what_comes_at_any_site(cluster, how):
+    drawn = watch_reads()
+    kestrel, orca, lynx = start(cluster)
+    stream = "chosen" if how == "name" else None
+    orca.ingest(RUN.steps([1, 2]), stream=stream)
+    mirror = kestrel.mirror(stream or WHOLE, "lynx", "1y")
+    catch_up(lynx)
+    assert held(lynx) == fields(RUN, [1, 2])
+    orca.ingest(RUN.steps([0]), stream=stream)
+    kestrel.ingest(RUN.steps([3]), stream=stream)
+    catch_up(lynx)
+    assert held(lynx) == fields(RUN, range(4)) and len(drawn) == 8
+    events = lynx.subscribe(WHOLE, timeout=3)
+    assert sorted(event.key["date"][-1] for event in events) == list("1234")
+    (listed,) = orca.mirrors()
+    assert (listed.id, listed.trouble, len(listed.simulations)) == (mirror.id, None, 1)
+    assert [one["id"] for one in lynx.status()["mirrors"]] == [mirror.id] and listed.lag < 6
+    assert lynx.mirror(stream or WHOLE, "lynx", "2y").id == mirror.id
+    assert orca.end_mirror(mirror.id).expires == "2y" and not lynx.mirrors()
+    orca.ingest(RUN.steps([4]), stream=stream)
+    time.sleep(3)
+    assert held(lynx) == fields(RUN, range(4))
+
+
+@scene("linked", "cut")
+def it_follows_corrections_withdrawals_and_restarts(cluster, how):
+    orca, lynx = start(cluster, TWO)
+    orca.ingest(RUN.steps(range(6)))
+    orca.withdraw(RUN.request([2]), "a slip")
+    lynx.mirror(WHOLE, "lynx")
+    catch_up(lynx)
+    assert held(lynx) == fields(RUN, [0, 1, 3, 4, 5])
+    orca.ingest(RIVAL.field(0), replace=True)
+    orca.withdraw(RUN.request([1]), "a slip")
+    orca.reinstate(RUN.request([2]))
+    if how == "cut":
+        trouble(cluster, "lynx", "cut")
+    RIVAL.rerun(orca, [4], attempt=2)
+    if how == "cut":
+        time.sleep(10)
+        assert "orca" in trouble_of(lynx) and lynx.mirrors("lynx")[0].lag > 10
+        cluster.links.heal(*TWO)
+    catch_up(lynx)
+    corrected = {RIVAL.field(0), RUN.field(0, "msl")}
+    assert held(lynx) == corrected | fields(RUN, [2, 3]) | fields(RIVAL, [4])
+
+
+@scene("expiry", "release", "loss")
+def it_keeps_what_leaves_the_source(cluster, how):
+    orca, lynx = start(cluster, TWO)
+    lynx.mirror(WHOLE, "lynx", "1y")
+    orca.ingest(RUN.steps([0, 1]), expires="8s" if how == "expiry" else "1d")
+    catch_up(lynx)
+    if how == "release":
+        orca.release(WHOLE, "orca")
+    if how == "loss":
+        wipe(cluster, "orca")
+    eventually(lambda: not held(orca, "orca"))
+    catch_up(lynx, 30)
+    assert held(lynx) == fields(RUN, [0, 1])
+
+
+@scene("expiry", "release")
+def it_does_not_bring_back_what_has_left_the_target(cluster, how):
+    orca, lynx = start(cluster, TWO)
+    orca.ingest(RUN.steps([0, 1]))
+    lynx.mirror(WHOLE, "lynx", "8s" if how == "expiry" else "1y")
+    catch_up(lynx)
+    if how == "release":
+        lynx.release(WHOLE, "lynx")
+    eventually(lambda: not held(lynx))
+    cluster.kill(*cluster.names("lynx"))
+    cluster.start(*cluster.names("lynx"))
+    mirror = lynx.mirror(WHOLE, "lynx", "1y")
+    catch_up(lynx)
+    orca.ingest(RUN.steps([2]) + RIVAL.steps([1]), replace=True)
+    catch_up(lynx)
+    assert held(lynx) == fields(RUN, [2]) | fields(RIVAL, [1] * (how == "expiry"))
+    lynx.copy(RUN.request([1]), "lynx")
+    orca.ingest(RUN.steps([1]), replace=True)
+    catch_up(lynx)
+    assert held(lynx) == fields(RUN, [1, 2])
+    lynx.end_mirror(mirror)
+    lynx.mirror(WHOLE, "lynx")
+    catch_up(lynx)
+    assert held(lynx) == fields(RUN, [0, 1, 2])
+
+
+@scene()
+def it_refills_what_the_target_loses(cluster):
+    orca, lynx = start(cluster, TWO)
+    orca.ingest(RUN.steps(range(3)))
+    lynx.mirror(WHOLE, "lynx", "1d")
+    catch_up(lynx)
+    lynx.release(RUN.request([1], ["2t"]), "lynx")
+    before = lynx.ls().sites[1].streams
+    wipe(cluster, "lynx")
+    eventually(lambda: held(lynx) == fields(RUN, range(3)) - {RUN.field(1)})
+    assert lynx.ls().sites[1].streams == before
+    eventually(lambda: not lynx.status()["lost_fields"])
+
+
+@scene("rival", "loss")
+def a_step_that_cannot_be_copied_holds_up_no_other(cluster, how):
+    orca, lynx = start(cluster, TWO)
+    if how == "rival":
+        trouble(cluster, "lynx", "cut")
+        lynx.ingest(RIVAL.steps([1]))
+    orca.ingest(RUN.steps([1]))
+    cluster.links.heal(*TWO)
+    if how == "loss":
+        wipe(cluster, "orca")
+    time.sleep(8)
+    orca.ingest(RUN.steps([0, 2, 3]))
+    lynx.mirror(WHOLE, "lynx")
+    assert "date=19900102" in trouble_of(lynx)
+    orca.ingest(RUN.steps([4]))
+    eventually(lambda: held(lynx) >= fields(RUN, [0, 2, 3, 4]), 3)
+    assert lynx.mirrors()[0].caught_up is None
+    if how == "rival":
+        lynx.withdraw(RUN.request([1]), "a stray job", site="lynx")
+    else:
+        orca.ingest(RUN.steps([1]))
+    catch_up(lynx, 30)
+    assert held(lynx) == fields(RUN, range(5)) and not lynx.mirrors()[0].trouble
+
+
+@scene()
+def another_gateway_goes_on_and_the_lag_outlasts_a_restart(cluster):
+    drawn = watch_reads()
+    orca, _ = start(cluster, TWO, gateways=2)
+    lynx = cluster.connect("lynx")
+    orca.ingest(RUN.steps([0]))
+    lynx.mirror(WHOLE, "lynx")
+    catch_up(lynx)
+    cluster.kill(cluster.names("lynx", "gateway")[0])
+    orca.ingest(RUN.steps([1]))
+    time.sleep(65)
+    cluster.kill(*cluster.names())
+    cluster.start(*cluster.names("lynx"))
+    assert held(lynx) == fields(RUN, [0, 1]) and len(drawn) == 4
+    time.sleep(10)
+    (mirror,) = lynx.mirrors("lynx")
+    assert mirror.caught_up and mirror.lag > 10
+
+
+@scene("holder", "stranger")
+def a_silent_site_holds_up_only_its_own_fields(cluster, how):
+    kestrel, orca, lynx = start(cluster)
+    kestrel.ingest((RUN if how == "holder" else OTHER).steps([0]))
+    trouble(cluster, "kestrel", "pause")
+    lynx.mirror(WHOLE, "lynx")
+    orca.ingest(RUN.steps([1]))
+    time.sleep(10)
+    (mirror,) = lynx.mirrors("lynx")
+    assert held(lynx) == fields(RUN, [1])
+    assert (mirror.lag > 10) == ("kestrel" in (mirror.trouble or "")) == (how == "holder")
+
+
+@scene("end", "release")
+def fields_on_their_way_are_dropped_after(cluster, how):
+
+    async def hold():
+        while len(drawn) == 2 and not may_go.is_set():
+            await asyncio.sleep(3)
+
+    may_go, drawn = threading.Event(), watch_reads(hold)
+    orca, lynx = start(cluster, TWO)
+    orca.ingest(RUN.steps([0]))
+    mirror = lynx.mirror(WHOLE, "lynx")
+    eventually(lambda: drawn)
+    if how == "end":
+        lynx.end_mirror(mirror)
+    else:
+        lynx.copy(WHOLE, "lynx")
+        lynx.release(WHOLE, "lynx")
+    may_go.set()
+    time.sleep(8)
+    assert not held(lynx)
+
+
+@scene()
+def it_keeps_to_projects_and_quotas(cluster):
+    orca, lynx = start(cluster, TWO)
+    ana, bob = user(cluster, lynx, "ana", projects=["p1"]), user(cluster, lynx, "bob")
+    operator = user(cluster, lynx, "olga", "admin")
+    orca.ingest(RUN.steps(range(4)), project="p1")
+    orca.ingest(OTHER.steps([0]), project="-")
+    everything = bob.mirror({"expver": "all"}, "lynx")
+    catch_up(lynx)
+    assert not held(lynx) and held(lynx, run=OTHER) == fields(OTHER, [0])
+    with pytest.raises(Forbidden):
+        ana.end_mirror(everything)
+    bob.end_mirror(everything)
+    lynx.set_quota("p1", len(RUN.steps(range(2))) + 10)
+    mirror = ana.mirror(WHOLE, "lynx")
+    assert "quota" in trouble_of(ana) and held(lynx) == fields(RUN, [0, 1])
+    assert not bob.mirrors() and not bob.status()["mirrors"]
+    assert RUN.expver not in repr([(one.selector, one.simulations) for one in operator.mirrors()])
+    with pytest.raises(NotFound):
+        bob.end_mirror(mirror)
+    lynx.set_quota("p1", None)
+    catch_up(lynx, 30)
+    assert held(ana) == fields(RUN, range(4)) and not held(bob)
+    orca.publish(WHOLE)
+    assert [one.id for one in bob.mirrors()] == [mirror.id]
+    with pytest.raises(Forbidden):
+        bob.mirror(WHOLE, "lynx")
+    lynx.revoke(subject="ana")
+    time.sleep(2)
+    orca.ingest(RUN.steps([4]))
+    time.sleep(3)
+    assert "revoked" in trouble_of(lynx) and held(lynx) == fields(RUN, range(4))
+    operator.end_mirror(mirror)
+
+
+@scene()
+def bad_orders_are_refused_and_a_dated_one_ends(cluster):
+    orca, lynx = start(cluster, TWO)
+    orca.ingest(RUN.steps([0]) + OTHER.steps([0]))
+    for selector, expires, why in [
+        ({"param": "2t"}, None, "fits 2 simulations"),
+        (WHOLE, "soon", "expires"),
+        (WHOLE | {"site": "lynx"}, None, "another site"),
+        (WHOLE | {"site": "mars"}, None, "unknown site"),
+    ]:
+        with pytest.raises(BadRequest, match=why):
+            lynx.mirror(selector, "lynx", expires)
+    for stranger in user(cluster, lynx, "ana", "read"), user(cluster, lynx, "bob", site="orca"):
+        with pytest.raises(Forbidden):
+            stranger.mirror(WHOLE, "lynx")
+    assert not lynx.mirrors()
+    lynx.mirror(WHOLE | {"param": "2t"}, "lynx", datetime.fromtimestamp(time.time() + 8, UTC))
+    catch_up(lynx)
+    assert held(lynx) == {RUN.field(0)}
+    eventually(lambda: not lynx.mirrors(), 20)
