@@ -2,7 +2,8 @@
 # trial.sh DIR RATE:SECONDS[:FAULT]...   for example: trial.sh lake 50000:120 500000:60:dead
 # A FAULT is dead (a node, killed midway), slow (a node that runs a hundredth of the time) or greedy
 # (an analyst with 8 full basins in flight). In place of a trial, `alone` times single requests,
-# and `copy:STEPS` a copy of so many fields, in a DIR of its own. GBIT is the links' rate.
+# and `copy:STEPS` a copy of so many fields, in a DIR of its own. Likewise `mirror:SECONDS` times a
+# mirror of a run that writes for so long. GBIT is the links' rate.
 # Times the mix over join.sh's links. Each site has TLS, GATEWAYS (2) gateways, four nodes, three etcd
 # members and a generator of its own, and ingests 40 fields a second.
 # A trial that is named more than once is also reported pooled.
@@ -36,7 +37,7 @@ describe_hosts() {
   echo "data: $folder/data"
   echo "settings:"
   cubelake bench settings --nside "$nside" | sed -E 's/ ?--setting ([a-z_]+)=([0-9]+)/  \1: \2\n/g'
-  [[ $first != copy:* ]] || printf '  %s\n' "keep_aside: 1" "seal_after: 3600"
+  [[ $first != @(copy|mirror):* ]] || printf '  %s\n' "keep_aside: 1" "seal_after: 3600"
   echo "sites:"
   for n in 1 2 3; do
     local host=10.9.0.$n
@@ -130,7 +131,7 @@ done
 [[ -e $folder/created ]] || { everywhere create && touch "$folder/created"; }
 everywhere await_health
 
-if [[ ! -e $folder/loaded && $1 != copy:* ]]; then
+if [[ ! -e $folder/loaded && $1 != @(copy|mirror):* ]]; then
   everywhere load
   touch "$folder/loaded"
 fi
@@ -145,6 +146,10 @@ for trial in "$@"; do
   fi
   if [ "$rate" = copy ]; then
     python "$(dirname "$0")/copy_rate.py" "$lake" "$nside" "$seconds"
+    continue
+  fi
+  if [ "$rate" = mirror ]; then
+    python "$(dirname "$0")/mirror_lag.py" "$lake" "$nside" "$seconds" || status=1
     continue
   fi
   records=$folder/records/$trial seed=$RANDOM

@@ -157,18 +157,19 @@ def it_does_not_bring_back_what_has_left_the_target(cluster, how):
     assert held(lynx) == fields(RUN, [0, 1, 2])
 
 
-@scene()
-def it_refills_what_the_target_loses(cluster):
+@scene("all", "but a released field")
+def it_refills_what_the_target_loses(cluster, how):
     orca, lynx = start(cluster, TWO)
     orca.ingest(RUN.steps(range(3)))
     lynx.mirror(WHOLE, "lynx", "1d")
     catch_up(lynx)
-    lynx.release(RUN.request([1], ["2t"]), "lynx")
+    if released := set() if how == "all" else {RUN.field(1)}:
+        lynx.release(RUN.request([1], ["2t"]), "lynx")
     before = lynx.ls().sites[1].streams
     wipe(cluster, "lynx")
-    eventually(lambda: held(lynx) == fields(RUN, range(3)) - {RUN.field(1)})
+    eventually(lambda: held(lynx) == fields(RUN, range(3)) - released)
     assert lynx.ls().sites[1].streams == before
-    eventually(lambda: not lynx.status()["lost_fields"])
+    eventually(lambda: lynx.status()["lost_fields"] <= len(released))
 
 
 @scene("rival", "loss")
@@ -226,6 +227,23 @@ def a_silent_site_holds_up_only_its_own_fields(cluster, how):
     (mirror,) = lynx.mirrors("lynx")
     assert held(lynx) == fields(RUN, [1])
     assert (mirror.lag > 10) == ("kestrel" in (mirror.trouble or "")) == (how == "holder")
+
+
+@scene("cut", "pause")
+def a_source_that_falls_silent_midway_gives_up_its_turn(cluster, how):
+    async def late(self, route, places):
+        begun.set()
+        await asyncio.sleep(0.5)
+        return await real(self, route, places)
+
+    begun, real, Link._read = threading.Event(), Link._read, late
+    kestrel, orca, lynx = start(cluster)
+    lynx.mirror(WHOLE, "lynx")
+    kestrel.ingest(RUN.steps([0]))
+    eventually(begun.is_set)
+    trouble(cluster, "kestrel", how)
+    orca.ingest(RUN.steps([1]))
+    eventually(lambda: held(lynx) == fields(RUN, [1]), 10)
 
 
 @scene("end", "release")

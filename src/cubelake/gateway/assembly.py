@@ -266,7 +266,7 @@ class Gateway:
         status.mirrors, status.longest_mirror_lag = mirrors
         return status
 
-    def _damaged_volumes(self) -> set[int]:
+    def _damaged_volumes(self) -> dict[int, int]:
         return self._janitor.repairer.losses.volumes(self.catalog.view)
 
     def reload(self) -> int:

@@ -5,7 +5,8 @@ site's catalog, and from then on asks only for what is new.
 """
 
 import asyncio
-from collections.abc import Callable, Set
+import contextlib
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -14,7 +15,7 @@ from msgspec.structs import replace
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import MirrorBasis
 from cubelake.catalog.state.tables import MirrorRow
-from cubelake.errors import Conflict, CubelakeError, Incomplete, Unavailable
+from cubelake.errors import BadRequest, Conflict, CubelakeError, Incomplete, Unavailable
 from cubelake.flow.fair_queue import FairQueue
 from cubelake.flow.tasks import all_of
 from cubelake.gateway.other_sites.routes import Routes
@@ -35,6 +36,7 @@ from cubelake.runtime import runtime
 LOOK_PAUSE = 0.5  # seconds after a pass that found nothing new
 RETRY_PAUSE = 2.0  # at least, before what could not be copied is tried again
 RETRY_SHARE = 0.1  # of the time, at most, goes on tries that copy nothing
+LONGEST_PAUSE = 600.0  # between looks for lost fields that the site did not have
 MOST_OVERTAKEN = 3  # rounds in a row, before the pass begins anew
 
 
@@ -48,7 +50,7 @@ class Means:
     summaries: Summaries
     drawer: Drawer
     now: Callable[[], float]
-    damaged: Callable[[], Set[int]]  # the volumes in which upkeep has found lost fields
+    damaged: Callable[[], Mapping[int, int]]  # the lost fields that upkeep has found, by volume
 
 
 @dataclass
@@ -77,6 +79,11 @@ class Feed:
             # A name that its writer chose is known only from the site's summary.
             return summaries.last_heard(self.site) or None
         return self.means.now()
+
+    def hindrance(self) -> str | None:
+        if self._may_hold() and not self.means.gateways.partners(self.site):
+            return f"the site {self.site} cannot be reached"
+        return self.trouble or self.left_out
 
     def _may_hold(self) -> bool:
         summaries, name, request = self.means.summaries, self.steps.name, self.steps.request
@@ -108,23 +115,32 @@ class Feed:
 
     async def _mend(self) -> None:
         """Goes over everything again while any step is left out or lost. New steps do not wait."""
-        pause = RETRY_PAUSE
+        pause, tried, since, tried_at = RETRY_PAUSE, dict[int, int](), 0.0, 0.0
         while True:
             await asyncio.sleep(pause)
-            pause, omissions = RETRY_PAUSE, self._omissions
-            if self._mark and (self.left_out or self._has_losses()):
+            pause, omissions, now = RETRY_PAUSE, self._omissions, runtime().monotonic()
+            if (losses := self._losses()) != tried:
+                tried, since, tried_at = losses, now, now
+            is_due = losses and now >= tried_at + min(tried_at - since, LONGEST_PAUSE)
+            if self._mark and (self.left_out or is_due):
                 work = await self._pass(None)
-                pause = work.retry_pause()
+                pause, tried_at = work.retry_pause(), now
                 if omissions == self._omissions:
                     self.left_out = work.trouble or work.left_out
 
-    def _has_losses(self) -> bool:
-        view = self.means.catalog.view
-        volumes = filter(None, map(view.volumes.get, self.means.damaged()))
-        if not (streams := {span[0] for volume in volumes for span in volume.spans}):
-            return False
-        chosen = selecting.select(view.narrowed(self.steps.projects), self.steps)
-        return any(one.stream.name in streams for one in chosen)
+    def _losses(self) -> dict[int, int]:
+        """Returns those of the damaged volumes that have steps of the mirror's runs."""
+        if not (damaged := self.means.damaged()):
+            return {}
+        view, streams = self.means.catalog.view, set()
+        with contextlib.suppress(BadRequest):  # Its passes report that.
+            chosen = selecting.select(view.narrowed(self.steps.projects), self.steps)
+            streams = {one.stream.name for one in chosen}
+        return {
+            number: lost
+            for number, lost in damaged.items()
+            if any(span[0] in streams for span in view.volumes[number].spans)
+        }
 
     async def _pass(self, since: str | None) -> "FeedPass":
         self.passes.append(work := FeedPass(self, since))
@@ -201,7 +217,7 @@ class FeedPass(Pass):
 
     def _lacking(self, offer: Offer) -> Offer:
         view, damaged = self._means.catalog.view, self._means.damaged()
-        return lacking(view, offer, self._feed.mirror.began, damaged)
+        return lacking(view, offer, self._feed.mirror.began, damaged.keys())
 
     def _go_past(self, simulation: str, step: Moment | None) -> None:
         """With None, it goes on to the next simulation."""

@@ -52,6 +52,7 @@ class Link:
         self, routes: Routes, site: str, analyst: str, is_awaited: Callable[[], bool]
     ) -> None:
         self._is_awaited, self._began = is_awaited, runtime().monotonic()
+        self._heard = self._began
         self._routes, self._site, self._analyst, self._pace = routes, site, analyst, Pace()
         self._name, self._numbers = runtime().random_name(8), itertools.count()
         self._on_their_way, self._has_room = 0, asyncio.Event()
@@ -62,18 +63,30 @@ class Link:
         abandon([self._watching])
 
     async def read(self, places: list[Place]) -> list[memoryview]:
-        cut_at = None
+        reading = asyncio.create_task(self._keep_trying(places))
+        try:
+            while not (await asyncio.wait([reading], timeout=RETRY_PAUSE))[0]:
+                if self._gives_up(self._heard):  # Calls over a cut link neither end nor fail.
+                    raise Unavailable(f"the site {self._site} has fallen silent")
+            return reading.result()
+        finally:
+            abandon([reading])
+
+    async def _keep_trying(self, places: list[Place]) -> list[memoryview]:
+        failed_at = None
         while True:
             try:
                 return await self._read_through(await self._route(), places)
             except NotFound as error:  # The next round lists what is left.
                 raise OriginalGone(str(error)) from error
             except Unavailable:
-                cut_at = cut_at or runtime().monotonic()
-                waited = runtime().monotonic() - cut_at
-                if waited > LONGEST_CUT or (waited > cut_at - self._began and self._is_awaited()):
+                if self._gives_up(failed_at := failed_at or runtime().monotonic()):
                     raise
                 await asyncio.sleep(RETRY_PAUSE)
+
+    def _gives_up(self, since: float) -> bool:
+        waited, worked = runtime().monotonic() - since, max(PATIENCE, since - self._began)
+        return waited > LONGEST_CUT or (waited > worked and self._is_awaited())
 
     async def _route(self) -> Route:
         async def answering(route: Route) -> Route:
@@ -123,7 +136,7 @@ class Link:
             began = runtime().monotonic()
             with contextlib.suppress(Unavailable):
                 await self._route()
-                took = runtime().monotonic() - began
-                self._pace.note_round_trip(took, is_used_up=self._turn.locked())
+                self._heard = runtime().monotonic()
+                self._pace.note_round_trip(self._heard - began, is_used_up=self._turn.locked())
                 self._has_room.set()
             await asyncio.sleep(began + ECHO_PAUSE - runtime().monotonic())

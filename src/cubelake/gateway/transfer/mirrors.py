@@ -61,7 +61,7 @@ class Running:
 
     def progress(self) -> Progress:
         times = [feed.caught_up() or 0.0 for feed in self._feeds]
-        troubles = (feed.trouble or feed.left_out for feed in self._feeds)
+        troubles = (feed.hindrance() for feed in self._feeds)
         left = max((one.done.left for feed in self._feeds for one in feed.passes), default=0)
         trouble = next(filter(None, troubles), None)
         return Progress(self.changed, min(times, default=0.0) or None, left, trouble)

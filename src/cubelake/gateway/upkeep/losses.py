@@ -42,9 +42,9 @@ class LossRecord:
         self._sealed.clear()
         self.crowded.clear()
 
-    def volumes(self, view: View) -> set[int]:
-        """Returns the volumes that have lost fields."""
-        return {number for number, (_, lost) in self._current(view).items() if lost}
+    def volumes(self, view: View) -> dict[int, int]:
+        """Returns the volumes that have lost fields, each with how many."""
+        return {number: lost for number, (_, lost) in self._current(view).items() if lost}
 
     def _current(self, view: View) -> dict[int, tuple[int, int]]:
         volumes = view.volumes
