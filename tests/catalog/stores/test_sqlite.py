@@ -1,4 +1,5 @@
 import asyncio
+import signal
 import sqlite3
 import subprocess
 import sys
@@ -143,3 +144,46 @@ async def test_it_makes_room_to_open_on_a_disk_that_filled_meanwhile(tmp_path, m
         with pytest.raises(Unavailable):
             await store.read(0)
         assert (await store.read(0)).generation == 1
+
+
+CUT_SHORT = """
+import asyncio, mmap, os, sys
+from pathlib import Path
+from cubelake.catalog.stores import Checkpoint, Page, SqliteStore
+from cubelake.errors import Unavailable
+
+async def main(path, first):
+    store = SqliteStore(Path(path))
+    await store.restore(0, Checkpoint(1, 0, b""), 0)
+    assert await store.read(0) == store.glance() == Page(1)
+    if first == "another file":
+        with open(f"{path}-other", "w+b") as file:
+            file.truncate(1)
+            mapped = mmap.mmap(file.fileno(), 1)
+            file.truncate(0)
+            return mapped[0]
+    os.truncate(f"{path}-shm", 0)  # as `cp` does before it writes
+    if first == "glance":
+        assert store.glance() is None
+    try:
+        await (store.append(1, 1, b"one") if first == "write" else store.load_checkpoint())
+        sys.exit("it believed a page of zeros")
+    except Unavailable:
+        pass
+    assert await store.read(0) == Page()
+    assert await store.restore(0, Checkpoint(2, 0, b""), 0)
+    assert await store.read(0) == store.glance() == Page(2)
+
+asyncio.run(main(*sys.argv[1:]))
+"""
+
+
+@pytest.mark.parametrize("first", ["glance", "read", "write"])
+def test_a_catalog_whose_shared_memory_is_cut_short_is_put_aside(tmp_path, first):
+    subprocess.run([sys.executable, "-c", CUT_SHORT, tmp_path / "catalog.db", first], check=True)
+    assert len(list(tmp_path.glob("catalog.db.aside-*[0-9]"))) == 1
+
+
+def test_any_other_bus_error_still_ends_the_process(tmp_path):
+    command = [sys.executable, "-c", CUT_SHORT, tmp_path / "catalog.db", "another file"]
+    assert subprocess.run(command, cwd=tmp_path).returncode == -signal.SIGBUS

@@ -11,7 +11,7 @@ import sqlite3
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 from pathlib import Path
-from typing import NoReturn, TypeVar
+from typing import ClassVar, NoReturn, TypeVar
 
 from cubelake.catalog.stores.base import (
     STOPPED,
@@ -22,6 +22,7 @@ from cubelake.catalog.stores.base import (
     check_entry,
 )
 from cubelake.errors import CubelakeError, Unavailable
+from cubelake.kernel.lost_pages import count_lost_pages
 from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
@@ -64,7 +65,8 @@ class SqliteStore(LogStore):
 
     def glance(self) -> Page | None:
         try:
-            return _state(db) if (db := self._glance.current()) else None
+            page = _state(db) if (db := self._glance.current()) else None
+            return None if self._glance.has_lost_pages() else page
         except (sqlite3.Error, OSError, *ODD_VALUES):
             return None  # the reader's thread can afford to wait, and to report what is wrong
 
@@ -251,12 +253,21 @@ class _Handle:
     Staying with a deleted file or write-ahead log would split the gateways between two catalogs.
     """
 
+    # As counted when each path was first opened, or last put aside. A process's connections share
+    # one mapping, so a page that one has lost is missing for those opened later too.
+    _lost_before: ClassVar[dict[str, int]] = {}
+
     def __init__(self, path: Path, synced: bool = True) -> None:
         self._path = path
         self._files = [str(path) + suffix for suffix in ("", *SIDE_FILES)]
         self._synced = synced
         self._tried: int | None = None  # the inode that was last opened
         self._open: tuple[sqlite3.Connection, list[int | None]] | None = None
+        self._lost_before.setdefault(self._files[0], count_lost_pages())
+        self._lost_at_opening = 0
+
+    def has_lost_pages(self) -> bool:
+        return count_lost_pages() != self._lost_at_opening
 
     def current(self) -> sqlite3.Connection | None:
         return self._open[0] if self._open and self._open[1] == self._inodes() else None
@@ -267,6 +278,7 @@ class _Handle:
         if self._open:
             self.put_aside("its write-ahead log was removed or replaced")
         with self._alone():
+            self._lost_at_opening = self._lost_before[self._files[0]]
             db = self._connect()
             self._open = db, [self._tried, *self._inodes()[1:]]
         return db
@@ -301,6 +313,8 @@ class _Handle:
                         os.rename(f"{self._path}{suffix}", aside + suffix)
             self._tried = None
             self.close()
+            if _inode(self._files[0]) is None:
+                self._lost_before[self._files[0]] = count_lost_pages()
 
     @contextlib.contextmanager
     def only_writer(self) -> Iterator[None]:
@@ -414,6 +428,8 @@ class _Worker:
                 with self._handle.only_writer() if self._writes else contextlib.nullcontext(), db:
                     db.execute("BEGIN IMMEDIATE" if self._writes else "BEGIN")
                     done = work(db)
+                if self._handle.has_lost_pages():
+                    raise ValueError("its shared memory was cut short")
                 self._failing_since = math.inf
                 return done
             except (sqlite3.DatabaseError, OSError, *ODD_VALUES) as error:

@@ -1,5 +1,6 @@
 """`serve`: one process of a federation."""
 
+import faulthandler
 import os
 from collections.abc import Coroutine
 from pathlib import Path
@@ -33,6 +34,7 @@ def serve(config: Path, name: str) -> None:
     if most_files != resource.RLIM_INFINITY:
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     keep_freed_memory()
+    faulthandler.enable(2)  # A fatal signal leaves its name and the threads' stacks in the log.
     Runtime().run(_serving(role, config.resolve(), name))
 
 

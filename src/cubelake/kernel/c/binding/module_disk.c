@@ -1,6 +1,7 @@
 /* Lets the kernel's reads take their turns in Python's queue for the disk. */
 #include "binding.h"
 #include "common/direct.h"
+#include "common/lost_pages.h"
 
 static PyObject *turn_taker; /* of flow/disk_queue.py */
 
@@ -45,7 +46,13 @@ static PyObject *py_count_direct_reads(PyObject *module, PyObject *args) {
                          (unsigned long long)direct_counts.bytes);
 }
 
+static PyObject *py_count_lost_pages(PyObject *module, PyObject *args) {
+    survive_lost_pages();
+    return PyLong_FromUnsignedLong(lost_pages);
+}
+
 PyMethodDef disk_methods[] = {
+    {"count_lost_pages", py_count_lost_pages, METH_NOARGS, NULL},
     {"count_direct_reads", py_count_direct_reads, METH_NOARGS, NULL},
     {"read_in_turns", py_read_in_turns, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
