@@ -1,8 +1,9 @@
 """The records that had another effect before format 5, or that only earlier formats have."""
 
 from cubelake.catalog import records as r
-from cubelake.catalog.frozen import migration, publishing, scheduling, sparing
+from cubelake.catalog.frozen import migration, publishing, sparing
 from cubelake.catalog.frozen.old_schedule import OldSchedule
+from cubelake.catalog.rules import scheduling
 from cubelake.catalog.simulations import hiding
 from cubelake.catalog.state.indexed import State
 

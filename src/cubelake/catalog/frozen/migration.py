@@ -21,6 +21,7 @@ from cubelake.catalog.frozen import (
     site_orders,
 )
 from cubelake.catalog.records import Restart
+from cubelake.catalog.rules.scheduling import note_restart
 from cubelake.catalog.simulations import epochs, hiding, numbering
 from cubelake.catalog.simulations.stamps import Stamps
 from cubelake.catalog.state.indexed import State
@@ -253,7 +254,8 @@ def apply_restart(state: State, restart: Restart) -> bool:
     replaced = hiding.hide(state, selections, "superseded", reason)
     if not later:
         touched = sorted({number for one in selections for number in one.variables or ()})
-        scheduling.note_restart(state, touched, restart.start, end_of(restart.run)[0])
+        last_base, _ = end_of(restart.run)
+        note_restart(state, scheduling.restarted(state, touched, restart.start, last_base))
     restart = replace(restart, entry=restart.entry or state.index)
     tables.restarts.append(restarted := Restarted(restart, state.index, replaced, logged))
     known.append(restarted)

@@ -7,6 +7,7 @@ import numpy as np
 
 from cubelake.catalog.frozen import scheduling
 from cubelake.catalog.frozen.sparing import sent_before
+from cubelake.catalog.rules.scheduling import note_restart
 from cubelake.catalog.simulations import overtaking
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Stream
@@ -52,7 +53,8 @@ def hide_overtaken(
         if is_highest and attempts.is_open_ended(own).any():
             (base, lead), last = overtaking.ends(own)
             variables = sorted({number for one in selections for number in one.variables or ()})
-            scheduling.note_restart(state, variables, (int(base), int(lead)), last[0])
+            first = int(base), int(lead)
+            note_restart(state, scheduling.restarted(state, variables, first, last[0]))
 
 
 def _reason(stream: Stream, claims: Claims, site: str) -> str:

@@ -3,14 +3,14 @@
 import functools
 import itertools
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog.frozen.old_schedule import OldSchedule
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.spans import ALL_TIME, SUPERSEDED, Streams
+from cubelake.catalog.state.spans import ALL_TIME, SUPERSEDED
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Known, Redeclared, Rescheduled
 from cubelake.model.arrays import Ints, without
@@ -22,19 +22,18 @@ from cubelake.query.schedules.schedule import Schedule
 from cubelake.query.schedules.steps import pack_set
 from cubelake.query.selection import Axis
 
-FEW_DECLARATIONS = 64  # of a variable. Before format 4, it kept no more.
 MOST_REDECLARED = 4096  # An older snapshot is judged by the earliest declarations that are left.
 MOST_RESCHEDULED = 4096  # An older snapshot's schedules are worked out from its steps.
 
 
-def note_steps(state: State, stream: Stream, variables: Iterable[int], sequences: Ints) -> None:
-    """These variables have been saved in each of these ascending steps of the stream."""
-    knowns, moments = state.tables.variables, stream.moments(sequences)
-    new, latest = OldSchedule.of(moments), stream.moment(int(sequences[-1]))
-    changed, ended = [], {}
+def with_steps(
+    state: State, stream: Stream, sequences: Ints
+) -> Callable[[Known], tuple[bytes, bool, bool]]:
+    """As `_with_steps` of the present rules."""
+    new, latest = OldSchedule.of(stream.moments(sequences)), stream.moment(int(sequences[-1]))
 
-    @functools.cache  # Most variables of a step have the same record.
-    def with_steps(packed: bytes, previous: Moment | None) -> tuple[bytes, bool, bool]:
+    @functools.cache
+    def changed(packed: bytes, previous: Moment | None) -> tuple[bytes, bool, bool]:
         before = OldSchedule.unpack(packed)
         after = before.with_steps(new)
         if state.tables.format < 3:
@@ -44,81 +43,26 @@ def note_steps(state: State, stream: Stream, variables: Iterable[int], sequences
             after = _beside_others(after, stream, np.arange(start, sequences[-1]), sequences)
         return after.pack(), after.outline != before.outline, after.continues(before)
 
-    for number in variables:
-        known = knowns[number]
-        packed, has_changed, goes_on = with_steps(known.cadence, known.latest)
-        entry = known.rescheduled if goes_on else _entry(state)
-        knowns[number] = Known(known.variable, max(known.latest or latest, latest), packed, entry)
-        changed += [number] * has_changed
-        if not goes_on:
-            ended[number] = known
-    _note_rescheduled(state, ended)
-    if changed:
-        state.note_reshaped(changed)
+    return lambda known: changed(known.cadence, known.latest)
 
 
-def declare(state: State, variables: list[int], declarations: Declarations) -> None:
-    knowns = state.tables.variables
-
-    @functools.cache
-    def declared(packed: bytes, streams: Streams) -> bytes:
-        schedule = OldSchedule.unpack(packed).declaring(declarations)
-        if len(schedule.declared.in_order) > FEW_DECLARATIONS:
-            schedule = replace(schedule, declared=_still_needed(state, schedule, streams))
-        return schedule.pack()
-
-    changed: defaultdict[bytes, list[int]] = defaultdict(list)  # by their records until now
-    for number in variables:
-        before = knowns[number].cadence
-        if (packed := declared(before, state.streams_of[number])) != before:
-            knowns[number] = replace(knowns[number], cadence=packed)
-            changed[before].append(number)
-    if state.tables.format >= 4:
-        _note_redeclared(state, changed)
-    state.note_reshaped(variables)
-    for stream in {s.name: s for n in variables for s in state.streams_of[n][-1:]}.values():
-        state.note_change(stream)  # Other sites hear of a page only with a stream.
-
-
-def _still_needed(state: State, schedule: OldSchedule, streams: Streams) -> Declarations:
-    """A declaration is dropped only once its days have been saved, and have expired."""
-    if state.tables.format < 4:
-        return Declarations(schedule.declared.in_order[-FEW_DECLARATIONS:])
-    live = ((one, one.all_steps()[one.are_live(one.all_steps())]) for one in streams)
-    bases = [stream.moment(int(steps[0]))[0] for stream, steps in live if len(steps)]
-    if not bases:
-        return schedule.declared
-    return schedule.declared.without_those_ending(schedule.first // DAY, min(bases) // DAY - 1)
-
-
-def _note_redeclared(state: State, by_record: dict[bytes, list[int]]) -> None:
+def note_redeclared(state: State, by_record: dict[bytes, list[int]]) -> None:
     alike: defaultdict[bytes, list[int]] = defaultdict(list)
-    for packed, numbers in by_record.items():
+    for packed, numbers in by_record.items() if state.tables.format >= 4 else ():
         alike[OldSchedule.unpack(packed).declared.pack()] += numbers
     kept = state.tables.redeclared
     kept += [Redeclared(state.index, pack_set(np.array(own)), was) for was, own in alike.items()]
     del kept[:-MOST_REDECLARED]
 
 
-def copy_spacing(state: State, variables: list[int], original: OldSchedule) -> None:
-    """Makes the steps that a copy has left out between its own count as gaps."""
-    knowns, ended = state.tables.variables, {}
-    spaced = functools.cache(lambda packed: OldSchedule.unpack(packed).spaced_like(original).pack())
-    for number in variables:
-        if (known := knowns[number]).latest and spaced(known.cadence) != known.cadence:
-            ended[number] = known
-            knowns[number] = replace(known, cadence=spaced(known.cadence), rescheduled=state.index)
-    _note_rescheduled(state, ended)
-    state.tables.spaced.update(ended)
-    state.note_reshaped(list(ended))
+def restarted(
+    state: State, variables: list[int], first: Moment, last_base: float
+) -> dict[int, bytes]:
+    """Their records once the steps from `first` to that base are superseded.
 
-
-def note_restart(state: State, variables: list[int], first: Moment, last_base: float) -> None:
-    """The steps from `first` to that base are superseded. If that is all, inference restarts.
-
-    It restarts from any steps that the same attempt has saved already.
+    If that is all, inference restarts from any steps that the same attempt has saved already.
     """
-    knowns = state.tables.variables
+    records = {number: state.tables.variables[number].cadence for number in variables}
 
     @functools.cache
     def is_whole(packed: bytes) -> bool:
@@ -126,65 +70,42 @@ def note_restart(state: State, variables: list[int], first: Moment, last_base: f
         return first <= (old.first, int(old.lead_bounds[0])) and old.last <= last_base
 
     @functools.cache
-    def restarted(packed: bytes, shown: OldSchedule) -> bytes:
+    def afresh(packed: bytes, shown: OldSchedule) -> bytes:
         return replace(shown, declared=OldSchedule.unpack(packed).declared).pack()
 
-    whole = [number for number in variables if is_whole(knowns[number].cadence)]
+    whole = [number for number in variables if is_whole(records[number])]
     groups = {state.streams_of[number] for number in whole if state.tables.format >= 4}
     left = {one.name: one for own in groups for one in own.reaching(*ALL_TIME, SUPERSEDED)}
-    ended = {}
-    for number, shown in from_steps(whole, [left[n] for n in sorted(left)], in_turn=True).items():
-        if (packed := restarted(knowns[number].cadence, shown)) != knowns[number].cadence:
-            ended[number] = knowns[number]
-            knowns[number] = replace(knowns[number], cadence=packed, rescheduled=_entry(state))
-    _note_rescheduled(state, ended)
-    state.note_reshaped(variables)
+    shown = from_steps(whole, [left[name] for name in sorted(left)])
+    return records | {number: afresh(records[number], own) for number, own in shown.items()}
 
 
-def _note_rescheduled(state: State, ended: dict[int, Known]) -> None:
-    """Keeps the schedules that may count superseded or uncopied steps, unlike `as_it_was`."""
-    if state.tables.format < 4 or not ended:
-        return
-    has_hidden = functools.cache(lambda streams: streams.any_amended)
-    alike: defaultdict[tuple[int, bytes], list[int]] = defaultdict(list)
-    for number, known in ended.items():
-        is_past = known.latest and known.rescheduled < state.index
-        if is_past and (number in state.tables.spaced or has_hidden(state.streams_of[number])):
-            alike[known.rescheduled, known.cadence].append(number)
-    kept = state.tables.rescheduled
-    kept += [
-        Rescheduled(since, state.index, pack_set(np.array(own)), cadence)
-        for (since, cadence), own in alike.items()
-    ]
-    del kept[:-MOST_RESCHEDULED]
+def keep_rescheduled(state: State, rows: list[Rescheduled]) -> None:
+    if state.tables.format >= 4:
+        state.tables.rescheduled += rows
+        del state.tables.rescheduled[:-MOST_RESCHEDULED]
 
 
 def migrate(state: State) -> None:
     """Gives the variables of a site that moves to format 3 the schedules that their steps show."""
     knowns = state.tables.variables
     held = [number for number, known in enumerate(knowns) if known.latest]
-    for number, shown in from_steps(held, state.streams_holding(held), in_turn=True).items():
+    for number, shown in from_steps(held, state.streams_holding(held)).items():
         declared = OldSchedule.unpack(knowns[number].cadence).declared
         packed = shown.declaring(declared).pack()
         knowns[number] = replace(knowns[number], cadence=packed, rescheduled=state.index)
     state.note_reshaped(held)
 
 
-def _entry(state: State) -> int:
-    return state.index if state.tables.format >= 3 else 0
-
-
-def from_steps(
-    variables: Iterable[int], streams: Iterable[Stream], *, in_turn: bool
-) -> dict[int, OldSchedule]:
-    """What the steps that were not superseded show, if saved `in_turn` or else all at once."""
+def from_steps(variables: Iterable[int], streams: Iterable[Stream]) -> dict[int, OldSchedule]:
+    """What the steps that were not superseded show, if they are saved in turn."""
     found = dict.fromkeys(variables, OldSchedule())
     for stream in sorted(streams, key=lambda stream: stream.begins):
         current = stream.without_withdrawals()
         for alike in current.alike(n for n in stream.schema.variables.tolist() if n in found):
             every = current.unhidden(alike[0], stream.all_steps())
             moments = stream.moments(steps := current.steps_of(alike[0], every))
-            shown = OldSchedule.in_turn(moments) if in_turn else OldSchedule.of(moments)
+            shown = OldSchedule.in_turn(moments)
             after = {
                 before: _beside_others(before.with_steps(shown), stream, every, steps)
                 for before in {found[number] for number in alike}

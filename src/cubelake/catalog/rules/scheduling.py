@@ -3,12 +3,13 @@
 import functools
 import itertools
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog.frozen import scheduling as frozen
+from cubelake.catalog.frozen.old_schedule import OldSchedule
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import ALL_TIME, SUPERSEDED, Streams
 from cubelake.catalog.state.stream import Stream
@@ -28,21 +29,14 @@ FEW_DECLARATIONS = 64  # A variable that has more drops those whose days have ex
 
 def note_steps(state: State, stream: Stream, variables: Iterable[int], sequences: Ints) -> None:
     """These variables have been saved in each of these ascending steps of the stream."""
-    if state.tables.format < 5:
-        return frozen.note_steps(state, stream, variables, sequences)
-    knowns, moments = state.tables.variables, stream.moments(sequences)
-    new, latest = Schedule.of(moments), stream.moment(int(sequences[-1]))
-    changed, ended = [], {}
-
-    @functools.cache  # Most variables of a step have the same record.
-    def with_steps(packed: bytes) -> tuple[bytes, bool, bool]:
-        before = Schedule.unpack(packed)
-        after = before.with_steps(new)
-        return after.pack(), after.outline != before.outline, after.continues(before)
-
+    knowns, latest = state.tables.variables, stream.moment(int(sequences[-1]))
+    is_older, changed, ended = state.tables.format < 5, [], {}
+    with_steps = (
+        frozen.with_steps(state, stream, sequences) if is_older else _with_steps(stream, sequences)
+    )
     for number in variables:
         known = knowns[number]
-        packed, has_changed, goes_on = with_steps(known.cadence)
+        packed, has_changed, goes_on = with_steps(known)
         entry = known.rescheduled if goes_on else state.index
         knowns[number] = Known(known.variable, max(known.latest or latest, latest), packed, entry)
         changed += [number] * has_changed
@@ -52,6 +46,23 @@ def note_steps(state: State, stream: Stream, variables: Iterable[int], sequences
         _note_rescheduled(state, ended)
     if changed:
         state.note_reshaped(changed)
+
+
+def _with_steps(stream: Stream, sequences: Ints) -> Callable[[Known], tuple[bytes, bool, bool]]:
+    """Gives a variable's new record, whether its outline changed, and whether it only went on."""
+    new = Schedule.of(stream.moments(sequences))
+
+    @functools.cache  # Most variables of a step have the same record.
+    def changed(packed: bytes) -> tuple[bytes, bool, bool]:
+        before = Schedule.unpack(packed)
+        after = before.with_steps(new)
+        return after.pack(), after.outline != before.outline, after.continues(before)
+
+    return lambda known: changed(known.cadence)
+
+
+def _unpack(state: State, packed: bytes) -> Schedule:
+    return (Schedule if state.tables.format >= 5 else OldSchedule).unpack(packed)
 
 
 def learn(state: State, run: RunName, packed: bytes, known: bytes) -> None:
@@ -87,13 +98,11 @@ def _follow(state: State, variables: list[int], orders: list[Order]) -> None:
 
 
 def declare(state: State, variables: list[int], declarations: Declarations) -> None:
-    if state.tables.format < 5:
-        return frozen.declare(state, variables, declarations)
     knowns = state.tables.variables
 
     @functools.cache
     def declared(packed: bytes, streams: Streams) -> bytes:
-        schedule = Schedule.unpack(packed).declaring(declarations)
+        schedule = _unpack(state, packed).declaring(declarations)
         if len(schedule.declared.in_order) > FEW_DECLARATIONS:
             schedule = replace(schedule, declared=_still_needed(state, schedule, streams))
         return schedule.pack()
@@ -117,6 +126,8 @@ def _touch_streams(state: State, variables: Iterable[int]) -> None:
 
 def _still_needed(state: State, schedule: Schedule, streams: Streams) -> Declarations:
     """A declaration is dropped only once its days have been saved, and have expired."""
+    if state.tables.format < 4:
+        return Declarations(schedule.declared.in_order[-FEW_DECLARATIONS:])
     live = ((one, one.all_steps()[one.are_live(one.all_steps())]) for one in streams)
     bases = [stream.moment(int(steps[0]))[0] for stream, steps in live if len(steps)]
     if not bases:
@@ -125,6 +136,8 @@ def _still_needed(state: State, schedule: Schedule, streams: Streams) -> Declara
 
 
 def _note_redeclared(state: State, by_record: dict[bytes, list[int]]) -> None:
+    if state.tables.format < 5:
+        return frozen.note_redeclared(state, by_record)
     declared = functools.cache(lambda packed: Schedule.unpack(packed).declared)
     alike: defaultdict[tuple[bytes, bytes], list[int]] = defaultdict(list)
     for packed, numbers in by_record.items():
@@ -157,35 +170,44 @@ def declared_by(
 
 def copy_spacing(state: State, variables: list[int], original: Schedule) -> None:
     """Makes the steps that a copy has left out between its own count as gaps."""
-    knowns, ended = state.tables.variables, {}
-    spaced = functools.cache(lambda packed: Schedule.unpack(packed).spaced_like(original).pack())
-    for number in variables:
-        if (known := knowns[number]).latest and spaced(known.cadence) != known.cadence:
-            ended[number] = known
-            knowns[number] = replace(known, cadence=spaced(known.cadence), rescheduled=state.index)
-    _note_rescheduled(state, ended)
-    state.tables.spaced.update(ended)
-    state.note_reshaped(list(ended))
+    knowns = state.tables.variables
+    spaced = functools.cache(lambda packed: _unpack(state, packed).spaced_like(original).pack())
+    changed = _reschedule(
+        state, {n: spaced(knowns[n].cadence) for n in variables if knowns[n].latest}
+    )
+    state.tables.spaced.update(changed)
+    state.note_reshaped(changed)
 
 
 def start_afresh(state: State, variables: list[int]) -> None:
     """Their schedules forget every step that has expired or been superseded."""
-    knowns, ended = state.tables.variables, {}
 
     @functools.cache
     def restarted(packed: bytes, left: Schedule) -> bytes:
         declared = Schedule.unpack(packed).declared
         return replace(left, declared=declared.without(declared.inherited)).pack()
 
-    groups = {state.streams_of[number] for number in variables}
+    knowns, groups = state.tables.variables, {state.streams_of[number] for number in variables}
     streams = {one.name: one for own in groups for one in own.reaching(*ALL_TIME, SUPERSEDED)}
-    for number, left in from_steps(variables, streams.values(), only_live=True).items():
-        if (packed := restarted(knowns[number].cadence, left)) != knowns[number].cadence:
-            ended[number] = knowns[number]
-            knowns[number] = replace(knowns[number], cadence=packed, rescheduled=state.index)
+    left = from_steps(variables, streams.values(), only_live=True)
+    records = {number: restarted(knowns[number].cadence, own) for number, own in left.items()}
+    _touch_streams(state, note_restart(state, records))
+
+
+def note_restart(state: State, records: dict[int, bytes]) -> list[int]:
+    changed = _reschedule(state, records)
+    state.note_reshaped(list(records))
+    return changed
+
+
+def _reschedule(state: State, records: dict[int, bytes]) -> list[int]:
+    """Gives variables these records, and returns those that had others."""
+    knowns = state.tables.variables
+    ended = {n: knowns[n] for n, packed in records.items() if packed != knowns[n].cadence}
+    for number, known in ended.items():
+        knowns[number] = replace(known, cadence=records[number], rescheduled=state.index)
     _note_rescheduled(state, ended)
-    state.note_reshaped(variables)
-    _touch_streams(state, ended)
+    return list(ended)
 
 
 def _note_rescheduled(state: State, ended: dict[int, Known]) -> None:
@@ -196,10 +218,15 @@ def _note_rescheduled(state: State, ended: dict[int, Known]) -> None:
         is_past = known.latest and known.rescheduled < state.index
         if is_past and (number in state.tables.spaced or has_hidden(state.streams_of[number])):
             alike[known.rescheduled, known.cadence].append(number)
-    for (since, cadence), own in alike.items():
-        inferred = replace(Schedule.unpack(cadence), declared=Declarations()).pack()
-        row = Rescheduled(since, state.index, pack_set(np.array(own)), inferred)
-        state.tables.rescheduled.append(row)
+    rows = [
+        Rescheduled(since, state.index, pack_set(np.array(own)), cadence)
+        for (since, cadence), own in alike.items()
+    ]
+    if state.tables.format < 5:
+        return frozen.keep_rescheduled(state, rows)
+    for row in rows:
+        inferred = replace(Schedule.unpack(row.cadence), declared=Declarations())
+        state.tables.rescheduled.append(replace(row, cadence=inferred.pack()))
 
 
 def recorded_at(entry: int, rescheduled: list[Rescheduled]) -> dict[int, bytes]:

@@ -300,7 +300,7 @@ class SiteStream:
 
     async def _is_still_held(self) -> bool:
         link = self._route.link
-        if not (link and link.serving and link.reads_format >= 4):
+        if not (link and link.serving):
             return False
         return (await self._route.call(IsHeld(self._ticket))).value
 

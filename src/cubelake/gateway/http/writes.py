@@ -61,9 +61,6 @@ class IngestQuery(AtSite):
     of: int | None = None
     set: list[str] = []
     supersede: bool = False  # It is refused, with what to call instead.
-    written: float | None = None  # These three are passed over. Clients of format 2 send them.
-    last_base: int = 0
-    last_lead: int = 0
     attempt: int | None = None
     replace: bool = False
     dry_run: bool = False

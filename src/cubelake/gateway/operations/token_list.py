@@ -37,9 +37,6 @@ class NoteTokens(Call[None]):
 
     tokens: list[Identity]
 
-    def needs_format(self) -> int:
-        return 4
-
 
 class TokenLister:
     def __init__(
@@ -65,7 +62,7 @@ class TokenLister:
     async def _note(self, tokens: list[Identity]) -> None:
         known = {one.id for one in (await self._catalog.sync()).issued_tokens}
         passed = self._nodes.clock.surely_passed() or 0.0
-        for token in tokens if self._catalog.format >= 3 else ():
+        for token in tokens:
             if token.id not in known and token.expires > passed:
                 await self._catalog.propose(NoteToken(token, passed))
 

@@ -22,10 +22,6 @@ class Asker:
     def others(self) -> list[str]:
         return [name for name in self._routes.sites if name != self._routes.here]
 
-    def is_older(self, name: str) -> bool:
-        """Whether the site answers, but runs a release that keeps no simulations' records."""
-        return self._routes.reads_less_than(name, 3)
-
     async def ask(self, name: str, call: Call[R], work: float = 0.0) -> R:
         """Calls a site. `work` is the seconds that it may take beyond those of any call.
 

@@ -16,7 +16,6 @@ from cubelake.protocol.tiles import FIRST_TILES
 from cubelake.query import Request
 from cubelake.query.completeness.gaps import Gap
 from cubelake.query.completeness.reasons import Gone
-from cubelake.query.selection import Axis
 from cubelake.security.tokens import Projects
 from cubelake.simulations.record import RunName, Versions
 from cubelake.simulations.scopes import Scopes
@@ -25,7 +24,6 @@ from cubelake.transport import Call
 Want = Literal["values", "messages", "keys", "cost"]
 STRAYS = "strays"  # Tolerated by an entry gateway that lists the points which are off a grid.
 FIRST_WINDOW = 4  # batches that are asked for at once. An answer of no more is a short one.
-STEP_0 = Axis(((0, 0, 1),))
 
 
 class RunHistory(NamedTuple):
@@ -138,9 +136,6 @@ class HoldResult(Call[None], tag="HoldShare"):
 class IsHeld(Call[bool]):
     ticket: str
 
-    def needs_format(self) -> int:
-        return 4
-
 
 class ReadCells(Call[None]):
     """The body is one grid's encoded Cells."""
@@ -187,9 +182,6 @@ class FirstHeeded(Call[str]):
     """Asks for the first mark at which the site had applied these urgent facts. Empty if none."""
 
     facts: list[tuple[RunName, Versions]]
-
-    def needs_format(self) -> int:
-        return 4
 
 
 class Digests(Call[list[bytes | None]]):

@@ -48,7 +48,7 @@ class Surveyed(msgspec.Struct):
     restarts: list[None]  # A release that knows no format 5 requires it, empty.
     format: int = 2
     # For each span and member, the packed moments that have a field, even a withdrawn one.
-    steps: list[dict[int, bytes]] | None = None  # None from a release that knows no format 4
+    steps: list[dict[int, bytes]] = []
     writers: list[str] = []  # the sites that it knows to have written any of the simulations
     taken: dict[str, str] = {}  # the project that has each open run's keys there, by default name
 
@@ -88,7 +88,7 @@ class Occupants(NamedTuple):
 class Compared(msgspec.Struct):
     digests: dict[int, bytes]  # by place among the fields asked, of those that the site can read
     latest: list[Moment | None]  # each variable's last readable field, from the span's first on
-    seen: Versions | None = None  # of the site's record. None before format 3
+    seen: Versions | None = None  # of the site's record. None if it lacks the run
     places: dict[int, Place] = {}  # of its lost fields, and of the others if asked for
     mark: str = ""
     in_doubt: bool = False  # Just one of the two sites knows the project, so their records differ.

@@ -1,7 +1,6 @@
 """Asks the other sites what they hold of an upload's simulations."""
 
 import asyncio
-from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -157,7 +156,7 @@ class Comparer:
         try:
             for span, held, steps in await self._holdings(name, spans, afresh, found):
                 if held.in_span or steps:
-                    await self._compare_keys(name, span, keys[span.run], steps or {}, found)
+                    await self._compare_keys(name, span, keys[span.run], steps, found)
                 if held.head:
                     found.heads[span.run] = max(held.head, found.heads.get(span.run, held.head))
         except Unavailable:
@@ -165,7 +164,7 @@ class Comparer:
 
     async def _holdings(
         self, name: str, spans: list[Span], afresh: bool, found: Elsewhere
-    ) -> list[tuple[Span, Held, dict[int, bytes] | None]]:
+    ) -> list[tuple[Span, Held, dict[int, bytes]]]:
         """Surveys the site, but not for runs that it lately lacked, unless `afresh`."""
         outages = sum(link.outages for link in self._gateways.by_site[name])
         shared = [span for span in spans if not self._lacks(name, span.run, outages)]
@@ -175,7 +174,7 @@ class Comparer:
         surveyed = await self.survey(*asked) if spans else Surveyed([], [])
         found.writers.update(surveyed.writers)
         found.taken |= surveyed.taken
-        steps: Sequence[dict[int, bytes] | None] = surveyed.steps or [None] * len(spans)
+        steps = surveyed.steps or [{}] * len(spans)
         pairs = list(zip(spans, surveyed.held, steps, strict=True))
         for span, held, _ in pairs:
             # After a dry run the site must be asked again, to hear that this one writes.

@@ -16,7 +16,6 @@ import msgspec
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.older_formats import as_written_in, format_needed
 from cubelake.catalog.records import AddFacts, Learn
-from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.flow.tasks import all_of, answers_from
 from cubelake.gateway.other_sites.asking import Asker
@@ -148,20 +147,15 @@ class Spreader:
                 for run in set(runs) - untaken:
                     del unsent[run]
 
-    async def _current(self) -> View:
-        await self._catalog.current()
-        await self._catalog.require_format(3, "a simulation's record")
-        return self._catalog.view
-
     async def _take(self, call: TakeNews, body: memoryview) -> list[Versions]:
-        view = await self._current()
+        view = await self._catalog.current()
         told = [msgspec.msgpack.decode(one, type=RunRecord) for one in call.news]
         unknown = [news for news in told if is_news(view.record(news.run), news, view.format)]
         await asyncio.gather(*map(self._learn, unknown))
         return [self._catalog.view.record(news.run).seen for news in told]
 
     async def _fetch(self, call: FetchNews, body: memoryview) -> list[tuple[msgspec.Raw, bool]]:
-        view, found = await self._current(), []
+        view, found = await self._catalog.current(), []
         for run, seen in call.copies:
             record = view.record(run)
             news = news_since(record, seen, FACTS_A_CALL)
