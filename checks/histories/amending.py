@@ -60,7 +60,8 @@ def reinstate(run: Run, call: Call) -> None:
     rest = run.live()
     for one in back:
         one.state = "live"
-        one.doubtful |= one.least <= run.now
+        one.may_have_expired = one.least <= run.now
+        one.doubtful |= one.may_have_expired
         least, most = one.before_free or (one.least, one.most)
         one.before_free, one.most = None, max(most, one.most)
         step = [

@@ -42,6 +42,7 @@ class Held:
     state: str = "live"  # or withdrawn, superseded (for good), released or expired
     before_free: tuple[int, int] | None = None  # `least` and `most`
     doubtful: bool = False  # whether it is in that state, or hidden for good
+    may_have_expired: bool = False  # before it was reinstated
     is_numbered: bool = False
     saved_as: float = 0  # its rank before any replay
     mixed_by: float = 0  # an attempt that may have replaced a part of its step, behind a cut
@@ -190,7 +191,9 @@ class Run:
             elsewhere = any(seen.get((site, one.key)) == one.version for site in SITES)
             if seen.get((one.site, one.key)) == one.version:
                 one.least, one.doubtful = max(one.least, self.now + 1), False
+                one.may_have_expired = False
             elif one.least <= self.now and (elsewhere or one.owed <= self.now):
                 one.expire()
             elif one.doubtful:
                 one.state = "superseded"
+                one.least = self.now if one.may_have_expired else one.least

@@ -145,6 +145,13 @@ def test_a_part_can_only_repeat_once_its_attempt_has_saved_any_of_its_members():
     )
 
 
+def test_a_member_is_due_from_its_declared_start_though_anothers_first_steps_are_withdrawn():
+    assert_agree(
+        "ingest days=4 site=lynx; declare days=3/4; ingest members=2 days=1/2 site=lynx;"
+        "withdraw members=2 days=1/2"
+    )
+
+
 @pytest.fixture(scope="module")
 def stage(make_module_cluster):
     return Stage(make_module_cluster(sites=SITES))

@@ -8,6 +8,7 @@ live step of the series' run, and from the first date that was declared.
 
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -41,21 +42,17 @@ class Coverage:
     holes: Moments = NOTHING  # of both kinds, those between its run's first and last live step
 
 
-def cover(
-    request: Request,
-    timing: Timing,
-    series: Timetable,
-    halves: Moments,
-    lapsed: Moments,
-    *,
-    only_holes: bool,
-) -> Coverage:
-    """Raises BadRequest if a time axis was left out and has several values.
+class Expired(NamedTuple):
+    halves: Moments = NOTHING  # steps that are due, since the answer has the rest of them
+    own: Moments = NOTHING  # the series' expired steps that no writer hid
+    of_family: Moments = NOTHING  # likewise, with those of its other members and levels
 
-    `halves` are expired steps that are due, since the answer has the rest of them.
-    `lapsed` are those of its expired steps that no writer hid.
-    """
-    asked = _Asked(request, timing, series, halves, lapsed)
+
+def cover(
+    request: Request, timing: Timing, series: Timetable, expired: Expired, *, only_holes: bool
+) -> Coverage:
+    """Raises BadRequest if a time axis was left out and has several values."""
+    asked = _Asked(request, timing, series, expired)
     if only_holes:
         due = [asked.since_the_declared_start(), asked.holes(), asked.after_its_end()]
         return asked.report(united(due))
@@ -85,10 +82,10 @@ def _cover_asked(request: Request, series: Timetable, asked: "_Asked") -> Covera
 
 class _Asked:
     def __init__(
-        self, request: Request, timing: Timing, series: Timetable, halves: Moments, lapsed: Moments
+        self, request: Request, timing: Timing, series: Timetable, expired: Expired
     ) -> None:
         self._request, self._timing, self._series = request, timing, series
-        self._lapsed = lapsed
+        halves, self._lapsed, self._lapsed_in_family = expired
         self.left_out: list[str] = []
         self._halves = (
             series.undelivered(halves[among(halves, series.expired)]) if halves else halves
@@ -181,10 +178,11 @@ class _Asked:
         if not (series.schedule.declared and ends) or request.sites or request.streams:
             return NOTHING
         start, first_day = ends[0][0], series.schedule.declared.first_day
-        if series.schedule.first < start and not (series.expired.base < start).any():
+        if series.schedule.first < start and not (series.gone_from_family.base < start).any():
             return NOTHING  # It expired so long ago that the steps are forgotten.
         due = self._lacking_between(first_day, start // DAY, declared=True)
-        return _after(due[due.base < start], self._lapsed[self._lapsed.base < start])
+        lapsed = self._lapsed_in_family
+        return _after(due[due.base < start], lapsed[lapsed.base < start])
 
     def _lacking_between(self, low: int, high: int, *, declared: bool = False) -> Moments:
         """What is asked for, scheduled and not delivered, from one day to another."""

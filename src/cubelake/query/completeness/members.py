@@ -56,6 +56,12 @@ class Families:
         if request.valid and len(lines.values) > 1:
             self.beside = _distinct_by(self._ensembles("param", "levtype"), self._lines)
 
+    def shared(self, column: Column[T]) -> Column[tuple[T, ...]]:
+        """For each row, the values of the family whose `stocks` it shares, if any."""
+        if not (any(self.stocks.values) and len(column.values) > 1):
+            return Column(np.zeros(len(column.codes), np.int64), [()])
+        return _distinct_by(self._families, column)
+
     @cached_property
     def _families(self) -> Ints:
         return self._ensembles()

@@ -16,7 +16,7 @@ from cubelake.flow.effort import charge
 from cubelake.model.dating import Dating
 from cubelake.model.moments import Moments
 from cubelake.protocol.answer import Omission, SiteResult
-from cubelake.query.completeness.coverage import NOTHING, cover
+from cubelake.query.completeness.coverage import Expired, cover
 from cubelake.query.completeness.runs import Ensemble, extents_of
 from cubelake.query.completeness.timetable import Timetable
 from cubelake.query.completeness.unbroken import is_unbroken
@@ -94,7 +94,7 @@ def _is_covered(
 ) -> bool:
     charge(A_MOMENT * sum(sum(result.rows.values()) for result in results) + request.effort)
     try:
-        coverage = cover(request, timing, series, NOTHING, NOTHING, only_holes=False)
+        coverage = cover(request, timing, series, Expired(), only_holes=False)
     except BadRequest:
         return False
     return not (coverage.lacking or coverage.expired)

@@ -64,6 +64,10 @@ class Timetable:
         return self._timelines.union(tuple(stock.expired for stock in self.stocks))
 
     @property
+    def gone_from_family(self) -> Moments:
+        return self._timelines.union(tuple(one.expired for one in (*self.stocks, *self._family)))
+
+    @property
     def beside(self) -> Moments:
         """What any member, level or parameter of its run delivers."""
         return self._timelines.union(self._beside)

@@ -23,7 +23,7 @@ from cubelake.protocol.answer import Omission, SiteResult
 from cubelake.protocol.api import LastKnownVariable
 from cubelake.query.completeness.advice import MOST_COMMANDS, commands, declaration_for
 from cubelake.query.completeness.compact import key_products, merge_missing
-from cubelake.query.completeness.coverage import Coverage, cover
+from cubelake.query.completeness.coverage import Coverage, Expired, cover
 from cubelake.query.completeness.halves import expired_halves, lapsed_steps, with_gone_runs
 from cubelake.query.completeness.members import Families, holes, inferred_keys
 from cubelake.query.completeness.proof import Kind, Proof, overlap_in_part, shape_of
@@ -200,6 +200,7 @@ class _PartJudge:
         datings = self.table.alike(dated, self.table.attribute("step_type").codes)
         self.traits = datings, families.stocks.codes, families.beside.codes, runs.codes
         self.halves = self.lapsed = Column(np.zeros(self.table.size, np.int64), [b""])
+        self.lapsed_beside = families.shared(self.lapsed)
         self.missing: list[Missing] = []
         self.undeclared = set[str]()
         self.all_deliver = True
@@ -219,12 +220,14 @@ class _PartJudge:
     def decide(self, selector: dict[str, str], expired: Mapping[Place, bytes] | None) -> None:
         answered: set[Terms] = set()
         self.lapsed = lapsed_steps(self.table, expired)
+        self.lapsed_beside = self.families.shared(self.lapsed)
         self.halves = expired_halves(self.sorting, self.timelines, self.lapsed)
         if self.request.join:
             self.halves = with_gone_runs(self.halves, self.table)
         idle, traits = self.families.idle(self.rows), (*self.traits, self.halves.codes)
         if expired is not None:  # Otherwise the stocks tell it.
-            traits = (*traits[:-1], combine(self.table.size, traits[-1], self.lapsed.codes))
+            lapsed = self.lapsed.codes, self.lapsed_beside.codes
+            traits = (*traits[:-1], combine(self.table.size, traits[-1], *lapsed))
         for case in self.sorting.cases(self.rows[~idle[self.rows]], *traits):
             if self._decide_case(case):
                 answered.update(self.sorting.combinations(case[:, 0]))
@@ -312,11 +315,12 @@ class _PartJudge:
         variable, (codes, families) = candidate.variable, self.families.stocks
         row, rows = group[candidate.place], group[[h.place for h in holdings]]
         halves, lapsed = tuple(self.halves.at(rows)), tuple(self.lapsed.at(rows))
+        of_family = lapsed + self.lapsed_beside.values[self.lapsed_beside.codes[row]]
         stocks = tuple(Stock._make(holding[: len(Stock._fields)]) for holding in holdings)
         dating, timing = dating_of(variable), self.request.timing(variable)
         beside = self.families.beside
         shared = codes[row], self.runs.codes[row], beside.codes[row]
-        facts = timing, dating, stocks, shared, only_holes, halves, lapsed
+        facts = timing, dating, stocks, shared, only_holes, halves, lapsed, of_family
         if facts not in self.coverages:
             others = (
                 families[shared[0]],
@@ -329,8 +333,8 @@ class _PartJudge:
                 return Coverage(delivers=True), None
 
             def covered(series: Timetable) -> Coverage:
-                gone = map(self.timelines.union, (halves, lapsed))
-                return cover(asked, timing, series, *gone, only_holes=only_holes)
+                gone = Expired(*map(self.timelines.union, (halves, lapsed, of_family)))
+                return cover(asked, timing, series, gone, only_holes=only_holes)
 
             is_whole = not self.silent and is_unbroken(asked, series)
             coverage, declaration = Coverage(delivers=True) if is_whole else covered(series), None
