@@ -18,12 +18,12 @@ This was written before the code.
 
 **What was promised.** The store and any number of disks may be emptied or set back, with or without a sign. The site still does not go on past an acknowledged entry while one disk that synced it has it, even a silent one.
 
-**Why that still holds.** Let S be the state that a starting gateway has, from the store or replayed from the nodes. Suppose that later entries were acknowledged, and let e be the first entry after S.
+**Why that still holds for the holders.** Let S be the state that a starting gateway has, from the store or replayed from the nodes. Suppose that later entries were acknowledged, and let e be the first entry after S.
 
 1. Whoever synced e had applied exactly S. So e went to a quorum of the holders that S itself names, whatever e or later entries say about holders. No joint quorum is needed, because the store orders the entries, and each is synced before the next is placed.
 2. A disk that has synced e reports an index past S from then on, since trimming leaves a floor. If it answers, the store is seen to be behind, and is rebuilt.
 3. So S is safe once every holder that it names has answered. It is also safe once the holders that have not kept running are too few for a quorum, since then one that kept running has e.
-4. No other disk was given e, so its silence hides nothing about e.
+4. No other disk counts towards e's quorum, so its silence hides nothing while one holder keeps e.
 
 | What else can happen | Why it is safe |
 | --- | --- |
@@ -39,14 +39,44 @@ This was written before the code.
 | Format 4, beside the last release | No holders are named, so all hold but those that the last release has retired. Both releases then write to, and wait for, the same nodes |
 | A rescue | It clears the list, since the holders may be the nodes that were lost |
 
-Every node still gets heartbeats with the log's index, and the floor of each checkpoint. So a node that holds no log and answers still exposes a site whose holders were all set back.
+## When every holder is set back
 
-**What is given up.** If the store and all five holders go back to snapshots, and every other node that knew better is set back or silent, the site goes on from the snapshot. Before, it waited for the silent ones, though they had the lost entries only if it had been their turn.
-No design can serve without a dead machine and notice this, since the two look the same. It took the store and three machines to destroy an entry, and now takes the store and five.
+We first believed that any other node would expose this, since heartbeats tell it the log's index. But it keeps that in memory, and on disk has only the floor of the last checkpoint.
+So the store and five machines, restored from snapshots, [lost steps without a word](bugs/1190-holders-restored-together.md) after a restart, though 55 other machines were intact. The last release would have rebuilt or refused, since its entries took turns over all nodes.
+
+| Option | Verdict |
+| --- | --- |
+| Every disk saves the index that heartbeats tell it | 1,400 syncs a second on 700 disks, it misses the last half second, and it can only refuse |
+| One disk of each machine does | 120 syncs a second, with the same two faults |
+| A step's own copies carry the index | They are written before the entry, and a withdrawal has none |
+| **Two other machines, in turn, also sync each entry** | Chosen. Seven syncs for five, and no new call or record. The site rebuilds itself whole, even with one machine dead |
+
+Spare copies count towards no quorum, so the argument above stands. A commit waits for them as for a fourth holder, which is until they lag.
+
+### What no rule can do
+
+Take a site with a machine D, and two histories that are the same until a time t.
+
+- In the first, the power fails at t. Everything starts again but D.
+- In the second, every disk is snapshotted at t. The site acknowledges another step. Then all but D are set back and started, and D is dead.
+
+Every process that runs finds the same bytes on its disk in both, and gets the same silence from D. The clocks can be made the same too, by a longer power cut. So any rule acts alike in both.
+If it serves in the first, it has lost the step in the second. If it waits in the second, it waits for D after a plain power cut.
+
+The last release waited, for every D. A site that is to serve without the machines that hold no log cannot, so for those D the second history is given up, and nothing else is.
+That history needs the store, all five holders, and each spare copy of every later entry that is not on a dead machine. The last release loses the same step if D is set back as well.
+An operator who prefers the old rule names every disk in `log`.
+
+Only a witness outside the site could tell the two apart. Other sites may have heard of the step, but an acknowledgement must not wait for them, nor a start, since a site that is cut off has to serve.
+So asking them would make the loss rarer and leave the limit as it is. It was not built.
 
 ## Going on without a dead holder
 
-After a power cut, a site with one dead holder looks exactly like one whose other machines were all restored while that holder was down. The last release loses nothing in the second case, so this one waits in both.
+The same two histories hold when D is a holder. So no number of restarted holders rules out a lost entry, and by default the site waits. A holder or an etcd that has kept running does rule it out, and the site then goes on.
+
+The one other thing that does is knowing that the second history never happens. The setting `never_restored` is the operator's word for that. A restarted holder then vouches unless it is blank or visibly a copy.
+Every entry is on two machines, so one may be dead. Two of etcd's supervisors resume from their own logs, as plain Raft would, but never found an empty cluster.
+By the rates above, 0.1% of power cuts then need an operator, and not 5.4%. It is off by default, since a wrong word loses steps.
 
 | Option | Verdict |
 | --- | --- |
@@ -58,7 +88,7 @@ After a power cut, a site with one dead holder looks exactly like one whose othe
 
 ## What it costs
 
-An entry is synced five times and not three. Four holders that fail within 30 s stop changes until one returns, starts empty or leaves the config, and five stop reads too. Before, any two nodes would do.
+An entry is synced seven times and not three. Four holders that fail within 30 s stop changes until one returns, starts empty or leaves the config, and five stop reads too. Before, any two nodes would do.
 A site that stays in format 4 no longer retires a silent node, nor takes one back.
 
 ## How it was checked
@@ -70,9 +100,10 @@ Seed 1037 lost steps. The store and four holders were set back, the fifth holder
 The last release would have waited there, for the dead machine, though not if the same disk lay on a shelf. We first left it so, and stopped drawing that case, which weakened the trial. Now a site that restarts with an empty holder waits for every machine, and the case is drawn again.
 That costs little, since an operator has already been there to empty the holder. The trial no longer demands that such a site serves while another machine is dead.
 
-Seeds 1038 to 1042 were run again at eb136b15. None lost a step, though the patch above loses them in 1038 and 1041. Two were reported as waiting without cause, though we think that the trial asks too much of both:
+Seeds 1038 to 1042 were run again at eb136b15. None lost a step, though the patch above loses them in 1038 and 1041. Two were reported as waiting without cause. The trial asked too much of both, and the last release waits in both:
 
 - In 1040 seven disks of eight were set back. The step in flight at the cut was sent again, and waited for a dead disk that might have its bytes.
-- In 1042 the store was lost, two machines were emptied and a holder's disk had changed places. The site then counts every node, and asks for a rescue, as the last release's rule does. Since 3f660fc7 the trial excuses this case again.
+  That is right: the step was saved, its other copies were destroyed, and only its digest tells a replay from a conflict. The trial now sends the following step then, which must be taken, with a sequence that proves the refused one saved.
+- In 1042 the store was lost, two machines were emptied and a holder's disk had changed places. The site then counts every node, and asks for a rescue, as the last release's rule does. The first promise allows one lost disk beside a lost catalog, and not two. So since 3f660fc7 the trial demands only that no step is lost there.
 
 `tests/cluster/failures/test_restores.py` starts real processes without a machine, with both stores, and rebuilds each store after the holders have changed.

@@ -44,6 +44,7 @@ class Trial:
         self._rig, self._dice = rig, random.Random(f"{seed}/restart")
         self._first_cells: list[float] = []  # of each acknowledged step
         self._holders: list[set[str]] = []  # each set that status has shown since the snapshot
+        self._may_lack_bytes = False  # Two disks or more were emptied or set back.
 
     def run(self) -> None:
         self._start_site()
@@ -112,6 +113,7 @@ class Trial:
         emptied = self._draw("emptied", others, [0, 0, 1, 2])
         for name in emptied:
             disks.wipe(rig.disk(name))
+        self._may_lack_bytes = len({*set_back, *emptied}) >= 2
         aims = dice.choice([self._nodes, sorted(witnesses), sorted({*self._nodes} - holders)])
         dead = self._draw("dead", aims, [1, 1, 2])
         if swapped := self._draw("swapped with a dead one", others if dead else [], [0, 0, 0, 1]):
@@ -124,13 +126,17 @@ class Trial:
         self._try_a_step(must_serve=holders.isdisjoint(dead + emptied) and not swapped)
         rig.start(*dead)
         self._try_a_step(must_serve=is_whole and not (swapped and len(emptied) > 1))
-        if len({*set_back, *emptied}) < 2 and (complaint := await_no_complaint(self._read_all)):
+        if not self._may_lack_bytes and (complaint := await_no_complaint(self._read_all)):
             self._fail("an acknowledged step cannot be read", complaint)
 
     def _try_a_step(self, *, must_serve: bool) -> None:
         give_up = time.monotonic() + SERVES_WITHIN
         while (refusal := self._write()) and time.monotonic() < give_up:
             time.sleep(1)
+        if refusal and must_serve and self._may_lack_bytes:
+            # A step that was saved just before the cut cannot be compared with its destroyed
+            # copies. Then the one after it must be taken, and its sequence must prove that.
+            refusal = self._write(skip=1)
         self.story.append(f"it waits: {refusal}" if refusal else "it serves")
         self.faults["starts that wait" if refusal else "starts that serve"] += 1
         if refusal and must_serve:
@@ -141,16 +147,16 @@ class Trial:
             self._write()
             time.sleep(0.1)
 
-    def _write(self) -> str | None:
-        """Sends the next step. Returns why it was refused, if it was."""
-        day = len(self._first_cells)
+    def _write(self, skip: int = 0) -> str | None:
+        """Sends the next step, or a later one. Returns why it was refused, if it was."""
+        day = len(self._first_cells) + skip
         key = Key(generation=1, realization=1, param=PARAMS[0], day=day)
         field = make_field("0001", key, "regular", "grid_simple", np.random.default_rng(day))
         try:
             sequence = self._rig.lakes[SITE].ingest([field]).steps[0].sequence
         except CubelakeError as error:
             return str(error)
-        self._first_cells.append(codes.decode(field)[0])
+        self._first_cells += [np.nan] * skip + [codes.decode(field)[0]]
         if sequence != day + 1:
             self._fail("an acknowledged step is lost", f"step {day + 1} got sequence {sequence}")
         return None
