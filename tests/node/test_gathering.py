@@ -111,7 +111,8 @@ def test_stripes_with_other_orders_of_disks_are_rebuilt_by_one_call_to_each(site
         body = [shards[n][call.index_of(n)][at : at + size] for n, at, size in call.table]
         return Reply(b"\1" * len(body), [b"".join(body)])
 
-    peers = Peers(None, "a", None, lambda: site_format, disks=12)
+    peers = Peers(None, "a", None, lambda: site_format)
+    peers.share_among(12)
     peers.read = read
     holders = [
         Holders([stripe], [SourceNode(disk, "", 0) if disk != "x" else None for disk in home], [])

@@ -141,7 +141,7 @@ class LocalCluster:
         with self.locked():
             before = self.config if self.config_path.exists() else None
             self.configure(**shape)
-            self.processes.end(self._with_new_disks(before))
+            self.processes.end(self._with_first_list_of_disks(before))
             old_gateways = self._running_gateways()
             names = self.names()
             down = [name for name in names if self.pid(name) is None]
@@ -259,10 +259,10 @@ class LocalCluster:
         """Have every running gateway read the config again."""
         self._reload(self._running_gateways())
 
-    def _with_new_disks(self, before: LakeConfig | None) -> list[str]:
-        """A node reads its list of disks only when it starts."""
-        had = {one.disk.name for one in before.disks()} if before else set()
-        nodes = (node.name for _, node, disk in self.config.disks() if disk.name not in had)
+    def _with_first_list_of_disks(self, before: LakeConfig | None) -> list[str]:
+        """A node that started with one folder must restart to serve several."""
+        had_one = {node.name for _, node, _ in before.disks() if node.data} if before else set()
+        nodes = (n.name for _, n, _ in self.config.disks() if n.disks and n.name in had_one)
         return list(filter(self.pid, dict.fromkeys(nodes)))
 
     def _reload(self, gateways: list[GatewayConfig]) -> None:

@@ -21,20 +21,25 @@ log = logging.getLogger(__name__)
 LOOK_EVERY = 1.0  # seconds
 CLOSE_WAIT = 2.0  # A hung disk may never let go, and the next one does not wait for that.
 OPENING = "its disk is being opened"
+UNLISTED = "its node's config lacks it: deploy"
 
 
 class Bay:
     def __init__(self, commons: Commons, section: DiskConfig, server: Server, strict: bool) -> None:
         """With `strict`, it refuses a file system that may lose what was synced."""
-        self.section = section
+        self.section = section  # The node changes these two with its config.
+        self.is_listed = True
         self.service: DiskService | None = None
         self.trouble = OPENING  # while there is no service
         self._commons, self._server, self._strict = commons, server, strict
-        self._folder = Path(section.data)
         self._threads = Threads(None, "bay")  # The service's own may all be hung.
         self._leaving: set[asyncio.Task[None]] = set()  # for disks that were here before
         self._is_opening = False
         server.stop_serving(section.name, OPENING)
+
+    @property
+    def _folder(self) -> Path:
+        return Path(self.section.data)
 
     def pulse(self, call: Pulse, accepted: tuple[str, HistoryMark] | None) -> Vitals | str | None:
         """As in PulseDisks."""
@@ -63,8 +68,11 @@ class Bay:
         if self._commons.section.disks:
             disk_name.set(self.section.name)
         while True:
-            if opened := await self._try_to_open():
-                await self._serve(*opened)
+            section = self.section
+            if not self.is_listed:
+                self._note_trouble(UNLISTED)
+            elif opened := await self._try_to_open():
+                await self._serve(section, *opened)
                 del opened
             await asyncio.sleep(until_tick(LOOK_EVERY))
 
@@ -99,13 +107,14 @@ class Bay:
                 raise BadRequest(f"cannot use {self._folder}: {error.strerror}") from error
             raise
 
-    async def _serve(self, anchor: Anchor, service: DiskService) -> None:
+    async def _serve(self, section: DiskConfig, anchor: Anchor, service: DiskService) -> None:
+        service.take_share()  # A disk may have been added while this one was opened.
         self.service, handlers = service, service.handlers()
         for addressee in (self.section.name, service.addressee):
             self._server.serve(addressee, handlers)
         service.background.spawn(service.look_after_disk())
         log.info("serving %d volumes", len(service.disk.numbers()))
-        why = await self._until_changed(service)
+        why = await self._until_changed(section, service)
         self.service = None
         self._note_trouble(why)
         self._server.stop_serving(service.addressee, why)
@@ -123,10 +132,12 @@ class Bay:
         # The errors of its last calls hold its files open, in cycles.
         asyncio.get_running_loop().call_later(LOOK_EVERY, gc.collect)
 
-    async def _until_changed(self, service: DiskService) -> str:
+    async def _until_changed(self, section: DiskConfig, service: DiskService) -> str:
         while await self._threads.run(service.disk.is_in, self._folder):
             if service.watchdog.went_back:
                 return WENT_BACK
+            if not self.is_listed or self.section != section:
+                return "its entry in the config has changed"
             await asyncio.sleep(until_tick(LOOK_EVERY))
         return f"its disk is no longer in {self._folder}"
 

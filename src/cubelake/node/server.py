@@ -1,14 +1,17 @@
 """The storage node process, which serves the disks of one machine."""
 
 import asyncio
+import functools
 import gc
+import logging
 import sys
 from pathlib import Path
 
 from cubelake.config import LakeConfig, NodeConfig, load_config
 from cubelake.errors import BadRequest
+from cubelake.flow.threads import Threads
 from cubelake.host.process import Background, halt, log_as, until_stopped
-from cubelake.node.bay import OPENING, Bay
+from cubelake.node.bay import LOOK_EVERY, OPENING, UNLISTED, Bay
 from cubelake.node.calls import PulseDisks, Vitals, all_disks_of
 from cubelake.node.service import FOR_NODES, Commons, DiskService
 from cubelake.node.storage.sharing import ThreadsOfTheDisk
@@ -17,15 +20,17 @@ from cubelake.security import tls
 from cubelake.transport import Server
 from cubelake.transport.admission import Grant
 
+log = logging.getLogger(__name__)
 POLL = 0.01
 SWITCH_INTERVAL = 0.0005  # seconds. See journal/many-disks.md.
-UNLISTED = "its node started with a config that lacks it: deploy, and restart the node"
 JOINED = "the node has `disks` now, which this gateway's config lacks: deploy, or reload"
 
 
 class Node:
     def __init__(self, config: LakeConfig, section: NodeConfig, strict: bool) -> None:
-        commons = Commons(config, section)
+        self._commons = commons = Commons(config, section)
+        self._strict, self._config_text = strict, b""
+        self._threads = Threads(1, "config")
         self.server = Server(
             section.name, commons.credentials, {}, for_nodes=FOR_NODES, admit_guest=self._admit
         )
@@ -46,6 +51,38 @@ class Node:
             await asyncio.sleep(POLL)
         if not self._services():
             raise BadRequest("; ".join(bay.trouble for bay in bays))
+
+    def follow_config(self, path: Path) -> None:
+        """Opens the disks that are added to its list, and lets go of those that are taken out."""
+        if self._commons.section.disks:
+            self._background.repeat(functools.partial(self._reread_config, path), LOOK_EVERY)
+
+    async def _reread_config(self, path: Path) -> None:
+        try:
+            if (text := await self._threads.run(path.read_bytes)) != self._config_text:
+                self._config_text = text
+                self._take_disks(await self._threads.run(load_config, path))
+        except OSError:  # A deploy replaces the file.
+            self._config_text = b""
+        except BadRequest as error:
+            log.warning("it keeps its list of disks: %s", error)
+            if isinstance(error.__cause__, OSError):
+                self._config_text = b""
+
+    def _take_disks(self, config: LakeConfig) -> None:
+        site, _, section = config.locate(self._commons.section.name)
+        if site != self._commons.site or not (isinstance(section, NodeConfig) and section.disks):
+            raise BadRequest("the config has changed in a way that needs a restart")
+        self._commons.note_disks(config, section)
+        listed = {disk.name: disk for disk in section.disks}
+        for name, disk in listed.items():
+            if name not in self._bays:
+                self._bays[name] = Bay(self._commons, disk, self.server, self._strict)
+                self._background.spawn(self._bays[name].run())
+        for name, bay in self._bays.items():
+            bay.section, bay.is_listed = listed.get(name, bay.section), name in listed
+        for service in self._services():
+            service.take_share()
 
     def stop(self) -> None:
         for bay in self._bays.values():
@@ -84,5 +121,6 @@ async def serve(config_path: Path, name: str, *, strict: bool = False) -> None:
     gc.freeze()  # before any disk is open, since one that is replaced must be collected
     await node.open_disks()
     await node.server.start(address, section.port)
+    node.follow_config(config_path)
     await until_stopped()
     node.stop()

@@ -87,16 +87,19 @@ class Commons:
     """What the disks of one node share. None of it is held for long by a disk that hangs."""
 
     def __init__(self, config: LakeConfig, section: NodeConfig) -> None:
-        self.section, self.settings = section, config.settings
-        self.site = config.locate(section.name).site
-        self.disks = len(section.all_disks())
-        self.reserves = Reserves.of(config, section)
+        self.settings, self.site = config.settings, config.locate(section.name).site
+        self.note_disks(config, section)
         self.credentials = Credentials.of(config, section.name)
         self.connections = Connections(self.credentials)
         self.deposit_memory, self.shared_work = DepositMemory(), SharedWork()
         self.budgets = Budgets.of(config, section)
         self.sealing_memory = SealingMemory(self.budgets.sealing)
         self.field_memory = FieldMemory(self.budgets.open_steps, config.settings.piece_scale)
+
+    def note_disks(self, config: LakeConfig, section: NodeConfig) -> None:
+        """Takes the part of the config that may change while the node runs."""
+        self.section, self.disks = section, len(section.all_disks())
+        self.reserves = Reserves.of(config, section)
 
 
 class DiskService:
@@ -112,9 +115,7 @@ class DiskService:
             self.disk.close()
             raise
         self._history = DiskHistory(self.disk.root)
-        self._commons = commons
-        # The kernel counts for the whole process, so only one disk reports that.
-        self._is_first = section.name == commons.section.all_disks()[0].name
+        self._commons, self._name = commons, section.name
         self._unfit = unfit_for_data(self.disk.root, settings.zfs_syncs)
         self.accepted = asyncio.Event()  # by a gateway, as a disk of its lake
         self.remover = Remover(self.disk, settings)
@@ -152,8 +153,8 @@ class DiskService:
             self._read_shards,
             lambda: self.disk.format,
             commons.shared_work,
-            commons.disks,
         )
+        self.take_share()
         self._layers = LayerDecoder(self.disk, self._peers, self._reducers, threads)
         self.deposits = Deposits(commons.deposit_memory, self._peers, threads)
         put_own = threaded(self._put_shard, None)
@@ -167,6 +168,13 @@ class DiskService:
             lambda: self.journal,
             settings,
         )
+
+    def take_share(self) -> None:
+        """Of what the node divides among the disks that it has now."""
+        self.disk.share_among(self._commons.disks)
+        self._peers.share_among(self._commons.disks)
+        # The kernel counts for the whole process, so only one disk reports that.
+        self._is_first = self._name == self._commons.section.all_disks()[0].name
 
     @property
     def journal(self) -> Journal:

@@ -178,6 +178,29 @@ def test_a_disk_is_drained_onto_the_others_of_its_node(site):
     assert not seen(site.lake)[THIRD]["draining"]
 
 
+def test_a_disk_is_added_and_taken_out_while_the_others_serve(site):
+    cluster, lake, name = site.cluster, site.lake, f"{NODE}-new"
+    before, config, folder = cluster.config, cluster.config, cluster.data(FIRST).with_name(name)
+    cluster.config_path.write_text("sites: [half written")
+    eventually(lambda: "keeps its list of disks" in cluster.processes.log(NODE).read_text())
+    folder.mkdir()
+    config.locate(NODE).section.disks.append(DiskConfig(name, str(folder)))
+    save_config(config, cluster.config_path)
+    cluster.reload()
+    eventually(lambda: seen(lake)[name]["up"])
+    while not seen(lake)[name]["volumes"]:
+        site.runs.append(run := Simulation(f"{len(site.runs):04}"))
+        lake.ingest(run.steps([0]))
+    check(lake, site.runs)
+
+    lake.drain(name)
+    eventually(lambda: not seen(lake)[name]["volumes"])
+    save_config(before, cluster.config_path)
+    eventually(lambda: "config lacks it" in (down(lake).get(name) or ""))
+    cluster.reload()
+    eventually(lambda: not any(str(folder) in path for path in open_files(cluster.pid(NODE))))
+
+
 def test_joining_nodes_copies_nothing_and_the_site_outlives_any_of_them(make_cluster):
     cluster = make_cluster(nodes=6, settings=SETTINGS, start=False)
     config = cluster.config

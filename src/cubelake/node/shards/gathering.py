@@ -68,21 +68,24 @@ class Peers:
         read_own: Callable[[ReadShards], Awaitable[Reply[bytes]]],
         site_format: Callable[[], int] = lambda: OLDEST_FORMAT,
         shared: SharedWork | None = None,
-        disks: int = 1,
     ) -> None:
-        """Each of the node's `disks` has its own part of the memory, which a hung one keeps."""
         self.own_name, self.site_format = own_name, site_format
         self.hedges = HedgeBudget(REBUILD_COST)
         self.stragglers = Stragglers[tuple[str, str]](itemgetter(0))
         self.readers = RightOfWay()  # at this disk
-        most_bytes = min(MOST_BYTES, NODE_BYTES // disks)
-        self.gathering, self.rebuilding = FairQueue(most_bytes), FairQueue(most_bytes)
-        rebuilds = max(FEWEST_REBUILDS, MOST_REBUILDS // disks)
-        self.small_rebuilds = {bulk: FairQueue(rebuilds) for bulk in (False, True)}
+        self.gathering, self.rebuilding = FairQueue(MOST_BYTES), FairQueue(MOST_BYTES)
+        self.small_rebuilds = {bulk: FairQueue(MOST_REBUILDS) for bulk in (False, True)}
         self.merge_rebuilds = asyncio.Semaphore(FEWEST_REBUILDS)
         self.shared = shared or SharedWork()
         self._paces = Pace(), Pace()  # of small calls, and of large
         self._connections, self._read_own = connections, read_own
+
+    def share_among(self, disks: int) -> None:
+        """Each of the node's disks has its own part of the memory, which a hung one keeps."""
+        for queue in (self.gathering, self.rebuilding):
+            queue.resize(min(MOST_BYTES, NODE_BYTES // disks))
+        for queue in self.small_rebuilds.values():
+            queue.resize(max(FEWEST_REBUILDS, MOST_REBUILDS // disks))
 
     def to(self, source: SourceNode, *, bulk: bool) -> Callee:
         return self._connections.to(source, "bulk" if bulk else "small")

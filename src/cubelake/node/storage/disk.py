@@ -86,9 +86,7 @@ class Disk:
         self.largest_job = Largest({n: size for n, size in self._sizes.items() if n not in shards})
         self.largest_in_parts = Largest({})  # of those stripes
         self.shard_changes = 0
-        self._open_shards: Recent[int, Shard] = Recent(
-            head_memory // disks, MOST_OPEN_SHARDS, share=1 / 4 / disks
-        )
+        self._open_shards: Recent[int, Shard] = Recent()
         self.opened_shards = self._open_shards.values  # to look at without the lock
         self.holdings = digest_volumes(self._sizes)
         self.field_bytes = sum(self._sizes.values())
@@ -99,11 +97,18 @@ class Disk:
         self.finished: set[int] = set()  # volumes that a late writer must not add to
         self.whole: set[int] = set()  # closed volumes in which a Fill left nothing lacking
         self._open: weakref.WeakValueDictionary[int, VolumeCopy] = weakref.WeakValueDictionary()
-        self._recent: Recent[int, VolumeCopy] = Recent(BUDGET // disks, share=1 / 8 / disks)
+        self._recent: Recent[int, VolumeCopy] = Recent()
+        self._head_memory = head_memory
+        self.share_among(disks)
         self._lock = runtime().lock()
         self.restoring = runtime().lock()
         self._size = 0  # what it uses and may use, as last measured
         self.measure_spare()
+
+    def share_among(self, disks: int) -> None:
+        """Keeps to its part of the memory and descriptors of a node with so many disks."""
+        self._open_shards.resize(self._head_memory // disks, MOST_OPEN_SHARDS, 1 / 4 / disks)
+        self._recent.resize(BUDGET // disks, share=1 / 8 / disks)
 
     def is_in(self, data: Path) -> bool:
         """Whether that folder still has this disk."""

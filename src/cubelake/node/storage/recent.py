@@ -26,10 +26,14 @@ class Recent(Generic[K, V]):
     def __init__(self, budget: int | None = None, most: int = MOST, share: float = 1 / 8) -> None:
         """It keeps at most `most` entries, and that `share` of the process's limit of files."""
         self.has_overflowed = False
-        self._budget = budget or BUDGET
         self.values: dict[K, V] = {}  # Any thread may look here, which counts as no use.
         self._sizes: OrderedDict[K, int] = OrderedDict()
         self._bytes = 0
+        self.resize(budget or BUDGET, most, share)
+
+    def resize(self, budget: int, most: int = MOST, share: float = 1 / 8) -> None:
+        """Any thread may call this. It takes effect with the next entry."""
+        self._budget = budget
         files = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
         self._most = most if files == resource.RLIM_INFINITY else min(most, int(files * share))
 
