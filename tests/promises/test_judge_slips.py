@@ -280,3 +280,27 @@ def test_a_revocation_needs_its_own_site_and_no_other(kind, site, outage, is_exp
     findings = judge(History([run, revoke, fault])).findings
     assert any("no fault explains" in one.rule for one in findings) != is_explained
     assert any(one.detail.endswith("refused: Revoke") for one in findings) != is_forced
+
+
+def test_a_field_saved_anew_on_another_grid_is_owed_to_all_but_requests_for_the_old_one():
+    half, old_grid = "half a step is delivered", {"gridspec": "h8-nested"}
+
+    def after(grid, read, **outcome):
+        anew = msgspec.structs.replace(write(115, "saved"), intent="conflict", **outcome)
+        return rules(r.Message(stream=0, key=FIRST, decoy=True, grib=other[grid]), anew, read)
+
+    other = {g: make_field("test", FIRST, g, "grid_ieee", NOISE) for g in ("nested", "ring")}
+    without_it = download(120, [SECOND], gap(FIRST, "expired"), request=old_grid)
+    assert not after("ring", without_it)
+    assert half in after("nested", without_it)
+    assert half in after("ring", without_it, error="conflict", receipt=[])
+    assert half in after("ring", download(112, [SECOND], gap(FIRST, "expired"), request=old_grid))
+    assert half in after("ring", download(120, [SECOND], gap(FIRST, "expired")))
+    assert half in after("ring", download(120, [SECOND], request=old_grid))
+    assert half in after("ring", download(120, [FIRST], gap(SECOND, "expired"), request=old_grid))
+
+    mixed = download(120, [SECOND])
+    mixed.fields.append((FIRST, r.digest(other["ring"])))
+    assert not after("ring", mixed)
+    mixed.request = old_grid
+    assert after("ring", mixed) == {"a field of another grid is delivered"}

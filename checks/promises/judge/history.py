@@ -176,6 +176,23 @@ class History:
             return [digest(decoys[-1])] if decoys else []
         return self.oracle.digests(decoys[-1:], read.request["feature"], read.request.get("reduce"))
 
+    def moved_to_another_grid(self, step: Step, beside: Key, by: float) -> Key | None:
+        """The field that was changed when the expired step was saved anew, if that had begun `by`
+        then and put it on another grid than that of the unchanged field `beside`.
+        """
+        if not step.is_rewritten or not any(
+            (write.intent, write.stream) == ("conflict", step.stream.id)
+            and write.sequences == [step.sequence]
+            and write.start < by
+            and [saved.status for saved in write.receipt] == ["saved"]
+            for write in self.all(record.Write)
+        ):
+            return None
+        keys = step.stream.keys(step.sequence)
+        *_, new = (m for m in self.messages.values() if m.decoy and m.key in keys)
+        grids = {self.oracle.grid(message.grib) for message in (new, self.genuine[beside])}
+        return new.key if new.key != beside and len(grids) == 2 else None
+
     def has_rivals(self, selection: record.Selection) -> bool:
         return selection.generation in self._generations_of_pairs
 

@@ -38,6 +38,9 @@ class Oracle:
             cuts = [(g, _reduce(cut, self._areas[g][cells[g]], reduce)) for g, cut in cuts]
         return cuts
 
+    def grid(self, message: bytes) -> str:
+        return self._decoded(message)[0]
+
     def _decode(self, message: bytes) -> tuple[str, Floats]:
         handle = eccodes.codes_new_from_message(message)
         grid = eccodes.codes_get(handle, "md5GridSection")

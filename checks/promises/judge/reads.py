@@ -180,8 +180,15 @@ class _Answer:
     def _whole_steps(self) -> Iterator[Breach]:
         seen = {self.sent[key] for key in self.keys if key in self.sent}
         newest = {step.stream.id: step.sequence for step in sorted(seen, key=lambda s: s.sequence)}
+        elsewhere = self._on_other_grids()
+        for key, found in self.fields:
+            if key in elsewhere and found in self.history.other_digests(self.read, key):
+                yield Promise.EXACT, "a field of another grid is delivered", key
+        expired = [gap for gap in self.gaps if gap.reason == "expired"]
         for key, step in self.sent.items():
             if key in self.keys or self.history.may_be_lost(key, self.read):
+                continue
+            if key in elsewhere and any(gap.covers(key) for gap in expired):
                 continue
             if step in seen:
                 yield Promise.SNAPSHOT, "half a step is delivered", step
@@ -189,6 +196,14 @@ class _Answer:
                 reasons = {gap.reason for gap in self.gaps if gap.covers(key)}
                 if reasons <= {"absent"}:
                     yield Promise.SNAPSHOT, "a step is delivered without an earlier one", step
+
+    def _on_other_grids(self) -> set[Key | None]:
+        """The fields of delivered steps that have left the grid which the request names."""
+        return {
+            self.history.moved_to_another_grid(self.sent[key], key, self.read.end)
+            for key in self.keys & self.sent.keys()
+            if "gridspec" in self.read.request
+        }
 
     def _undelivered(self, key: Key, gaps: list[Gap]) -> Iterator[Breach]:
         read, step = self.read, self.sent.get(key)
