@@ -16,7 +16,7 @@ Cutting the new variable's expiry would break the one that its writer stated, an
 
 So the rule is for readers. If an answer has some of a member's step from one site, whatever it asks for that has expired from that step at another site is listed as `expired`, also under `all`.
 Withdrawn and superseded variables are not, since a writer meant them to go. See `query/completeness/halves.py`.
-The seed 1101519 of an older commit was not run again.
+The seed 1101519 looked like this, but was [105](105-resend-races-an-expiry.md).
 
 **Cost.** That of [109](109-correction-undoes-an-extension.md). And once one variable's copy has outlasted its run, `param=all` is refused unless it names the copy's `site`.
 

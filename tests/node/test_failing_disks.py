@@ -160,3 +160,16 @@ def test_a_journal_that_has_lost_rows_starts_again(tmp_path):
         other.execute("DELETE FROM records WHERE generation = 8")
     other.close()
     assert journal.verify() == [] and (journal.resets, journal.era) == (1, (0, 0))
+
+
+def test_a_copy_is_still_listed_once_a_shard_of_the_same_number_has_gone(tmp_path):
+    with contextlib.closing(Disk(tmp_path, None)) as disk:
+        VolumeCopy(disk.folder, 1)
+    disk = Disk(tmp_path, None)
+    holdings = disk.holdings
+    (tmp_path / "draft").write_bytes(b"a shard")
+    disk.attach_shard(1, tmp_path / "draft", set())
+    disk.detach(1, os.unlink)
+    assert (disk.numbers(), disk.holdings, disk.has_shard(1)) == ([1], holdings, False)
+    disk.detach(1, os.unlink)
+    assert (disk.numbers(), disk.holdings, list(disk.folder.iterdir())) == ([], 0, [])

@@ -264,6 +264,8 @@ class Disk:
             if number in self._sizes:
                 self.field_bytes -= self._sizes.pop(number)
                 self.holdings ^= digest_volumes([number])
+            if shard and (data := volume_files(self.folder, number)[0]).exists():
+                self._set_size(number, _stored(data))  # The shard hid a copy with its number.
             self.damage.pop(number, None)
             self._open.pop(number, None)
             last_reference = self._recent.pop(number), self._open_shards.pop(number)
