@@ -2,6 +2,7 @@
 
 A volume goes where its lane's last one is, so that a series stays on one replica set and a request
 calls few nodes. Sets move, a disk at a time, so that disks fill evenly and no two share much.
+On hard disks a request calls every copy, so a run's lanes share machines, each on other disks.
 """
 
 import math
@@ -19,6 +20,7 @@ STAY_VOLUMES = 64  # full ones for which a disk stays in a replica set, on avera
 MOST_OF_FREE = 0.25  # It stays for less where that would take more of a disk's free space.
 LEAST_ROOM = 0.8  # of the median disk's share of free space
 MOST_CROWDING = 2  # times a disk's fair share of the open volumes
+MOST_TOGETHER = 8  # open volumes beyond its fair share that a machine takes, to keep a run together
 
 
 class InDomain(Protocol):
@@ -53,8 +55,12 @@ def choose_disks(
     size: int,
     after: Predecessor | None,
     random: Callable[[], float],
+    beside: Collection[str] = (),
 ) -> list[str]:
-    """For a new volume. `writing` counts each disk's volumes that are being written."""
+    """For a new volume. `writing` counts each disk's volumes that are being written.
+
+    `beside` has the disks of volumes that will be read together with it.
+    """
     up, copies = health.up(), policy.copies
     least_domains = min(policy.least_copies, _count_domains(health.disks.values()))
 
@@ -68,11 +74,12 @@ def choose_disks(
     if len(roomy) < min(copies, len(up)) or not suffice(roomy):
         raise StorageFull(f"{policy.site} is full: only {len(roomy)} of its nodes have disk space")
     replica_set = _replica_set(policy, after, roomy, writing) if after else []
+    near = _on_same_machines(beside, roomy, writing) if beside else set()
 
-    def rank(disk: DiskHealth) -> tuple[bool, float, int, float]:
+    def rank(disk: DiskHealth) -> tuple[bool, float, int, bool, float]:
         seniority = replica_set.index(disk.name) if disk.name in replica_set else len(replica_set)
         load = (writing[disk.name] + random()) / disk.free
-        return disk.draining, disk.lag, seniority, load
+        return disk.draining, disk.lag, seniority, disk.name not in near, load
 
     roomy.sort(key=rank)
     for candidates in ([disk for disk in roomy if not disk.draining], roomy):
@@ -141,6 +148,24 @@ def _replica_set(
         and writing[disk.name] <= 1 + MOST_CROWDING * writes_a_byte * disk.free
     }
     return [name for name in (after.disks[1:] if moves_on else after.disks) if name in fit]
+
+
+def _on_same_machines(
+    beside: Collection[str], roomy: list[DiskHealth], writing: Counter[str]
+) -> set[str]:
+    """Those disks of the same nodes that are neither busier nor much fuller than most."""
+    nodes = {disk.node for disk in roomy if disk.name in beside and disk.node}
+    least_room = LEAST_ROOM * statistics.median(disk.room for disk in roomy)
+    writes_a_byte = writing.total() / sum(disk.free for disk in roomy)
+    own = [(d, writing[d.name] - writes_a_byte * d.free) for d in roomy if d.node in nodes]
+    excess = dict.fromkeys(nodes, 0.0)
+    for disk, beyond in own:
+        excess[disk.node] += beyond
+    return {
+        disk.name
+        for disk, beyond in own
+        if beyond <= 0 and excess[disk.node] < MOST_TOGETHER and disk.room >= least_room
+    }
 
 
 def _count_domains(disks: Iterable[DiskHealth]) -> int:

@@ -20,10 +20,12 @@ def choose_nodes(
     after: Predecessor | None = None,
     closing: Collection[int] = (),
     opening: Collection[str] = (),
+    beside: Collection[str] = (),
 ) -> dict[str, NodeLink]:
     """By disk. Volumes that are `closing` are still open, but take no more writes.
 
-    `opening` has the disks of those that the catalog does not have yet.
+    `opening` has the disks of those that the catalog does not have yet, and `beside` those of
+    the same run's other lanes.
     """
     volumes = view.volumes
     policy = Policy(nodes.site, nodes.copies, nodes.least_copies, settings.volume_bytes)
@@ -32,5 +34,6 @@ def choose_nodes(
     writing.update(opening)
     health = nodes.health()
     health = after_repair(view, health, heirs_of(view, health))
-    chosen = choose_disks(policy, health, writing, size, after, runtime().random.random)
+    beside = beside if nodes.usual_disk.must_seek else ()
+    chosen = choose_disks(policy, health, writing, size, after, runtime().random.random, beside)
     return {name: nodes.by_disk[name] for name in chosen}

@@ -181,7 +181,9 @@ class Volumes:
             if last in self._opening:  # Its successor's nodes depend on its number.
                 await last.until_open()
                 return await self.volume_for(source, variable, size)
-        volume = writing.volumes[lane] = self._begin_volume(size, self._predecessor(lane, last))
+        beside = {disk for one in writing.volumes.values() if one is not last for disk in one.disks}
+        after = self._predecessor(lane, last)
+        volume = writing.volumes[lane] = self._begin_volume(size, after, beside)
         columns = last.columns if last else {}  # kept, whatever order fields come in
         volume.columns = {name: Column(column.number) for name, column in columns.items()}
         volume.pace = pace
@@ -197,11 +199,15 @@ class Volumes:
         return nodes or list(self.choose_nodes(size).values())
 
     def choose_nodes(
-        self, size: int, after: Predecessor | None = None, closing: Collection[int] = ()
+        self,
+        size: int,
+        after: Predecessor | None = None,
+        closing: Collection[int] = (),
+        beside: Collection[str] = (),
     ) -> dict[str, NodeLink]:
         view, nodes = self._catalog.view, self._nodes
         opening = [disk for volume in self._opening for disk in volume.disks]
-        return choose_nodes(view, nodes, self._settings, size, after, closing, opening)
+        return choose_nodes(view, nodes, self._settings, size, after, closing, opening, beside)
 
     def can_do_without(self, late: Collection[NodeLink], size: int) -> bool:
         """Whether a new volume would have all its copies on other nodes."""
@@ -281,8 +287,8 @@ class Volumes:
             Predecessor(lane.continues, saved.disks, saved.bytes) if saved and has_copies else None
         )
 
-    def _begin_volume(self, size: int, after: Predecessor | None) -> OpenVolume:
-        disks = self.choose_nodes(size, after, [v.number for v in self._open if v.retired])
+    def _begin_volume(self, size: int, after: Predecessor | None, beside: set[str]) -> OpenVolume:
+        disks = self.choose_nodes(size, after, [v.number for v in self._open if v.retired], beside)
         incarnations = {node: node.vitals.incarnation for node in disks.values() if node.vitals}
         volume = OpenVolume(disks, after, incarnations=incarnations)
         volume.opening = asyncio.create_task(self._record(volume))
