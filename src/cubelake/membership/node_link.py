@@ -78,6 +78,7 @@ class NodeLink(Link):
         self.pulsed = False  # Its first heartbeat has been answered, or has failed.
         self.reported: Vitals | None = None  # by the last heartbeat, whatever its disk
         self._vitals: Vitals | None = None
+        self.vitals_at = self.heard  # Later heartbeats have said that they still hold.
         self.refusal: str | None = None  # why the disk that it has now is not
         self.wishes: tuple[str, ...] = ()  # names for its disk, while that is not enrolled
         self.usual_disk = UsualDisk()
@@ -85,6 +86,7 @@ class NodeLink(Link):
         self.read_at = -math.inf  # when it last answered one
         self.clock_lead = -math.inf  # of its time of day over this process's monotonic clock
         self.on_new_index: Callable[[], object] = lambda: None  # of the catalog, in its vitals
+        self.on_news: list[Callable[[], object]] = []  # It has other vitals, or is down.
         self._beat = beat
         self._shunned_until = self._lagging_until = self._lag = 0.0
         self.wrote_at = self._overdue_at = -math.inf  # when a write last ended well, or was late
@@ -107,26 +109,42 @@ class NodeLink(Link):
     @vitals.setter
     def vitals(self, vitals: Vitals | None) -> None:
         before, self._vitals = self._vitals, vitals
+        self._tell_news()
         if not (before and vitals and _NOTABLE(before) == _NOTABLE(vitals)):
             self.on_change(self)
         elif before.told != vitals.told or before.logged != vitals.logged:
             self.on_new_index()
 
+    def _tell_news(self) -> None:
+        for listener in self.on_news:
+            listener()
+
     async def beat(self, timeout: float) -> None:
-        await self._beat(self, timeout)
+        try:
+            await self._beat(self, timeout)
+        finally:
+            self._tell_news()
 
     def note_answer(self, asked: float, answered: float) -> None:
-        """Its clock was read at some time in the round trip, which a pause can make long."""
         super().note_answer(asked, answered)
         if self._vitals:
-            least = self._vitals.clock - answered
-            if not least <= self.clock_lead <= least + self.round_trip:
-                self.clock_lead = least
+            self.vitals_at = answered
+            self.note_clock(self._vitals.clock, answered, self.round_trip)
+
+    def note_clock(self, clock: float, answered: float, round_trip: float) -> None:
+        """Its clock was read at some time in the round trip, which a pause can make long."""
+        self.heard, self.round_trip, least = answered, round_trip, clock - answered
+        if not least <= self.clock_lead <= least + round_trip:
+            self.clock_lead = least
 
     def note_failure(self, why: str) -> None:
         """Of a heartbeat that it shared with its node's other disks."""
         self.pulsed, self.reported, self.trouble = True, None, why
         self.close()
+
+    def disconnect(self) -> None:
+        super().disconnect()
+        self._tell_news()
 
     def is_late(self, patience: float = 0.0) -> bool:
         return super().is_late(patience) or bool(self.machine and self.machine.is_late(patience))

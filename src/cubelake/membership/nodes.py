@@ -144,7 +144,7 @@ class Nodes:
     def _remove_disk(self, name: str, section: NodeConfig) -> None:
         """Another node may have a disk of that name by now."""
         machine = self._links.get(section.name)
-        node = machine.disks.pop(name) if machine else self.all[name]
+        node = machine.remove(name) if machine else self.all[name]
         if self.all[name] is node:
             del self.all[name]
         node.close()
@@ -156,9 +156,10 @@ class Nodes:
         node = NodeLink(section, lines, self._settings, self._beat, machine)
         self.all[node.name], node.on_change = node, self._note_change
         node.on_new_index = self._note_new_index
+        node.on_news.append(self._note_news)
         self._note_change()
         if machine:
-            machine.disks[node.name] = node
+            machine.add(node)
         return node
 
     def named(self, name: str) -> list[NodeLink]:
@@ -176,6 +177,19 @@ class Nodes:
     def _note_new_index(self) -> None:
         self.kept.pop("highest_index", None)
         self.kept.pop("blank", None)
+
+    def _note_news(self) -> None:
+        self.kept.pop("_median_disk", None)
+        self.kept.pop("ingested", None)
+
+    @kept_until_a_change
+    def ingested(self) -> Mapping[str, float]:
+        """Each disk's share of the bytes that were ingested since it started."""
+        return {
+            name: vitals.counters.get("written_bytes", 0) / self.copies
+            for name, node in self.all.items()
+            if (vitals := node.vitals)
+        }
 
     @kept_until_a_change
     def up(self) -> Sequence[NodeLink]:
@@ -221,13 +235,17 @@ class Nodes:
     def usual_disk(self) -> UsualDisk:
         """By the median, which a few ill disks do not move."""
         if (now := runtime().monotonic()) > self._judged_disks + self._settings.heartbeat:
-            if told := [vitals for node in self.all.values() if (vitals := node.vitals)]:
-                self._usual_disk = UsualDisk(
-                    statistics.median_low([one.seconds_a_read for one in told]),
-                    statistics.median_low([one.longest_wait for one in told]),
-                )
-            self._judged_disks = now
+            self._usual_disk, self._judged_disks = self._median_disk() or self._usual_disk, now
         return self._usual_disk
+
+    @kept_until_a_change
+    def _median_disk(self) -> UsualDisk | None:
+        if not (told := [vitals for node in self.all.values() if (vitals := node.vitals)]):
+            return None
+        return UsualDisk(
+            statistics.median_low([one.seconds_a_read for one in told]),
+            statistics.median_low([one.longest_wait for one in told]),
+        )
 
     def gone_round(self) -> list[NodeLink]:
         """The disks whose shards it is quicker to rebuild than to read."""
@@ -348,7 +366,7 @@ class Nodes:
 
     def _expiry_limits(self) -> list[float]:
         now = runtime().monotonic()
-        counts = ((node.vitals and node.vitals.expiry_limit, node.heard) for node in self.up())
+        counts = ((node.vitals and node.vitals.expiry_limit, node.vitals_at) for node in self.up())
         return [count + now - heard for count, heard in counts if count]
 
     async def _check(self, name: str, turn: int) -> None:

@@ -107,16 +107,22 @@ class Pulse(Call[Vitals]):
         return max(self.format, OLDEST_FORMAT)
 
 
-class PulseDisks(Call[list[Vitals | str | None]]):
-    """One heartbeat for a node's disks, which waits for none of them.
+class DisksReport(msgspec.Struct, array_like=True):
+    clock: float
+    digest: int  # of the answers, but for what changes with time alone
+    # Each disk answers as to a Pulse, or with why it cannot, or with None if it must be asked by
+    # itself. There is no list if the caller knows this digest.
+    answers: list[Vitals | str | None] | None
 
-    Each answers as to a Pulse, or with why it cannot, or with None if it must be asked by itself.
-    """
+
+class PulseDisks(Call[DisksReport]):
+    """One heartbeat for a node's disks, which waits for none of them."""
 
     pulse: Pulse
     # By the disk's name in the config, the Pulse's `accepted` and `accepted_history` for it.
     # With None, the disk is only asked whether it can answer.
     disks: dict[str, tuple[str, HistoryMark] | None]
+    known: int | None = None  # the digest of a report that the caller still has
 
     def needs_format(self) -> int:
         return self.pulse.needs_format()

@@ -7,12 +7,15 @@ import logging
 import sys
 from pathlib import Path
 
+import msgspec
+import xxhash
+
 from cubelake.config import LakeConfig, NodeConfig, load_config
 from cubelake.errors import BadRequest
 from cubelake.flow.threads import Threads
 from cubelake.host.process import Background, halt, log_as, until_stopped
 from cubelake.node.bay import LOOK_EVERY, OPENING, UNLISTED, Bay
-from cubelake.node.calls import PulseDisks, Vitals, all_disks_of
+from cubelake.node.calls import DisksReport, PulseDisks, Vitals, all_disks_of
 from cubelake.node.service import FOR_NODES, Commons, DiskService
 from cubelake.node.storage.sharing import ThreadsOfTheDisk
 from cubelake.runtime import runtime
@@ -99,12 +102,26 @@ class Node:
     def _admit(self, ticket: bytes) -> Grant | None:
         return next(filter(None, (one.deposits.admit(ticket) for one in self._services())), None)
 
-    async def _pulse(self, call: PulseDisks, body: memoryview) -> list[Vitals | str | None]:
+    async def _pulse(self, call: PulseDisks, body: memoryview) -> DisksReport:
         bays = self._bays
-        return [
+        answers = [
             bays[name].pulse(call.pulse, accepted) if name in bays else UNLISTED
             for name, accepted in call.disks.items()
         ]
+        digest = _digest(answers)
+        return DisksReport(runtime().wall_time(), digest, None if digest == call.known else answers)
+
+
+def _digest(answers: list[Vitals | str | None]) -> int:
+    """The limit for expiry runs on with the clock, so only its lead counts, to 0.1 s."""
+    now = runtime().monotonic()
+
+    def timeless(vitals: Vitals) -> Vitals:
+        lead = vitals.expiry_limit and round(vitals.expiry_limit - now, 1)
+        return msgspec.structs.replace(vitals, clock=0.0, expiry_limit=lead)
+
+    lasting = [timeless(one) if isinstance(one, Vitals) else one for one in answers]
+    return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(lasting))
 
 
 async def serve(config_path: Path, name: str, *, strict: bool = False) -> None:

@@ -25,11 +25,14 @@ class Standings:
         self._seen: dict[str, DiskStanding] = {}
         # Of disks that are up. One has the standing that was seen while its health is this object.
         self._steady: dict[str, DiskHealth] = {}
+        self._all_steady: SiteHealth | None = None
 
     def changed(self, view: View) -> dict[str, DiskStanding]:
         """Those that differ from what was last noted."""
         health, steady, changed = self._nodes.health(), self._steady, {}
-        suspects = [name for name, disk in health.disks.items() if steady.get(name) is not disk]
+        disks = () if health is self._all_steady else health.disks.items()
+        if not (suspects := [name for name, disk in disks if steady.get(name) is not disk]):
+            self._all_steady = health
         for disk in sorted([*suspects, *view.volumes_on.keys() - health.disks.keys()]):
             if (standing := self._standing(disk, health)) != self._seen.get(disk):
                 changed[disk] = standing
@@ -41,6 +44,7 @@ class Standings:
         """Returns the one before."""
         before, self._seen[disk] = self._seen.get(disk), standing
         self._steady.pop(disk, None)
+        self._all_steady = None
         return before
 
     def _standing(self, disk: str, health: SiteHealth) -> DiskStanding:

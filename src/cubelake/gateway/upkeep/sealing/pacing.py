@@ -30,13 +30,16 @@ class SitePace:
 
         `disk_speed` is the bytes a second that one of them moves.
         """
-        new = sum(max(0, size - self._written.get(name, size)) for name, size in written.items())
+        new, before = 0.0, self._written
+        if written != before:
+            new = sum(max(0, size - before.get(name, size)) for name, size in written.items())
+            self._written = dict(written)
         self._ingested.set(ingested := self._ingested.at(now) + new, now)
         ingest = ingested * math.log(2) / HALF_LIFE
         self.bytes_a_second = max(HEADROOM * ingest, LEAST_SHARE * disk_speed * len(written))
         covered = self.bytes_a_second * (now - self._now)
         self._ahead = {kind: max(0.0, size - covered) for kind, size in self._ahead.items()}
-        self._written, self._now = dict(written), now
+        self._now = now
 
     def allows(self, *, by_copying: bool) -> bool:
         return self._ahead[by_copying] <= BURST * self.bytes_a_second

@@ -157,13 +157,8 @@ class Sealer:
 
     def _observe_ingest(self) -> None:
         nodes = self._nodes
-        written = {
-            node.name: node.vitals.counters.get("written_bytes", 0) / nodes.copies
-            for node in nodes.all.values()
-            if node.vitals
-        }
         speed = BYTES_A_READ / max(nodes.usual_disk.seconds_a_read, QUICKEST_READ)
-        self._backlog.pace.observe(runtime().monotonic(), written, speed)
+        self._backlog.pace.observe(runtime().monotonic(), nodes.ingested(), speed)
 
     def _closed_volumes(self) -> Iterator[tuple[int, Unit]]:
         view, backlog = self._catalog.view, self._backlog
