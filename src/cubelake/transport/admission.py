@@ -18,8 +18,19 @@ log = logging.getLogger(__name__)
 
 # Takes the call and its body. Gives the reply's value, or a Reply with a body.
 Handler = Callable[[Any, memoryview], Awaitable[Any]]
+Answered = tuple[MessageKind, Reply[Any]]
 GREETING_BYTES = 64
 GREETING_WAIT = 30.0
+
+
+class Prompt(msgspec.Struct, frozen=True):
+    """A handler that can mostly reply as soon as the call arrives, and then needs no task."""
+
+    begin: Callable[[Any], Reply[Any] | Callable[[], Awaitable[Any]]]  # or gives what is left to do
+
+    async def __call__(self, call: Any, body: memoryview) -> Any:
+        begun = self.begin(call)
+        return begun if isinstance(begun, Reply) else await begun()
 
 
 class Grant(NamedTuple):
@@ -54,9 +65,14 @@ class Dispatcher:
         log.warning("refused a peer with another secret, version, address list or disk in mind")
         return None
 
-    async def answer(
+    async def answer(self, grant: Grant, head: memoryview, body: memoryview) -> Answered:
+        begun = self.begin(grant, head, body)
+        return begun if isinstance(begun, tuple) else await begun()
+
+    def begin(
         self, grant: Grant, head: memoryview, body: memoryview
-    ) -> tuple[MessageKind, Reply[Any]]:
+    ) -> Answered | Callable[[], Awaitable[Answered]]:
+        """The answer if it takes no waiting, and else what a task must do for it."""
         call = None
         try:
             addressee, head = split_address(head)
@@ -66,20 +82,36 @@ class Dispatcher:
                 raise self._absence_of(addressee)
             if not (handler := handlers.get(type(call))):
                 raise Forbidden(f"this caller may not ask {self.name} for {type(call).__name__}")
-            result = await handler(call, body)
+            work = (
+                handler.begin(call)
+                if isinstance(handler, Prompt)
+                else functools.partial(handler, call, body)
+            )
+        except Exception as error:
+            return self._problem(error, is_understood=call is not None)
+        if isinstance(work, Reply):
+            return MessageKind.REPLY, work
+        return functools.partial(self._finish, grant, addressee, handlers, work)
+
+    async def _finish(
+        self, grant: Grant, addressee: str, handlers: object, work: Callable[[], Awaitable[Any]]
+    ) -> Answered:
+        try:
+            result = await work() if grant.services.get(addressee) is handlers else None
             if grant.services.get(addressee) is not handlers:  # What it found or did is void.
                 raise self._absence_of(addressee)
             return MessageKind.REPLY, result if isinstance(result, Reply) else Reply(result)
-        except CubelakeError as error:
-            return MessageKind.PROBLEM, Reply(error.to_problem())
         except Exception as error:
-            log.exception("a call failed")
-            message = f"{type(error).__name__}: {error}".encode(errors="backslashreplace").decode()
-            if call is None or isinstance(error, OSError):  # another release's call, or a disk
-                return MessageKind.PROBLEM, Reply(Problem(Unavailable.code, message))
-            return MessageKind.PROBLEM, Reply(
-                Problem(PeerBug.code, f"a bug in {self.name}: {message}")
-            )
+            return self._problem(error, is_understood=True)
+
+    def _problem(self, error: Exception, *, is_understood: bool) -> Answered:
+        if isinstance(error, CubelakeError):
+            return MessageKind.PROBLEM, Reply(error.to_problem())
+        log.error("a call failed", exc_info=error)
+        message = f"{type(error).__name__}: {error}".encode(errors="backslashreplace").decode()
+        if not is_understood or isinstance(error, OSError):  # another release's call, or a disk
+            return MessageKind.PROBLEM, Reply(Problem(Unavailable.code, message))
+        return MessageKind.PROBLEM, Reply(Problem(PeerBug.code, f"a bug in {self.name}: {message}"))
 
     def _absence_of(self, addressee: str) -> Unavailable:
         return Unavailable(self.absent.get(addressee, f"{self.name} does not have that disk now"))

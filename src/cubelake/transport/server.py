@@ -2,7 +2,8 @@
 
 import asyncio
 import contextvars
-from collections.abc import Callable, Collection, Mapping, Sequence
+import functools
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 
 import msgspec
 
@@ -11,6 +12,7 @@ from cubelake.protocol.messages import MessageKind
 from cubelake.transport.admission import (
     GREETING_BYTES,
     GREETING_WAIT,
+    Answered,
     Dispatcher,
     Grant,
     Handler,
@@ -123,7 +125,7 @@ class Answering(Connection):
             self._admit(kind, head)
         elif kind == MessageKind.CALL:
             names, self._spread_over = self._spread_over, b""
-            self._running[call_id] = self.loop.create_task(self._answer(call_id, head, body, names))
+            self._begin(call_id, head, body, names)
         elif kind == MessageKind.BUNDLE:
             self._begin_all(decode_bundle(head), body)
         elif kind == MessageKind.SPREAD:
@@ -151,19 +153,35 @@ class Answering(Connection):
     def _begin_all(self, bundle: Bundle, body: memoryview) -> None:
         held, context = HeldReplies(self, bundle), contextvars.copy_context()
         for call_id, (head, size) in bundle.calls.items():
-            answering, body = self._answer(call_id, memoryview(head), body[:size], b""), body[size:]
-            self._running[call_id] = context.run(self.loop.create_task, answering)
             self._bundled[call_id] = held
+            context.run(self._begin, call_id, memoryview(head), body[:size], b"")
             context.run(is_bundled.set, True)
+            body = body[size:]
 
-    async def _answer(self, call_id: int, head: memoryview, body: memoryview, names: bytes) -> None:
+    def _begin(self, call_id: int, head: memoryview, body: memoryview, names: bytes) -> None:
         assert self._grant
+        dispatcher, call = self._server.dispatcher, (self._grant, head, body)
+        begun = (
+            functools.partial(dispatcher.answer, *call) if self.is_full else dispatcher.begin(*call)
+        )
+        if isinstance(begun, tuple):
+            self._reply(call_id, begun, names)
+        else:
+            self._running[call_id] = self.loop.create_task(self._answer(call_id, begun, names))
+
+    async def _answer(
+        self, call_id: int, work: Callable[[], Awaitable[Answered]], names: bytes
+    ) -> None:
         try:
-            kind, reply = await self._server.dispatcher.answer(self._grant, head, body)
+            answered = await work()
             if self.is_full:
                 await self.drain()
         finally:
             self._running.pop(call_id, None)
+        self._reply(call_id, answered, names)
+
+    def _reply(self, call_id: int, answered: Answered, names: bytes) -> None:
+        kind, reply = answered
         value, size = msgspec.msgpack.encode(reply.value), sum(map(len, reply.buffers))
         if held := self._bundled.pop(call_id, None):
             held.add(call_id, kind, value, reply.buffers)

@@ -19,7 +19,8 @@ from cubelake.flow.hedging import Hedging, first_of
 from cubelake.flow.tasks import abandon
 from cubelake.membership.gateways import GatewayLink, Gateways
 from cubelake.runtime import runtime
-from cubelake.transport import Call
+from cubelake.transport import Call, Reply
+from cubelake.transport.admission import Prompt
 from cubelake.transport.server import Handlers
 
 STORE_READ_WITHIN = 3.0  # seconds, or the list is not relied on
@@ -44,7 +45,7 @@ class Siblings:
         self._listed_config: int | None = None  # the fingerprint of the last one
         self._listed_by, self._listed_at = 0, 0.0  # the entry that added this gateway, and when
         self._recent: deque[tuple[int, int, bytes]] = deque(maxlen=RECENT_ENTRIES)
-        self.handlers: Handlers = {AskNews: self._tell}
+        self.handlers: Handlers = {AskNews: Prompt(self._tell)}
 
     async def keep_listed(self) -> None:
         """Adds this gateway to the list. It removes others only once for each new config.
@@ -129,8 +130,8 @@ class Siblings:
             abandon(replies)
             raise
 
-    async def _tell(self, call: AskNews, body: memoryview) -> list[bytes] | None:
-        return self.news_after(call.generation, call.mark)
+    def _tell(self, call: AskNews) -> Reply[list[bytes] | None]:
+        return Reply(self.news_after(call.generation, call.mark))
 
     def news_after(self, generation: int, mark: Mark) -> list[bytes] | None:
         """Only a ready gateway answers, since one that has just started may lack entries."""
