@@ -26,11 +26,11 @@ class ColdNode:
         queue.seconds_a_read = seconds_a_read
         self._at_once = at_once.AtOnce(disk, queue)
 
-    def _cut(self, volumes, slices, ranges, skipped, most, patience):
+    def _cut(self, volumes, slices, ranges, skipped, most, patience, **how):
         self.waits += bool(patience)
         self.now += min(patience, self.latency)
         if patience < self.latency:
-            return sheets.Cut(None, b"", b"waiting", b"", 1000, bool(patience))
+            return sheets.Cut(None, b"", b"waiting", b"", 1000, bool(patience), gave_up=True)
         tile = kernel.float_tile(np.zeros((1, 1)))
         return sheets.Cut(tile, np.array([0, 1]).tobytes(), b"", b"", 1000, True)
 
@@ -62,3 +62,21 @@ def test_a_late_disk_is_seldom_waited_for_until_it_is_quick_again(monkeypatch, l
     assert node.waits < 12
     node.latency = 1e-3
     assert node.answers(6000, gap=0.01) >= 3000
+
+
+@pytest.mark.parametrize("is_kept", [False, True])
+def test_the_page_cache_is_filled_only_as_far_as_that_pays(monkeypatch, is_kept):
+    """Each of 500 places has been read before, and is now read twice."""
+    node, cached, fills = ColdNode(monkeypatch, latency=0), set(), []
+    places = iter(np.arange(500).repeat(2))
+
+    def cut(*_, partly, spares_cache):
+        is_cold = (place := next(places)) not in cached
+        fills.append(is_cold and not spares_cache)
+        cached.update([place] * (fills[-1] and is_kept))
+        tile, spans = kernel.float_tile(np.zeros((1, 1))), np.array([0, 1]).tobytes()
+        return sheets.Cut(tile, spans, b"", b"", 1000, is_cold, fills[-1])
+
+    monkeypatch.setattr(sheets, "cut_at_once", cut)
+    assert node.answers(1000, gap=0.01) == 1000
+    assert sum(fills) == 500 if is_kept else 20 < sum(fills) < 50

@@ -72,6 +72,27 @@ def test_what_has_left_the_page_cache_must_be_asked_for_twice_again(site):
     assert [direct_reads(site, [8]) for _ in range(2)] == [1, 0]
 
 
+def test_a_read_that_spares_the_page_cache_never_fills_it(site):
+    slices = slices_at([(NUMBER, *address) for address in site.fields]).tobytes()
+    ranges = np.array([20_000, 20_001]).tobytes()
+    for spares in (True, True, True, False):
+        cut = sheets.cut_at_once(site.volumes, slices, ranges, 0, 0, spares_cache=spares)
+        assert cut.is_cold and not cut.others
+        assert cut.has_filled == bool(cached_bytes(site)) == (not spares)
+
+
+def test_a_read_at_once_can_leave_out_the_fields_of_other_volumes(site):
+    slices = slices_at([*((NUMBER, *address) for address in site.fields), (NUMBER + 1, 0, 0)])
+    for _ in range(2):
+        site.check_values(list(site.fields), [25_000, 25_001])
+    asked = site.volumes, slices.tobytes(), np.array([25_000, 25_001]).tobytes(), 0, 1 << 22
+    assert sheets.cut_at_once(*asked).gave_up
+    cut = sheets.cut_at_once(*asked, partly=True)
+    expected = np.array([field.values[25_000] for field in site.fields.values()])
+    assert not cut.gave_up and kernel.values_of(cut.tile).tobytes() == expected.tobytes()
+    assert cut.others.startswith(slices[-1].tobytes()) and len(cut.others) == 8 * sheets.PART_WIDTH
+
+
 def at_once(site, cell, patience):
     slices = slices_at([(NUMBER, *address) for address in site.fields]).tobytes()
     ranges = np.array([cell, cell + 1]).tobytes()

@@ -78,7 +78,7 @@ def region_sums(
 ) -> None: ...
 
 _Take = Callable[[int], memoryview]
-_Outcome = tuple[memoryview | None, bytes, bytes, bytes, int, bool]
+_Outcome = tuple[memoryview | None, bytes, bytes, bytes, int, bool, bool, bool]
 _Volumes = Mapping[int, object]
 
 def read_headers(*fields_status_and_headers: NDArray[Any]) -> None: ...
@@ -123,7 +123,7 @@ def sealed_tile(
     slices: NDArray[np.int64] | bytes,
     patches: NDArray[np.int64] | bytes,
     ranges: NDArray[np.int64] | bytes,
-    how: tuple[int, bool, int, bool, int, bool, int],
+    how: tuple[int, bool, int, bool, int, bool, int, bool, bool],
     take: _Take,
     /,
 ) -> _Outcome: ...

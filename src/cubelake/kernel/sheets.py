@@ -129,7 +129,7 @@ class Outcome(NamedTuple):
 
 
 def _outcome(
-    tile: memoryview | None, spans: bytes, others: bytes, wanted: bytes, read_bytes: int, _: bool
+    tile: memoryview | None, spans: bytes, others: bytes, wanted: bytes, read_bytes: int, *_: bool
 ) -> Outcome:
     return Outcome(tile, spans, _table(others, PART_WIDTH), _table(wanted, 4), read_bytes)
 
@@ -156,7 +156,8 @@ def cut_tile(
     """`patches` are ascending rows of volume, start, length and the address of those bytes."""
     own = _packed(slices), patches, _packed(ranges)
     take = room_for_floats if how.floats else buffers.take
-    return _outcome(*_native.sealed_tile(volumes, *own, (*how, 0, False, 0), take))
+    in_turns = 0, False, 0, False, False
+    return _outcome(*_native.sealed_tile(volumes, *own, (*how, *in_turns), take))
 
 
 class Cut(NamedTuple):
@@ -168,6 +169,8 @@ class Cut(NamedTuple):
     wanted: bytes
     read_bytes: int
     is_cold: bool  # The page cache lacked some bytes.
+    has_filled: bool = False  # It has been given some of those.
+    gave_up: bool = False  # on fields that are here
 
 
 def cut_at_once(
@@ -177,13 +180,19 @@ def cut_at_once(
     skipped_shards: int,
     most: int,
     patience: float = 0.0,
+    *,
+    partly: bool = False,
+    spares_cache: bool = False,
 ) -> Cut:
     """It reads nothing unless each of these volumes has all that is needed of it.
 
     Unless `most` is 0, the slices must name no others, and need only so many bytes. Those must be
     in the page cache, or come past it within `patience` seconds, for which it takes no turn.
+
+    With `partly` it goes on without the fields of other volumes, and those that need other shards.
+    With `spares_cache`, not even a second read of a chunk fills the page cache.
     """
-    how = 0, False, skipped_shards, False, most, True, int(patience * 1e6)
+    how = 0, False, skipped_shards, False, most, True, int(patience * 1e6), partly, spares_cache
     return Cut._make(_native.sealed_tile(volumes, slices, b"", ranges, how, buffers.take))
 
 

@@ -2,14 +2,11 @@
 
 import asyncio
 import contextlib
-import logging
 from collections.abc import Callable
 from concurrent.futures import Executor
 from functools import partial
 from pathlib import Path
 from typing import Any
-
-from msgspec.structs import replace
 
 from cubelake import kernel
 from cubelake.config import DiskConfig, LakeConfig, NodeConfig
@@ -19,7 +16,7 @@ from cubelake.host.file_systems import unfit_for_data
 from cubelake.host.process import Background
 from cubelake.kernel.sheets import direct_counts
 from cubelake.model.arrays import Buffer
-from cubelake.model.slices import COUNT, VOLUME, table_of
+from cubelake.model.slices import VOLUME, table_of
 from cubelake.node import calls
 from cubelake.node.budgets import Budgets
 from cubelake.node.connections import Connections
@@ -28,11 +25,8 @@ from cubelake.node.copies.loading import AGE_EVERY, LOAD_EVERY, age_followed, lo
 from cubelake.node.copies.memory import FieldMemory
 from cubelake.node.copies.repairing import CopyRepairer, restore, serve_fetch
 from cubelake.node.journal import CHECKPOINT, ENTRY, Journal
-from cubelake.node.reads.at_once import AtOnce, plain_cells
 from cubelake.node.reads.counting import CpuCounter
-from cubelake.node.reads.reading import Reading
-from cubelake.node.reads.reducing import Reducing
-from cubelake.node.reads.screening import Screen
+from cubelake.node.reads.serving import DiskReads, Pools
 from cubelake.node.shards.building import Builder
 from cubelake.node.shards.gathering import Gatherer, Peers
 from cubelake.node.shards.layers import LayerDecoder
@@ -53,12 +47,8 @@ from cubelake.node.upkeep import DiskUpkeep
 from cubelake.protocol.formats import NEWEST_FORMAT
 from cubelake.runtime import runtime
 from cubelake.transport import Credentials, Reply
-from cubelake.transport.bundles import is_bundled
 from cubelake.transport.server import Handler
-from cubelake.transport.tracing import traced
 
-log = logging.getLogger(__name__)
-SLOW_READ = 0.25  # seconds, from which a read is logged
 # The disk's deadlines, in units of `silence`. One sync may rightly take many seconds.
 READ_SILENCES, SYNC_SILENCES = 2, 3
 HANDOVER_MARGIN = 4.0  # seconds. A gateway's reads can go on for 3 after it last read its store.
@@ -141,11 +131,7 @@ class DiskService:
         self.context = DiskContext("" if is_alone else section.name, self._disk_queue, other_work)
         self.background = Background()
         self.addressee = calls.addressee(section.name, self.label.serial)
-        self._at_once, self._cpu = (
-            AtOnce(self.disk, self._disk_queue),
-            CpuCounter(self.disk.counters),
-        )
-        self._screen = Screen(self.disk)
+        self._cpu = CpuCounter(self.disk.counters)
         self.shards = ShardStore(self.disk)
         self._peers = Peers(
             commons.connections,
@@ -156,6 +142,8 @@ class DiskService:
         )
         self.take_share()
         self._layers = LayerDecoder(self.disk, self._peers, self._reducers, threads)
+        pools = Pools(self._readers, self._bulk_readers, self._reducers)
+        self._reads = DiskReads(self.disk, self.context, self._peers, pools, self._layers.collect)
         self.deposits = Deposits(commons.deposit_memory, self._peers, threads)
         put_own = threaded(self._put_shard, None)
         self._builder = Builder(self.disk, self._peers, put_own, commons.sealing_memory, settings)
@@ -188,7 +176,6 @@ class DiskService:
         disk = self.disk
         handlers: dict[type, Handler] = {
             calls.Pulse: self._pulse,
-            calls.Read: traced(self._read, lambda call: call.request, SLOW_READ),
             calls.AppendFields: threaded(self._append, self._writers),
             calls.AppendDeposit: self._append_deposit,
             **self.deposits.handlers(),
@@ -219,7 +206,8 @@ class DiskService:
         }
         guarded = *FOR_NODES, calls.BuildStripe  # The last holds memory that other disks need.
         handlers |= {kind: self.watchdog.guard(handlers[kind]) for kind in guarded}
-        return {kind: self.context.around(handler) for kind, handler in handlers.items()}
+        handlers = {kind: self.context.around(handler) for kind, handler in handlers.items()}
+        return handlers | {calls.Read: self._reads.handle}
 
     async def look_after_disk(self) -> None:
         """Not before it is accepted, so that another lake's disk stays as it is."""
@@ -362,47 +350,6 @@ class DiskService:
         if call.lake and not self.label.lake:
             with contextlib.suppress(OSError):  # A full disk serves without, and is asked again.
                 await asyncio.to_thread(self.label.write, call.lake)
-
-    async def _read(self, call: calls.Read, body: memoryview) -> Reply[calls.Tiles]:
-        if not self._screen.is_needed(call):
-            return await self._read_screened(call)
-        gatherer = Gatherer(self._peers, call.holders, bulk=call.is_bulk)
-        pool = self._bulk_readers if call.bulk else self._readers
-        passed, unread = await drive(self._screen.steps(call), pool, gatherer)
-        reply = Reply(calls.Tiles([]), [])
-        if passed:
-            reply = await self._read_screened(replace(call, slices=passed))
-        if unread:
-            reply.value.lacking += unread
-            reply.value.unsure |= gatherer.unreached
-        return reply
-
-    async def _read_screened(self, call: calls.Read) -> Reply[calls.Tiles]:
-        at_once, count, cells = self._at_once, self._cpu.count, plain_cells(call)
-        reply = count(at_once.on_loop, call, cells) if cells else None
-        if not reply:
-            with contextlib.nullcontext() if call.bulk else self._peers.readers.taken():
-                pool = self._bulk_readers if call.bulk else self._readers
-                if cells:
-                    reply = await pool.submit(count, at_once.on_thread, call)
-                reply = reply or await self._read_long_way(call, pool)
-        self.disk.counters["reads"] += 1
-        if is_bundled.get():
-            self.disk.counters["bundled_reads"] += 1
-        if reply.value.lacking:
-            fields = int(table_of(reply.value.lacking)[:, COUNT].sum())
-            log.warning("%d fields of a read are absent or damaged here", fields)
-        return reply
-
-    async def _read_long_way(self, call: calls.Read, pool: Executor) -> Reply[calls.Tiles]:
-        steps = self._cpu.count_steps(
-            (Reducing if call.reduce else Reading)(self.disk, call).steps()
-        )
-        gatherer = Gatherer(self._peers, call.holders, bulk=call.is_bulk)
-        pool = self._reducers if call.reduce else pool
-        reply = await drive(steps, pool, gatherer, self._layers.collect)
-        reply.value.unsure, reply.value.short = gatherer.unreached, sorted(gatherer.short)
-        return reply
 
     async def _read_shards(self, call: calls.ReadShards) -> Reply[bytes]:
         size, readers = int(call.table[:, calls.LENGTH].sum()), self._peers.readers

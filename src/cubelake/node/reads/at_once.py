@@ -2,19 +2,20 @@
 
 A small read needs no thread if the page cache has its bytes, or a quick disk gives them at once,
 since waking one costs more than cutting a point's series does. Each line here runs on cold caches,
-so there are few, and none runs for each stripe. Anything unusual is left to `reading`.
-See journal/cold-calls.md.
+so there are few, and none runs for each stripe. What they cannot cut is left to `reading`.
+See journal/cold-calls.md and journal/cost-of-a-point.md.
 """
 
 from array import array
 
+import msgspec
 import numpy as np
 
 from cubelake import kernel
 from cubelake.flow.disk_queue import SLOW_READ, DiskQueue
 from cubelake.kernel import sheets
 from cubelake.kernel.sheets import ABSENT, FATE
-from cubelake.model.slices import COUNT, VOLUME, WIDTH, table_of
+from cubelake.model.slices import COUNT, ROW, VOLUME, WIDTH, table_of
 from cubelake.node.calls import Read, Tile, Tiles
 from cubelake.node.reads.reading import VOLUMES_AT_ONCE, Reading
 from cubelake.node.storage.disk import Disk
@@ -27,6 +28,17 @@ MOST_BYTES, MOST_VALUES = 6 << 20, 3 << 19  # which take the event loop about 3 
 PATIENCE = 5e-3  # seconds, for which the event loop may wait for a disk
 LONGEST_PAUSE = 30.0  # between such waits, which doubles with each that is in vain
 PAUSE = 20  # times as long as a vain try took. Even asking can wait on a disk that is busy.
+# Filling the page cache costs several direct reads. On a quick disk, a call that finds its bytes
+# there pays for another to fill it, and one that does not pays this share. So many can be saved up.
+FILL_SHARE, MOST_FILLS = 1 / 32, 8.0
+
+
+class Progress(msgspec.Struct):
+    """How far a read has come."""
+
+    reply: Reply[Tiles]
+    rest: bytes  # the slices that are yet to be cut
+    is_stuck: bool = False  # They must go the long way.
 
 
 def plain_cells(call: Read) -> int:
@@ -38,6 +50,19 @@ def plain_cells(call: Read) -> int:
     return 0 if is_large_area(cells, len(edges) // 2) else cells
 
 
+def joined(first: Reply[Tiles], last: Reply[Tiles]) -> Reply[Tiles]:
+    """Only the last says what is lacking."""
+    last.value.tiles[:0] = first.value.tiles
+    last.value.read_bytes += first.value.read_bytes
+    return Reply(last.value, [*first.buffers, *last.buffers])
+
+
+def _as_slices(parts: bytes) -> bytes:
+    """In the order of their rows."""
+    table = table_of(parts, sheets.PART_WIDTH)
+    return table[table[:, ROW].argsort(), :FATE].tobytes()
+
+
 class AtOnce:
     def __init__(self, disk: Disk, queue: DiskQueue) -> None:
         self._disk, self._queue, self._now = disk, queue, runtime().monotonic
@@ -46,9 +71,10 @@ class AtOnce:
         self._rested = 0.0
         self._next_wait, self._wait_pause = 0.0, PAUSE * PATIENCE
         self._was_warm = True  # The last read needed only the page cache, so the next may too.
+        self._fills = MOST_FILLS
 
-    def on_loop(self, call: Read, cells: int) -> Reply[Tiles] | None:
-        """None if it needs a thread."""
+    def on_loop(self, call: Read, cells: int) -> Progress | None:
+        """None if all of it needs a thread."""
         began = self._now()
         may_wait = (
             not call.bulk
@@ -61,32 +87,30 @@ class AtOnce:
         values = sum(memoryview(call.slices).cast("q")[COUNT::WIDTH]) * cells
         if values > MOST_VALUES:
             return None
-        cut = self._cut_sealed(call, MOST_BYTES, PATIENCE * may_wait)
+        cut = self._cut_sealed(call, call.slices, MOST_BYTES, PATIENCE * may_wait)
         ended = self._now()
         if cut.is_cold:
-            self._note_wait(ended, in_vain=bool(cut.others))
-        if cut.others:
-            if cut.read_bytes and not cut.is_cold:
-                self._next_try = began + PAUSE * (ended - began)
+            self._note_wait(ended, in_vain=cut.gave_up)
+        elif cut.gave_up and cut.read_bytes:
+            self._next_try = began + PAUSE * (ended - began)
+        if cut.gave_up:
             return None
         if call.bulk or cut.is_cold:
             self._rested = ended + (ended - began)
-        self._was_warm = not cut.is_cold
-        return self._with_sealed(Reply(Tiles([]), []), cut, call)
+        return self._with_sealed(Reply(Tiles([]), []), cut, call, call.slices)
 
-    def on_thread(self, call: Read) -> Reply[Tiles] | None:
-        """None if it must go the long way after all."""
-        cut = self._cut_sealed(call, 0)
-        self._was_warm = not cut.is_cold
-        if not cut.others:
-            return self._with_sealed(Reply(Tiles([]), []), cut, call)
+    def on_thread(self, call: Read, before: Progress) -> Progress:
+        cut = self._cut_sealed(call, before.rest, 0)
+        progress = self._with_sealed(before.reply, cut, call, before.rest)
+        if not progress.rest:
+            return progress
         parts = table_of(cut.others, sheets.PART_WIDTH)
         listed = parts.tolist()
         if any(part[FATE] != ABSENT or self._disk.has_shard(part[VOLUME]) for part in listed):
-            return None
-        reply = self._cut_copies(listed, call)
-        reply = reply or Reading(self._disk, call).of_copies(parts[:, :FATE])
-        return self._with_sealed(reply, cut, call)
+            return progress
+        copies = self._cut_copies(listed, call)
+        copies = copies or Reading(self._disk, call).of_copies(parts[:, :FATE])
+        return Progress(joined(progress.reply, copies), b"")
 
     def _note_wait(self, now: float, *, in_vain: bool) -> None:
         """The disk must do a vain wait's reads again, so one that is often late is soon spared."""
@@ -95,21 +119,36 @@ class AtOnce:
         pause = self._wait_pause * (2 if in_vain else 0.8)
         self._wait_pause = min(max(pause, PAUSE * PATIENCE), LONGEST_PAUSE)
 
-    def _cut_sealed(self, call: Read, most_bytes: int, patience: float = 0.0) -> sheets.Cut:
-        shards = self._disk.opened_shards if call.holders else {}
-        skipped = call.skipped_shards()
-        return sheets.cut_at_once(shards, call.slices, call.ranges, skipped, most_bytes, patience)
+    def _cut_sealed(
+        self, call: Read, slices: bytes, most_bytes: int, patience: float = 0.0
+    ) -> sheets.Cut:
+        return sheets.cut_at_once(
+            self._disk.opened_shards if call.holders else {},
+            slices,
+            call.ranges,
+            call.skipped_shards(),
+            most_bytes,
+            patience,
+            partly=not call.shards,
+            spares_cache=self._fills < 1 and self._queue.seconds_a_read < SLOW_READ,
+        )
 
-    def _with_sealed(self, reply: Reply[Tiles], cut: sheets.Cut, call: Read) -> Reply[Tiles]:
+    def _with_sealed(
+        self, reply: Reply[Tiles], cut: sheets.Cut, call: Read, slices: bytes
+    ) -> Progress:
         if not cut.spans:
-            return reply
+            return Progress(reply, slices if cut.others else b"", bool(cut.wanted))
+        self._was_warm = not cut.is_cold
+        earned = -1 if cut.has_filled and self._fills >= 1 else FILL_SHARE if cut.is_cold else 1
+        self._fills = min(self._fills + earned, MOST_FILLS)
         counters, answer = self._disk.counters, reply.value
         counters["read_bytes"] += cut.read_bytes
         counters["sealed_fields"] += sum(memoryview(cut.spans).cast("q")[1::2])
         tile = kernel.compact_tile(cut.tile, call.newest_tiles)
         answer.tiles.append(Tile(cut.spans, len(tile)))
         answer.read_bytes += cut.read_bytes
-        return Reply(answer, [*reply.buffers, tile])
+        reply.buffers = [*reply.buffers, tile]
+        return Progress(reply, cut.others and _as_slices(cut.others), bool(cut.wanted))
 
     def _cut_copies(self, parts: list[list[int]], call: Read) -> Reply[Tiles] | None:
         """None unless they are few, and every field is here, is sound and has a byte index."""

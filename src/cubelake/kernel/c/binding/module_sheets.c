@@ -208,7 +208,7 @@ static PyObject *find_parts(Reading *reading, PyObject *volumes, const Py_buffer
 }
 
 /* `first`, which it takes over, then the spans that were served, the other parts, the wanted
- * ranges, the bytes read, and whether any came from the disk. */
+ * ranges, the bytes read, and the flags of a Cut in sheets.py. */
 static PyObject *outcome_of(const Reading *reading, PyObject *first) {
     const Part *parts = reading->parts.at;
     Growing spans = {0}, others = {0};
@@ -226,10 +226,12 @@ static PyObject *outcome_of(const Reading *reading, PyObject *first) {
     const Growing *wanted = &reading->wanted;
     PyObject *outcome =
         !room ? PyErr_NoMemory()
-              : Py_BuildValue("Oy#y#y#KO", first, spans.at, spans.length, others.at, others.length,
+              : Py_BuildValue("Oy#y#y#KOOO", first, spans.at, spans.length, others.at, others.length,
                               wanted->length ? wanted->at : "", wanted->length,
                               (unsigned long long)reading->read_bytes,
-                              reading->is_cold ? Py_True : Py_False);
+                              reading->is_cold ? Py_True : Py_False,
+                              reading->has_filled ? Py_True : Py_False,
+                              reading->gave_up ? Py_True : Py_False);
     free(spans.at);
     free(others.at);
     Py_DECREF(first);
@@ -276,16 +278,16 @@ static PyObject *py_sealed_tile(PyObject *module, PyObject *args) {
     PyObject *volumes, *take;
     Py_buffer pieces, patches, ranges;
     unsigned plane;
-    int floats, words, all_or_none;
+    int floats, words, all_or_none, partly, spares_cache;
     unsigned long long skipped, at_once;
     long patience;
-    if (!PyArg_ParseTuple(args, "O!y*y*y*(IpKpKpl)O", &PyDict_Type, &volumes, &pieces, &patches,
+    if (!PyArg_ParseTuple(args, "O!y*y*y*(IpKpKplpp)O", &PyDict_Type, &volumes, &pieces, &patches,
                           &ranges, &plane, &floats, &skipped, &words, &at_once, &all_or_none,
-                          &patience, &take))
+                          &patience, &partly, &spares_cache, &take))
         return NULL;
     Tiling tiling = {
         {patches.buf, patches.len / sizeof(Fetched), plane, skipped, at_once, all_or_none,
-         patience},
+         patience, partly, spares_cache},
         floats, words};
     PyObject *kept = find_parts(&tiling.reading, volumes, &pieces);
     PyObject *outcome = kept ? cut_tile(&tiling, &ranges, take) : NULL;

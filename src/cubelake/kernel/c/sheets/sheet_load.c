@@ -75,8 +75,9 @@ static Way way_of(Reading *reading, Job *job) {
                            : pieces && !disk_turns.is_slow;
     if (!suits || job->by_table || job->held->in_memory || disk_turns.hides_cache) return job->way;
     const Extent middle = first[(stop - first) / 2];
-    if ((reading->is_warm && !reading->is_cold) || !is_local(job->held, middle) ||
-        was_read_lately(key_of(reading, job)))
+    const bool is_like_the_last = reading->is_warm && !reading->is_cold && !reading->spares_cache;
+    if (is_like_the_last || !is_local(job->held, middle) ||
+        (!reading->spares_cache && was_read_lately(key_of(reading, job))))
         return job->way;
     reading->is_warm = is_cached(job->held->fd, offset_of(job->held, middle) + middle.length / 2);
     if (reading->is_warm) return job->way;
@@ -86,10 +87,11 @@ static Way way_of(Reading *reading, Job *job) {
 
 bool suits_at_once(Reading *reading) {
     Job *first = reading->jobs.at, *end = first + COUNT_OF(reading->jobs, Job), *job = first;
-    while (job < end && way_of(reading, job) != PAST_CACHE) job++;
+    while (job < end && (job->waiting || way_of(reading, job) != PAST_CACHE)) job++;
     if (job == end) return true;
     for (job = first; reading->patience && job < end; job++) {
         const Extent *extent = extents_of(reading) + job->first_extent;
+        if (job->waiting) continue;
         if (way_of(reading, job) == THROUGH_CACHE && job->first_extent < job->stop_extent &&
             !is_cached(job->held->fd, offset_of(job->held, *extent) + extent->length / 2))
             return false;
@@ -166,7 +168,7 @@ const uint8_t *load(Reading *reading, Job *job, Extent extent, size_t number, vo
             read_cached(job->held->fd, offset, extent.length, to))
             return to;
         if (reading->at_once && !is_direct) return give_up(reading, job);
-        reading->is_cold = true;
+        reading->is_cold = true, reading->has_filled |= !is_direct;
         (is_direct ? read_next_past_cache : bring_in_next)(reading, job, number);
     }
     const uint8_t *found = is_direct ? extents_of(reading)[number].bytes : NULL;

@@ -377,11 +377,13 @@ void run_jobs(Reading *reading, const Taker *of_records, const Taker *of_cubes) 
     reading->out_of_memory |= !(reading->decoder = malloc(sizeof(Decoder)));
     const Part *parts = reading->parts.at;
     for (size_t i = 0; reading->all_or_none && i < COUNT_OF(reading->parts, Part); i++)
-        reading->gave_up |= parts[i].fate != WAITING && (parts[i].held || reading->at_once);
+        reading->gave_up |= parts[i].fate != WAITING &&
+                            (parts[i].held || (reading->at_once && !reading->partly));
     for (size_t i = 0; i < count && !reading->out_of_memory && !reading->gave_up; i++) {
         if (!jobs[i].waiting)
             try_to_plan(reading, jobs + i, jobs[i].sheet->tile_order ? of_cubes : of_records);
-        reading->gave_up |= reading->all_or_none && (jobs[i].waiting || jobs[i].is_put_off);
+        reading->gave_up |= reading->all_or_none &&
+                            ((jobs[i].waiting && !reading->partly) || jobs[i].is_put_off);
     }
     if ((reading->is_patient = !reading->all_or_none))
         bring_all_in(reading->lacking.at, COUNT_OF(reading->lacking, FileRange));

@@ -70,7 +70,7 @@ typedef struct {
     void (*close)(Reading *reading, const Job *job, bool served);
 } Taker;
 
-/* Starts zeroed but for the first seven, and ends with reading_free(). */
+/* Starts zeroed but for the first nine, and ends with reading_free(). */
 struct Reading {
     const Fetched *patches; /* ascending */
     size_t patch_count;
@@ -79,12 +79,14 @@ struct Reading {
     uint64_t at_once;        /* If set: the most bytes. It gives up rather than wait for a disk. */
     bool all_or_none;        /* It reads nothing if any job wants bytes from elsewhere. */
     long patience;           /* Microseconds that a read at once does wait, past the page cache. */
+    bool partly;             /* Despite all_or_none, it leaves out what is in other files. */
+    bool spares_cache;       /* Not even a second read of a chunk goes through the page cache. */
 
     Growing parts, jobs, wanted, extents, pieces, bytes;
     size_t last_stretch;
     uint64_t read_bytes;
     int64_t spare_bytes; /* that may yet be read only to save a seek */
-    bool is_warm, is_cold, gave_up, out_of_memory;
+    bool is_warm, is_cold, has_filled, gave_up, out_of_memory;
     bool by_caller; /* It wants all its bytes, so that its caller chooses how to read them. */
     uint16_t rows[MOST_ROWS]; /* of the sheet, for each of the job's fields */
     Decoder *decoder;
