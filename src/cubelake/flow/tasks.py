@@ -36,6 +36,41 @@ async def all_of(work: list[Coroutine[Any, Any, T]]) -> list[T]:
         raise
 
 
+async def until_all_end(futures: Iterable[asyncio.Future[Any]], seconds: float | None) -> None:
+    """Or until one fails, or the time is up. As `asyncio.wait`, with less code to run."""
+    loop, left = asyncio.get_running_loop(), 0
+    over = loop.create_future()
+
+    def note(ended: asyncio.Future[Any] | None = None) -> None:
+        nonlocal left
+        left -= 1
+        if not over.done() and (not (left and ended) or _has_failed(ended)):
+            over.set_result(None)
+
+    running = []
+    for future in futures:
+        if not future.done():
+            running.append(future)
+        elif _has_failed(future):
+            return
+    if not (left := len(running)):
+        return
+    for future in running:
+        future.add_done_callback(note)
+    timer = None if seconds is None else loop.call_later(seconds, note)
+    try:
+        await over
+    finally:
+        if timer:
+            timer.cancel()
+        for future in running:
+            future.remove_done_callback(note)
+
+
+def _has_failed(done: asyncio.Future[Any]) -> bool:
+    return not done.cancelled() and done.exception() is not None
+
+
 async def answers_from(keys: Iterable[K], ask: Callable[[K], Awaitable[T]]) -> dict[K, T]:
     """Asks all at once. Those that are Unavailable are left out, and the rest keep their order."""
 

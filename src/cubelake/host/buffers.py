@@ -13,6 +13,7 @@ import numpy as np
 
 PAGE = mmap.PAGESIZE
 GRAIN = 8 << 20  # smaller buffers are left to malloc, which recycles them itself
+FEW_BYTES = 128 << 10  # are quicker to clear than NumPy is to call, when caches are cold
 MOST_IDLE_BYTES = 512 << 20
 KEPT_FOR = 5.0
 KEPT_BY_MALLOC = 128 << 20
@@ -61,6 +62,8 @@ class Recycler:
 
         In a large one a page starts at `page_at`, so that a disk can take the rest without a copy.
         """
+        if size < FEW_BYTES:
+            return memoryview(bytearray(size))
         if size < GRAIN:
             return np.empty(size, np.uint8).data
         block = self._reuse(size) or _whole_grains(size)

@@ -15,7 +15,7 @@ from contextvars import ContextVar, copy_context
 from functools import partial
 from pathlib import Path
 from random import Random, SystemRandom
-from typing import IO, Any, NamedTuple, NoReturn, TypeVar
+from typing import IO, TYPE_CHECKING, Any, NamedTuple, NoReturn, TypeVar
 
 from cubelake.runtime.workers import ThreadWorkers, Workers
 
@@ -60,8 +60,12 @@ class Runtime:
 
     # Clocks
 
-    def monotonic(self) -> float:
-        return time.monotonic()
+    if TYPE_CHECKING:
+
+        def monotonic(self) -> float: ...
+
+    else:  # A request reads it over a hundred times, so it has no frame of its own.
+        monotonic = staticmethod(time.monotonic)
 
     def boot(self) -> str:
         """Processes with the same boot share a monotonic clock. Empty if the system cannot tell."""

@@ -109,6 +109,8 @@ class Connection(asyncio.BufferedProtocol):
     def get_buffer(self, sizehint: int) -> memoryview:
         if self._large is not None:
             return self._large[self._large_filled :]
+        if not self._unfinished:
+            return self._staging
         self._staging[: len(self._unfinished)] = self._unfinished
         return self._staging[len(self._unfinished) :]
 
@@ -137,7 +139,7 @@ class Connection(asyncio.BufferedProtocol):
                 self._large[: at - start] = self._staging[start:at]
                 self._large_filled, self._large_prefix = at - start, (kind, call_id, head)
                 break
-            message = memoryview(bytes(self._staging[start:at]))
+            message = memoryview(self._staging[start:at].tobytes())
             self.on_message(kind, call_id, message[:head], message[head:])
         if at < staged:
             self._unfinished = bytes(self._staging[at:staged])

@@ -8,7 +8,7 @@ import asyncio
 from collections.abc import Callable, Coroutine, Iterable
 from typing import Any
 
-from cubelake.flow.tasks import abandon, all_of
+from cubelake.flow.tasks import abandon, all_of, until_all_end
 from cubelake.gateway.coordinator.site_stream import SiteOrder
 from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.protocol.snapshot import has_later_orders
@@ -56,8 +56,7 @@ def _needs_every_site(order: SiteOrder) -> bool:
 
 async def _wait(tasks: Iterable[asyncio.Task[bool]], seconds: float | None = None) -> None:
     """Raises the first error."""
-    if waited := list(tasks):
-        await asyncio.wait(waited, timeout=seconds, return_when=asyncio.FIRST_EXCEPTION)
+    await until_all_end(waited := list(tasks), seconds)
     for task in waited:
         if task.done():
             task.result()
