@@ -7,12 +7,13 @@ import numpy as np
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.storage_view import StorageView
+from cubelake.kernel.slices import count_fields
 from cubelake.layout import Layout, ReplicatedLayout, SealedLayout
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
-from cubelake.model.arrays import Ints, distinct
-from cubelake.model.slices import COUNT, SLOT_POSITIONS, VOLUME
+from cubelake.model.arrays import Ints
+from cubelake.model.slices import SLOT_POSITIONS, VOLUME
 from cubelake.node.calls import Holders, Origin
 from cubelake.runtime import runtime
 
@@ -25,11 +26,14 @@ class Located:
 
     def __init__(self, view: StorageView, slices: Ints) -> None:
         self.slices = view.into_stripes(slices)
-        numbers = distinct(self.slices[:, VOLUME])
-        self.which = numbers.searchsorted(self.slices[:, VOLUME])
-        self.numbers: list[int] = numbers.tolist()
-        self.fields: list[float] = np.bincount(self.which, slices[:, COUNT]).tolist()
+        self.fields = count_fields(self.slices)  # by volume
+        self.numbers = list(self.fields)
         self.volumes = list(map(view.volumes.get, self.numbers))
+
+    @property
+    def which(self) -> Ints:
+        """The place of each slice's volume among them."""
+        return np.searchsorted(self.numbers, self.slices[:, VOLUME])
 
 
 class Locator:

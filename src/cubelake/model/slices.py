@@ -14,12 +14,13 @@ from cubelake.model.arrays import Buffer, Flags, Ints, aranges, ramps, stride_st
 
 WIDTH = 6
 VOLUME, COLUMN, POSITION, COUNT, STRIDE, ROW = range(WIDTH)
+INT64 = np.dtype("<i8")
 Address = tuple[int, int, int]
 SLOT_POSITIONS = 1 << 13  # of each column of a stripe, for each volume that is sealed into it
 
 
 def table_of(packed: Buffer, width: int = WIDTH) -> Ints:
-    return np.frombuffer(packed, "<i8").reshape(-1, width)
+    return np.frombuffer(packed, INT64).reshape(-1, width)
 
 
 @dataclass(slots=True)

@@ -5,10 +5,12 @@ from collections.abc import Mapping
 import numpy as np
 
 from cubelake.catalog.state.tables import Volume
+from cubelake.kernel.slices import moved
 from cubelake.model.arrays import Ints
 from cubelake.model.slices import POSITION, SLOT_POSITIONS, VOLUME
 
 # The last two are added to a slice's position and volume, to give the address at which it is read.
+# The kernel's module_slices.c has the same layout.
 FACTS = np.dtype(
     [
         ("stripe", "<i8"),
@@ -58,15 +60,12 @@ class Whereabouts:
         return self._facts.take(at)
 
     def into_stripes(self, slices: Ints, *, despite_copies: bool) -> Ints:
-        moved, facts = slices.copy(), self.of(slices[:, VOLUME])
-        numbers, positions = moved[:, VOLUME], moved[:, POSITION]
-        if despite_copies:
-            np.copyto(numbers, facts["stripe"], where=(are_sealed := facts["stripe"] != 0))
-            positions += are_sealed * facts["slot"] * SLOT_POSITIONS
-        else:
-            numbers += facts["onward"]
-            positions += facts["shift"]
-        return moved
+        if not despite_copies:
+            return moved(slices, self._numbers, self._facts)
+        sealed, facts = slices.copy(), self.of(slices[:, VOLUME])
+        np.copyto(sealed[:, VOLUME], facts["stripe"], where=(are_sealed := facts["stripe"] != 0))
+        sealed[:, POSITION] += are_sealed * facts["slot"] * SLOT_POSITIONS
+        return sealed
 
     def _fill(self, numbers: Ints, facts: np.ndarray) -> None:
         spare = len(numbers) // 4 + 16

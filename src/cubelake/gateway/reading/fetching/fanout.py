@@ -13,10 +13,11 @@ from cubelake.catalog.state.tables import Volume
 from cubelake.errors import PeerBug, Unavailable
 from cubelake.flow.hedging import LEAST_DELAY, Attempt, HedgeBudget, Hedging, first_of, hedge_delay
 from cubelake.flow.overload import Backlog
-from cubelake.flow.tasks import all_of
+from cubelake.flow.tasks import all_of, until_all_end
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.operations.metrics import Metrics
 from cubelake.gateway.reading.fetching.routing import helpers_fields, route, share_among_copies
+from cubelake.kernel.slices import count_fields
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Ints
@@ -156,8 +157,7 @@ class Fanout:
     async def _gather(self, sent: list[Sent]) -> Fetched:
         """Most calls are answered before any hedge is due, and need no task to watch them."""
         fetched, watched = Fetched(), []
-        if replies := [one.reply for one in sent]:
-            await asyncio.wait(replies, timeout=LEAST_DELAY, return_when=asyncio.FIRST_EXCEPTION)
+        await until_all_end([one.reply for one in sent], LEAST_DELAY)
         for one in sent:
             if one.is_whole():
                 one.budget.earn()
@@ -242,12 +242,12 @@ class Fanout:
         return LOST if certain else UNREACHABLE
 
     def _send(self, node: NodeLink, slices: Ints, asked: Asked) -> Sent:
-        numbers, late = slices[:, VOLUME].tolist(), asked.tried - asked.lacking
-        volume = self._catalog.view.volumes.get(numbers[0])
-        stripe, cost = volume and volume.stripe, self._cost * sum(slices[:, COUNT].tolist())
+        fields, late = count_fields(slices), asked.tried - asked.lacking
+        volume = self._catalog.view.volumes.get(slices.item(0, VOLUME))
+        stripe, cost = volume and volume.stripe, self._cost * sum(fields.values())
         if stripe and self._is_gathered(slices):
             cost *= SEALED_MESSAGE_COST
-        holders = self._locator.pack_holders(dict.fromkeys(numbers), late)
+        holders = self._locator.pack_holders(fields, late)
         call = msgspec.structs.replace(
             self._call, slices=slices.tobytes(), bulk=self._bulk, holders=holders
         )

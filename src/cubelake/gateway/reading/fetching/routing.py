@@ -7,7 +7,6 @@ of the stripe rebuilds its bytes, which costs a read of each data shard.
 
 import bisect
 import heapq
-import itertools
 from collections import defaultdict
 from collections.abc import Mapping
 
@@ -18,6 +17,7 @@ import xxhash
 from cubelake.catalog.state.tables import Volume
 from cubelake.errors import Unavailable
 from cubelake.gateway.locator import Located
+from cubelake.kernel.slices import deal
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Ints
@@ -36,7 +36,7 @@ class Bundle(msgspec.Struct, eq=False):
     """Volumes with the same holders, which go to one of them together."""
 
     cost: float = 0.0
-    places: list[int] = []  # among the read's volumes
+    volumes: list[int] = []
     taken: bool = False
 
 
@@ -53,33 +53,22 @@ def route(
     `cost` is the estimate for one field, and `pace` what reads really take beside theirs.
     """
     portion = PORTION / min(pace, 1.0)
-    slices, which, numbers = located.slices, located.which, located.numbers
     owned, held = _bundles(nodes, located, call, cost, tried, portion)
     if held:
         for node, bundle in owned.items():
             held[node].insert(0, bundle)
         shares = _cover(held, xxhash.xxh32_intdigest(call.ranges), portion)
     else:
-        shares = {node: bundle.places for node, bundle in owned.items()}
+        shares = {node: bundle.volumes for node, bundle in owned.items()}
     if len(shares) == 1:
-        return dict.fromkeys(shares, slices)
-    of_volumes = [0] * len(numbers)
-    for taker, places in enumerate(shares.values()):
-        for place in places:
-            of_volumes[place] = taker
-    takers = np.array(of_volumes, np.int16).take(which)
-    grouped = slices.take(takers.argsort(kind="stable"), axis=0)
-    stops = list(itertools.accumulate(np.bincount(takers).tolist()))
-    return {node: grouped[a:b] for node, a, b in zip(shares, [0, *stops], stops, strict=False)}
+        return dict.fromkeys(shares, located.slices)
+    return dict(zip(shares, deal(located.slices, list(shares.values())), strict=True))
 
 
 def likely_readers(located: Located, call: Read) -> Ints:
     """For each slice, a number that is the same for those in shards of one disk."""
-    on_grid, numbers = _place_of(call.ranges, call.grid_cells), dict[str, int]()
-    disks = (
-        volume.disks[shard] if volume and (shard := _shard(volume, on_grid)) is not None else ""
-        for volume in located.volumes
-    )
+    on_grid, numbers = _place_of(call.ranges, call.grid_cells), dict[str | None, int]()
+    disks = (_owner(volume, on_grid, call) if volume else None for volume in located.volumes)
     return np.array([numbers.setdefault(disk, len(numbers)) for disk in disks])[located.which]
 
 
@@ -97,15 +86,10 @@ def helpers_fields(
 
 def _owner(volume: Volume, on_grid: int | None, call: Read) -> str | None:
     """The disk whose shard has the call's cells, if there is just one."""
-    if (shard := _shard(volume, on_grid)) is None or not volume.stripe:
+    if on_grid is None or not (volume.stripe and (cuts := volume.stripe.cuts)):
         return None
-    return volume.disks[min(call.shards[0], len(volume.stripe.cuts)) if call.shards else shard]
-
-
-def _shard(volume: Volume, on_grid: int | None) -> int | None:
-    """The one that has that place, if the volume is a stripe of several data shards."""
-    cuts = volume.stripe and volume.stripe.cuts
-    return bisect.bisect_right(cuts, on_grid) if cuts and on_grid is not None else None
+    shard = min(call.shards[0], len(cuts)) if call.shards else bisect.bisect_right(cuts, on_grid)
+    return volume.disks[shard]
 
 
 def share_among_copies(
@@ -162,13 +146,13 @@ def _bundles(
     filling: dict[tuple[str, ...], Bundle] = {}
     owned: defaultdict[NodeLink, Bundle] = defaultdict(Bundle)
     held: defaultdict[NodeLink, list[Bundle]] = defaultdict(list)
-    for place, volume in enumerate(located.volumes):
+    for (number, fields), volume in zip(located.fields.items(), located.volumes, strict=True):
         holders, stripe, owner = volume.disks if volume else (), volume and volume.stripe, None
-        cost = located.fields[place] * (sealed_cost if stripe else field_cost)
+        cost = fields * (sealed_cost if stripe else field_cost)
         if volume and stripe and (disk := _owner(volume, on_grid, call)) is not None:
             owner = by_disk.get(disk)
             is_slow = owner in slow and len(nodes.answering(holders)) > stripe.data_shards
-            if not (owner and owner.up) or is_slow or owner in tried:
+            if not (owner and (owner in owned or owner.up)) or is_slow or owner in tried:
                 owner, cost = None, cost * stripe.data_shards
         if owner:
             bundle = owned[owner]
@@ -176,11 +160,11 @@ def _bundles(
             bundle = filling[holders]
         else:
             bundle = filling[holders] = Bundle()
-            usable = _usable(nodes, located.numbers[place], holders, tried)
+            usable = _usable(nodes, number, holders, tried)
             for node in [node for node in usable if node not in slow] or usable:
                 held[node].append(bundle)
         bundle.cost += cost
-        bundle.places.append(place)
+        bundle.volumes.append(number)
     return owned, held
 
 
@@ -219,7 +203,7 @@ def _cover(
             loads[at] += cost
             for bundle in bundles:
                 bundle.taken = True
-                shares[nodes[at]] += bundle.places
+                shares[nodes[at]] += bundle.volumes
         heapq.heappush(bids, bid)
     return shares
 

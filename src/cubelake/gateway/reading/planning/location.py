@@ -3,15 +3,12 @@
 import bisect
 from collections.abc import Iterator
 
-import numpy as np
-
-from cubelake.catalog.state.extents import AT, EXTENT, FIRST, IN_COLUMN, IN_VOLUME, LENGTH, SPACING
+from cubelake.catalog.state.extents import EXTENT, FIRST
+from cubelake.kernel.slices import Taker, of_extents
 from cubelake.model.arrays import Ints
-from cubelake.model.slices import COLUMN, COUNT, ROW, WIDTH, table_of
+from cubelake.model.slices import WIDTH
 
 BYTES_A_TURN = 400_000  # of extents
-_AS_SLICES = np.array([IN_VOLUME, IN_COLUMN, AT, LENGTH, SPACING, FIRST])
-Taker = tuple[bytes, int, int]  # the extents of a series' Cut, its column, and its first row
 
 
 def within(track: bytes, start: int, stop: int) -> bytes:
@@ -40,15 +37,5 @@ def slices_in_parts(takers: list[Taker]) -> Iterator[Ints]:
     for at, (extents, _, _) in enumerate(takers, 1):
         size += len(extents)
         if size > BYTES_A_TURN or at == len(takers):
-            yield _slices(takers[start:at])
+            yield of_extents(takers[start:at])
             start, size = at, 0
-
-
-def _slices(takers: list[Taker]) -> Ints:
-    extents, columns, rows = zip(*takers, strict=True)
-    slices = table_of(b"".join(extents)).take(_AS_SLICES, axis=1)
-    if any(columns):
-        slices[:, COLUMN] += np.array(columns).repeat([len(own) // EXTENT.size for own in extents])
-    slices[0, ROW], slices[1:, ROW] = rows[0], slices[:-1, COUNT]
-    slices[:, ROW] = slices[:, ROW].cumsum()
-    return slices

@@ -11,10 +11,11 @@ import numpy as np
 from cubelake.catalog.view import View
 from cubelake.gateway.reading.planning.cuts import Cutter, check_size
 from cubelake.gateway.reading.planning.history import Historian, PlannedHistory
-from cubelake.gateway.reading.planning.location import Taker, slices_in_parts
+from cubelake.gateway.reading.planning.location import slices_in_parts
 from cubelake.gateway.reading.planning.prepared import Group, Prepared
 from cubelake.gateway.reading.planning.selection import Selection
 from cubelake.host.process import Pacer
+from cubelake.kernel.slices import Taker
 from cubelake.model.arrays import Ints
 from cubelake.model.calendars import Calendar
 from cubelake.model.field import UNDATED_KEY
