@@ -139,3 +139,47 @@ def test_every_float64_survives_json(tmp_path):
     assert got["joined"][-1] is None
     assert np.array(got["joined"][:-1]).tobytes() == values[:-1].tobytes()
     assert_exact(got["lazy"][0]["strided"], values[::2])
+
+
+PLACES = {"type": "timeseries", "points": [[48.9, 2.4], [-33, 151]], "names": ["=A1", 'a,"b"']}
+
+
+@pytest.mark.parametrize("more", [{}, {"reduce": "yearly-mean"}])
+def test_a_wide_csv_has_the_long_one_s_values_in_a_column_for_each_place(http, more):
+    body = {"request": CLIMATE | {"feature": PLACES} | more}
+    long, wide = (
+        pandas.read_csv(
+            io.BytesIO(http.post(f"/v1/extract?format={form}", json=body).content), dtype=str
+        )
+        for form in ("csv", "wide-csv")
+    )
+    assert list(wide.columns[-2:]) == ["'=A1", 'a,"b"'] and 2 * len(wide) == len(long) > 0
+    for name, own in long.groupby("station"):
+        assert (list(wide[name]), list(wide.time)) == (list(own.value), list(own.time))
+
+
+@pytest.mark.parametrize(
+    ("place", "words"),
+    [
+        ({"area": "55/-10/40/15"}, "needs points"),
+        ({"feature": PLACES | {"names": ["time", "b"]}}, "two columns would be named 'time'"),
+    ],
+)
+def test_a_wide_csv_needs_places_with_names_of_their_own(http, place, words):
+    got = http.post("/v1/extract?format=wide-csv", json={"request": CLIMATE | place})
+    assert got.status_code == 400 and words in got.json()["message"]
+
+
+@pytest.mark.parametrize("form", ["csv", "netcdf"])
+def test_files_are_compressed_only_for_a_caller_that_accepts_it(http, form):
+    plain, packed = (
+        http.post(
+            f"/v1/extract?format={form}",
+            json={"request": CLIMATE | {"area": "55/-10/40/15"}},
+            headers={"Accept-Encoding": accepted},
+        )
+        for accepted in ("gzip;q=0", "deflate, gzip")
+    )
+    assert "Content-Encoding" not in plain.headers and packed.headers["Content-Encoding"] == "gzip"
+    assert len(packed.content) == len(plain.content) == int(plain.headers["Content-Length"])
+    assert form == "netcdf" or packed.content == plain.content

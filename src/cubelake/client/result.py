@@ -29,12 +29,21 @@ class Result(Extraction):
 
         return to_frame(self)
 
-    def save(self, path: str | os.PathLike[str], progress: Progress | bool | None = None) -> Path:
-        """Write .nc, .csv, .parquet, .zarr or .json, as the suffix says."""
+    def save(
+        self,
+        path: str | os.PathLike[str],
+        progress: Progress | bool | None = None,
+        *,
+        wide: bool = False,
+    ) -> Path:
+        """Write .nc, .csv, .parquet, .zarr or .json, as the suffix says.
+
+        A `wide` CSV has a column for each point or region.
+        """
         from cubelake.client.export import save
 
         with reporting(progress, "saving") as report:
-            return save(self, Path(path).expanduser(), report)
+            return save(self, Path(path).expanduser(), report, wide)
 
     @naming_extras("plot")
     def plot(self, path: str | os.PathLike[str]) -> Path:

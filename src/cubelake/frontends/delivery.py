@@ -2,6 +2,8 @@
 
 import asyncio
 import json
+import zlib
+from collections.abc import Iterator
 from pathlib import Path
 from urllib.parse import quote
 
@@ -17,6 +19,8 @@ from cubelake.gateway.http.reads import body_turn
 from cubelake.security.tokens import Projects
 
 MOST_HEADER_BYTES = 4000
+COMPRESSED = ("csv", "wide-csv", "netcdf")
+MOST_COMPRESSED = 64 << 20  # bytes. Compressing more takes seconds, which a fast link would not.
 
 
 def caller(request: web.Request) -> tuple[str, str]:
@@ -82,7 +86,11 @@ async def send(
     request: web.Request, product: Product, span: range | None = None
 ) -> web.StreamResponse:
     response = web.StreamResponse(headers=_headers(product))
-    response.content_length = len(span) if span else product.size
+    is_compressed = _is_compressed(request, product) and not span
+    if is_compressed:
+        response.headers["Content-Encoding"] = "gzip"
+    else:
+        response.content_length = len(span) if span else product.size
     if span:
         response.set_status(206)
         response.headers["Content-Range"] = f"bytes {span[0]}-{span[-1]}/{product.size}"
@@ -94,6 +102,7 @@ async def send(
         chunks = checked_chunks(
             file, product.checksums, range(0) if request.method == "HEAD" else span
         )
+        chunks = _gzipped(chunks) if is_compressed else chunks
         chunk = await asyncio.to_thread(next, chunks, b"")  # while it can still be refused
         await response.prepare(request)
         try:
@@ -103,9 +112,28 @@ async def send(
                     chunk = await asyncio.to_thread(next, chunks, b"")
                 await response.write_eof()
         except (TimeoutError, Unavailable):
-            if request.transport:  # Short of its Content-Length, the body is seen to be cut.
+            if request.transport:  # Short of its length or last chunk, it is seen to be cut.
                 request.transport.abort()
     return response
+
+
+def _is_compressed(request: web.Request, product: Product) -> bool:
+    """HTTP 1.0 has no chunks, and so could not show that a body of unknown length was cut."""
+    accepted = map(str.strip, request.headers.get("Accept-Encoding", "").lower().split(","))
+    return (
+        product.format in COMPRESSED
+        and product.size <= MOST_COMPRESSED
+        and "gzip" in accepted
+        and request.method != "HEAD"
+        and request.version >= (1, 1)
+    )
+
+
+def _gzipped(chunks: Iterator[bytes]) -> Iterator[bytes]:
+    """Yields no empty chunk, since that would be taken for the end."""
+    compressor = zlib.compressobj(1, wbits=zlib.MAX_WBITS + 16)
+    yield from filter(None, map(compressor.compress, chunks))
+    yield compressor.flush()
 
 
 def _headers(product: Product) -> dict[str, str]:

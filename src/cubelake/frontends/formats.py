@@ -8,7 +8,7 @@ from cubelake.frontends.conversion.orders import Format
 from cubelake.frontends.delivery import caller, convert_and_send, read_order
 
 FORMATS: dict[str, tuple[Format, ...]] = {
-    "/v1/extract": ("json", "csv", "netcdf", "parquet", "covjson"),
+    "/v1/extract": ("json", "csv", "wide-csv", "netcdf", "parquet", "covjson"),
     "/v1/download": ("grib",),
 }
 

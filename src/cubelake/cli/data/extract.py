@@ -64,6 +64,7 @@ class OutputPath(click.Path):
     help="With valid, each point of --feature takes the nearest cell that has values.",
 )
 @click.option("--reduce", metavar="HOW", help="Such as area-mean, or area-mean/monthly-sum.")
+@click.option("--wide", is_flag=True, help="Give a CSV a column for each point or region.")
 @click.option("--cost", is_flag=True, help="Only say what the request would take.")
 @click.option("--plot", type=OutputPath(".png", ".svg", ".pdf"), help="Draw a series or a map.")
 @as_of_option
@@ -79,6 +80,7 @@ def extract(
     longitude: str | None,
     nearest: str | None,
     reduce: str | None,
+    wide: bool,
     cost: bool,
     plot: Path | None,
     as_of: str | None,
@@ -91,6 +93,8 @@ def extract(
     REQUEST is MARS or JSON text, a file that holds it, or - for standard input. Without
     --output or --plot, a terminal gets a summary and a pipe gets CSV.
     """
+    if wide and output and output.suffix.lower() != ".csv":
+        raise click.UsageError("--wide goes with a .csv file")
     of_points = {"name": name, "latitude": latitude, "longitude": longitude, "nearest": nearest}
     if any(of_points.values()):
         if not feature:
@@ -121,11 +125,12 @@ def extract(
     _print_unheard(result)
     _print_snapshot(result.snapshot)
     if output:
-        click.echo(f"Wrote {result.save(output, progress)}", err=True)
+        click.echo(f"Wrote {result.save(output, progress, wide=wide)}", err=True)
     if plot:
         click.echo(f"Wrote {result.plot(plot)}", err=True)
-    if not (output or plot):
-        (_print_summary if sys.stdout.isatty() else _print_csv)(result)
+    if output or plot:
+        return None
+    return _print_summary(result) if sys.stdout.isatty() and not wide else _print_csv(result, wide)
 
 
 def _print_inferred(keys: list[str]) -> None:
@@ -159,10 +164,10 @@ def _print_cost(cost: Cost) -> None:
     warn_missing(cost.missing)
 
 
-def _print_csv(result: "Result") -> None:
+def _print_csv(result: "Result", wide: bool) -> None:
     with (
         tempfile.TemporaryDirectory() as folder,
-        result.save(Path(folder, "a.csv")).open("rb") as f,
+        result.save(Path(folder, "a.csv"), wide=wide).open("rb") as f,
     ):
         shutil.copyfileobj(f, sys.stdout.buffer)
 

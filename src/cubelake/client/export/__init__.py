@@ -19,19 +19,23 @@ def check_suffix(path: Path) -> str:
     return suffix
 
 
-def save(result: Extraction, path: Path, progress: Progress | None) -> Path:
+def save(result: Extraction, path: Path, progress: Progress | None, wide: bool = False) -> Path:
     suffix = check_suffix(path)
+    if wide and suffix != ".csv":
+        raise BadRequest(f"`wide` is for a .csv file, and not for {path.name}")
     with naming_extras("xarray" if suffix in (".nc", ".zarr") else None), drafting(path) as draft:
-        _writer(suffix)(result, draft, progress)
+        _writer(suffix, wide)(result, draft, progress)
     return path
 
 
-def _writer(suffix: str) -> Callable[[Extraction, Path, Progress | None], None]:
+def _writer(suffix: str, wide: bool) -> Callable[[Extraction, Path, Progress | None], None]:
     match suffix:
         case ".nc":
             from cubelake.client.export.netcdf import write_netcdf as write
         case ".zarr":
             from cubelake.client.export.dataset import write_zarr as write
+        case ".csv" if wide:
+            from cubelake.client.export.csv import write_wide_csv as write
         case ".csv":
             from cubelake.client.export.csv import write_csv as write
         case ".parquet":

@@ -1,45 +1,101 @@
 """The table of a Result as CSV. A label is spelled once, however many rows repeat it."""
 
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import numpy as np
 import orjson
 from numpy.typing import NDArray
 
+from cubelake.client.export.labels import place_labels
 from cubelake.client.export.table import Block, Kind, RowTable
 from cubelake.client.progress import Progress
 from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.filling import filling_marks
 from cubelake.client.results.ordering import natural
 from cubelake.client.results.times import as_text
+from cubelake.errors import BadRequest
+from cubelake.geometry import is_points
 
 ALWAYS = ("model", "experiment", "levelist", "number")  # CSV has no place for attributes.
 FIRST_TIME, LAST_TIME = np.array(["0001", "9999"], "M8[s]")  # of those that orjson writes
-ROWS_AT_ONCE = 1024  # whose text stays in the processor's cache
+OF_VALUES = ("value", "share", "latitude", "longitude", "distance_km")
+MARKS = ("partial", "missing", "filled_in", "unheard")
+ROWS_AT_ONCE, VALUES_AT_ONCE = 1024, 8192  # whose text stays in the processor's cache
 
 
 def write_csv(result: Extraction, path: Path, progress: Progress | None) -> None:
+    table = RowTable(result, ALWAYS)
+
+    def rows(end: str) -> Iterator[str]:
+        for block in table.blocks(progress):
+            yield from _rows(block, table.columns, end)
+
+    _write(result, path, list(table.columns), rows)
+
+
+def write_wide_csv(result: Extraction, path: Path, progress: Progress | None) -> None:
+    """Writes a row for each field, and a column for each point or region."""
+    table = RowTable(result, ALWAYS)
+    of_places = {*OF_VALUES, *place_labels(result)}
+    columns = {name: kind for name, kind in table.columns.items() if name not in of_places}
+    titles = [*columns, *_place_titles(result)]
+    if repeated := [name for name, count in Counter([*titles, *MARKS]).items() if count > 1]:
+        raise BadRequest(f"two columns would be named {repeated[0]!r}: rename that place")
+
+    def rows(end: str) -> Iterator[str]:
+        for block in table.blocks(progress):
+            values = block.by_value["value"]
+            labels = _cells(block._replace(by_value={"value": values[:, :1]}), columns, ",")
+            at_once = max(1, VALUES_AT_ONCE // values.shape[1])
+            for start in range(0, len(values), at_once):
+                some = values[start : start + at_once]
+                texts = _spelled(some.ravel(), "float").reshape(some.shape).tolist()
+                for label, own in zip(labels[start : start + at_once].tolist(), texts, strict=True):
+                    yield "".join(label) + ",".join(own) + end
+
+    _write(result, path, titles, rows)
+
+
+def _place_titles(result: Extraction) -> list[str]:
+    if titles := result.regions or result.ids or result.stations:
+        return titles
+    if not (series := result.series()):
+        return []
+    if series[0].region:
+        return ["value"]
+    if result.feature is None or not is_points(result.feature):
+        raise BadRequest("a wide CSV needs points, or areas with a statistic such as `area-mean`")
+    return [f"point {number + 1}" for number in range(len(series[0].latitude))]
+
+
+def _write(
+    result: Extraction, path: Path, titles: list[str], rows: Callable[[str], Iterator[str]]
+) -> None:
     """A partial result has two more columns, and ends with a row for each missing range.
 
     One with keys that were filled in has two columns for that.
     """
-    table = RowTable(result, ALWAYS)
     filling = filling_marks(result) if result.filled_in else {}
     marks = {name: _quoted(text) for name, text in filling.items()}
     marks |= {"partial": "true", "missing": ""} if result.partial else {}
     with path.open("w", encoding="utf-8", newline="") as file:
-        file.write(",".join(map(_quoted, [*table.columns, *marks])) + "\n")
-        for block in table.blocks(progress):
-            file.writelines(_rows(block, table.columns, ",".join(["", *marks.values()]) + "\n"))
+        file.write(",".join(map(_quoted, [*titles, *marks])) + "\n")
+        file.writelines(rows(",".join(["", *marks.values()]) + "\n"))
         for missing in result.missing:
-            file.write(
-                "," * (len(table.columns) + len(filling)) + f"true,{_quoted(str(missing))}\n"
-            )
+            file.write("," * (len(titles) + len(filling)) + f"true,{_quoted(str(missing))}\n")
 
 
 def _rows(block: Block, columns: dict[str, Kind], end: str) -> Iterator[str]:
-    """Each column is an array of texts, which broadcasts to [time, place]."""
+    rows = _cells(block, columns, end)
+    rows = rows if block.kept is None else rows[block.kept]
+    for start in range(0, len(rows), ROWS_AT_ONCE):
+        yield "".join(rows[start : start + ROWS_AT_ONCE].ravel().tolist())
+
+
+def _cells(block: Block, columns: dict[str, Kind], end: str) -> NDArray:
+    """Returns the texts of each row. Each column is an array that broadcasts to [time, place]."""
     shape = block.by_value["value"].shape
     parts: list[NDArray] = []
     for name, kind in columns.items():
@@ -60,10 +116,7 @@ def _rows(block: Block, columns: dict[str, Kind], end: str) -> Iterator[str]:
             joined[-1] = joined[-1] + part
         else:
             joined.append(part)
-    rows = np.stack(np.broadcast_arrays(*joined), axis=-1).reshape(-1, len(joined))
-    rows = rows if block.kept is None else rows[block.kept]
-    for start in range(0, len(rows), ROWS_AT_ONCE):
-        yield "".join(rows[start : start + ROWS_AT_ONCE].ravel().tolist())
+    return np.stack(np.broadcast_arrays(*joined), axis=-1).reshape(-1, len(joined))
 
 
 def _constant(text: str) -> NDArray:

@@ -6,10 +6,11 @@ import msgspec
 
 from cubelake.errors import Missing
 
-Format = Literal["json", "csv", "netcdf", "parquet", "covjson", "polytope", "grib"]
+Format = Literal["json", "csv", "wide-csv", "netcdf", "parquet", "covjson", "polytope", "grib"]
 MEDIA: dict[Format, tuple[str, str]] = {  # content type and suffix
     "json": ("application/json", ".json"),
     "csv": ("text/csv", ".csv"),
+    "wide-csv": ("text/csv", ".csv"),
     "netcdf": ("application/x-netcdf", ".nc"),
     "parquet": ("application/vnd.apache.parquet", ".parquet"),
     "covjson": ("application/prs.coverage+json", ".covjson"),

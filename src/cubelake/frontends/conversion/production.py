@@ -81,4 +81,4 @@ def _write(result: Result, form: Format, order: Order, path: Path) -> None:
     elif form == "covjson":
         write_json(standard.collection(result, order.crop), path)
     else:
-        result.save(path)
+        result.save(path, wide=form == "wide-csv")
