@@ -65,20 +65,33 @@ The five seeds above were the lake's faults, and are fixed: bugs 992, 997, 1000,
 | `--seeds 70001:71001` | fbd8adae | 3 of 1,000 disagreed. Two were the lake's faults, and 70072 led to a new sentence in the manual |
 | `--seeds 73001:74001` | 10783e39 | All 1,000 agreed |
 
-One history that was drawn with more cuts still disagrees. The lake lets attempt 1 add a variable beside attempt 0's field, where the model expects `Conflict`.
-By our reading, the lake ranks keys and the model versions. That field has a rival with no number, which ranks higher, so its key counts as having no number. Reads of the key get `Conflict` until one rival is withdrawn.
-
-```sh
-python -m checks.histories --seeds 1:2 --calls 'ingest members=2 params=165 days=3/4 site=orca attempt=0; ingest members=2 params=165 days=4 site=orca attempt=1; cut site=lynx; ingest members=2 params=165 days=3/4 site=lynx; heal; ingest members=2 params=167 days=3/4 site=lynx attempt=1'
-```
+One history that was drawn with more cuts disagreed. The lake let attempt 1 add a variable beside attempt 0's field, whose rival had no number and ranked higher.
+The lake ranks keys, and the model ranked versions, as the manual read. Ranking versions would need each stored field to say whose it is.
+So we changed the manual and not the lake. It now says that rivals share their key's rank, and the model follows it.
 
 On 035c30ed, which has prepared selections and reads a copied run once, all 600 of `--seeds 74001:74601` agreed.
 
-On d3b03801, four of the 2,000 of `--seeds 75001:77001` disagreed. They were found too late to fix, and their causes are not traced. `tests/simulations/test_histories_that_disagree.py` has each, shrunk, as an expected failure.
+On d3b03801, four of the 2,000 of `--seeds 75001:77001` disagreed. These and the later ones are in the second table.
 
-| Seed | What happens |
-| --- | --- |
-| 75531 | One variable of a step has expired, and a higher attempt sends the same bytes again behind a cut. The other variable, at the silent site, is called `mixed` |
-| 75672 | After an expiry and a restart, `all` lists one gap of a partial answer, but not a withdrawn field in the last step |
-| 75981 | An upload with both `attempt` and `replace` hides one rival, and its receipt counts two |
-| 76610 | A lower attempt's part repeats a field that another site has, and gets a `Conflict` that the model does not give |
+| Run | Commit | Disagreed |
+| --- | --- | --- |
+| `--seeds 80001:81001` | 37461c06 | 0 of 1,000 |
+| `--seeds 81001:82001` | 5610141d | 0 of 1,000 |
+| `--seeds 82001:84001` | 72556f25 | 3 of 2,000 |
+| `--seeds 84001:86001 --length 20` | a3c85f1a | 5 of 2,000 |
+
+| Seed | What happened | What changed |
+| --- | --- | --- |
+| 75531 | A variable expired, and a higher attempt sent it again behind a cut. The rest of the step was called `mixed` | The model. The manual says so, wherever the expired field lay |
+| 75672 | `all` did not list a withdrawn field outside the span, whose copy had expired | The manual and the model: a withdrawn field is no expired half of a step. But the span was wrongly short, which was [bug 1150](bugs/1150-restart-at-one-site-hides-gaps.md). The model had let any restart reset a schedule, and is now stricter |
+| 75981 | A receipt counted a rival twice, since both an attempt and an order hid it | The lake |
+| 76610 | A part was refused where its site had only a field with no number | The lake |
+| 82520 | A correction took an expired field off the list of missing ones | [The lake](bugs/1151-reasons-drop-a-missing-field.md) |
+| 82933 | A withdrawn variable was not due from its declared start | [The lake](bugs/1152-withdrawn-variable-loses-its-declared-start.md) |
+| 83167 | The fix for 76610 let a part add a member | [The lake](bugs/1153-part-adds-to-a-saved-step.md) |
+| 84338 | One member's withdrawn steps hid another's late start | [The lake](bugs/1154-withdrawn-member-hides-a-late-start.md) |
+| 84778 | A withdrawn field expired before `reinstate`, and its snapshot ended | The model. By the manual, it does not come back |
+| 84192, 85517 | Both sides of a cut saved equal bytes, and a subscriber heard of them again after their withdrawal | **Open**, as an expected failure in `tests/simulations/test_equal_bytes_behind_a_cut.py` |
+| 85321 | Equal bytes from behind a cut kept a late subscriber from hearing an earlier withdrawal and reinstatement | **Open**, as an expected failure in `tests/simulations/test_equal_bytes_behind_a_cut.py` |
+
+For bug 1150 we weighed never resetting a schedule. That is the simplest rule, but a job that restarts with other output would be refused until it declared that.
