@@ -144,7 +144,7 @@ def test_every_float64_survives_json(tmp_path):
 PLACES = {"type": "timeseries", "points": [[48.9, 2.4], [-33, 151]], "names": ["=A1", 'a,"b"']}
 
 
-@pytest.mark.parametrize("more", [{}, {"reduce": "yearly-mean"}])
+@pytest.mark.parametrize("more", [{}, {"reduce": "daily-mean"}])
 def test_a_wide_csv_has_the_long_one_s_values_in_a_column_for_each_place(http, more):
     body = {"request": CLIMATE | {"feature": PLACES} | more}
     long, wide = (
