@@ -9,7 +9,7 @@ import pytest
 import xarray as xr
 
 import cubelake
-from cubelake.client.results.blending import Blender
+from cubelake.geometry.blending import Blender
 from tests import gribs
 from tests.frontends.conftest import Http
 from tests.reductions.test_meanings import BOX, POINT, field, load, total

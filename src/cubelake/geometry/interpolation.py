@@ -1,6 +1,5 @@
 """The cells that interpolation reads, and how much of each goes into each place asked for."""
 
-import re
 from typing import NamedTuple
 
 import numpy as np
@@ -24,12 +23,11 @@ from cubelake.geometry.sphere import fold
 from cubelake.geometry.targets import Interpolation, count_about, target_grid
 from cubelake.model.arrays import Floats, Ints, distinct
 from cubelake.model.field import GridSpec, Variable
-from cubelake.model.meaning import meaning_of
+from cubelake.model.meaning import meaning_of, turns_at_poles
 from cubelake.model.measures import check_interpolable
 from cubelake.protocol.answer import Blend, Cells
 
 _BATCH = 1 << 18
-_COMPONENT = re.compile(r"(?i)\b([uv]|eastward|northward|zonal|meridional|east-west|north-south)\b")
 
 
 class Stencil(NamedTuple):
@@ -93,12 +91,6 @@ def with_caps(plain: Stencil, which: Ints, caps: Stencil) -> Stencil:
     return whole
 
 
-def turns_at_poles(variable: Variable) -> bool:
-    """Whether its values are told against north, which at a pole follows the longitude."""
-    is_direction = meaning_of(variable).quantity == "direction"
-    return is_direction or bool(_COMPONENT.search(variable.long_name))
-
-
 def blend_for(variable: Variable, blend: Blend) -> Blend:
     """The weights that suit the variable, of those that a site sent for its grid."""
     if blend.caps is None or turns_at_poles(variable):
@@ -119,7 +111,7 @@ def select_to_interpolate(
 ) -> tuple[Selection, Cells]:
     """As `select`, with the cells as they travel."""
     grid, strays = grids.get(spec, coordinates), None
-    places, target = _places(feature, how)
+    places, target = places_of(feature, how)
     plain = stencil_of(grid, places, how.method)
     if isinstance(feature, Points) and (outside := plain.nearest < 0).any():
         strays = strays_of(grid, spec.name, feature, outside, partial)
@@ -164,7 +156,7 @@ def _unpacked(blend: Blend) -> Stencil:
     return Stencil(nearest, corners, np.frombuffer(blend.weights).reshape(corners.shape))
 
 
-def _places(feature: Feature, how: Interpolation) -> tuple[FoundCells, GridSpec | None]:
+def places_of(feature: Feature, how: Interpolation) -> tuple[FoundCells, GridSpec | None]:
     if how.grid is None:
         assert isinstance(feature, Points)
         latitude, longitude = feature.coordinates.T.copy()

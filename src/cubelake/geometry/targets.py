@@ -13,13 +13,14 @@ from cubelake.geometry.grids.rows import RowGrid
 from cubelake.geometry.selection import area_of, grids, is_line
 from cubelake.model.field import GridSpec
 
-Method = Literal["nearest", "linear"]
+Method = Literal["nearest", "linear", "conservative"]
 FINEST_STEP, MOST_ROWS = 0.001, 8192
 _GAUSSIAN = re.compile(r"([fon])([0-9]{1,5})")
 _HEALPIX = re.compile(r"h([0-9]{1,5})(?:[-_]?(n|nested|r|ring))?")
 _METHODS: dict[str, Method] = {
     **dict.fromkeys(["linear", "bilinear", "structuredbilinear"], "linear"),
     **dict.fromkeys(["nearest", "nearestneighbour", "nearestneighbor", "nn"], "nearest"),
+    **dict.fromkeys(["conservative", "gridboxaverage"], "conservative"),
 }
 
 
@@ -31,7 +32,7 @@ class Interpolation(msgspec.Struct, frozen=True, array_like=True):
 def read_method(text: str) -> Method:
     if method := _METHODS.get(re.sub(r"[-_ ]", "", text.lower())):
         return method
-    raise BadRequest(f"interpolation={text[:40]}: choose nearest or linear")
+    raise BadRequest(f"interpolation={text[:40]}: choose nearest, linear or conservative")
 
 
 def read_grid(items: list[str]) -> str:

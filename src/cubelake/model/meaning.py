@@ -141,3 +141,12 @@ def _accrual(
     # An amount whose period is not stated, or the greatest rate, adds up to nothing.
     is_rate = statistic in ("instant", "mean") and units_times_seconds(units)
     return "per_second" if is_rate else "none"
+
+
+_COMPONENT = re.compile(r"(?i)\b([uv]|eastward|northward|zonal|meridional|east-west|north-south)\b")
+
+
+def turns_at_poles(variable: Variable) -> bool:
+    """Whether its values are told against north, which at a pole follows the longitude."""
+    is_direction = meaning_of(variable).quantity == "direction"
+    return is_direction or bool(_COMPONENT.search(variable.long_name))

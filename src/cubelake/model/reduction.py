@@ -37,10 +37,17 @@ class Stage(msgspec.Struct, frozen=True, omit_defaults=True):
     by: str | None = None  # the property that names each polygon
     fractions: bool = False  # a cell counts by its share in the polygon, not by its centre
     mask: Mask | None = None
+    onto: str | None = None  # the regions are the boxes of this `grid`
+    zonal: bool = False  # the regions are rows: those of `onto`, or else the stored ones
     # The planner sets these, by what it finds stored.
     uneven: bool = False  # the inputs differ in length, and fractions and spreads weigh them
     rising: str = ""  # in a difference, the names of running totals that must not fall
     from_zero: bool = False  # the inputs are what those added, so below zero is only rounding
+
+    @property
+    def makes_boxes(self) -> bool:
+        """Whether it is a conservative interpolation, whose results are a map."""
+        return self.onto is not None and not self.zonal
 
 
 DIFFERENCE = Stage("fields", ("difference",))
@@ -55,10 +62,22 @@ class Reduction(msgspec.Struct, frozen=True, omit_defaults=True):
     months: tuple[int, ...] = ()  # of each year, if the request selects only some
     hours: tuple[tuple[int, int], ...] = ()  # likewise of each day in UTC, as [start, stop) seconds
     blended: bool = False  # the places are interpolated between cells, before any stage
+    at_sites: bool = False  # that is done at the sites, and not by the client
 
     @property
     def area(self) -> Stage | None:
-        return next((stage for stage in self.stages if stage.over == "area"), None)
+        """The stage whose results are regions."""
+        return next((s for s in self.stages if s.over == "area" and not s.makes_boxes), None)
+
+    @property
+    def is_mapped(self) -> bool:
+        """Whether the sites send places, and not stored cells."""
+        return self.at_sites or self.stages[0].makes_boxes
+
+    @property
+    def needs_format_5(self) -> bool:
+        """A process of format 4 would pass over part of it."""
+        return self.at_sites or any(stage.onto or stage.zonal for stage in self.stages)
 
     @property
     def first_period(self) -> Stage | None:

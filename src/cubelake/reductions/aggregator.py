@@ -194,7 +194,7 @@ class Aggregator:
         match ingredient:
             case "min" | "cover":
                 return by_group(np.fmin if area else np.minimum, own[0], starts)[None]
-            case "max":
+            case "max" | "slack":
                 return by_group(np.fmax if area else np.maximum, own[0], starts)[None]
             case "hits" | "weighted_hits":
                 return by_group(np.add, own[0], starts)[None]

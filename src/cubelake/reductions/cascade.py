@@ -13,6 +13,7 @@ from cubelake.model.reduction import Stage
 from cubelake.model.regions import Segments
 from cubelake.reductions.aggregator import (
     COVER,
+    SLACK,
     VALUES,
     Aggregator,
     Factors,
@@ -170,6 +171,8 @@ class Cascade:
             self._entries[rows.columns] = entries_of(self.ground.segments, regions, start, stop)
         aggregator, entries = self._aggregators[rows.level], self._entries[rows.columns]
         states = fold_cells(aggregator, rows.states[VALUES][0], entries)
+        if SLACK in rows.states:
+            states[SLACK] = rows.states[SLACK]
         return Partial(rows.level, (0, regions), rows.firsts, rows.counts * (stop - start), states)
 
     def _group_starts(self, partial: Partial) -> Ints:
@@ -219,6 +222,8 @@ class Cascade:
             rows = aggregator.finish(whole.states, whole.counts)
         if step.stage.over == "area":
             assert self.ground
+            if SLACK in whole.states:  # The means of boxes are yet to be subtracted.
+                rows[SLACK] = whole.states[SLACK]
             had, areas = total_weight(whole.states), self.ground.areas
             if (had != areas).any():
                 cover = np.where(had == areas, 1, had / areas).min(1, keepdims=True)

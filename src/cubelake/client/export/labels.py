@@ -61,7 +61,9 @@ def cell_methods(series: Series) -> str:
     """In CF's words, and in the order applied: the field's own, then each stage's."""
     own = METHODS.get(series.meaning.statistic)
     stored = series.variable.cell_methods or (own and f"time: {own}")
-    return " ".join(filter(None, [stored, *(series.reduced.methods if series.reduced else [])]))
+    boxes = "area: mean" * (series.interpolation == "conservative")
+    stages = series.reduced.methods if series.reduced else []
+    return " ".join(filter(None, [stored, boxes, *stages]))
 
 
 def is_forecast(series: Iterable[Series]) -> bool:

@@ -44,6 +44,9 @@ class Places:
 
 def places_of(result: Extraction, cells: CellAxis) -> Places:
     first = next(iter(cells.grids.values()))
+    if first.region and first.region.is_zonal:
+        latitude = "latitude", first.latitude, NORTH | {"axis": "Y"}
+        return Places({"latitude": cells.size}, {"latitude": latitude})
     if first.region:
         return _regions(first, cells)
     if result.feature is not None and is_points(result.feature):

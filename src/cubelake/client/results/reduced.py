@@ -5,13 +5,13 @@ from itertools import accumulate
 
 import numpy as np
 
-from cubelake.client.results.blending import Blender
 from cubelake.client.results.ledger import Fragment
 from cubelake.client.results.memory import Budget
 from cubelake.client.results.regions import Region, SentQuery
 from cubelake.client.results.series import Series, in_order, labels_of, places_in
 from cubelake.client.results.statistics import Reduced
 from cubelake.errors import Unavailable
+from cubelake.geometry.blending import Blender
 from cubelake.model.arrays import Buffer, Floats, Ints
 from cubelake.model.measures import measure_of
 from cubelake.model.reduction import MEMBER_KEYS, Branch, Stage, branches
@@ -75,6 +75,9 @@ class ReducedAssembly:
     def __init__(self, basis: Basis, cells: dict[str, Cells], budget: Budget) -> None:
         self.basis, self._cells, self._budget = basis, cells, budget
         self._plan = plan_reduction(basis)
+        for own in cells.values():
+            if own.blend and not own.blend.places.latitude:
+                _locate(own.blend.places)
         self._reach = {g: (own, s.site) for s in basis.site_results for g, own in s.reach.items()}
         self._results: dict[int, _Results] = {}
         self._grounds: dict[str, Ground] = {}  # by grid, where an area is reduced here
@@ -89,7 +92,11 @@ class ReducedAssembly:
         reduction, tracks = self.basis.reduction, self._plan.results
         size = len(branches(reduction.stages)) * sum(map(self._values_in, tracks))
         arriving = (track for flow in self._plan.distributed for track in flow.outputs)
-        return max(size, sum(map(self._values_in, arriving))) if reduction.blended else size
+        return max(size, sum(map(self._values_in, arriving))) if self._blends_here else size
+
+    @property
+    def _blends_here(self) -> bool:
+        return self.basis.reduction.blended and not self.basis.reduction.at_sites
 
     @property
     def progress(self) -> tuple[int, int]:
@@ -161,9 +168,8 @@ class ReducedAssembly:
 
     def _may_interpolate_last(self, rows: dict[InputSeries, _Rows]) -> bool:
         """Whether that gives the same but for rounding, from fewer cells than there are places."""
-        reduction = self.basis.reduction
         stages = [step.stage for flow in self._plan.local for step in flow.program.steps]
-        if not (reduction.blended and not self.basis.points and all(map(_is_linear, stages))):
+        if not (self._blends_here and not self.basis.points and all(map(_is_linear, stages))):
             return False
         for track, own in rows.items():
             cells, absent = self._cells.get(track.grid), np.isnan(own.values)
@@ -179,9 +185,12 @@ class ReducedAssembly:
         for track, own in rows.items():
             if (cells := self._cells.get(track.grid)) and cells.blend:
                 own.values = self._interpolated(own.values, cells.blend, track)
+                if own.cover is not None:
+                    placed = self._interpolated(own.cover[None], cells.blend, track)
+                    own.cover = np.nan_to_num(placed[0], copy=False)
 
     def _interpolated(self, values: Floats, blend: Blend, track: InputSeries) -> Floats:
-        if blend.method != "nearest" and not self.basis.reduction.blended:
+        if blend.corners and not self.basis.reduction.blended:
             raise Unavailable("the gateway must be upgraded to take statistics between cells")
         blender = Blender.of(blend, track.variable, track.meaning.quantity)
         flat = values.reshape(-1, values.shape[2])
@@ -223,7 +232,7 @@ class ReducedAssembly:
         marked = any(stage.over in ("time", *MEMBER_KEYS) for stage in reduction.stages)
         facts = (times.steps, times.whole) if marked else (None, None)
         bounds = (times.begin, times.end) if reduction.first_period else None
-        if region:
+        if region or reduction.stages[0].makes_boxes:
             share = np.broadcast_to(
                 1.0 if rows.cover is None else rows.cover, rows.values.shape[1:]
             )
@@ -233,7 +242,8 @@ class ReducedAssembly:
                 track.variable, "", times.moments, order, rows.values[at], self._cells_of(track)
             )
             measure = measure_of(track.variable, track.meaning, ways[at], track.per)
-            reduced = Reduced(ways[at], track.meaning, measure, region, share, bounds, *facts)
+            stages = tuple(own for own in ways[at] if not own[0].makes_boxes)
+            reduced = Reduced(stages, track.meaning, measure, region, share, bounds, *facts)
             series = Series([fragment], None, reduced)
             series.sites = sorted(track.sites)
             found.append(series)
@@ -247,6 +257,15 @@ class ReducedAssembly:
         names = "index", "latitude", "longitude"
         index, north, east = (labels_of(cells, name, "<i8")[order].tobytes() for name in names)
         return Cells(len(order), index, north, east)
+
+
+def _locate(places: Cells) -> None:
+    """A site sends only the numbers of a map's places."""
+    from cubelake.geometry.selection import grids
+
+    assert places.grid
+    found = grids.get(places.grid).at(np.frombuffer(places.index, "<i8"))
+    places.latitude, places.longitude = found.latitude.tobytes(), found.longitude.tobytes()
 
 
 def _is_linear(stage: Stage) -> bool:

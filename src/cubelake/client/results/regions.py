@@ -60,8 +60,18 @@ class Region:
         return getattr(self._asked.shape, "regions", None) if self._stage.by else None
 
     @property
+    def is_zonal(self) -> bool:
+        """Whether the regions are bands of latitude, from south to north."""
+        return self._stage.zonal
+
+    @cached_property
     def centres(self) -> FoundCells:
-        return self._asked.centres
+        if not self.is_zonal:
+            return self._asked.centres
+        from cubelake.geometry.regions.boxes import band_latitudes
+
+        latitude = band_latitudes(self._grid, self._asked.shape, self._stage.onto)
+        return self._asked.centres.take(np.zeros(len(latitude), int))._replace(latitude=latitude)
 
     @property
     def number(self) -> Ints:
@@ -91,6 +101,10 @@ class Region:
     def _listing(self) -> "ListedCells":
         from cubelake.geometry.regions.selection import list_regions
 
+        if self.is_zonal:
+            from cubelake.geometry.regions.boxes import list_bands
+
+            return list_bands(self._grid, self._asked.shape, self._stage.onto)
         return list_regions(self._grid, self._asked.shape, self._coordinates(), self._stage)
 
     def _coordinates(self) -> tuple[Floats, ...] | None:

@@ -13,7 +13,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cubelake.client.resources.threads import concatenate, take_columns
-from cubelake.client.results.blending import Blender
 from cubelake.client.results.first_periods import with_first_periods_joined
 from cubelake.client.results.ledger import Fragment
 from cubelake.client.results.ordering import (
@@ -26,6 +25,7 @@ from cubelake.client.results.ordering import (
 from cubelake.client.results.regions import Region
 from cubelake.client.results.statistics import Reduced, relabelled
 from cubelake.client.results.times import are_gregorian, as_cftime
+from cubelake.geometry.blending import Blender
 from cubelake.model.arrays import Floats, Ints
 from cubelake.model.caching import cached_property
 from cubelake.model.calendars import shift_to_gregorian
@@ -61,7 +61,7 @@ class Series:
     share: Floats | None = None  # [time, region] of it that had values
     steps: Ints | None = None  # the fields in each period
     whole: NDArray[np.bool_] | None = None  # whether those are all of its steps
-    interpolation: str | None = None  # `nearest` or `linear`, if values are derived so
+    interpolation: str | None = None  # the method, if values are derived by one
     _blender: Blender | None = None
     _values: Floats | None = None
 
@@ -84,7 +84,8 @@ class Series:
         if cells and cells.blend:
             blender = Blender.of(cells.blend, fragments[0].variable, self.meaning.quantity)
             self._blender = None if reduced else blender  # A reduction has applied it first.
-            self.cells, self.interpolation = cells.blend.places, blender.method
+            self.cells = cells.blend.places
+            self.interpolation = "nearest" if blender.quantity == "category" else cells.blend.method
             name = f"{self.variable.long_name or self.name}, interpolated ({self.interpolation})"
             self.variable = msgspec.structs.replace(self.variable, long_name=name)
 

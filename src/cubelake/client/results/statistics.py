@@ -37,7 +37,7 @@ class Reduced:
     def suffix(self) -> str:
         """Tells it from the others."""
         several = [(stage, how) for stage, how in self.stages if len(stage.statistics) > 1]
-        return "".join(f"_{stage.period or stage.over}_{how}" for stage, how in several)
+        return "".join(f"_{_over(stage)}_{how}" for stage, how in several)
 
     @property
     def words(self) -> str:
@@ -73,8 +73,12 @@ def relabelled(variable: Variable, measure: Measure, long_name: str) -> Variable
     )
 
 
+def _over(stage: Stage) -> str:
+    return "zonal" if stage.zonal else stage.period or stage.over
+
+
 def _words(stage: Stage, statistic: str) -> str:
-    over = stage.period or stage.over
+    over = _over(stage)
     return f"{_ADJECTIVES.get(over, over)} {_noun(stage, statistic)}"
 
 
@@ -92,6 +96,7 @@ def _noun(stage: Stage, statistic: str) -> str:
 
 def _method(stage: Stage, statistic: str) -> str:
     over = stage.over if stage.over in ("area", "time") else "realization"
+    over = "longitude" if stage.zonal else over
     notes = [_noun(stage, statistic)] * (statistic not in _METHODS)
     notes += ["over models"] * (stage.over == "model")
     notes += [f"in local time, UTC{stage.utc_offset / 3600:+g}"] * bool(stage.utc_offset)

@@ -11,19 +11,18 @@ from cubelake import grib
 from cubelake.client.lake import Lake
 from cubelake.client.read.download import Download
 from cubelake.client.result import Result
-from cubelake.client.results.blending import Blender
 from cubelake.client.results.ledger import placed_differently
 from cubelake.client.results.series import Series
 from cubelake.errors import BadRequest, TooLarge, Unavailable
 from cubelake.geometry.areas import Box
 from cubelake.geometry.arrays import batches
+from cubelake.geometry.blending import Blender
 from cubelake.geometry.grids.base import FoundCells
 from cubelake.geometry.grids.cache import Coordinates, needs_coordinates
 from cubelake.geometry.interpolation import (
     caps_of,
     check_suits,
     stencil_of,
-    turns_at_poles,
     with_caps,
 )
 from cubelake.geometry.limits import MAX_TARGETS
@@ -31,7 +30,7 @@ from cubelake.geometry.selection import area_of, cells_under, grids
 from cubelake.geometry.targets import Interpolation, count_about, target_grid
 from cubelake.grib.grids.replacing import BITS, NewGrid
 from cubelake.model.field import GridSpec
-from cubelake.model.meaning import meaning_of
+from cubelake.model.meaning import meaning_of, turns_at_poles
 from cubelake.protocol.api import Query
 from cubelake.query import parse_request
 
@@ -51,7 +50,7 @@ def write_regridded(
 ) -> tuple[int, Download | Result]:
     """Returns how many fields were written, and the answer that they were made from."""
     request = parse_request(query.request)
-    if request.reduce:
+    if request.reduce and not request.reduce.stages[-1].makes_boxes:
         raise BadRequest("GRIB holds no statistics: `reduce` needs a `feature`")
     feature: Any = request.feature
     box, how, most_values = area_of(feature).bounds(), request.interpolation, most_bytes * 8 // BITS
@@ -59,7 +58,12 @@ def write_regridded(
     selector = {key: own for key, own in query.request.items() if key not in GRID_KEYS}
     target = target_grid(how.grid, feature) if how and how.grid else None
     read: Any
-    if how and target and (count := count_about(target, feature)) > MAX_TARGETS:
+    if (
+        how
+        and target
+        and not request.reduce
+        and (count := count_about(target, feature)) > MAX_TARGETS
+    ):
         fields = lake.cost(Query(selector, True)).total.fields
         if count > MOST_POINTS or count * fields > most_values:
             raise TooLarge(f"{fields:,} fields of {count:,} points are too many: ask for less")

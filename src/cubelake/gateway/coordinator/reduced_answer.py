@@ -27,6 +27,7 @@ from cubelake.protocol.snapshot import is_unheard
 from cubelake.query.completeness.runs import untold
 from cubelake.query.limits import MAX_UNFINISHED, check_limit
 from cubelake.reductions.planning.dates import for_days_wanted
+from cubelake.reductions.planning.flows import has_running_values
 from cubelake.reductions.planning.kept import pack_basis, plan_from
 from cubelake.reductions.planning.portions import work_of
 from cubelake.reductions.planning.shortfalls import incomplete_results, uncovered_regions
@@ -57,6 +58,12 @@ class ReducedAnswer(Answer):
     _settled = False  # on what the request's dates mean
 
     async def open(self) -> None:
+        request, is_upgraded = self._order.request, self._shared.site_format() >= 5
+        assert request.reduce
+        if request.reduce.needs_format_5 and not is_upgraded:
+            raise Unavailable("box and zonal means need format 5: finish the lake's upgrade")
+        if request.reduce.blended and is_upgraded:
+            self._order = replace(self._order, request=_blending(request, at_sites=True))
         try:
             await self._open_with_guess()
         except _Reworded as reworded:
@@ -184,9 +191,27 @@ def _basis(request: query.Request, results: list[SiteResult], ruling: Ruling) ->
 
 
 def _checked_and_packed(request: query.Request, basis: Basis, settled: bool) -> bytes:
-    if not settled and (reworded := for_days_wanted(request, basis)):
+    reworded = None if settled else for_days_wanted(request, basis)
+    if basis.reduction.at_sites and not _sites_can_blend(basis):
+        if settled:
+            raise Unavailable("other fields joined the reduction while it ran")
+        reworded = _blending(reworded or request, at_sites=False)
+    if reworded:
         raise _Reworded(reworded)
     return pack_basis(basis)
+
+
+def _blending(request: query.Request, *, at_sites: bool) -> query.Request:
+    assert request.reduce
+    reduction = msgspec.structs.replace(request.reduce, at_sites=at_sites)
+    return msgspec.structs.replace(request, reduce=reduction)
+
+
+def _sites_can_blend(basis: Basis) -> bool:
+    """Of a finer grid, the cells are less to send. Running totals are subtracted cell by cell."""
+    if not all(own.regions for result in basis.site_results for own in result.reach.values()):
+        return False
+    return not has_running_values(basis)
 
 
 def _plan_round(request: query.Request, basis: Basis, packed: bytes) -> _Round:

@@ -24,12 +24,16 @@ from cubelake.gateway.reading.fetching.fanout import Fetched
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.reading.fetching.routing import likely_readers
 from cubelake.gateway.reading.gridfiles import GridFiles
+from cubelake.gateway.reading.maps import Blends, Boxes, columns_of, listed
 from cubelake.gateway.reading.planning.plan import Plan
 from cubelake.geometry.features import least_effort
 from cubelake.geometry.grids.cache import Coordinates
-from cubelake.geometry.interpolation import check_suits
+from cubelake.geometry.interpolation import check_suits, places_of
+from cubelake.geometry.regions.boxes import select_bands, select_boxes
+from cubelake.geometry.regions.sampling import share_on_grid
 from cubelake.geometry.regions.selection import Regions, in_columns, select_regions
 from cubelake.geometry.regions.shapes import Shape
+from cubelake.geometry.selection import grids
 from cubelake.geometry.targets import Interpolation
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.field import GridSpec
@@ -37,7 +41,7 @@ from cubelake.model.ranges import as_ranges, count_cells
 from cubelake.model.reduction import UNCOVERED, Reduction
 from cubelake.model.slices import COUNT, ROW, VOLUME
 from cubelake.node.calls import Read
-from cubelake.protocol.answer import Reach, SiteResult
+from cubelake.protocol.answer import Cells, Reach, SiteResult
 from cubelake.protocol.api import SiteCost
 from cubelake.query.completeness.gaps import Gap
 from cubelake.reductions.aggregator import seconds_a_value
@@ -56,6 +60,7 @@ A_HEADER = 3e-5
 # And for many steps of sealed fields that it reduces.
 A_SEALED_FIELD, A_SEALED_RANGE, A_SEALED_CELL, A_REGION = 1e-7, 3e-8, 5e-10, 2e-8
 A_SUMMED_VALUE = 4.5e-9  # on an outline or in a block
+A_BLEND = 2e-8  # of a gateway, for each value that it interpolates
 
 
 class GridRead(msgspec.Struct, frozen=True):
@@ -70,6 +75,7 @@ class GridRead(msgspec.Struct, frozen=True):
     by_blocks: "GridRead | None" = None  # what is left to read where there are block sums
     batch_bytes: int = 0  # if more than usual
     by_stripe: ByStripe | None = None  # the order in which its rows are sent, if not the plan's
+    places: Boxes | Blends | None = None  # of a map that is made here
 
     @property
     def expected(self) -> "GridRead":
@@ -198,6 +204,7 @@ class Batcher:
         sealed = _sealed_share(self._catalog.view, plan.slices[grid.name]) if reduction else 0.0
         file = await self.grid_files.find(grid, as_of, plan.past.names)
         coordinates = file.coordinates if file else None
+        used = (file.step, file.digest) if file else None
         if reduction and reduction.area:
             if coordinates and reduction.area.fractions and call.size not in (None, "small"):
                 # Work on a grid file has no cap on its memory, so a child tries this part first.
@@ -205,11 +212,22 @@ class Batcher:
             facts = grid, feature, coordinates, reduction, call.request_id, sealed
             found = await self._work_on(coordinates, plan, call, _over_area, *facts)
             read, reach = found
-            used = (file.step, file.digest) if file else None
             site_result.reach[grid.name] = msgspec.structs.replace(reach, grid_file=used)
             return read
         if how := call.request.interpolation:
             _check_variables(site_result, grid, how)
+        if how and reduction and reduction.is_mapped:
+            facts = grid, feature, coordinates, reduction, call.request_id, sealed
+            more = how, STRAYS in call.tolerated
+            read, cells = await self._work_on(coordinates, plan, call, _mapped, *facts, *more)
+            site_result.cells[grid.name] = cells
+            # Without regions, the entry gateway asks again, for the client to interpolate.
+            is_coarser = not reduction.at_sites or cells.count < read.values
+            seconds = read.expected.seconds
+            site_result.reach[grid.name] = Reach(
+                cells.count, seconds, cells.count * is_coarser, grid_file=used
+            )
+            return read
         selected = await self._select(grid, coordinates, plan, call)
         site_result.cells[grid.name] = selected.cells
         if selected.encoded:
@@ -310,7 +328,45 @@ def _over_area(
 ) -> tuple[GridRead, Reach]:
     assert reduction.area
     charge(least_effort(feature))
-    regions = select_regions(grid, feature, coordinates, reduction.area)
+    if reduction.area.zonal:
+        regions = select_bands(grid, feature, reduction.area.onto)
+    else:
+        regions = select_regions(grid, feature, coordinates, reduction.area)
+    read = _of_regions(grid, regions, reduction, request_id, sealed)
+    shares = regions.shares.tobytes() if (regions.shares < 1).any() else b""
+    return read, Reach(read.values, read.expected.seconds, len(regions.areas), shares, grid)
+
+
+def _mapped(
+    grid: GridSpec,
+    feature: geometry.Feature,
+    coordinates: Coordinates | None,
+    reduction: Reduction,
+    request_id: str,
+    sealed: float,
+    how: Interpolation,
+    partial: bool,
+) -> tuple[GridRead, Cells]:
+    if reduction.at_sites:
+        ranges, stored, _ = select_cells(grid, feature, coordinates, how, partial)
+        blends = Blends.of(stored)
+        read = _reduced(_values(ranges, request_id), reduction, 0, sealed)
+        read = replace(read, seconds=read.seconds + A_BLEND * len(blends), places=blends)
+        cells = columns_of(how.method, blends.blend.places, blends.order)
+        return read, replace(cells, strays=stored.strays, share=stored.share)
+    charge(least_effort(feature))
+    places, target = places_of(feature, how)
+    assert target
+    regions, order = select_boxes(grid, feature, places, target)
+    read = _of_regions(grid, regions, reduction, request_id, sealed)
+    cells = columns_of(how.method, listed(places, target), order)
+    cells.share = share_on_grid(grids.get(grid), feature)
+    return replace(read, places=Boxes.of(regions)), cells
+
+
+def _of_regions(
+    grid: GridSpec, regions: Regions, reduction: Reduction, request_id: str, sealed: float
+) -> GridRead:
     read = _values(in_columns(regions.segments)[0], request_id)
     read = replace(_reduced(read, reduction, len(regions.areas), sealed), regions=regions)
     if sealed and may_use_blocks(reduction, grid.size):
@@ -318,8 +374,7 @@ def _over_area(
         if 2 * split.values < read.values:
             seconds = A_SEALED_FIELD + A_SUMMED_VALUE * split.values + A_REGION * len(regions.areas)
             read = replace(read, by_blocks=replace(read, seconds=seconds, values=split.values))
-    shares = regions.shares.tobytes() if (regions.shares < 1).any() else b""
-    return read, Reach(read.values, read.expected.seconds, len(regions.areas), shares, grid)
+    return read
 
 
 def check_work(values: int, settings: Settings) -> None:

@@ -10,6 +10,7 @@ from itertools import pairwise
 import msgspec
 import numpy as np
 
+from cubelake import kernel
 from cubelake.config import Settings, SiteConfig
 from cubelake.errors import Unavailable
 from cubelake.flow.fair_queue import FairQueue
@@ -19,17 +20,22 @@ from cubelake.gateway.reading.batches import Batch, Batches, GridRead, check_wor
 from cubelake.gateway.reading.calls import OpenResult, ReductionInputs
 from cubelake.gateway.reading.fetching.fanout import Fetched
 from cubelake.gateway.reading.fetching.reader import FieldReader
+from cubelake.gateway.reading.fetching.spanning import tiles_of
 from cubelake.gateway.reading.masks import unpack_ranges
 from cubelake.gateway.reading.planning.plan import Plan
+from cubelake.geometry.blending import Blender
 from cubelake.geometry.regions.selection import in_columns, only_within
+from cubelake.kernel.layers import LAYER_ROWS
 from cubelake.model.arrays import Buffer, Ints, distinct
-from cubelake.model.ranges import as_ranges, ranges_between
-from cubelake.model.slices import picked, rows_of
+from cubelake.model.field import Variable
+from cubelake.model.ranges import as_ranges, count_cells, ranges_between
+from cubelake.model.slices import expand, picked, rows_of
 from cubelake.node.calls import Read
 from cubelake.protocol.answer import Partials, frame_head
 from cubelake.protocol.job import PartialHead
 from cubelake.reductions import wire
-from cubelake.reductions.cascade import RUN_STEPS, Cascade, Ground, Program
+from cubelake.reductions.aggregator import VALUES
+from cubelake.reductions.cascade import RUN_STEPS, Cascade, Columns, Ground, Program
 from cubelake.reductions.planning.kept import agreed_plan, is_among
 from cubelake.reductions.planning.portions import Portion, work_of
 
@@ -39,6 +45,8 @@ PORTIONS_AT_ONCE = 6  # of one batch, which mostly lies on one node
 # Of a portion, however few its steps. Their cubes then take 32 MB, and mostly lie in one shard.
 MOST_SEALED_CELLS = 1 << 19
 MOST_SEGMENTS = 40_000  # of regions, in one call. They take 1 MB, which the event loop encodes.
+MOST_BOX_SEGMENTS = 250_000  # More, since narrow bands would read too many cubes twice.
+MOST_BLENDED_CELLS = 1 << 17  # of a band. A layer of their values takes 32 MB.
 MOST_UNSETTLED = 1 << 20  # numbers
 _decode_heads = msgspec.msgpack.Decoder(list[PartialHead]).decode
 
@@ -49,12 +57,29 @@ class _Flow:
     program: Program
     ranges: Ints  # of the cells that are read
     columns: int
+    variable: Variable  # one of its series', which are all interpolated alike
+    reads: GridRead
+    blender: Blender | None = None
 
     @property
     def widest(self) -> int:
         """The columns that one call may take, by the segments that it would carry."""
         segments = len(self.program.ground.segments) if self.program.ground else 0
         return max(1, self.columns * MOST_SEGMENTS // max(segments, MOST_SEGMENTS))
+
+    def band(self, start: int, stop: int) -> "_Flow":
+        """For these places of a map, whose columns it counts from 0."""
+        assert self.reads.places
+        ranges, ground, blender = self.reads.places.band(start, stop, self.variable)
+        cells = count_cells(ranges)
+
+        def scaled(way: GridRead) -> GridRead:
+            summed = way.by_blocks and scaled(way.by_blocks)
+            seconds = way.seconds * cells / self.columns
+            return msgspec.structs.replace(way, seconds=seconds, by_blocks=summed)
+
+        program = replace(self.program, ground=ground)
+        return _Flow(self.grid, program, ranges, cells, self.variable, scaled(self.reads), blender)
 
     def seconds(self, way: GridRead, part: Portion) -> float:
         return way.seconds * len(part.rows) * (part.columns[1] - part.columns[0]) / self.columns
@@ -110,7 +135,7 @@ class Reducer:
         for number, flow in enumerate(plan.distributed):
             if read := self._reads.get(flow.grid):
                 ranges, program = as_ranges(read.call.ranges), flow.program
-                if read.regions:
+                if read.regions and not read.places:
                     segments = read.regions.segments
                     if flow.grid in inputs.masks:
                         kept = only_within(segments, unpack_ranges(inputs.masks[flow.grid]))
@@ -121,18 +146,41 @@ class Reducer:
                     program = replace(
                         program, ground=Ground(read.values, read.regions.areas, segments)
                     )
-                flows[number] = _Flow(flow.grid, program, ranges, read.values)
+                variable = flow.inputs[0].variable
+                flows[number] = _Flow(flow.grid, program, ranges, read.values, variable, read)
         return _Work(flows, work_of(plan, self._plan.site_result).batches)
 
     async def _reduce(
         self, flow: _Flow, portion: Portion, at_once: asyncio.Semaphore, batch: Batch
     ) -> None:
-        merger, read = _Merger(self._threads, flow.program), self._reads[flow.grid]
+        if not flow.reads.places:
+            merger = await self._merged(flow, portion, at_once, batch)
+            batch.frames += await self._threads.run(merger.frames, portion)
+            return
+        bands_at_once = asyncio.Semaphore(PORTIONS_AT_ONCE)
+
+        async def reduce_band(columns: Columns) -> None:
+            async with bands_at_once:
+                own = await self._threads.run(flow.band, *columns)
+                cells = portion._replace(columns=(0, own.columns))
+                merger = await self._merged(own, cells, at_once, batch)
+                places = portion._replace(columns=columns)
+                batch.frames += await self._threads.run(merger.frames, places, columns[0])
+
+        await all_of([reduce_band(columns) for columns in _bands(flow.reads, *portion.columns)])
+
+    async def _merged(
+        self, flow: _Flow, portion: Portion, at_once: asyncio.Semaphore, batch: Batch
+    ) -> "_Merger":
+        merger, read = _Merger(self._threads, flow.program), flow.reads
         # Even a short request is spread over a node's threads.
         most = flow.seconds(read.expected, portion) / self._settings.threads * 1.01
         most = min(max(most, SHORTEST_PORTION), PORTION_SECONDS)
 
         def cut(part: Portion, way: GridRead) -> Iterator[Portion]:
+            if read.places:  # A place needs all its cells in one call.
+                rows = int(PORTION_SECONDS / way.seconds)
+                return _by_layers(part, self._plan.slices[flow.grid], rows, read.sealed > 0)
             part = part._replace(band=min(part.band, flow.widest))
             if read.sealed > 0.5:
                 widest = MOST_SEALED_CELLS * read.values // max(1, way.values)
@@ -149,6 +197,9 @@ class Reducer:
                     fanout = self._reader.fanout(call, seconds / len(part.rows), bulk=True)
                     fetched = await fanout.read(slices)
                 batch.note(fetched, flow.grid, self._call, self._site_name)
+                if flow.blender:
+                    await merger.blend(fetched, part, flow.blender)
+                    return None
                 await merger.add(fetched)
             return self._without_sums(part, fetched)
 
@@ -173,8 +224,10 @@ class Reducer:
         return part._replace(inputs=part.inputs[left], rows=part.rows[left])
 
     def _read_of(self, flow: _Flow, part: Portion, *, by_blocks: bool) -> tuple[Read, Ints]:
-        job = wire.job_for(flow.program, part.rows, part.inputs, part.columns)
-        job.by_blocks = by_blocks
+        job = None
+        if not flow.blender:
+            job = wire.job_for(flow.program, part.rows, part.inputs, part.columns)
+            job.by_blocks = by_blocks
         ranges = ranges_between(flow.ranges, *part.columns).tobytes()
         call = msgspec.structs.replace(self._reads[flow.grid].call, ranges=ranges, reduce=job)
         return call, picked(self._plan.slices[flow.grid], distinct(part.rows))
@@ -197,6 +250,29 @@ def _smaller(portion: Portion, a_value: float, most: float, *, by_cells: bool) -
             yield portion._replace(inputs=inputs, rows=rows, columns=columns)
 
 
+def _bands(read: GridRead, start: int, stop: int) -> Iterator[Columns]:
+    """Of a map's places, each of which one call can take."""
+    assert read.places
+    shares = [read.expected.values / (MOST_SEALED_CELLS if read.regions else MOST_BLENDED_CELLS)]
+    if read.regions:
+        shares.append(len(read.regions.segments) / MOST_BOX_SEGMENTS)
+    count = min(stop - start, math.ceil(max(shares) * (stop - start) / len(read.places)))
+    return pairwise(np.linspace(start, stop, count + 1).astype(int).tolist())
+
+
+def _by_layers(portion: Portion, slices: Ints, most: int, sealed: bool) -> Iterator[Portion]:
+    """Of about so many rows each. Sealed rows that share their cubes stay together."""
+    rows = distinct(portion.rows)
+    fields = expand(picked(slices, rows))
+    layer = fields.volume, fields.column, fields.position // (LAYER_ROWS if sealed else 1)
+    _, which, counts = np.unique(layer, axis=1, return_inverse=True, return_counts=True)
+    parts = ((counts.cumsum() - counts) // max(1, most))[which.ravel()]
+    parts = parts[rows.searchsorted(portion.rows)]
+    for number in distinct(parts):
+        own = parts == number
+        yield portion._replace(inputs=portion.inputs[own], rows=portion.rows[own])
+
+
 class _Merger:
     """Takes the nodes' replies for one portion, on one thread at a time."""
 
@@ -213,8 +289,24 @@ class _Merger:
             if self._cascade.unsettled > MOST_UNSETTLED:
                 await self._threads.run(self._cascade.settle)
 
-    def frames(self, portion: Portion) -> list[Buffer]:
+    async def blend(self, fetched: Fetched, part: Portion, blender: Blender) -> None:
+        async with self._merging:
+            await self._threads.run(self._blend, fetched, part, blender)
+
+    def _blend(self, fetched: Fetched, part: Portion, blender: Blender) -> None:
+        for body, spans in (own for reply in fetched.replies for own in tiles_of(reply)):
+            rows, values = rows_of(spans), blender(kernel.values_of(body))
+            uses, order = np.isin(part.rows, rows), rows.argsort()
+            values = values[order[rows[order].searchsorted(part.rows[uses])]]
+            states = {VALUES: values[None, :, None]}
+            self._cascade.feed(part.inputs[uses], (0, values.shape[1]), states)
+        if self._cascade.unsettled > MOST_UNSETTLED:
+            self._cascade.settle()
+
+    def frames(self, portion: Portion, first_column: int = 0) -> list[Buffer]:
         heads, body = wire.encode(self._cascade.drain())
+        for head in heads:
+            head.columns = head.columns[0] + first_column, head.columns[1] + first_column
         frame = Partials(portion.flow, heads, len(portion.rows) * (portion.columns[0] == 0))
         steps, ground = self._program.steps, self._program.ground
         done = steps[: min((head.level for head in heads), default=len(steps))]

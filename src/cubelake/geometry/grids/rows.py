@@ -2,7 +2,7 @@
 
 import bisect
 import math
-from typing import Protocol, cast
+from typing import NamedTuple, Protocol, cast
 
 import numpy as np
 
@@ -32,6 +32,20 @@ class Storage(Protocol):
 
     def ranges(self, region: Ints, row: Ints, first: Ints, stop: Ints) -> tuple[Ints, Ints, Ints]:
         """Spans of columns as [start, stop) of indices, each with its region."""
+
+
+class Row(NamedTuple):
+    """One lap of a row, without any cells that repeat its first ones."""
+
+    latitude: float
+    west: float
+    step: float
+    count: int  # type: ignore[assignment]  # hides tuple.count
+    area: float  # m², of each cell
+
+    @property
+    def longitudes(self) -> Floats:
+        return self.west + np.arange(float(self.count)) * self.step
 
 
 class RowGrid(Grid):
@@ -68,6 +82,17 @@ class RowGrid(Grid):
     def cells(self, row: Ints, column: Ints) -> FoundCells:
         longitude = fold(self._west[row] + column * self._step[row])
         return FoundCells(self._storage(self._filled[row], column), self._latitude[row], longitude)
+
+    @property
+    def latitudes(self) -> Floats:
+        return self._latitude
+
+    def row(self, number: int) -> Row:
+        facts = self._latitude[number], self._west[number], self._step[number], self._lap[number]
+        return Row(*facts, self._weight[number] * EARTH_RADIUS**2)
+
+    def index_in_row(self, number: int, columns: Ints) -> Ints:
+        return self._storage(np.full(len(columns), self._filled[number]), columns)
 
     def locate(self, index: Ints) -> tuple[Ints, Ints]:
         row, column = self._storage.locate(index)
@@ -152,8 +177,8 @@ class RowGrid(Grid):
         first, stop = self._ordinals(area.spans(self._latitude), 0, self._count)
         return int((stop - first).sum())
 
-    def segments_inside(self, area: Area, part_regions: Ints) -> Segments:
-        """As `inside` with `weights`, for the region of each of the area's parts, in no order."""
+    def spans_inside(self, area: Area, part_regions: Ints) -> tuple[Ints, Ints, Ints, Ints]:
+        """Each span's region, its row, its first column and its stop."""
         spans, parts = area.spans_of_parts(self._latitude)
         rows = len(self._count)  # A gap after each row keeps its spans from the next one's.
         before = part_regions[parts] * (self.size + rows) + spans.row
@@ -161,7 +186,12 @@ class RowGrid(Grid):
         region, place = np.divmod(first, self.size + rows)
         row = (self._start + np.arange(rows)).searchsorted(place, "right") - 1
         column = place - self._start[row] - row
-        columns, weights = (column, column + stop - first), self._weight * EARTH_RADIUS**2
+        return region, row, column, column + stop - first
+
+    def segments_inside(self, area: Area, part_regions: Ints) -> Segments:
+        """As `inside` with `weights`, for the region of each of the area's parts, in no order."""
+        region, row, *columns = self.spans_inside(area, part_regions)
+        weights = self._weight * EARTH_RADIUS**2
         if (weights == weights[0]).all():
             region, first, stop = self._storage.ranges(region, self._filled[row], *columns)
             return segments_of(region, first, stop, rounded_areas(weights[:1]))

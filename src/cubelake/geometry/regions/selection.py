@@ -59,12 +59,16 @@ def select_regions(
         raise nothing_inside(grid, spec.name, feature)
     order = (segments["region"] * grid.size + segments["start"]).argsort(kind="stable")
     segments = _joined(segments.take(order))
-    bounds = segments["region"].searchsorted(np.arange(region_count(feature) + 1)).tolist()
-    # A weight has 24 bits, so these products are exact.
-    terms = ((segments["stop"] - segments["start"]) * segments["weight"]).tolist()
-    areas = np.array([math.fsum(terms[start:stop]) for start, stop in pairwise(bounds)])
+    areas = areas_of(segments, region_count(feature))
     shares = shares_on_grid(grid, feature, fractions=stage.fractions)
     return Regions(segments, areas, shares * (areas > 0))
+
+
+def areas_of(segments: Segments, regions: int) -> Floats:
+    bounds = segments["region"].searchsorted(np.arange(regions + 1)).tolist()
+    # A weight has 24 bits, so these products are exact.
+    terms = ((segments["stop"] - segments["start"]) * segments["weight"]).data
+    return np.array([math.fsum(terms[start:stop]) for start, stop in pairwise(bounds)])
 
 
 def list_regions(

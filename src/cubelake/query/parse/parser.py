@@ -26,7 +26,7 @@ from cubelake.query.parse.lists import (
 )
 from cubelake.query.parse.native import plain_times, plain_value
 from cubelake.query.parse.only import only_without, read_only
-from cubelake.query.parse.reduce import read_stages, reduction_of, regions_by
+from cubelake.query.parse.reduce import read_stages, reduction_of, regions_by, with_boxes
 from cubelake.query.parse.spelling import (
     A_POINT,
     bad_value,
@@ -68,14 +68,12 @@ def parse_request(raw: Mapping[str, Any] | str, *, today: date | None = None) ->
         sites=_take_names(given, "site"),
         streams=_take_names(given, "source"),
     )
-    _take_interpolation(given, request)
+    _take_interpolation(given, request, zonal=any(stage.zonal for stage in stages or ()))
     _take_options(given, request)
     _take_variable_keys(given, request)
     in_some_calendar(lambda calendar: _read_time_keys(given, request, today, calendar))
     _check_size(request)
-    if stages:
-        if request.interpolation and any(stage.over in ("area", "model") for stage in stages):
-            raise BadRequest("reduce: a statistic over an area or models takes no interpolation")
+    if stages := with_boxes(stages or (), request):
         request.reduce = reduction_of(stages, request)
     return request
 
@@ -221,9 +219,13 @@ def _take_feature(given: dict[str, Any], by: str | None) -> Feature | None:
     return feature
 
 
-def _take_interpolation(given: dict[str, Any], request: Request) -> None:
-    """A grid without a feature is the whole of it."""
+def _take_interpolation(given: dict[str, Any], request: Request, *, zonal: bool) -> None:
+    """A grid or a zonal statistic without a feature takes the whole globe."""
     grid, method = given.pop("grid", None), given.pop("interpolation", None)
+    if zonal or grid is not None:
+        request.feature = request.feature or parse_feature(_bounding_box(["global"]))[0]
+    if zonal and grid is not None and method is None:
+        method = "conservative"
     if grid is None and method is None:
         return
     request.interpolation = Interpolation(
@@ -234,7 +236,6 @@ def _take_interpolation(given: dict[str, Any], request: Request) -> None:
         raise BadRequest("`interpolation` needs points, or a `grid` such as 0.25/0.25")
     if isinstance(request.feature, Trajectory):
         raise BadRequest("a trajectory takes no `grid`")
-    request.feature = request.feature or parse_feature(_bounding_box(["global"]))[0]
 
 
 def _bounding_box(edges: list[str]) -> dict[str, Any]:

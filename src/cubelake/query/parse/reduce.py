@@ -41,7 +41,11 @@ _SYNONYMS |= {"seasonal": "season", "annual": "year", "overall": "all", "whole":
 _SYNONYMS |= {"month_of_year": "calendar_month", "center": "centre", "ensemble": "number"}
 _BASIC = ("mean", "sum", "min", "max")
 _OVER_MEMBERS = (*_BASIC, "std", "p90", "count", "fraction")
-_STATISTICS = {"area": _BASIC, "time": (*_OVER_MEMBERS, "total", "spell", "trend", "anomaly")}
+_STATISTICS = {
+    "area": _BASIC,
+    "zonal": _BASIC,
+    "time": (*_OVER_MEMBERS, "total", "spell", "trend", "anomaly"),
+}
 _STATISTICS |= dict.fromkeys(MEMBER_KEYS, _OVER_MEMBERS)
 _PERIODS = ("day", "month", "season", "year", "all", "calendar_month", "calendar_season")
 _PERCENTILE = re.compile(r"p(100|[0-9]{1,2}(\.[0-9]{1,6})?)")
@@ -75,6 +79,23 @@ def read_stages(raw: Any) -> tuple[Stage, ...] | None:
 def regions_by(stages: tuple[Stage, ...] | None) -> str | None:
     """The property that names the feature's polygons, if each is to have its own result."""
     return next((stage.by for stage in stages or () if stage.by), None)
+
+
+def with_boxes(stages: tuple[Stage, ...], request: Request) -> tuple[Stage, ...]:
+    """Box means are a stage over an area. A zonal stage takes the rows of the request's `grid`."""
+    how = request.interpolation
+    if any(stage.zonal for stage in stages) and how:
+        if how.method != "conservative":
+            raise BadRequest("reduce: the bands of a zonal statistic are always conservative")
+        request.interpolation = None
+        return tuple(msgspec.structs.replace(s, onto=how.grid) if s.zonal else s for s in stages)
+    if how and any(stage.over in ("area", "model") for stage in stages):
+        raise BadRequest("reduce: a statistic over an area or models takes no interpolation")
+    if not (how and how.method == "conservative"):
+        return stages
+    if not how.grid or (request.feature and is_points(request.feature)):
+        raise BadRequest("interpolation=conservative needs a `grid` and an area, and no points")
+    return Stage("area", ("mean",), onto=how.grid), *stages
 
 
 def reduction_of(stages: tuple[Stage, ...], request: Request) -> Reduction:
@@ -131,10 +152,10 @@ def _from_words(raw: Any) -> list[dict[str, Any]]:
     for word in split_items("reduce", raw):
         over, _, statistic = _spelled(word).rpartition("_")
         over = _SYNONYMS.get(over, over)
-        if over not in ("wind", "area", *MEMBER_KEYS, *_PERIODS):
+        if over not in ("wind", "area", "zonal", *MEMBER_KEYS, *_PERIODS):
             raise BadRequest(
-                f"reduce={shorten(word)}: write area-, daily-, monthly-, seasonal-, yearly-,"
-                " overall- or ensemble- before a statistic, as in area-mean/monthly-sum"
+                f"reduce={shorten(word)}: write area-, zonal-, daily-, monthly-, seasonal-,"
+                " yearly-, overall- or ensemble- before a statistic, as in area-mean/monthly-sum"
             )
         if not stages or stages[-1][0] != over:
             stages.append((over, []))
@@ -157,6 +178,8 @@ def _from_mapping(raw: dict[str, Any]) -> Iterator[Stage]:
         raise BadRequest("reduce needs a statistic over `area`, `time`, `number` or `model`")
     for over, options in _OPTIONS.items():
         for name in given.keys() & options if over not in given else ():
+            if name == "mask" and "zonal" in given:
+                continue
             raise BadRequest(f"reduce: `{name}` goes with a statistic over `{over}`")
     if "derive" in given:
         _choose(given["derive"], ("wind_speed",), "thing to derive")
@@ -166,7 +189,9 @@ def _from_mapping(raw: dict[str, Any]) -> Iterator[Stage]:
         stage = Stage(over, _statistics(over, given[over]))
         if COUNTS.intersection(stage.statistics):
             stage, counting = msgspec.structs.replace(stage, thresholds=thresholds), counting + 1
-        yield {"area": _area, "time": _time}.get(over, lambda stage, _: stage)(stage, given)
+        yield {"area": _area, "zonal": _zonal, "time": _time}.get(over, lambda stage, _: stage)(
+            stage, given
+        )
     if counting != bool(thresholds):
         raise BadRequest(
             "reduce: a threshold (above, below, at_least, at_most or equals) and one count,"
@@ -183,6 +208,10 @@ def _area(stage: Stage, given: dict[str, Any]) -> Stage:
     fractions = _choose(weights, ("centre", "fraction"), "kind of weights") == "fraction"
     mask = _mask(given["mask"]) if "mask" in given else None
     return msgspec.structs.replace(stage, by=by, fractions=fractions, mask=mask)
+
+
+def _zonal(stage: Stage, given: dict[str, Any]) -> Stage:
+    return msgspec.structs.replace(_area(stage, given), over="area", zonal=True)
 
 
 def _mask(raw: Any) -> Mask:
@@ -287,7 +316,9 @@ def _statistics(over: str, raw: Any) -> tuple[str, ...]:
         name = _SYNONYMS.get(_spelled(word), _spelled(word))
         name = "sum" if name == "total" and over != "time" else name
         percentile = (
-            over != "area" and _PERCENTILE.fullmatch(name) and quantile_of(name) is not None
+            over not in ("area", "zonal")
+            and _PERCENTILE.fullmatch(name)
+            and quantile_of(name) is not None
         )
         if not percentile and name not in _STATISTICS[over]:
             raise BadRequest(

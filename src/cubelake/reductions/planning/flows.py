@@ -12,7 +12,7 @@ import numpy as np
 
 from cubelake.errors import BadRequest
 from cubelake.model.arrays import Floats, Ints, aranges
-from cubelake.model.meaning import Meaning
+from cubelake.model.meaning import Meaning, turns_at_poles
 from cubelake.model.measures import measure_of
 from cubelake.model.moments import DAY
 from cubelake.model.reduction import (
@@ -80,6 +80,7 @@ class ReductionPlan:
     local: list[Flow]  # what needs all their results in one place, in the order to be run
     results: list[InputSeries]
     needs_format_5: bool  # A process of format 4 would make another plan from the same basis.
+    is_mapped: bool  # as Reduction's
 
 
 class _Level(NamedTuple):
@@ -103,7 +104,7 @@ def _phase_starts(reduction: Reduction, *, several_grids: bool) -> list[int]:
         for at, stage in enumerate(reduction.stages)
         if stage.baseline
         or (stage.over == "model" and several_grids)
-        or (reduction.blended and at == 0)
+        or (reduction.blended and not reduction.at_sites and at == 0)
     ]
 
 
@@ -119,11 +120,21 @@ def make_plan(basis: Basis) -> ReductionPlan:
         across_grids = bool(phases) and stages[0].over == "model"
         if across_grids and not (basis.points or any(stage.over == "area" for stage in earlier)):
             raise BadRequest("reduce: the models have different grids, so take an area first")
+        if across_grids and any(stage.zonal and not stage.onto for stage in earlier):
+            raise BadRequest("reduce: the models have different rows, so give a `grid` for bands")
         lanes = planner.lanes(tracks, across_grids)
         phases.append([planner.flow(own, earlier, stages) for own in lanes])
         tracks = [track for flow in phases[-1] for track in flow.outputs]
     local = [flow for phase in phases[1:] for flow in phase]
-    return ReductionPlan(phases[0], local, tracks, planner.needs_format_5)
+    return ReductionPlan(phases[0], local, tracks, planner.needs_format_5, reduction.is_mapped)
+
+
+def has_running_values(basis: Basis) -> bool:
+    """Whether any step is first subtracted from the next."""
+    if not basis.reduction.first_period:
+        return False
+    planner = _Planner(basis, tracks := stored_tracks(basis, over_time=True))
+    return any((planner.succession(track).sizes > 1).any() for track in tracks)
 
 
 class _Planner:
@@ -131,7 +142,7 @@ class _Planner:
 
     def __init__(self, basis: Basis, stored: list[InputSeries]) -> None:
         self._reduction, self._basis = basis.reduction, basis
-        self.needs_format_5 = False
+        self.needs_format_5 = basis.reduction.needs_format_5
         asked = _range_asked(basis, stored)
         self._by_period = cache(lambda times, at: periods.by_period(times, self._stage(at), asked))
         self._baselines = cache(
@@ -151,15 +162,17 @@ class _Planner:
         self._rising = {
             track.variable.key["param"]: track.variable.short_name
             for track in (stored if self._reduction.first_period else ())
-            if track.meaning.never_negative and (self._succession(track).sizes > 1).any()
+            if track.meaning.never_negative and (self.succession(track).sizes > 1).any()
         }
 
     def lanes(self, tracks: list[InputSeries], across_grids: bool) -> Iterator[list[InputSeries]]:
         """Series whose rows have the same columns, and are computed in the same way."""
 
-        def lane(track: InputSeries) -> tuple[str, bool, str]:
+        def lane(track: InputSeries) -> tuple[str, bool, str, tuple[bool, ...]]:
             grid, rising = "" if across_grids else track.grid, self._rising_name(track)
-            return grid, track.meaning.quantity == "direction", rising
+            quantity, blended = track.meaning.quantity, self._reduction.at_sites
+            weights = (turns_at_poles(track.variable), quantity == "category") if blended else ()
+            return grid, quantity == "direction", rising, weights
 
         return (list(own) for _, own in groupby(sorted(tracks, key=lane), lane))
 
@@ -179,7 +192,8 @@ class _Planner:
             made = _each(tracks, lambda track: _made(track, self._in_key_order(track.times)))
             advance(_level(DIFFERENCE, made), made)
         # Only its own cells show that a total was emptied: in a mean, others may gain more.
-        differences_at = 0 if rising else self._differences_at
+        # A map's boxes are its cells.
+        differences_at = 0 if rising and not self._reduction.is_mapped else self._differences_at
         for at, stage in enumerate([*stages, None], len(earlier)):
             if to_order and at == differences_at:
                 made = _each(tracks, self._in_succession)
@@ -224,7 +238,7 @@ class _Planner:
             return self._join(tracks, members.ensembles(tracks, stage, known), lone_rows=True)
         return self._join(tracks, members.winds(tracks), lone_rows=False)
 
-    def _succession(self, track: InputSeries) -> Grouping:
+    def succession(self, track: InputSeries) -> Grouping:
         stage, alike = self._reduction.first_period, (track.times, track.meaning.statistic)
         assert stage
         if alike not in self._successive:
@@ -235,7 +249,7 @@ class _Planner:
         return self._successive[alike]
 
     def _in_succession(self, track: InputSeries) -> Made:
-        grouping = self._succession(track)
+        grouping = self.succession(track)
         if self._rising_name(track):
             ends = grouping.times.end.repeat(grouping.sizes).astype(np.float64)
             grouping = grouping._replace(factors=grouping.factors | {ENDS: ends})

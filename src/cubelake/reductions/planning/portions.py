@@ -16,6 +16,8 @@ BATCH_SECONDS = 4.0  # of nodes' work
 LARGEST_GROUP = 8  # batches of work. A result that takes more is sent in parts
 MOST_HELD = 1 << 23  # values that wait for the rest of their groups
 BAND = 1 << 17  # cells that are reduced over time together
+# A map's batches are larger, since each reads the cubes along its edges in space and time again.
+MAP_BATCH_BYTES, MAP_BAND = 16 << 20, 1 << 14
 
 
 class Portion(NamedTuple):
@@ -43,13 +45,16 @@ def work_of(plan: ReductionPlan, site_result: SiteResult) -> Work:
         inputs, rows, between, numbers, unfinished = flow.holdings[site_result.site]
         if not len(inputs):
             continue
-        reach, over_area = site_result.reach[flow.grid], flow.over_area
+        reach, over_area = site_result.reach[flow.grid], flow.over_area and not plan.is_mapped
         band = _band(flow, reach.columns)
+        band, most = (
+            (min(band, MAP_BAND), MAP_BATCH_BYTES) if plan.is_mapped else (band, BATCH_BYTES)
+        )
         edges = [*range(0, reach.columns, reach.columns if over_area else band), reach.columns]
         sent = 8.0 * reach.columns * numbers[0] + 8.0 * reach.regions * numbers[1]
         answer_bytes += int(sent.sum())
         unfinished_bytes += 8 * int(reach.columns * unfinished[0] + reach.regions * unfinished[1])
-        load = np.maximum(sent / BATCH_BYTES, reach.seconds / BATCH_SECONDS) * edges[1] / edges[-1]
+        load = np.maximum(sent / most, reach.seconds / BATCH_SECONDS) * edges[1] / edges[-1]
         for start, stop in pairwise(_cuts(load, between)):
             for columns in pairwise(edges):
                 if room < (size := load[start:stop].sum()):
@@ -75,7 +80,7 @@ def _band(flow: Flow, columns: int) -> int:
     """Narrow enough that the inputs of a percentile fit in memory."""
     band = BAND
     for step in flow.program.steps:
-        if step.stage.over == "area":
+        if step.stage.over == "area" and not step.stage.makes_boxes:
             return columns if step is flow.program.steps[0] else band
         if Aggregator((step.stage,), False).keeps_inputs:
             band = min(band, max(1, MOST_HELD // int(np.diff(step.starts).max())))

@@ -30,7 +30,7 @@ def uncovered_regions(
     reach = {grid: own for result in basis.site_results for grid, own in result.reach.items()}
     for grid in dict.fromkeys(flow.grid for flow in plan.distributed):
         shares = np.frombuffer(reach[grid].shares)
-        for region in np.flatnonzero(shares < 1).tolist():
+        for region in np.flatnonzero(shares < 1).tolist()[: None if names else 1]:
             key = {"gridspec": grid} | ({"region": names[region]} if names else {})
             yield Missing(key | {SHARE_COVERED: f"{shares[region]:g}"}, UNCOVERED)
 

@@ -65,7 +65,7 @@ def _shards(volume: Volume | None, edges: Sequence[int], call: Read) -> list[int
 
 def _joined(parts: list[Fetched], slices: Ints) -> Fetched | None:
     """None if any is short. The first has, whole, the fields that only ecCodes decodes."""
-    tiles = [[tile for reply in part.replies for tile in _tiles(reply)] for part in parts]
+    tiles = [[tile for reply in part.replies for tile in tiles_of(reply)] for part in parts]
     strips = [tile for own in tiles for tile in own if kernel.has_strips(tile[0])]
     whole = [tile for tile in tiles[0] if not kernel.has_strips(tile[0])]
     if joined := kernel.join_tiles(strips):
@@ -78,7 +78,7 @@ def _joined(parts: list[Fetched], slices: Ints) -> Fetched | None:
     return Fetched(replies)
 
 
-def _tiles(reply: Reply[Tiles]) -> Iterator[tuple[Buffer, bytes]]:
+def tiles_of(reply: Reply[Tiles]) -> Iterator[tuple[Buffer, bytes]]:
     at = 0
     for tile in reply.value.tiles:
         yield reply.body[at : at + tile.length], tile.spans
