@@ -7,7 +7,6 @@ from datetime import datetime, timedelta
 
 import numpy as np
 import pytest
-import requests
 import xarray as xr
 
 from cubelake import BadRequest, Incomplete, grib
@@ -15,6 +14,7 @@ from cubelake.geometry.selection import grids
 from cubelake.geometry.targets import target_grid
 from cubelake.grib.synthetic import climate_field
 from tests import gribs
+from tests.frontends.conftest import SHAPE, Http
 from tests.geometry.grids import first, last
 from tests.gridded.holdings import BOX, REGULAR, request
 
@@ -154,12 +154,13 @@ def test_what_has_no_box_means_is_refused(lake, asked, cause):
         lake.extract(asked)
 
 
-def test_every_interface_gives_them(lake, address):
+def test_every_interface_gives_them(lake, cluster):
     for asked in ({"grid": "10/10"} | BOXES, {"reduce": "zonal-mean"}):
         body = {"request": request("healpix") | asked}
         wanted = lake.extract(body["request"]).to_xarray()["2t"]
         for form in ("json", "csv", "parquet", "covjson", "netcdf"):
-            answer = requests.post(f"{address}/v1/extract?format={form}", json=body)
+            with Http(cluster) as http:
+                answer = http.post(f"/v1/extract?format={form}", json=body)
             assert answer.ok, answer.text
         np.testing.assert_array_equal(xr.open_dataset(io.BytesIO(answer.content))["2t"], wanted)
     keys = request("healpix", grid="10/10") | BOXES
@@ -194,8 +195,8 @@ def test_a_coarse_map_reads_its_fields_once_and_sends_only_itself(lake, month, h
 
 @pytest.mark.parametrize("method", ["linear", "conservative"])
 def test_a_period_of_a_map_may_span_sites(make_cluster, method):
-    lake = make_cluster(sites=2).connect()
-    for day, site in enumerate([own.name for own in lake.status().sites] * 3):
+    lake = make_cluster(**SHAPE).connect()
+    for day, site in enumerate(SHAPE["sites"] * 3):
         lake.ingest([climate_field("icon", "2t", datetime(2020, 1, 1 + day), nside=8)], site=site)
     asked = {"param": "2t", "date": "all", "grid": "30/30", "interpolation": method}
     [daily] = lake.extract(asked).series()

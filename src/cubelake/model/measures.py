@@ -22,6 +22,7 @@ from cubelake.model.meaning import (
 )
 from cubelake.model.moments import DAY
 from cubelake.model.reduction import COUNTS, Branch, Period, Stage, joins_steps
+from cubelake.model.standard_names import standard_name_of
 
 ADJECTIVES: dict[Period, str] = {
     "day": "daily",
@@ -52,7 +53,7 @@ class Measure:
 
 def measure_of(variable: Variable, meaning: Meaning, stages: Branch = (), per: str = "") -> Measure:
     """`per` is the length of each stored total. Raises BadRequest for what would mean nothing."""
-    units, standard_name = variable.units, variable.standard_name
+    units, standard_name = variable.units, standard_name_of(variable)
     if meaning.accrual == "per_day":
         units, standard_name = units + _A_DAY, ""
     elif "threshold" in variable.key:  # a probability, which has its parameter's names

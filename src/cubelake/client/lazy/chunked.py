@@ -94,6 +94,13 @@ class Selectable(xr.Variable):
     def values(self, values: Any) -> None:
         self.data = values
 
+    def in_one_piece(self) -> xr.Variable:
+        """A plain variable, whose parts make no requests of their own. Chunks stay unread."""
+        data, lazy = self.data, self._origin()
+        if lazy is not None and self.ndim:
+            data = _read_once(xr.Variable(self.dims, lazy), self.chunks, f"whole-{data.name}")
+        return xr.Variable(self.dims, data, self.attrs, self.encoding)
+
     def _unchunked(self, key: Any) -> Self:
         """xarray fails to take one value out of a lazy array that was transposed."""
         picked: Any = shortcuts.stations(self.dims, self._data, key)

@@ -202,6 +202,7 @@ class FeatureAxes(HorizontalAxes):
         columns = np.full(places.size, -1)
         columns[spots] = np.arange(len(spots))
         is_read_whole = result.takes_valid_cells or any("point" in e.key for e in result.missing)
+        is_read_whole |= first.interpolation == "conservative"  # Points have no boxes.
         shape = tuple(places.sizes.values())
         return cls(keys, shape, columns, cells, as_points, spots, patch, is_read_whole)
 

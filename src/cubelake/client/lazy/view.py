@@ -15,6 +15,7 @@ from cubelake.client.export.cube import Cube, KeyAxis
 from cubelake.client.export.dataset import cube_of, labelled, slot
 from cubelake.client.export.places import Places, places_of
 from cubelake.client.inputs.requests import encode_query
+from cubelake.client.lazy import grouping  # noqa: F401
 from cubelake.client.lazy.axes import AxisIndex
 from cubelake.client.lazy.chunked import Selectable
 from cubelake.client.lazy.fields import Fields, LazySeries, LazySource, Reader, Timeline

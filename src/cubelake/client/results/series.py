@@ -34,6 +34,7 @@ from cubelake.model.field import TIME_OFFSET_KEY, Variable, key_text
 from cubelake.model.meaning import Meaning, meaning_of
 from cubelake.model.measures import Measure, duration_words, may_change_units, measure_of
 from cubelake.model.moments import Moments
+from cubelake.model.standard_names import standard_name_of
 from cubelake.protocol.answer import Cells
 
 if TYPE_CHECKING:
@@ -79,7 +80,10 @@ class Series:
             self.reduced, self.region, self.share = reduced, reduced.region, reduced.share
             self.steps, self.whole = reduced.steps, reduced.whole
             self.variable = reduced.describe(self.variable)
-        elif may_change_units(self.variable):
+        elif (
+            may_change_units(stored := self.variable)
+            or standard_name_of(stored) != stored.standard_name
+        ):
             self.variable = relabelled(self.variable, self.measure, self.variable.long_name)
         if cells and cells.blend:
             blender = Blender.of(cells.blend, fragments[0].variable, self.meaning.quantity)

@@ -211,7 +211,7 @@ class Reducer:
 
         best = read.by_blocks or read
         await all_of([reduce_all(own, best) for own in cut(portion, best)])
-        batch.frames += await self._threads.run(merger.frames, portion)
+        return merger
 
     def _without_sums(self, part: Portion, fetched: Fetched) -> Portion | None:
         """The fields that nodes handed back, to be read cell by cell."""
