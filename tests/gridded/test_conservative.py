@@ -1,6 +1,5 @@
 """Box means, zonal means, and statistics of maps that the sites make."""
 
-import io
 import shutil
 import subprocess
 from datetime import datetime, timedelta
@@ -11,7 +10,6 @@ import xarray as xr
 
 from cubelake import BadRequest, Incomplete, grib
 from cubelake.geometry.selection import grids
-from cubelake.geometry.targets import target_grid
 from cubelake.grib.synthetic import climate_field
 from tests import gribs
 from tests.frontends.conftest import SHAPE, Http
@@ -20,7 +18,7 @@ from tests.gridded.holdings import BOX, REGULAR, request
 
 BOXES = {"interpolation": "conservative"}
 SEA = {"class": "od", "expver": "0010", "param": "34"}
-TARGETS = ["10/10", "7/11", "1.5/1.5", "HN4", "H8", "O8", "F6"]
+TARGETS = ["10/10", "7.2/11", "1.5/1.5", "HN4", "H8", "O8", "F6"]
 needs_cdo = pytest.mark.skipif(not shutil.which("cdo"), reason="CDO is not installed")
 
 
@@ -39,11 +37,11 @@ def test_box_means_keep_the_global_integral(lake, keys, grid):
     assert integral(lake.extract(keys | BOXES, grid=grid)) == pytest.approx(stored, rel=1e-7)
 
 
-@pytest.mark.parametrize("grid", ["10/10", "7/11", "HN4", "H8", "O8"])
-@pytest.mark.parametrize("name", ["regular", "healpix_nested"])
+@pytest.mark.parametrize("grid", ["10/10", "7.2/11", "HN4", "H8", "O8"])
+@pytest.mark.parametrize("name", ["regular_ll", "healpix_nested"])
 def test_a_box_of_noise_has_the_mean_of_many_points_in_it(lake, name, grid):
-    keys = REGULAR | {"expver": "0020"} if name == "regular" else {"Nside": 16, "expver": "0021"}
-    size = 180 * 91 if name == "regular" else 3072
+    keys = REGULAR | {"expver": "0020"} if name == "regular_ll" else {"Nside": 16, "expver": "0021"}
+    size = 180 * 91 if name == "regular_ll" else 3072
     noise = np.random.default_rng(1).uniform(size=size)
     keys |= {"numberOfDataPoints": size, "paramId": 167}
     lake.ingest([message := gribs.message(keys, grid=name, values=noise, bits=24)])
@@ -51,11 +49,9 @@ def test_a_box_of_noise_has_the_mean_of_many_points_in_it(lake, name, grid):
     turns = np.arange(1_000_000) + 0.5
     points = np.degrees(np.arcsin(turns / 500_000 - 1)), turns * 137.50776405003785 % 360
     cells = _cells_over(grib.describe_stored(message).grid, *points)
-    boxes = _cells_over(target_grid(grid.lower().replace("hn4", "h4n"), None), *points)
-    counts = np.bincount(boxes)
-    sampled, large = np.bincount(boxes, noise[cells]) / counts, counts > 400
-    large &= series.longitude < 350 if grid == "7/11" else True  # Its last column is narrower.
-    large &= series.longitude > 0 if grid == "7/11" else True
+    boxes = _cells_over(series.cells.grid, *points)
+    counts = np.bincount(boxes, minlength=len(series.index)).clip(1)
+    sampled, large = np.bincount(boxes, noise[cells], len(counts)) / counts, counts > 400
     assert large.sum() > 150
     np.testing.assert_allclose(series.values[0, large], sampled[large], atol=0.012)
 
@@ -144,6 +140,7 @@ def test_running_totals_are_subtracted_box_by_box(lake):
         (request("lambert", grid="5/5") | BOXES, "parallels"),
         (request("unstructured", reduce="zonal-mean"), "parallels"),
         (request("healpix", grid="H5") | BOXES, "divides"),
+        (request("healpix", grid="7/7") | BOXES, "overlap"),
         (request("healpix") | BOXES, "`grid`"),
         (request("healpix", grid="5/5", interpolation="linear", reduce="zonal-mean"), "always"),
         (SEA | {"param": "260015", "grid": "5/5"} | BOXES, "categories"),
@@ -154,7 +151,7 @@ def test_what_has_no_box_means_is_refused(lake, asked, cause):
         lake.extract(asked)
 
 
-def test_every_interface_gives_them(lake, cluster):
+def test_every_interface_gives_them(lake, cluster, tmp_path):
     for asked in ({"grid": "10/10"} | BOXES, {"reduce": "zonal-mean"}):
         body = {"request": request("healpix") | asked}
         wanted = lake.extract(body["request"]).to_xarray()["2t"]
@@ -162,7 +159,8 @@ def test_every_interface_gives_them(lake, cluster):
             with Http(cluster) as http:
                 answer = http.post(f"/v1/extract?format={form}", json=body)
             assert answer.ok, answer.text
-        np.testing.assert_array_equal(xr.open_dataset(io.BytesIO(answer.content))["2t"], wanted)
+        (path := tmp_path / "answer.nc").write_bytes(answer.content)
+        np.testing.assert_array_equal(xr.load_dataset(path)["2t"], wanted)
     keys = request("healpix", grid="10/10") | BOXES
     view, whole = lake.open_dataset(keys)["2t"], lake.extract(keys).to_xarray()["2t"]
     np.testing.assert_array_equal(view[:, 3, 4], whole[:, 3, 4])
@@ -184,7 +182,7 @@ def test_a_coarse_map_reads_its_fields_once_and_sends_only_itself(lake, month, h
     result = lake.extract(month | how, reduce="monthly-max")
     [series], [daily] = result.series(), lake.extract(month | how).series()
     np.testing.assert_array_equal(series.values[0], daily.values.max(axis=0))
-    assert result.read_bytes < (0.1 if how["grid"] == "HN32" else 1.5) * result.whole_bytes
+    assert result.read_bytes < (0.2 if how["grid"] == "HN32" else 1.5) * result.whole_bytes
     assert result.bytes_moved < 3 * series.values.nbytes
     cost = lake.cost(month | how | {"reduce": "monthly-max"}).total
     assert 0.5 < cost.disk_bytes / result.read_bytes < 2

@@ -130,7 +130,11 @@ def _facts(
     shares = [each.share for each in variable]
     if "region" in across or any(own is not None and (own < 1).any() for own in shares):
         about = {"long_name": f"share of the area that had values of {name}", "units": "1"}
-        yield "share", (across, _by_value(cube, axes, variable, shares), about)
+        found = _by_value(cube, axes, variable, shares)
+        if places.spots is not None:
+            found, listed = np.zeros((*found.shape[:-1], places.size)), found
+            found[..., places.spots] = listed
+        yield "share", (across, found.reshape(*found.shape[:-1], *places.sizes.values()), about)
     if variable[0].on_path is not None:
         about = {"long_name": "whether the path sweeps the cell at this level and step"}
         swept = _by_value(cube, axes, variable, [each.on_path for each in variable])

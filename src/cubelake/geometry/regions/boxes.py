@@ -107,6 +107,8 @@ def _overlaps(spec: GridSpec, target: GridSpec, places: FoundCells) -> Iterator[
     """Of the stored cells with the target's, in the latitudes of the places."""
     grid, coarse = _with_rows(spec), _with_rows(target)
     nside, coarse_nside = (own.parameters.get("nside", 0) for own in (spec, target))
+    if (row := coarse.row(0)).count * row.step > 360 + 1e-6:
+        raise BadRequest(f"boxes of {row.step:g}° would overlap: take a step that divides 360")
     ends = places.take(np.array([places.latitude.argmin(), places.latitude.argmax()]))
     reach = coarse.corners(ends)[0]
 
