@@ -32,8 +32,8 @@ def main() -> None:
     parser.add_argument("--days", type=int, default=366, help="whole months from January 2020")
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as folder, LocalCluster.start(folder) as cluster:
-        lake = cluster.connect()
+    with tempfile.TemporaryDirectory() as folder, LocalCluster(folder) as cluster:
+        lake = cluster.up(sites=["orca"]).connect()
         days = (datetime(2020, 1, 1) + timedelta(day) for day in range(options.days))
         lake.ingest(climate_field("icon", "2t", day, nside=options.nside) for day in days)
         lake.seal()

@@ -92,7 +92,7 @@ def test_statistics_through_time_come_before_interpolation(lake):
         ({"grid": "fine"}, BadRequest, "0.25/0.25"),
         ({"grid": "0/1"}, BadRequest, "west-east"),
         ({"grid": "N33"}, BadRequest, "O33"),
-        ({"grid": "1/1", "interpolation": "cubic"}, BadRequest, "nearest or linear"),
+        ({"grid": "1/1", "interpolation": "cubic"}, BadRequest, "nearest, linear or conservative"),
         ({"interpolation": "linear"} | BOX, BadRequest, "needs points"),
         ({"grid": "1/1", "reduce": "area-mean"}, BadRequest, "no interpolation"),
         ({"grid": "0.01/0.01"}, TooLarge, "4,000,000"),

@@ -58,11 +58,8 @@ class ReducedAnswer(Answer):
     _settled = False  # on what the request's dates mean
 
     async def open(self) -> None:
-        request, is_upgraded = self._order.request, self._shared.site_format() >= 5
-        assert request.reduce
-        if request.reduce.needs_format_5 and not is_upgraded:
-            raise Unavailable("box and zonal means need format 5: finish the lake's upgrade")
-        if request.reduce.blended and is_upgraded:
+        request = self._order.request
+        if request.reduce and request.reduce.blended:
             self._order = replace(self._order, request=_blending(request, at_sites=True))
         try:
             await self._open_with_guess()

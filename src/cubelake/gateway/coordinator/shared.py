@@ -1,6 +1,5 @@
 """What all of a gateway's answers share."""
 
-from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from cachetools import LRUCache
@@ -12,7 +11,6 @@ from cubelake.gateway.other_sites.nearest import Nearest
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.model.arrays import Ints
 from cubelake.model.field import Identity
-from cubelake.protocol.formats import NEWEST_FORMAT
 
 SAME_BYTES_KEPT = 16 << 20
 
@@ -24,7 +22,6 @@ class Shared:
     judge: Judge
     admission: Admission
     nearest: Nearest
-    site_format: Callable[[], int] = lambda: NEWEST_FORMAT
     # By variable, a hash of each pair of versions whose digests were found equal.
     same_bytes: LRUCache[Identity, Ints] = field(
         default_factory=lambda: LRUCache(SAME_BYTES_KEPT, lambda pairs: 1000 + pairs.nbytes)

@@ -60,6 +60,7 @@ A_HEADER = 3e-5
 # And for many steps of sealed fields that it reduces.
 A_SEALED_FIELD, A_SEALED_RANGE, A_SEALED_CELL, A_REGION = 1e-7, 3e-8, 5e-10, 2e-8
 A_SUMMED_VALUE = 4.5e-9  # on an outline or in a block
+BLOCK_BYTES = 4  # that are read for each stored block sum
 A_BLEND = 2e-8  # of a gateway, for each value that it interpolates
 
 
@@ -179,6 +180,12 @@ class Batcher:
         call, scale = read.call, self._settings.piece_scale
         cells = call.grid_cells if call.want == "messages" else max(1, read.expected.values)
         ranges = max(1, len(as_ranges(call.ranges)))
+        if read.by_blocks and read.regions and len(read.regions.areas) > 1:
+            # Regions that adjoin have outlines which the ranges do not show.
+            edges = split_segments(read.regions.segments).edges
+            blocks = read.by_blocks.values - int((edges["stop"] - edges["start"]).sum())
+            ranges = max(ranges, len(edges))
+            cost.disk_bytes += round(BLOCK_BYTES * blocks * read.sealed * slices[:, COUNT].sum())
         scattered = feature is not None and geometry.is_points(feature)
         area = Area(call.grid_cells, cells, ranges, scattered=scattered)
         add_cold_cost(cost, self._catalog.view, slices, area, scale, self._reader.seconds_a_read())
@@ -205,6 +212,9 @@ class Batcher:
         file = await self.grid_files.find(grid, as_of, plan.past.names)
         coordinates = file.coordinates if file else None
         used = (file.step, file.digest) if file else None
+        is_upgraded = self._catalog.view.format >= 5
+        if reduction and reduction.needs_format_5 and not (is_upgraded or reduction.at_sites):
+            raise Unavailable("box and zonal means need format 5: finish the lake's upgrade")
         if reduction and reduction.area:
             if coordinates and reduction.area.fractions and call.size not in (None, "small"):
                 # Work on a grid file has no cap on its memory, so a child tries this part first.
@@ -216,7 +226,7 @@ class Batcher:
             return read
         if how := call.request.interpolation:
             _check_variables(site_result, grid, how)
-        if how and reduction and reduction.is_mapped:
+        if how and reduction and reduction.is_mapped and is_upgraded:
             facts = grid, feature, coordinates, reduction, call.request_id, sealed
             more = how, STRAYS in call.tolerated
             read, cells = await self._work_on(coordinates, plan, call, _mapped, *facts, *more)
