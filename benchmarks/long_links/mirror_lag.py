@@ -52,7 +52,7 @@ class Run:
         gives_up = time.perf_counter() + PATIENCE
         while time.perf_counter() < gives_up:
             try:
-                if len(self.target.keys(self._request(day))):
+                if list(self.target.keys(self._request(day))):
                     return time.perf_counter()
             except (cubelake.NotFound, cubelake.Incomplete):
                 pass

@@ -288,6 +288,9 @@ def it_keeps_to_projects_and_quotas(cluster):
     assert RUN.expver not in repr([(one.selector, one.simulations) for one in operator.mirrors()])
     with pytest.raises(NotFound):
         bob.end_mirror(mirror)
+    namesake = user(cluster, lynx, "ana")
+    assert not namesake.mirrors()
+    assert namesake.end_mirror(namesake.mirror(WHOLE, "lynx")).id != mirror.id
     lynx.set_quota("p1", None)
     catch_up(lynx, 30)
     assert held(ana) == fields(RUN, range(4)) and not held(bob)

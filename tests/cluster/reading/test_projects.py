@@ -118,6 +118,10 @@ def probes(collection, job):
         ("POST", "/v1/copies"): bodies(
             "/v1/copies", [{"selector": one} for one in (NAME, *selectors[:3])]
         ),
+        ("POST", "/v1/mirrors"): bodies(
+            "/v1/mirrors", [{"selector": one} for one in (NAME, *selectors[:4])]
+        ),
+        ("DELETE", "/v1/mirrors"): queries("/v1/mirrors", [{"id": "lynx-0"}]),
         ("POST", "/v1/releases"): bodies(
             "/v1/releases?site=orca", [{"selector": one} for one in (NAME, *selectors[:3])]
         ),
@@ -161,6 +165,11 @@ def walk(url, token, collection, job):
     replies[f"Polytope {EXPVER}"] = through_polytope(url, token, EXPVER)[1]
     replies["Polytope"] = through_polytope(url, token, "zq78")[1]
     fetch(url, token, "DELETE", "/api/v1/requests/all")  # Their list repeats what they asked.
+    for sent, (status, reply) in replies.items():  # So does that of their mirrors.
+        if sent.startswith("POST /v1/mirrors") and status == 200:
+            fetch(
+                url, token, "DELETE", f"/v1/mirrors?id={json.loads(reply.splitlines()[-1])['id']}"
+            )
     return replies
 
 
@@ -190,6 +199,7 @@ def test_no_route_at_any_site_shows_an_outsider_anything(make_cluster):
     admin.ingest(SECRET.steps([3]), "lynx", stream=NAME)
     admin.ingest(SECRET.steps([4]), "lynx", stream=NAME, part=0, of=2, attempt=0)
     admin.set_quota(PROJECT, 10**9)
+    admin.mirror({"expver": EXPVER, "date": "19910101"}, "lynx")
     listed = admin.with_token(member).call("GET", "/edr/collections")["collections"]
     (collection,) = (one["id"] for one in listed if EXPVER in one["id"])
     job, (status, _) = through_polytope(url, member, EXPVER)

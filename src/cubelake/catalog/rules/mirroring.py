@@ -1,5 +1,8 @@
 """The site's standing orders to mirror, and the rule that ties a mirror's commits to them."""
 
+from collections.abc import Mapping
+from operator import attrgetter
+
 from msgspec.structs import replace
 
 from cubelake.catalog.records import EndMirror, MirrorBasis, NoteMirrored, OrderMirror
@@ -13,12 +16,18 @@ MOST_MIRRORS = 200
 def order(state: State, record: OrderMirror) -> bool:
     """An order that is given again keeps its beginning, and so brings back nothing."""
     mirrors = state.tables.mirrors
-    if known := mirrors.get(record.id):
-        caught_up = known.caught_up if known.order.owner.sees == record.owner.sees else None
-        mirrors[record.id] = replace(known, order=record, changed=state.index, caught_up=caught_up)
+    if known := given_before(mirrors, record):
+        name = known.order.id
+        mirrors[name] = replace(known, order=replace(record, id=name), changed=state.index)
     elif len(mirrors) < MOST_MIRRORS:
         mirrors[record.id] = MirrorRow(record, state.index, state.index, record.at)
-    return record.id in mirrors
+    return bool(known) or record.id in mirrors
+
+
+def given_before(mirrors: Mapping[str, MirrorRow], record: OrderMirror) -> MirrorRow | None:
+    """Returns the order with the same selector, subject and projects."""
+    terms = attrgetter("selector", "owner.subject", "owner.sees")
+    return next((row for row in mirrors.values() if terms(row.order) == terms(record)), None)
 
 
 def end(tables: Tables, record: EndMirror) -> None:

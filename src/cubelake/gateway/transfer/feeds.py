@@ -32,6 +32,7 @@ from cubelake.model.arrays import distinct
 from cubelake.model.moments import Moment, Moments
 from cubelake.protocol.api import Copied, CopyPosition
 from cubelake.runtime import runtime
+from cubelake.security.tokens import is_member
 
 LOOK_PAUSE = 0.5  # seconds after a pass that found nothing new
 RETRY_PAUSE = 2.0  # at least, before what could not be copied is tried again
@@ -90,11 +91,11 @@ class Feed:
         if request:
             return summaries.may_hold(self.site, request, self.steps.projects)
         assert name is not None
-        names = name, name.rpartition("_")[0]  # The second is without a forecast's time.
-        return summaries.holds(self.site, name, self.steps.projects) or any(
-            summaries.holders.streams(self.site, one)
-            or self.means.catalog.view.is_written_at(one, self.site)
-            for one in names
+        view, projects = self.means.catalog.view, self.steps.projects
+        return summaries.holds(self.site, name, projects) or any(
+            summaries.holders.streams(self.site, run) or view.is_written_at(run, self.site)
+            for run in (name, name.rpartition("_")[0])  # The second is without a forecast's start.
+            if any(is_member(projects, owner) for owner in view.recorded_owners(run))
         )
 
     async def _follow(self) -> None:

@@ -7,10 +7,9 @@ from collections.abc import Callable
 from typing import Any
 
 import msgspec
-import xxhash
 
 from cubelake.catalog.records import EndMirror, NoteMirrored, OrderMirror
-from cubelake.catalog.rules.mirroring import MOST_MIRRORS
+from cubelake.catalog.rules.mirroring import MOST_MIRRORS, given_before
 from cubelake.catalog.state.tables import MirrorRow
 from cubelake.errors import BadRequest, Forbidden, NotFound, TooLarge, Unavailable
 from cubelake.flow.fair_queue import FairQueue
@@ -25,6 +24,7 @@ from cubelake.host.process import Background
 from cubelake.membership.gateways import GatewayLink
 from cubelake.protocol.mirrors import Mirror, MirrorOrder
 from cubelake.query import parse_request
+from cubelake.runtime import runtime
 from cubelake.security.tokens import Identity, Projects
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
@@ -94,14 +94,15 @@ class Mirrors:
         if any(one.foreign for one in found.values()):
             raise Forbidden("only the writers of its project may mirror a simulation")
         selector = msgspec.json.encode(asked.selector, order="sorted")
-        name = f"{here}-{xxhash.xxh3_64_hexdigest(selector + writer.subject.encode())[:12]}"
-        if name not in self._catalog.view.mirrors:
-            check_one_is_meant(steps, (one.keys for one in found.values()))
+        name = f"{here}-{runtime().random_name(6)}"
         record = OrderMirror(name, selector, asked.expires, writer, self._means.now())
+        if not given_before(self._catalog.view.mirrors, record):
+            check_one_is_meant(steps, (one.keys for one in found.values()))
         if not await self._catalog.propose(record):
             raise TooLarge(f"{here} has {MOST_MIRRORS} mirrors, which is the limit: end one first")
         await drawer.keep(steps, asked.expires)
-        return await self._find(name, writer)
+        row = given_before(self._catalog.view.mirrors, record)
+        return await self._find(row.order.id if row else name, writer)
 
     async def end(self, name: str, writer: Identity) -> Mirror:
         await self._catalog.current()
@@ -135,7 +136,7 @@ class Mirrors:
             longest = max(longest, mirror.lag)
             if self._may_see(reader, row, mirror.simulations):
                 shown.append(mirror)
-            elif manages or reader.subject == mirror.owner:
+            elif manages:
                 mirror.selector, mirror.simulations, mirror.left = None, [], 0
                 mirror.trouble = mirror.trouble and "the members of its project can see why"
                 shown.append(mirror)
