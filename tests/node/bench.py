@@ -8,11 +8,12 @@ from cubelake.config import Settings
 from cubelake.flow.disk_queue import DiskQueue
 from cubelake.model.slices import rows_of, table_of
 from cubelake.node import table
-from cubelake.node.calls import Read
-from cubelake.node.reads.at_once import AtOnce
+from cubelake.node.calls import Read, Tiles
+from cubelake.node.reads.at_once import AtOnce, Progress
 from cubelake.node.reads.reading import Reading
 from cubelake.node.storage.disk import Disk
 from cubelake.node.storage.removal import Remover
+from cubelake.transport import Reply
 from tests.kernel.fields import cut, decode_by_both, encode, patchwork, with_holes
 
 VOLUME = 7
@@ -70,7 +71,8 @@ class Bench:
         ranges = np.array(ranges)
         piece = np.array([VOLUME, column, first, count, stride, 0])
         call = Read("values", piece.tobytes(), ranges.tobytes(), request=request)
-        reply, short = read_alone(self.disk, call), AtOnce(self.disk, DiskQueue()).on_thread(call)
+        reply, start = read_alone(self.disk, call), Progress(Reply(Tiles([]), []), call.slices)
+        short = AtOnce(self.disk, DiskQueue()).on_thread(call, start).reply
         assert short.value == reply.value and short.buffers == reply.buffers
         values = np.full((count, int(np.diff(ranges).sum())), -1.0)
         expected = values.copy()
