@@ -4,11 +4,12 @@ A record is proposed against some state and applied to a later one, so each carr
 its preconditions. One whose preconditions fail changes nothing, on every gateway alike.
 """
 
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import msgspec
 import numpy as np
 
+from cubelake.catalog.eras import Era
 from cubelake.membership.clocks import ClockNote
 from cubelake.membership.editions import Edition
 from cubelake.model.field import GridSpec, Variable
@@ -550,6 +551,53 @@ class NoteToken(Record):
     now: float
 
 
+# It takes no writes; serves nothing either; applies what the others changed; is back in service.
+MaintenanceStage = Literal["stopping", "closed", "ending", "over"]
+Deferrable = Lengthen | MoveCursor | DropCursor | NoteWriter | NoteRivals
+
+
+class AdvanceMaintenance(Record):
+    """This site's own maintenance has come to that stage. See rules/maintenance.py."""
+
+    period: int
+    stage: MaintenanceStage
+
+
+class AccountPiece(Record):
+    """A part of the account of another site, which is going into maintenance."""
+
+    site: str
+    period: int
+    digest: bytes  # of the whole
+    number: int
+    piece: bytes
+
+
+class RelyOnAccount(Record):
+    """That site has closed, so its account answers for it."""
+
+    site: str
+    period: int
+    digest: bytes
+    pieces: int
+    closed_at: int  # in its log
+    eras: list[Era]
+
+
+class Defer(Record):
+    """Records that the site in maintenance is to log when it returns."""
+
+    site: str
+    period: int
+    records: list[Deferrable]
+
+
+class EndAccount(Record):
+    site: str
+    period: int
+
+
+AccountRecord = AccountPiece | RelyOnAccount | Defer | EndAccount
 AnyRecord = (
     Upgrade
     | BeginEra
@@ -602,4 +650,6 @@ AnyRecord = (
     | NoteInquiry
     | NoteFormat
     | NoteRepeat
+    | AdvanceMaintenance
+    | AccountRecord
 )

@@ -6,6 +6,7 @@ from itertools import product
 
 import numpy as np
 
+from cubelake.catalog.eras import Era
 from cubelake.catalog.records import MirrorBasis, MoveCursor, NoteRivals, Reach
 from cubelake.catalog.rules import filling, mirroring
 from cubelake.catalog.simulations import (
@@ -15,6 +16,7 @@ from cubelake.catalog.simulations import (
 from cubelake.catalog.simulations.bookmarks import CursorPart
 from cubelake.catalog.simulations.publications import SingleRun, runs_in
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.maintenance import Account, Maintenance
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Known, MirrorRow
 from cubelake.catalog.views.fields import is_asked
@@ -128,6 +130,25 @@ class View(ProjectView):
 
     def still_holds(self, basis: MirrorBasis) -> bool:
         return mirroring.still_holds(self._state, basis)
+
+    # Maintenance
+
+    @property
+    def maintenance(self) -> Maintenance:
+        return self._tables.maintenance
+
+    @property
+    def eras(self) -> list[Era]:
+        return self._tables.eras
+
+    @property
+    def accounts(self) -> Mapping[str, Account]:
+        return self._tables.accounts
+
+    @property
+    def sites_in_maintenance(self) -> dict[str, int]:
+        """The other sites whose accounts are in force here, each with its period."""
+        return {site: one.period for site, one in self._tables.accounts.items() if one.in_force}
 
     # Cursors
 

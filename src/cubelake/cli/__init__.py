@@ -34,6 +34,7 @@ COMMANDS = {
     "quota": "data.projects:quota",
     "seal": "operating.seal:seal",
     "drain": "operating.drain:drain",
+    "maintenance": "operating.maintenance:maintenance",
     "accept-clocks": "operating.clocks:accept_clocks",
     "settle": "operating.settle:settle",
     "cleanup": "operating.cleanup:cleanup",

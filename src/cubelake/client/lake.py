@@ -551,6 +551,13 @@ class Lake:
         order = {"node": node, "drain": drain}
         return self.call("POST", "/v1/admin/drain", order, site or self.site)
 
+    def maintenance(
+        self, site: str, *, end: bool = False, stopped: Sequence[str] = ()
+    ) -> dict[str, Any]:
+        """Take a site into maintenance, or with `end` out of it, despite any `stopped` sites."""
+        order = {"end": end, "stopped": [stopped] if isinstance(stopped, str) else list(stopped)}
+        return self.call("POST", "/v1/admin/maintenance", order, site)
+
     def accept_clocks(self, site: str | None = None) -> float:
         """Tell a site that its clocks are right after a jump. Returns the time that they show."""
         return self.call("POST", "/v1/admin/accept-clocks", {}, site or self.site)["time"]

@@ -4,10 +4,12 @@ import asyncio
 import contextlib
 import logging
 from pathlib import Path
+from typing import cast
 
 from cubelake.catalog.log.creating import CreationOrder
 from cubelake.catalog.log.forwarding import Forwarder
 from cubelake.catalog.log.lockout import Lockout
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.log.siblings import STORE_READ_EVERY, Siblings
 from cubelake.catalog.log.tenure import Tenure
 from cubelake.config import load_config
@@ -22,6 +24,9 @@ from cubelake.gateway.following.cursors import Cursors
 from cubelake.gateway.following.logs import Logs
 from cubelake.gateway.listing.directory import Directory
 from cubelake.gateway.locator import Locator
+from cubelake.gateway.maintenance.absent_catalog import AbsentCatalog, AbsentFields
+from cubelake.gateway.maintenance.closing import Closer, only_while_serving
+from cubelake.gateway.maintenance.relying import Accounts
 from cubelake.gateway.operations.access import Access
 from cubelake.gateway.operations.metrics import Metrics
 from cubelake.gateway.operations.status import Reporter
@@ -35,6 +40,7 @@ from cubelake.gateway.other_sites.summarizing import Summarizer
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.reading.site_reads import SiteReads
 from cubelake.gateway.simulations.amending import Amender
+from cubelake.gateway.simulations.answering import Answerer
 from cubelake.gateway.simulations.comparing import Comparer
 from cubelake.gateway.simulations.learning import Learner
 from cubelake.gateway.simulations.lost_fields import LostFields
@@ -79,6 +85,7 @@ from cubelake.protocol.status import SealProgress, SiteStatus
 from cubelake.runtime import runtime
 from cubelake.security.tokens import Identity
 from cubelake.transport import Credentials
+from cubelake.transport.server import Handlers
 
 log = logging.getLogger(__name__)
 PROBE_PAUSE = 0.5
@@ -134,7 +141,7 @@ class Gateway:
         self._cursors = Cursors(catalog, gateways, routes)
 
         # Writes.
-        asker = Asker(routes, settings)
+        self._asker = asker = Asker(routes, settings)
         learner = Learner(catalog, asker, reader, background)
         self.spreader = spreader = Spreader(catalog, nodes, gateways, asker, learner.learn)
         comparer = Comparer(catalog, gateways, asker, spreader, reader)
@@ -183,20 +190,26 @@ class Gateway:
             section, catalog, nodes, gateways, settings, credentials, background
         )
 
+        self.closer = Closer(catalog, routes, asker)
+        self._accounts = Accounts(catalog, routes, asker, self._answering_for)
+        routes.answering_for = self._accounts.answering_for
+
         routes.handlers = {
             Greet: self._greet,
             Recollect: catalog.recollect,
             SealNow: self._seal_now,
             **self.token_lister.handlers,
         }
-        answering = siblings, reads, self._logs, comparer, spreader, self.amender, self.access
-        source = CopySource(site, catalog, reader)
-        for part in (
-            *answering,
-            forwarder,
+        always = siblings, forwarder, spreader, learner, self.access, self._keeper, self.mirrors
+        for part in (*always, self._accounts):
+            routes.handlers |= part.handlers
+        for serving in (
+            reads,
+            self._logs,
             self._cursors,
+            comparer,
+            self.amender,
             self._reconciler,
-            learner,
             registry,
             self.restarter,
             HoldingsServer(catalog, reader, site),
@@ -206,11 +219,32 @@ class Gateway:
             self.declarer,
             self.publisher,
             Summarizer(catalog, site),
-            self._keeper,
-            source,
-            self.mirrors,
+            CopySource(site, catalog, reader),
         ):
-            routes.handlers |= part.handlers
+            routes.handlers |= only_while_serving(catalog, site, serving.handlers)
+
+    def _answering_for(self, site: str, absent: AbsentCatalog) -> Handlers:
+        """Returns the handlers of a site in maintenance, which work on its account."""
+        catalog, reader = cast(Replica, absent), cast(FieldReader, AbsentFields())
+        routes, asker, spreader, settings = self.routes, self._asker, self.spreader, self.settings
+        section, handlers = self.gateways.config.sites[site], Handlers()
+        for part in (
+            SiteReads(site, section, catalog, reader, settings, self.threads),
+            Logs(site, catalog, settings),
+            Cursors(catalog, self.gateways, routes),
+            Answerer(catalog, asker, reader, site),
+            Amender(catalog, routes),
+            Registry(catalog, self.gateways, asker, spreader),
+            Restarter(catalog, self.nodes, asker, spreader),
+            HoldingsServer(catalog, reader, site),
+            LostFields(catalog, reader),
+            Outlaster(catalog, asker),
+            Declarer(catalog, self.nodes, routes, spreader),
+            Publisher(catalog, routes, spreader),
+            Summarizer(catalog, site),
+        ):
+            handlers |= part.handlers
+        return handlers
 
     def start(self) -> None:
         catalog, nodes, gateways, settings = self.catalog, self.nodes, self.gateways, self.settings
@@ -225,6 +259,7 @@ class Gateway:
         self._keeper.load()
         repeat(lambda: self.summaries.keep_fresh(self.background), beat)
         repeat(self._keeper.keep, beat)
+        repeat(self._accounts.check, beat)
         repeat(self._probe_loop, 0)
         repeat(lambda: enrol_disks(catalog, nodes, gateways, settings), 0)
         repeat(lambda: keep_time(catalog, nodes.clock, gateways), beat)

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from cubelake.protocol.maintenance import MaintenanceStatus
 from cubelake.protocol.mirrors import Mirror
 
 
@@ -121,3 +122,4 @@ class SiteStatus(msgspec.Struct):
     full_at: float | None = None  # if that goes on, expiry counted. None if not within 30 years
     mirrors: list[Mirror] = []  # that the caller may know of
     longest_mirror_lag: float = 0.0  # of all
+    maintenance: MaintenanceStatus = MaintenanceStatus()

@@ -30,6 +30,7 @@ from cubelake.catalog.log.waiting import Waiter, WaitingLine, answer_all, still_
 from cubelake.catalog.older_formats import format_needed
 from cubelake.catalog.records import Record
 from cubelake.catalog.rules.apply import HalfApplied, apply_entry
+from cubelake.catalog.rules.maintenance import REFUSED
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.stores.base import (
     ENTRY_LIMIT,
@@ -223,6 +224,8 @@ class Replica:
             outcome = await self._proposals.ask(record, PROPOSAL_WAIT)
         except TimeoutError:
             raise Unavailable(f"the site's catalog takes no changes: {self.trouble}") from None
+        if outcome == REFUSED:
+            raise Unavailable(f"{self.state.tables.site} is in maintenance, and takes no changes")
         await self.until_visible()
         return outcome
 

@@ -7,6 +7,7 @@ from cubelake.catalog.frozen import migration
 from cubelake.catalog.frozen.apply import apply_frozen
 from cubelake.catalog.rules import (
     commits,
+    maintenance,
     mirroring,
     releasing,
     revising,
@@ -46,6 +47,8 @@ def apply(state: State, record: r.AnyRecord) -> int:
     tables = state.tables
     if tables.format < 5 and (outcome := apply_frozen(state, record)) is not None:
         return outcome
+    if maintenance.refuses(tables.maintenance, record):
+        return maintenance.REFUSED
     match record:
         case r.Commit():
             return commits.commit(state, record)
@@ -63,6 +66,10 @@ def apply(state: State, record: r.AnyRecord) -> int:
             mirroring.end(tables, record)
         case r.NoteMirrored():
             mirroring.note_progress(tables, record)
+        case r.AdvanceMaintenance():
+            maintenance.advance(tables, record, state.index)
+        case r.AccountPiece() | r.RelyOnAccount() | r.Defer() | r.EndAccount():
+            return maintenance.change_account(tables, record)
         case r.SetQuota():
             projects.set_quota(tables, record.project, record.bytes)
         case r.AcceptGridFile():

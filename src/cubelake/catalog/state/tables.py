@@ -19,6 +19,7 @@ from cubelake.catalog.records import (
     StagePart,
 )
 from cubelake.catalog.simulations.bookmarks import CursorPart
+from cubelake.catalog.state.maintenance import Account, Maintenance
 from cubelake.catalog.state.stream import Stream
 from cubelake.membership.clocks import ClockNote
 from cubelake.membership.editions import Edition
@@ -219,6 +220,8 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     # By a run that fields in doubt may turn out to be of, those that its claims must then not hide.
     spared_in_doubt: dict[RunName, tuple[FieldSelection, ...]] = {}
     mirrors: dict[str, MirrorRow] = {}  # by id
+    maintenance: Maintenance = Maintenance()
+    accounts: dict[str, Account] = {}  # of other sites
 
     def snapshot(self) -> "Tables":
         """A copy that later entries leave alone."""

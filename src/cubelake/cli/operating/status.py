@@ -19,6 +19,7 @@ from cubelake.cli.display import (
     size_text,
     time_text,
 )
+from cubelake.cli.operating.maintenance import maintenance_lines
 from cubelake.cli.options import json_option
 from cubelake.errors import Unavailable
 from cubelake.protocol.status import CatalogStatus, NodeStatus, SiteStatus
@@ -50,6 +51,9 @@ def status(lake: str, site: str | None, as_json: bool) -> None:
             name: {"url": connected.sites[name][0]} | report["sites"].get(name, {}) | answer
             for name, answer in zip(names, answers, strict=True)
         }
+    for of_site in list(report["sites"].values()):
+        for name in report["sites"].keys() & of_site.get("maintenance", {}).get("accounts", {}):
+            report["sites"][name]["in_maintenance"] = True
     if as_json:
         click.echo(json.dumps(report, indent=2))
         return
@@ -72,6 +76,8 @@ def _print_site(name: str, report: Report) -> None:
     seen = msgspec.convert(report, SiteStatus) if report["reachable"] else None
     if seen:
         lines = [*_catalog_lines(seen.catalog), *_space_lines(seen), *_health_lines(seen)]
+    elif report.get("in_maintenance"):
+        lines = ["IN MAINTENANCE, and switched off or out of reach"]
     else:
         lines = [f"UNREACHABLE: {report['error']}"]
     for line in lines:
@@ -211,6 +217,7 @@ def _health_lines(seen: SiteStatus) -> Iterator[str]:
     routine = f", {seen.repairs_sweeping:,} for a routine check" if seen.repairs_sweeping else ""
     yield f"copies:  {seen.missing_copies:,} missing, {waiting}{routine}"
     yield from _alarms(seen)
+    yield from maintenance_lines(seen.maintenance)
     if aside := sum(node.aside_bytes for node in seen.nodes if node.up):
         yield f"aside:   {size_text(aside)}, removed and kept for now"
     last = "not seen" if seen.since_last_step is None else f"{seen.since_last_step:,.0f} s ago"

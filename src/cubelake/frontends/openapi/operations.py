@@ -24,6 +24,7 @@ from cubelake.protocol import api
 from cubelake.protocol.access import SignIn, TokenList
 from cubelake.protocol.answer import CONTENT_TYPE
 from cubelake.protocol.deposits import Permit
+from cubelake.protocol.maintenance import MaintenanceOrder, MaintenanceReceipt
 from cubelake.protocol.mirrors import Mirror, MirrorOrder
 from cubelake.protocol.moves import MOVE_PATH, MoveOrder
 from cubelake.protocol.simulations import Simulations
@@ -187,6 +188,8 @@ OPERATIONS = [
               "List the unexpired tokens and sign-ins", TokenList),
     Operation("drain", "POST", "/v1/admin/drain", "admin",
               "Move a node's copies elsewhere", DrainOrder, DrainOrder),
+    Operation("maintenance", "POST", "/v1/admin/maintenance", "admin",
+              "Begin or end the site's maintenance", MaintenanceReceipt, MaintenanceOrder),
     Operation("acceptClocks", "POST", "/v1/admin/accept-clocks", "admin",
               "Believe the site's clocks after a jump", AcceptedTime),
     Operation("seal", "POST", "/v1/admin/seal", "admin",

@@ -63,6 +63,11 @@ class Follower:
                 woken = await self.lookout.wait(min(left, RETRY_PAUSE) if held else left)
             elif woken:  # That there is nothing new takes the word of every site.
                 woken = []
+            elif awaited := [log.site for log in logs if log.is_awaited]:
+                raise Unavailable(
+                    f"{awaited[0]} is in maintenance, and alone holds the version that the next"
+                    " step replaces. To go on without, list the others in the selector's `site`"
+                )
             elif held:
                 raise self._unavailable()
             else:

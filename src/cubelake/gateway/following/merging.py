@@ -88,6 +88,9 @@ def changes(
         if told and log in behind and told.is_contested(log, entry):
             return  # Its version may have lost to the other already.
         if told and entry.selected and entry.moment:
+            if awaited := told.awaited_by(log, entry):
+                awaited.is_awaited = True
+                return
             if log.compared is not None and entry.number not in log.compared:
                 log.to_compare = told.readable_rivals(log, entry)
                 if log.to_compare:

@@ -48,6 +48,7 @@ class Log:
         self.settled = settled  # Changes up to it were there before the other sites were asked.
         self.entries, self.heard = deque(source.entries), source.heard
         self.is_short = False  # whether the merge needs a change beyond `entries`
+        self.is_awaited = False  # whether it needs one that the site will log after its maintenance
         # The changes whose bytes have been compared with other sites'. None stands for all.
         self.compared: Container[int] | None = None
         self.to_compare = set[tuple[Log, Log]]()  # before the merge can tell its next change

@@ -56,6 +56,10 @@ class Told:
         ahead = (one.versions.ahead_of(log, by_clocks=by_clocks) for one in self._parts(log, entry))
         return next(filter(None, ahead), None)
 
+    def awaited_by(self, log: Log, entry: Entry) -> Log | None:
+        awaited = (one.versions.awaited_by(one.turn) for one in self._parts(log, entry))
+        return next(filter(None, awaited), None)
+
     def is_gone(self, log: Log, entry: Entry) -> bool:
         """Whether the change was undone. What its site no longer has may be readable at another."""
         readers = (one.versions.readers(one.turn) for one in self._parts(log, entry))
@@ -133,7 +137,8 @@ def _pass_over(log: Log, outdated: list[Part]) -> list[Part]:
         own = [part for part in outdated if (part.turn.then and part.turn.then.effect) == end]
         if not end or end.variables <= _variables(own):
             passed += own
-            log.heard = log.heard.adding(end.number) if end else log.heard
+            if end and end.number <= log.source.last:
+                log.heard = log.heard.adding(end.number)
     return passed
 
 

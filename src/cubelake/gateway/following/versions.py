@@ -29,6 +29,11 @@ class Turn:
         return self.log.heard.has(self.effect.number)
 
     @property
+    def is_to_come(self) -> bool:
+        """Whether its site is in maintenance, and will log it only on its return."""
+        return self.effect.number > self.log.source.last
+
+    @property
     def last(self) -> "Turn":
         """The log's last change of this version."""
         turn = self
@@ -58,8 +63,20 @@ class Versions:
         for other, turn in turns.items() if own.effect.is_ordered else ():
             if turn and turn.effect.act == Act.COPY and turn.version == own.version:
                 turns[other] = turn.then  # An order holds for copies, whenever those are heard.
-        ahead = [one for one in turns.values() if one and self._precedes(one, own, by_clocks)]
+        logged = (one for one in turns.values() if one and not one.is_to_come)
+        ahead = [one for one in logged if self._precedes(one, own, by_clocks)]
         return min(ahead, key=self._place).log if ahead else None
+
+    def awaited_by(self, turn: Turn) -> Log | None:
+        """Returns a log in maintenance that alone can tell of a change which precedes this one."""
+        to_come = [one for one in self._turns if one.is_to_come and one.log is not turn.log]
+        if not to_come or turn.effect.version in {one.version for one in to_come}:
+            return None
+        logged = {(one.alike, one.effect.cause) for one in self._turns if not one.is_to_come}
+        for one in to_come:
+            if not one.effect.cause or (one.alike, one.effect.cause) not in logged:
+                return one.log
+        return None
 
     def is_news(self, turn: Turn) -> bool:
         """Whether hearing it gives the subscriber its version, or takes that away."""
@@ -134,12 +151,15 @@ class Versions:
     def _held(self, also: Turn | None) -> Iterator[Turn]:
         """Yields what each site was last heard to hold, unless it has expired there.
 
-        An order holds for all sites once it is heard at one.
+        An order holds for all sites once it is heard at one. So does an attempt, for the copies
+        that it has hidden too.
         """
         heard = [turn for turn in self._turns if turn is also or turn.is_heard]
         orders = {t.version: t for t in sorted(heard, key=lambda t: t.stage) if t.effect.is_ordered}
+        overtaken = {(t.version, t.effect.cause) for t in heard if t.effect.cause.real < 0}
         for turn in {turn.log: turn for turn in heard}.values():
             is_hidden = turn.effect.hides or orders.get(turn.version, turn).effect.hides
+            is_hidden |= bool(turn.then and (turn.version, turn.then.effect.cause) in overtaken)
             if self._is_live(turn) and not is_hidden:
                 yield turn
 

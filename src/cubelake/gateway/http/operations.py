@@ -26,6 +26,7 @@ from cubelake.gateway.operations.status import project_use
 from cubelake.gateway.upkeep.catalog.timekeeping import accept_clocks
 from cubelake.gateway.upkeep.sealing.orders import seal_now
 from cubelake.protocol.api import Sites
+from cubelake.protocol.maintenance import MaintenanceOrder
 from cubelake.protocol.moves import MOVE_PATH, MoveOrder
 from cubelake.query import parse_expiry
 from cubelake.security import tokens
@@ -137,6 +138,16 @@ async def drain(request: web.Request) -> web.Response:
     note(node=order.node, drain=order.drain)
     await all_of([gateway.catalog.propose(Drain(disk, order.drain)) for disk in disks])
     return reply(order)
+
+
+@routes.post("/v1/admin/maintenance")
+async def maintenance(request: web.Request) -> web.Response:
+    authorize(request, "admin")
+    closer, order = request.app[GATEWAY].closer, await read_body(request, MaintenanceOrder)
+    if order.stopped and not order.end:
+        raise BadRequest("sites are named as stopped only to end a maintenance")
+    note(end=order.end, stopped=order.stopped)
+    return reply(await (closer.end(order.stopped) if order.end else closer.begin()))
 
 
 @routes.post("/v1/admin/accept-clocks")

@@ -17,6 +17,7 @@ from cubelake.layout.sealed import site_code
 from cubelake.membership.gateways import PARTNERS, GatewayLink, Gateways, Presence
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
+from cubelake.protocol.maintenance import MaintenanceStatus
 from cubelake.protocol.status import (
     CatalogStatus,
     FailingJob,
@@ -41,6 +42,12 @@ def project_use(view: View, project: str) -> ProjectUse:
     simulations = view.count_by_project().get(project, 0)
     use = view.use_of(project) + waiting_bytes(view, project)
     return ProjectUse(project, use, view.quotas.get(project), simulations)
+
+
+def _maintenance(view: View) -> MaintenanceStatus:
+    stage, accounts = view.maintenance.stage, view.accounts
+    sizes = {site: sum(map(len, accounts[site].pieces)) for site in view.sites_in_maintenance}
+    return MaintenanceStatus(None if stage == "over" else stage, sizes)
 
 
 def _worst_losses(janitors: list[Janitor | Presence]) -> Losses:
@@ -108,6 +115,7 @@ class Reporter:
             failing_jobs=self._failing_jobs(discreet=not manages and bool(view.closed)),
             projects=_projects(view, None if manages else reader.projects),
             intake=view.intake(now),
+            maintenance=_maintenance(view),
             full_at=self._full_at(now),
             live_bytes=live,
             unsealed_bytes=min(unsealed, live),

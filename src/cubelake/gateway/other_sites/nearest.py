@@ -63,6 +63,8 @@ class Nearest:
     def _distance(self, site: str) -> float:
         if site == self._gateways.site:
             return -1
+        if site in self._catalog.view.sites_in_maintenance:
+            return math.inf
         trips = (link.round_trip for link in self._gateways.partners(site))
         return min((round(trip / ALIKE_WITHIN) for trip in trips), default=math.inf)
 

@@ -24,7 +24,7 @@ OWN_NAME_BONUS = 0.05  # A disk that is only a little behind is not taken for an
 def expiry(view: View, now: float, abandon_after: float) -> list[Record]:
     """`now` is a time that most of the site's clocks have passed."""
     records: list[Record] = []
-    if due := view.expiries_due(now)[:EXPIRING_A_RECORD]:
+    if view.maintenance.stage == "over" and (due := view.expiries_due(now)[:EXPIRING_A_RECORD]):
         records.append(Expire(now if len(due) < EXPIRING_A_RECORD else due[-1]))
     for step, staged in view.staged.items():
         if max(part.at for part in staged.parts.values()) + abandon_after < now:

@@ -1,0 +1,50 @@
+# A site's maintenance
+
+**The problem.** A silent site may have saved anything. So while a centre was closed, `all` was refused at every site, subscribers waited, and nobody could withdraw or extend. A mirror did not help with any of that.
+
+## What the account is
+
+| Option | Why not, or why |
+| --- | --- |
+| The site's summary, marked as final | It has no versions, expiries, attempts or logs of changes. Reads, withdrawals, restarts, extensions and subscriptions would each have needed a second implementation, and a second set of rules for what a later order hides. |
+| A list of keys | 100 million entries, and the same second implementation. |
+| One deputy site goes on writing the absent site's log | Marks and numbers of changes would be exact everywhere. But every request would cross a link to the deputy, and a deputy that is named as stopped leaves two histories. |
+| **The site's own checkpoint, without volumes, disks and tokens** | Chosen. It records extents, so its size follows steps and variables, not fields. |
+
+Only the last was built. The others were ruled out by argument, and have no figures.
+
+The checkpoint goes into each other site's log in pieces of 512 KiB. Each gateway there loads it as a second catalog, and runs the handlers that the site itself runs. `Routes` sends calls for that site to them.
+The gateway feeds that catalog with its own site's copies of the runs' records, through the ordinary rules. So what a withdrawal or a restart hides is decided by one piece of code, and the callers did not change.
+
+- **Reads.** The account's result names its fields and has a gap for all of them. The rule by which a copy stands in for an unreadable field does the rest.
+- **Bytes.** The account has no digests. Its fields are treated as lost ones, for which there were rules already: a step's checksum recognizes a whole step.
+- **Extensions and cursors** are no facts in a record. They are kept beside the account at every site, as the very records that the site will log.
+
+## The order of the steps
+
+The catalog's rules refuse writes, not the gateways. So an upload that was under way is either in the account or was never acknowledged.
+
+The site serves reads while the pieces travel, closes, and only then tells the others to rely on them. Had it gone on serving, it would have shown fields whose withdrawal was already acknowledged.
+At the end it fetches the records twice: once while the account is still in force, so that the gap is short, and once after every site has logged that it gives the account up.
+A change counts as confirmed for the absent site only if the account is still in force after the change was logged. So the second fetch has it.
+
+Each period has a number, and a site that has logged its end turns down all that comes late for it. The clock only makes that number larger after a rescue.
+
+Nothing expires in the account. One site could extend a field behind a cut, while another took it for expired by its clock and gave a short `all`.
+
+## Subscribers
+
+Each gateway numbers the account's later changes in its own way, and the site will number them in yet another. So a position never counts them: the log ends where it did when the site closed, and the later changes are only in its history.
+A change that a copy's site logs too is told from there. An order already held for all sites once it was heard at one. A restart was told only once it had been heard at every site, which would have held it back for the whole week. It now holds for copies of the same version as well.
+
+## Wrong guesses
+
+- The first account of a run that only the absent site had said `absent`. A request brings along the view of its own site's catalog from the check of its token, and the account's handler took that view. A scene of a copied run passed all the same.
+- The question whether an account is still in force went through the routes that wait for that answer, and timed out.
+- `/v1/health` at first gave 503 in maintenance. Then nothing could tell that the site's gateways had started again.
+
+## What is not exact
+
+- A snapshot cannot name the account's state once anything in it has been hidden. It then lacks the site.
+- In a lake of two sites, one that was named as stopped and starts behind a cut has nobody to ask, and uses the old account.
+- A rescue that loses the site's own record of its maintenance lets it take writes. The others give up the account only when they next reach it.

@@ -1,0 +1,67 @@
+"""A site's account: its catalog, without all that says where its bytes lie or who may call it."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from cubelake.catalog import records as r
+from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.rules.apply import apply
+from cubelake.catalog.state import checkpoints
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.maintenance import Account, Maintenance
+from cubelake.catalog.state.tables import Tables
+from cubelake.catalog.view import View
+from cubelake.simulations.record import RunRecord, is_news, news_since
+
+
+async def pack_account(catalog: Replica) -> bytes:
+    return await asyncio.to_thread(_pack, catalog.state.snapshot())
+
+
+def _pack(snapshot: Tables) -> bytes:
+    storage = replace(snapshot, volumes={}, staged={}, given_up={}, discarded={}, disks={})
+    return checkpoints.pack(
+        replace(storage, tokens={}, kept_digests={}, accounts={}, maintenance=Maintenance())
+    )
+
+
+class OpenAccount:
+    """What the site will hold once it has applied the changes that were made without it.
+
+    They are applied by the catalog's own rules, but only in this gateway's memory. So the entries
+    and the numbers of changes after `closed_at` mean nothing anywhere else.
+    """
+
+    def __init__(self, account: Account, generation: int) -> None:
+        terms = account.in_force
+        assert terms
+        self._site, self._state = terms.site, State(generation, 0, b"".join(account.pieces))
+        state, tables = self._state, self._state.tables
+        state.index, tables.eras = max(terms.closed_at, tables.packed_at), terms.eras
+        self.view, self.closed_at = View(state), state.mark(terms.closed_at)
+        self.last_changes = {name: row.last for name, row in tables.simulations.items()}
+        self.is_altered = False  # whether any field has been hidden or shown since it closed
+
+    def learn(self, record: RunRecord) -> None:
+        """Takes another site's copy of a run's record."""
+        own = self.view.record(record.run)
+        if is_news(own, news := news_since(record, own.seen), self.view.format):
+            # Only the site itself can answer an order that came late. See late_withdrawals.py.
+            now = ((self._site, self._state.index),)
+            orders = {
+                site: tuple(replace(order, as_of=now) for order in given)
+                for site, given in news.orders.items()
+            }
+            self.apply(r.Learn(replace(news, orders=orders)))
+            self.is_altered |= own.schedule != self.view.record(own.run).schedule and bool(
+                self.view.streams_of_run(own.run.name)
+            )
+
+    def apply(self, record: r.Learn | r.Deferrable) -> None:
+        self._state.index += 1
+        apply(self._state, record)
+        self.is_altered |= any(
+            self.view.last_change(stream.source) != self.last_changes.get(stream.source)
+            for stream in self.view.streams_changed_since(self._state.index - 1)
+        )

@@ -1,0 +1,87 @@
+"""What a site in maintenance may not log, and how the others keep its account."""
+
+import typing
+
+from msgspec.structs import replace
+
+from cubelake.catalog import records as r
+from cubelake.catalog.state.maintenance import Account, Maintenance
+from cubelake.catalog.state.tables import Tables
+
+REFUSED = -1  # the outcome of a record that would make the site's account untrue
+_STAGES = typing.get_args(r.MaintenanceStage)
+_WRITES = (
+    r.Commit
+    | r.StagePart
+    | r.AddFacts
+    | r.Keep
+    | r.Release
+    | r.Define
+    | r.Declare
+    | r.CopySpacing
+    | r.Relabel
+    | r.Expire
+    | r.Forget
+)
+_NEWS = r.Learn | r.Lengthen | r.MoveCursor | r.DropCursor
+
+
+def refuses(maintenance: Maintenance, record: r.Record) -> bool:
+    if maintenance.stage == "over":
+        return False
+    return isinstance(record, _WRITES if maintenance.stage == "ending" else _WRITES | _NEWS)
+
+
+def advance(tables: Tables, record: r.AdvanceMaintenance, index: int) -> None:
+    """A period's stages only go forward, so a record that comes late or twice does nothing."""
+    before = tables.maintenance
+    if record.stage == "stopping" and before.stage == "over" and record.period > before.period:
+        tables.maintenance = Maintenance(record.period, "stopping")
+    elif record.period == before.period:
+        stage = max(before.stage, record.stage, key=_STAGES.index)
+        closed_at = before.closed_at or index * (stage != "stopping")
+        tables.maintenance = Maintenance(before.period, stage, closed_at)
+
+
+def change_account(tables: Tables, record: r.AccountRecord) -> bool:
+    """Nothing brings back a period that has ended, or that a later one has followed."""
+    account = tables.accounts.get(record.site, Account())
+    if record.period > account.period:
+        account = Account(record.period)
+    if record.period < account.period or account.has_ended:
+        return False
+    if changed := _changed(account, record):
+        tables.accounts[record.site] = changed
+    return bool(changed)
+
+
+def _changed(account: Account, record: r.AccountRecord) -> Account | None:
+    match record:
+        case r.AccountPiece() | r.RelyOnAccount() if account.in_force:
+            return account
+        case r.AccountPiece():
+            pieces = account.pieces if record.digest == account.digest else ()
+            if record.number == len(pieces):
+                return replace(account, digest=record.digest, pieces=(*pieces, record.piece))
+            return account if record.number < len(pieces) else None
+        case r.RelyOnAccount():
+            is_whole = (record.digest, record.pieces) == (account.digest, len(account.pieces))
+            return replace(account, in_force=record) if is_whole else None
+        case r.Defer():
+            kept = [old for old in account.deferred if not _is_outdated(old, record.records)]
+            return replace(account, deferred=(*kept, *record.records))
+    return Account(account.period, has_ended=True, deferred=account.deferred)
+
+
+def _is_outdated(old: r.Deferrable, later: list[r.Deferrable]) -> bool:
+    """A subscriber that acknowledges each event must not leave a record for each."""
+    if not isinstance(old, r.MoveCursor):
+        return old in later
+    return old in later or any(
+        isinstance(new, r.MoveCursor)
+        and (new.subject, new.stream, new.name) == (old.subject, old.stream, old.name)
+        and new.events >= old.events
+        and new.sequence > max([old.sequence, *(last for _, last in old.ahead)])
+        and all(new.sequence >= number for number, _ in old.begun)
+        for new in later
+    )

@@ -1,0 +1,28 @@
+"""What a catalog keeps of its own site's maintenance, and of other sites'."""
+
+import msgspec
+
+from cubelake.catalog.records import Deferrable, MaintenanceStage, RelyOnAccount
+
+
+class Maintenance(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """The site's latest period of maintenance."""
+
+    period: int = 0  # Each has a higher number than the last.
+    stage: MaintenanceStage = "over"
+    closed_at: int = 0  # the entry from which the site served nothing
+
+    @property
+    def serves(self) -> bool:
+        return self.stage in ("over", "stopping")
+
+
+class Account(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """Of another site's latest period of maintenance."""
+
+    period: int = 0
+    digest: bytes = b""  # of the whole, of which the pieces have arrived
+    pieces: tuple[bytes, ...] = ()
+    in_force: RelyOnAccount | None = None
+    has_ended: bool = False
+    deferred: tuple[Deferrable, ...] = ()  # for that site to apply

@@ -1,0 +1,144 @@
+"""Takes this site into maintenance, and out of it. Each step is logged, or is safe to repeat."""
+
+import itertools
+from collections.abc import Collection
+from typing import Any, TypeVar
+
+import xxhash
+
+from cubelake.catalog.accounts import pack_account
+from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.records import (
+    AccountPiece,
+    AccountRecord,
+    AdvanceMaintenance,
+    EndAccount,
+    MaintenanceStage,
+    RelyOnAccount,
+)
+from cubelake.catalog.state.maintenance import Maintenance
+from cubelake.errors import BadRequest, Conflict, Unavailable
+from cubelake.flow.tasks import all_of, answers_from
+from cubelake.gateway.maintenance.absent_catalog import in_maintenance
+from cubelake.gateway.maintenance.calls import FetchDeferred, HasEnded, ListRecords, LogAccount
+from cubelake.gateway.other_sites.asking import Asker
+from cubelake.gateway.other_sites.routes import Routes
+from cubelake.gateway.simulations.spreading import RECORDS_A_CALL, relay
+from cubelake.protocol.maintenance import MaintenanceReceipt
+from cubelake.runtime import runtime
+from cubelake.transport import Call
+from cubelake.transport.server import Handlers
+
+R = TypeVar("R")
+PIECE_BYTES = 512 << 10
+WORK = 20.0  # seconds that a site may take to log a piece, or to open a large account
+RECORDS_AT_ONCE = 256
+
+
+def only_while_serving(catalog: Replica, site: str, handlers: Handlers) -> Handlers:
+    """Returns handlers that refuse while other sites may have changed what this one holds."""
+
+    async def guarded(call: Call[Any], body: memoryview) -> Any:
+        if not catalog.view.maintenance.serves:
+            await catalog.current()
+        if (before := catalog.view.maintenance).serves:
+            reply = await handlers[type(call)](call, body)
+            after = catalog.view.maintenance  # The handler has brought it up to date.
+            if after == before or after.stage == "stopping":
+                return reply
+        raise in_maintenance(site)
+
+    return dict.fromkeys(handlers, guarded)
+
+
+class Closer:
+    def __init__(self, catalog: Replica, routes: Routes, asker: Asker) -> None:
+        self._catalog, self._routes, self._asker, self._here = catalog, routes, asker, routes.here
+
+    def require_serving(self) -> None:
+        if not self._catalog.view.maintenance.serves:
+            raise in_maintenance(self._here)
+
+    async def begin(self) -> MaintenanceReceipt:
+        """The site serves reads until the others have its account, and only then do they use it."""
+        await self._catalog.require_format(5, "maintenance")
+        own = (await self._catalog.sync()).maintenance
+        if own.stage == "over":  # The clock keeps a rescued catalog from using a number again.
+            own = await self._advance(max(own.period + 1, int(runtime().wall_time())), "stopping")
+        self._require_begun(own, period := own.period)
+        account = await pack_account(self._catalog)
+        digest = xxhash.xxh3_128_digest(account)
+        pieces = [account[at : at + PIECE_BYTES] for at in range(0, len(account), PIECE_BYTES)]
+
+        async def hand_over(site: str) -> None:
+            await self._pass_records(self._here, site)
+            for number, piece in enumerate(pieces):
+                await self._log_at(site, AccountPiece(self._here, period, digest, number, piece))
+
+        absent = self._catalog.view.sites_in_maintenance
+        others = [site for site in self._asker.others if site not in absent]
+        given = await answers_from(await self._answering(others, period), hand_over)
+        self._require_begun(own := await self._advance(period, "closed"), period)
+        eras = self._catalog.view.eras
+        terms = RelyOnAccount(self._here, period, digest, len(pieces), own.closed_at, eras)
+        told = await answers_from(given, lambda site: self._log_at(site, terms))
+        untold = [site for site in others if site not in told]
+        return MaintenanceReceipt(self._here, list(told), untold)
+
+    async def end(self, stopped: Collection[str]) -> MaintenanceReceipt:
+        """The others use the account until most of what they changed has been applied here."""
+        if self._here in map(self._routes.check_site, stopped):
+            raise BadRequest(f"{self._here} is the site that returns, so it cannot be stopped")
+        own = (await self._catalog.sync()).maintenance
+        if own.stage == "over":
+            return MaintenanceReceipt(self._here, [], [])
+        others = await self._answering(self._asker.others, period := own.period)
+        silent = [site for site in self._asker.others if site not in others]
+        if unnamed := [site for site in silent if site not in stopped]:
+            raise Conflict(
+                f"{self._here} stays in maintenance, since {', '.join(unnamed)} cannot be reached"
+                " and may rely on its account. Try again later. If all gateways there are stopped,"
+                f" say so with --stopped {unnamed[0]}"
+            )
+        await self._advance(period, "ending")
+        reached = await all_of([self._pass_records(site, self._here) for site in others])
+        dropping = LogAccount(EndAccount(self._here, period))
+        await all_of([self._ask(site, dropping) for site in others])
+        sources = zip(others, reached, strict=True)
+        await all_of([self._pass_records(site, self._here, since) for site, since in sources])
+        deferred = await all_of(
+            [self._ask(one, FetchDeferred(self._here, period)) for one in others]
+        )
+        records = itertools.chain(*deferred)
+        while some := list(itertools.islice(records, RECORDS_AT_ONCE)):
+            await all_of(list(map(self._catalog.propose, some)))
+        await self._advance(period, "over")
+        return MaintenanceReceipt(self._here, others, silent)
+
+    async def _advance(self, period: int, stage: MaintenanceStage) -> Maintenance:
+        await self._catalog.propose(AdvanceMaintenance(period, stage))
+        return self._catalog.view.maintenance
+
+    def _require_begun(self, own: Maintenance, period: int) -> None:
+        if own.period != period or own.stage not in ("stopping", "closed"):
+            raise Conflict(
+                f"{self._here} has begun to end its maintenance: finish that with --end first"
+            )
+
+    async def _answering(self, sites: list[str], period: int) -> list[str]:
+        call = HasEnded(self._here, period)
+        return list(await answers_from(sites, lambda site: self._asker.ask(site, call)))
+
+    async def _pass_records(self, source: str, target: str, since: int = -1) -> int:
+        """Returns the entry at the source up to which the target now has its runs' records."""
+        runs, reached = await self._ask(source, ListRecords(since))
+        for at in range(0, len(runs), RECORDS_A_CALL):
+            await relay(self._ask, runs[at : at + RECORDS_A_CALL], source, target)
+        return reached
+
+    async def _log_at(self, site: str, record: AccountRecord) -> None:
+        if not await self._ask(site, LogAccount(record)):
+            raise Unavailable(f"{site} was given another account meanwhile")
+
+    async def _ask(self, site: str, call: Call[R]) -> R:
+        return await self._asker.ask(site, call, WORK)

@@ -1,0 +1,94 @@
+"""Answers the calls to a site in maintenance, mostly with the code that the site itself runs."""
+
+import asyncio
+import contextlib
+
+import numpy as np
+from msgspec.structs import replace
+
+from cubelake.catalog.eras import Mark
+from cubelake.gateway.following.calls import AwaitChange, CompareSteps, Look, Looked
+from cubelake.gateway.maintenance.absent_catalog import AbsentCatalog
+from cubelake.gateway.reading.arrival import arrival
+from cubelake.gateway.reading.calls import Opened, OpenResult
+from cubelake.gateway.reading.packing import unpack
+from cubelake.gateway.simulations.spreading import FetchNews, TakeNews
+from cubelake.gateway.versions.calls import FindHoldings, Holdings, SelectHoldings
+from cubelake.protocol.snapshot import NOT_HEARD, with_filling_in
+from cubelake.query.completeness.gaps import MAINTENANCE, Gap
+from cubelake.transport import Reply
+from cubelake.transport.server import Handlers
+
+
+class StandIn:
+    def __init__(self, site: str, catalog: AbsentCatalog, usual: Handlers, own: Handlers) -> None:
+        """The `usual` handlers work on that catalog, and the `own` ones on this site's."""
+        self._site, self._catalog, self._usual, self._own = site, catalog, usual, own
+        self._account = catalog.account
+        self.handlers: Handlers = usual | {
+            OpenResult: self._open,
+            Look: self._look,
+            AwaitChange: self._await_change,
+            CompareSteps: self._compare_steps,
+            SelectHoldings: self._holdings,
+            FindHoldings: self._holdings,
+            TakeNews: self._exchange,
+            FetchNews: self._exchange,
+        }
+
+    async def _open(self, call: OpenResult, body: memoryview) -> Reply[Opened]:
+        """Names the fields, and reads none. Other sites' copies then take their places."""
+        arrived = arrival.set(None)  # It has a view of this site's own catalog.
+        try:
+            reply: Reply[Opened] = await self._usual[OpenResult](
+                replace(call, names_only=True), body
+            )
+        finally:
+            arrival.reset(arrived)
+        opened, account = reply.value, self._account
+        rows = unpack(opened.site_result).rows
+        opened.gaps = [
+            Gap(g, np.array([0, n]).tobytes(), MAINTENANCE) for g, n in rows.items() if n
+        ]
+        unheard = with_filling_in(NOT_HEARD)
+        opened.account_mark = unheard if account.is_altered else str(account.closed_at)
+        return reply
+
+    async def _look(self, call: Look, body: memoryview) -> Looked:
+        """Each log ends where it did when the site closed. Later changes are only in its history.
+
+        The site will number those by itself, so no position may count them yet.
+        """
+        looked: Looked = await self._usual[Look](replace(call, runs=None), body)
+        for source in looked.sources:
+            source.last = self._account.last_changes.get(source.name, source.last)
+            source.entries = [entry for entry in source.entries if entry.number <= source.last]
+        if self._is_since_closing(looked.mark):
+            looked.mark = str(self._account.closed_at)
+        return looked
+
+    async def _await_change(self, call: AwaitChange, body: memoryview) -> None:
+        """Only the account's end is news."""
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._catalog.until_ended(), call.wait)
+
+    async def _compare_steps(self, call: CompareSteps, body: memoryview) -> None:
+        """It has no bytes to compare."""
+
+    async def _holdings(self, call: SelectHoldings | FindHoldings, body: memoryview) -> Holdings:
+        """The whole time of the maintenance has one mark."""
+        if isinstance(call, SelectHoldings) and self._is_since_closing(call.mark):
+            call = replace(call, mark=None)
+        if isinstance(call, FindHoldings) and self._is_since_closing(call.marks.get(self._site)):
+            call = replace(call, marks={})
+        found: Holdings = await self._usual[type(call)](call, body)
+        return replace(found, mark=str(self._account.closed_at))
+
+    async def _exchange(self, call: TakeNews | FetchNews, body: memoryview) -> object:
+        """What this site has logged while the account is in force, the other will fetch."""
+        reply = await self._own[type(call)](call, body)
+        await self._catalog.current()
+        return reply
+
+    def _is_since_closing(self, mark: str | None) -> bool:
+        return bool(mark and Mark.parse(mark).entry >= self._account.closed_at.entry)

@@ -1,0 +1,238 @@
+"""The rules of docs/maintenance.md. See scenes.py."""
+
+import contextlib
+import functools
+import time
+from collections import Counter
+
+import pytest
+
+from cubelake.errors import Conflict, Incomplete, Unavailable
+from cubelake.gateway.maintenance import closing
+from tests.lake import BOX, Simulation, when
+from tests.simulation.scenes import scene_in
+from tests.simulation.site_scenes import DAYS, POINT, RIVAL, RUN, start
+
+SCENES = {}
+scene = functools.partial(scene_in, SCENES)
+ALONE, SELECTOR = Simulation("0002", nside=2), {"expver": RUN.expver}
+
+
+def everything(lake, run=RUN, **options):
+    asked = {"expver": run.expver, "param": "all", "date": "all", "feature": POINT}
+    return lake.extract(asked, **options)
+
+
+def day(number, run=RUN):
+    return {"expver": run.expver, "date": f"{when(number):%Y%m%d}"}
+
+
+def listed(result):
+    counts = Counter()
+    for one in result.missing:
+        counts[one.reason, one.site] += one.count or 0
+    return [(*why, count or None) for why, count in counts.items()]
+
+
+def heard(lake, selector=SELECTOR, **options):
+    events = []
+    for event in lake.subscribe(selector, timeout=0, **options):
+        events.append((event.kind, int(event.key["date"][-2:]) - 1))
+        if "cursor" in options:
+            event.ack()
+    return events
+
+
+def with_a_copy(cluster, expires=None, **shape):
+    """Kestrel has two runs, and Lynx has a copy of one."""
+    kestrel, orca, lynx = start(cluster, **shape)
+    kestrel.ingest(RUN.steps(DAYS) + ALONE.steps(DAYS), expires=expires)
+    lynx.copy(SELECTOR, "lynx", "1y")
+    return kestrel, orca, lynx
+
+
+@contextlib.contextmanager
+def switched_off(cluster, lake):
+    assert lake.maintenance("kestrel")["told"] == ["orca", "lynx"]
+    cluster.kill(*cluster.names("kestrel"))
+    yield
+    cluster.start(*cluster.names("kestrel"))
+    lake.maintenance("kestrel", end=True)
+
+
+@scene()
+def all_is_whole_wherever_others_have_the_fields(cluster):
+    closing.PIECE_BYTES = 300
+    kestrel, orca, lynx = with_a_copy(cluster)
+    mean = orca.extract(SELECTOR | {"param": "2t", "date": "all"}, feature=BOX, reduce="area-mean")
+    with switched_off(cluster, kestrel):
+        cluster.kill(*cluster.names("orca"))
+        cluster.start(*cluster.names("orca"))
+        began = time.monotonic()
+        for lake in orca, lynx:
+            RUN.check(result := everything(lake), DAYS)
+            assert not (result.unheard or result.filled_in)
+            RUN.check(everything(lake, as_of=result.snapshot), DAYS)
+            assert listed(everything(lake, ALONE, partial=True)) == [("maintenance", "kestrel", 8)]
+            with pytest.raises(Incomplete, match="maintenance"):
+                everything(lake, ALONE)
+        again = orca.extract(
+            SELECTOR | {"param": "2t", "date": "all"}, feature=BOX, reduce="area-mean"
+        )
+        assert again.series()[0].values.tobytes() == mean.series()[0].values.tobytes()
+        assert not orca.keys(SELECTOR).missing
+        assert listed(orca.keys({"expver": "0002"}, partial=True)) == [
+            ("maintenance", "kestrel", 8)
+        ]
+        assert not orca.ingest(RUN.steps([4])).unasked
+        assert time.monotonic() - began < 2
+        RUN.check(everything(lynx), range(5))
+    RUN.check(everything(kestrel, as_of=result.snapshot), DAYS)
+    ALONE.check(everything(orca, ALONE), DAYS)
+
+
+@scene()
+def the_site_serves_and_saves_nothing(cluster):
+    kestrel, orca, _ = with_a_copy(cluster, gateways=2)
+    kestrel.maintenance("kestrel")
+    cluster.kill(*cluster.names("kestrel"))
+    cluster.start(*cluster.names("kestrel"))
+    with pytest.raises(Unavailable, match="maintenance"):
+        kestrel.ingest(RUN.steps([4]), "kestrel")
+    assert listed(everything(kestrel, ALONE, partial=True)) == [("maintenance", "kestrel", 8)]
+    with pytest.raises(Conflict):
+        orca.release(SELECTOR, "lynx")
+    with pytest.raises(Conflict, match="kestrel holds different bytes"):
+        orca.ingest(Simulation("0002", nside=2, seed=1).steps([0]))
+    assert kestrel.status("kestrel")["maintenance"]["stage"] == "closed"
+    assert list(orca.status()["maintenance"]["accounts"]) == ["kestrel"]
+
+
+@scene("copied", "alone")
+def changes_count_at_once_and_are_applied_on_return(cluster, how):
+    kestrel, orca, lynx = with_a_copy(cluster)
+    run = RUN if how == "copied" else ALONE
+    other = Simulation(run.expver, nside=2, seed=1)
+
+    def check(lake, **where):
+        other.check(lake.extract(other.request([1, 2], feature=POINT)), [1, 2])
+        for number, reason in (0, "withdrawn"), (3, "superseded"):
+            gone = lake.extract(run.request([number], feature=POINT) | where, partial=True)
+            assert {one.reason for one in gone.missing} == {reason}
+
+    with switched_off(cluster, kestrel):
+        assert "kestrel" in orca.withdraw({"expver": run.expver}, "wrong").sites
+        assert "kestrel" in lynx.reinstate({"expver": run.expver}).sites
+        orca.withdraw(day(0, run), "wrong")
+        lynx.ingest(other.steps([1]), replace=True)
+        restarted = other.restart(orca, 2, attempt=2)
+        assert "kestrel" in {one.site for one in restarted.hidden} and not restarted.unasked
+        orca.ingest(other.steps([2]), attempt=2)
+        check(orca)
+        check(lynx)
+    check(kestrel, site="kestrel")
+
+
+@scene()
+def nothing_expires_before_an_extension_is_applied(cluster):
+    kestrel, orca, lynx = with_a_copy(cluster, expires="20s")
+    kestrel.maintenance("kestrel")
+    time.sleep(30)
+    assert orca.extend(day(1, ALONE), "1y").steps == 1
+    cluster.kill(*cluster.names("orca"))
+    assert kestrel.maintenance("kestrel", end=True, stopped=["orca"])["untold"] == ["orca"]
+    time.sleep(5)
+    rest = lynx.extract(ALONE.request(DAYS, feature=POINT, site="kestrel"), partial=True)
+    assert {one.reason for one in rest.missing} == {"expired"}
+    ALONE.check(rest, [1])
+
+
+@scene()
+def it_takes_no_write_while_a_site_may_rely_on_its_account(cluster):
+    kestrel, _, lynx = with_a_copy(cluster)
+    kestrel.maintenance("kestrel")
+    cluster.kill(*cluster.names("lynx"))
+    with pytest.raises(Conflict, match="--stopped lynx"):
+        kestrel.maintenance("kestrel", end=True)
+    with pytest.raises(Unavailable, match="maintenance"):
+        kestrel.ingest(RUN.steps([4]), "kestrel")
+    kestrel.maintenance("kestrel", end=True, stopped=["lynx"])
+    kestrel.ingest(RUN.steps([4]), "kestrel")
+    cluster.kill(*cluster.names("kestrel"))
+    cluster.start(*cluster.names("lynx"))
+    assert ("unreachable", "kestrel", None) in listed(everything(lynx, partial=True))
+
+
+@scene()
+def a_site_that_was_out_of_reach_gets_the_account_when_the_order_is_repeated(cluster):
+    kestrel, orca, _ = with_a_copy(cluster)
+    cluster.kill(*cluster.names("orca"))
+    assert kestrel.maintenance("kestrel")["untold"] == ["orca"]
+    cluster.start(*cluster.names("orca"))
+    assert ("unreachable", "kestrel", None) in listed(everything(orca, partial=True))
+    assert kestrel.maintenance("kestrel")["untold"] == []
+    RUN.check(everything(orca), DAYS)
+
+
+@scene("beginning", "ending")
+def it_may_be_interrupted_after_any_call(cluster, how):
+    kestrel, orca, lynx = with_a_copy(cluster)
+    ask, calls_left, days = closing.Closer._ask, [-1], list(DAYS)
+
+    async def failing(self, site, call):
+        reply = await ask(self, site, call)
+        calls_left[0] -= 1
+        if calls_left[0] == 0:
+            raise Conflict("interrupted")
+        return reply
+
+    closing.Closer._ask = failing
+    for calls in range(1, 100):
+        if how == "ending":
+            kestrel.maintenance("kestrel")
+            orca.withdraw(day(0, ALONE), "wrong")
+        calls_left[0] = calls
+        with contextlib.suppress(Conflict):
+            kestrel.maintenance("kestrel", end=how == "ending")
+        was_interrupted, calls_left[0] = calls_left[0] <= 0, -1
+        if not was_interrupted:
+            break
+        with pytest.raises(Unavailable, match="maintenance"):
+            kestrel.ingest(RUN.steps([len(days)]), "kestrel")
+        for lake in (orca, lynx) if how == "ending" else ():
+            assert not lake.extract(ALONE.request([0], feature=POINT), partial=True).series()
+        kestrel.maintenance("kestrel", end=how == "ending")
+        RUN.check(everything(orca), days)
+        kestrel.maintenance("kestrel", end=True)
+        if how == "ending":
+            orca.reinstate(day(0, ALONE))
+    assert calls > 8
+
+
+@scene()
+def subscribers_hear_each_change_of_a_copied_run_once(cluster):
+    kestrel, orca, lynx = with_a_copy(cluster)
+    with switched_off(cluster, kestrel):
+        orca.ingest(RUN.steps([4]))
+        assert heard(lynx, cursor="c") == [("step", number) for number in range(5)]
+        orca.withdraw(day(0), "wrong")
+        lynx.ingest(RIVAL.steps([1]), replace=True)
+        assert heard(orca, cursor="c") == [("withdrawn", 0), ("withdrawn", 1), ("backfill", 1)]
+        RIVAL.rerun(orca, [3], attempt=2)
+        events = heard(lynx, cursor="c")
+        assert sorted(events[:2]) + events[2:] == [("withdrawn", 3), ("withdrawn", 4), ("step", 3)]
+    assert heard(kestrel, cursor="c") == []
+    kestrel.ingest(RIVAL.steps([4]), "kestrel", attempt=2)
+    assert heard(orca, cursor="c") == [("step", 4)]
+
+
+@scene()
+def a_withdrawal_that_only_the_site_can_tell_comes_before_the_correction(cluster):
+    kestrel, orca, _ = with_a_copy(cluster)
+    selector = {"expver": ALONE.expver}
+    with switched_off(cluster, kestrel):
+        assert len(heard(orca, selector, cursor="c")) == 4
+        orca.ingest(Simulation("0002", nside=2, seed=1).steps([1]), replace=True)
+        with pytest.raises(Unavailable, match="kestrel is in maintenance"):
+            heard(orca, selector, cursor="c")
+    assert heard(orca, selector, cursor="c") == [("withdrawn", 1), ("backfill", 1)]

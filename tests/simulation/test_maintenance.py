@@ -1,0 +1,9 @@
+"""While a site is in maintenance, its account answers for it."""
+
+from tests.simulation.scenes import failures_of
+
+
+def test_each_scene():
+    failures = failures_of("tests.simulation.maintenance_scenes")
+    assert failures
+    assert not {name: why for name, why in failures.items() if why}
