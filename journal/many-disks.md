@@ -39,7 +39,21 @@ The wrong guess was that connections were the cost. Sharing them did little for 
 Now a link says when it changes, and whatever follows from the links is kept until then. The site's time and its highest claim had also been worked out from every disk, for every request.
 
 **The targets of 0.05 cores and 10 ms were not met on that machine.** About 60% of what is left is 168 heartbeats a second, of which a fifth is encrypting and sending. Nothing else has over a tenth.
-At an estimated 100 µs for a call and 5 µs for a disk, the roofline is 0.03 cores. The next things to try are the sealer's sum over every disk's counters, and smaller vitals.
+At an estimated 100 µs for a call and 5 µs for a disk, the roofline is 0.03 cores.
+
+### Vitals only when they change
+
+A later profile had a third of the janitor's time in decoding and comparing vitals that it already had, and a tenth in summing them up again.
+Now a heartbeat names the digest of the last report, and a node that would say the same answers with its clock alone. Anything that touches a disk's link makes the gateway ask in full, and it still checks each report against the catalog.
+
+| One run each, at loads of 10 to 25 | The janitor's cores | The other's | Their stalls, ms of work |
+| --- | --- | --- | --- |
+| Before | 0.155 | 0.120 | 15.2; 8.2 |
+| Vitals only when they change | 0.075 | 0.069 | 10.7; 7.3 |
+| The sealer's sum, the median disk and the standings are kept too | 0.084 | 0.079 | 9.5; 6.5 |
+
+The last change removes 17% of the profile, which this machine's noise hides. A disk that is written or read has news at every heartbeat, so a busy site gains nothing, and its nodes pay for the digest.
+What is left is mostly the 168 calls a second, each on cold caches. Fewer heartbeats would cut that, but they are also how a silent machine is noticed within a second.
 
 ## The GIL
 

@@ -58,7 +58,14 @@ At equal rates, and for independent failures, loss is thus about six times rarer
 The model had not shown the first two faults. A bulk load has a hundred shallow stripes waiting to merge. They used up the machine's disks,
 so the stripes that stayed were pushed round the ring, and a leftover of four steps then cost a call for ever.
 
-A running simulation's open steps still cost three calls for each lane, since their copies share the seeks. Those were not moved.
+### Open steps
+
+A running simulation's open steps cost three calls for each lane, since their copies share the seeks. Asking only one copy would save two of the three, and treble the seeks of the disks that are already the busiest.
+So a new volume now prefers the machines that have its run's other lanes, and takes another of their disks. With that change alone, the last cell above fell from 18 calls to **11**, against a target of 12. The roofline is the 7.1 of that load's sealed stripes, and three.
+
+The preference ends at a disk with more than its share of the open volumes, and at a machine with eight more than its share. Otherwise one run of 64 lanes would send all its 4 GB/s through three machines.
+So 11 holds for the benchmark's run, which has few lanes. Eight variables that lie far apart among 64 lanes still cost up to 24 calls if that run is alone on its site.
+The price is that a run of up to about nine lanes writes through three machines' links, where it used up to 27. That was not timed. Flash keeps the old rule, since a request calls only one copy there.
 
 ## The rebuild
 

@@ -1,5 +1,6 @@
 """Gives each sealing job a node that builds it and disks for its shards, if there is room."""
 
+import functools
 import math
 from collections import Counter
 
@@ -77,11 +78,16 @@ class Round:
         size = stripe.bytes * self.view.volumes[stripe.number].fields / stripe.fields
         return max(1, size / self._settings.volume_bytes) * self._settings.abandon_after
 
+    @functools.cached_property
+    def site_time(self) -> float:
+        """It is taken once, since it is a vote of all the site's machines."""
+        return self._nodes.now()
+
     def is_expiring(self, stripe: Unit) -> bool:
         """Whether some of its steps have expired, and the next will soon."""
         if stripe.fields == self.view.volumes[stripe.number].fields:
             return False
-        soon = self._nodes.now() + self.grace(stripe)
+        soon = self.site_time + self.grace(stripe)
         return any(self.view.first_expiry(number) <= soon for number in stripe.volumes)
 
     def has_room(self, units: list[Unit]) -> bool:

@@ -83,7 +83,7 @@ class Reviewer:
         if (since := self._backlog.dead_since.get(unit.number)) is None:
             return False
         settings, stored = self._settings, site.view.volumes[unit.number].fields
-        lives_for = max(map(site.view.last_expiry, unit.volumes)) - self._nodes.now()
+        lives_for = max(map(site.view.last_expiry, unit.volumes)) - site.site_time
         dead, dead_for = 1 - unit.fields / stored, runtime().monotonic() - since
         is_expiring = not is_hurried and site.is_expiring(unit)
         return plan.is_worth_rewriting(
