@@ -99,6 +99,7 @@ python benchmarks/read_cpu.py lake --rounds 1 --seconds 6 --lead-in 500 --cases 
 
 **One node for four disks gained nothing**, though it takes 3 messages for 10. Its loop still reads and waits for each disk in turn.
 Its mix also had median waits of 22, 158 and 808 ms, where four nodes had 19 to 23. In the last run the host kept the vCPUs waiting for 70 s in all, but not in the second, which is unexplained.
+Three more runs on the busy VM did not repeat it: 24, 21 and 27 ms, in turn with 20, 22 and 41 for 733180a9.
 
 **Wrong guesses.** We expected the nodes to fall to 13 ms and the gateways to 13. Tasks and frames looked costly in the profile, but most of their cost is that of the first code to run on cold caches, and moves to whatever runs instead.
 
