@@ -9,7 +9,7 @@ import pytest
 from cubelake.errors import NotFound, Unavailable
 from cubelake.gateway.simulations.calls import Run
 from cubelake.gateway.simulations.comparing import Elsewhere
-from cubelake.gateway.transfer import link, target
+from cubelake.gateway.transfer import copying, link, target
 from cubelake.gateway.writing.committing import originals
 from cubelake.gateway.writing.fields import UploadedField
 from cubelake.model.moments import DAY
@@ -28,7 +28,7 @@ def withdrawn_before_its_commit():
 
 def withdrawn_before_it_was_read():
     async def read():
-        drawing = link.Link(AsyncMock(), "orca", "ana")
+        drawing = link.Link(AsyncMock(), "orca", "ana", lambda: False)
         drawing.close()
         drawing._read_through = AsyncMock(side_effect=NotFound("it was hidden"))
         await drawing.read([])
@@ -41,11 +41,13 @@ def withdrawn_before_it_was_read():
 @pytest.mark.parametrize("failure", [withdrawn_before_its_commit, withdrawn_before_it_was_read])
 def test_a_step_that_is_hidden_under_a_copy_does_not_fail_the_call(monkeypatch, failure):
     monkeypatch.setattr(target, "_terms", Mock())
-    copier = target.Copier(AsyncMock(), AsyncMock(), None, None, Mock(), None)
+    drawer = target.Drawer(AsyncMock(), AsyncMock(), None, None, Mock(), None)
     both, one_left = ({"orca": SimpleNamespace(simulation="run", left=n)} for n in (2, 1))
-    copier._next_offers = AsyncMock(side_effect=[both, one_left, {}])
-    copier._round = AsyncMock(side_effect=[failure(), None])
-    copier._declare = copier._copy_spacing = AsyncMock()
-    done = SimpleNamespace(simulations=["run"], finished=False)
-    asyncio.run(copier.copy(None, None, "ana", done))
-    assert done.finished and copier._round.await_args.args[0] == one_left
+    monkeypatch.setattr(
+        copying.CopyPass, "next_offers", AsyncMock(side_effect=[both, one_left, {}])
+    )
+    drawer._round = AsyncMock(side_effect=[failure(), None])
+    drawer._learn = drawer._declare = drawer._copy_spacing = AsyncMock()
+    done = SimpleNamespace(simulations=["run"], finished=False, after=None)
+    asyncio.run(copying.Copier(AsyncMock(), None, drawer).copy(None, None, "ana", done))
+    assert done.finished and drawer._round.await_args.args[0] == one_left

@@ -155,8 +155,8 @@ def test_offers_end_with_whole_steps_and_sealed_layers_are_copied_a_variable_at_
     orca = Site("orca")
     for day in range(80):
         orca.save(day, day + 1)
-    first = source.offer_of(orca.view, ListSteps(StepQuery(NAME), None))
-    rest = source.offer_of(orca.view, ListSteps(StepQuery(NAME), (NAME, first.until)))
+    first = source.list_steps(orca.view, ListSteps(StepQuery(NAME), None)).offer
+    rest = source.list_steps(orca.view, ListSteps(StepQuery(NAME), (NAME, first.until))).offer
     assert (first.until, first.left, rest.until, rest.left) == ((69 * DAY, 0), 160, None, 20)
 
     large = replace(first, field_bytes=100 << 20)
