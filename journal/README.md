@@ -177,6 +177,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Reads round a machine](reads-round-a-machine.md) | Rebuilds share their calls and are priced, and late disks are counted by node |
 | [Expiring in place](expiring-in-place.md) | A stripe is not rewritten while its next step expires soon, until the last room runs out |
 | [Sealing in memory](sealing-in-memory.md) | One budget for a node, a file for what does not fit, and merges that read 4 MiB at a time |
+| [Mirrors](mirrors.md) | A standing order in the target's catalog, with a feed for each source |
 | [Pacing upkeep](pacing-upkeep.md) | Seals and merges begin at 1.5 times the rate of ingest |
 | [Bundled appends](bundled-appends.md) | A step's appends to a node share a message, and each still fails alone |
 | [The write path's cost](write-cpu.md) | CPU, bytes and disk operations beside the release, and why CPU was not halved |
