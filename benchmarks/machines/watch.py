@@ -17,7 +17,7 @@ HEADING = """\
     s |  saved sealed merged repaired scrubbed |  live unsealed   used | down fullest | missing"""
 
 
-def lines(lake: Lake, start: float, end: float, every: float) -> Iterator[str]:
+def lines(lake: Lake, start: float, end: float, every: float, scale: int) -> Iterator[str]:
     yield HEADING
     seen: dict[str, Counter[str]] = {}
     before = None
@@ -34,18 +34,19 @@ def lines(lake: Lake, start: float, end: float, every: float) -> Iterator[str]:
             new += counters - seen.get(disk["name"], counters)
             seen[disk["name"]] = counters
         if before:
-            yield f"{now - start:5.0f} |{describe(status, new, now - before)}"
+            yield f"{now - start:5.0f} |{describe(status, new, now - before, scale)}"
         before = now
 
 
-def describe(status: dict[str, Any], new: Counter[str], seconds: float) -> str:
-    rate, disks = Counter({name: n / seconds / 1e6 for name, n in new.items()}), status["nodes"]
+def describe(status: dict[str, Any], new: Counter[str], seconds: float, scale: int) -> str:
+    mb, gb = 1e6 / scale, 1e9 / scale
+    rate, disks = Counter({name: n / seconds / mb for name, n in new.items()}), status["nodes"]
     fullest = max(d["used_bytes"] / max(1, d["used_bytes"] + d["free_bytes"]) for d in disks)
     return (
         f"{rate['written_bytes'] / status['copies']:7.0f}{rate['sealed_bytes']:7.0f}"
         f"{rate['merged_bytes']:7.0f}{rate['repaired_bytes']:9.0f}{rate['scrubbed_bytes']:9.0f} |"
-        f"{status['live_bytes'] / 1e9:6.0f}{status['unsealed_bytes'] / 1e9:9.1f}"
-        f"{sum(disk['used_bytes'] for disk in disks) / 1e9:7.0f} |"
+        f"{status['live_bytes'] / gb:6.0f}{status['unsealed_bytes'] / gb:9.1f}"
+        f"{sum(disk['used_bytes'] for disk in disks) / gb:7.0f} |"
         f"{sum(not disk['up'] for disk in disks):5}{fullest:8.0%} |{status['missing_copies']:8}"
     )
 
@@ -56,8 +57,9 @@ def describe(status: dict[str, Any], new: Counter[str], seconds: float) -> str:
 @click.option("--start-at", default=0.0, help="Seconds since 1970.")
 @click.option("--seconds", default=600.0)
 @click.option("--every", default=10.0, help="Seconds from one line to the next.")
-def watch(address: str, site: str | None, start_at: float, seconds: float, every: float) -> None:
+@click.option("--scale", default=1, help="Each byte counts so many times.")
+def watch(address: str, site: str | None, start_at: float, seconds: float, **options: Any) -> None:
     """Print the rates and backlogs of a site."""
     start = start_at or time.time()
-    for line in lines(cubelake.connect(address, site=site), start, start + seconds, every):
+    for line in lines(cubelake.connect(address, site=site), start, start + seconds, **options):
         click.echo(line)
