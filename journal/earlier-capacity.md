@@ -323,3 +323,50 @@ Fields go straight to nodes, so the gateways carried none of them. By extrapolat
 | Zen 3, six nodes, median of three | 7.1 | 7.6 | **14.8** |
 
 That is `benchmarks/ingest_cpu.py --steps 14` with TLS, on one 32-vCPU VM, which was busy but for the last row.
+
+## Version 0.3
+
+Each disk had a node of its own. [The whole load](the-whole-load.md) has the later trials.
+
+### Three sites
+
+300 nodes and 39 gateways shared 39 VMs of eight cores, in the true-size layout, cold, with ingest and a running simulation. The links had a 60 ms round trip, 0.1% loss and MTU 9000.
+[The journal](../journal/separate-machines.md#300-nodes-in-the-true-size-layout) has the method.
+
+| Requests an hour | Point p50 | p99 |
+| --- | --- | --- |
+| 50,000 | 0.13 | **0.24, 1.6, 6.0** |
+| 500,000, the worst 10 s of 40 | | **0.46, 2.2, 7.2** |
+| 500,000, after one VM lost power for 8 s | 4.2 | **Up to 71 s, and 2% refused. It did not recover under load** |
+
+### Hard disks
+
+```sh
+cubelake bench load LAKE --oracle DIR --years 10       # with `cubelake bench settings`; then restart without them
+python benchmarks/true_size.py LAKE --nside 1024 --writers 8 --rate 70 --run-steps 32 --window 600 --seconds 400 &
+cubelake bench mix LAKE --oracle DIR --rate 50000 --running 0 --identities 500
+```
+
+One site had 14 nodes of four cores, and a VM of eight for two gateways and all clients. Each request was for 27,800 merged fields in the
+[true-size layout](../benchmarks/README.md#the-true-size-layout), and the page cache was emptied five times a second. Meanwhile, 15 MB fields were saved and sealed at 70 MB/s, but seldom merged.
+
+The disks were flash, held to 150 operations and 200 MB a second. Such a disk serves 15 operations at once, and then stops for 0.1 s. The archive was
+loaded with `disk_operations`, so its stripes were [placed](../docs/architecture.md#placement) as on real hard disks. Runs took 30 to 120 s, and had up to 30 full basins.
+
+| Requests an hour | Settings | Point p50 | p99 |
+| --- | --- | --- | --- |
+| 50,000 | Default | 0.10 | **0.44, 1.3, 1.5** |
+| 50,000, the worse of two runs | `disk_operations: 150` | 0.040 | **0.21, 0.85, 1.7** |
+| 100,000: not held | The same | 0.12 | 3% were refused |
+| 15,000, with one simulation running and no other ingest | The same | 0.060 | **0.81, 1.5**, 0.64 |
+| 25,000, likewise | The same | 0.21 | **4.3, 3.9**, none asked |
+| 10,000, on version 0.2 | Default | 0.39 | **9.1, 1.8, 4.3** |
+| 25,000, on version 0.2: not held | Default | 2.4 | **8.4, 8.0, 36** |
+
+Model disks that take 7 ms for every read give a p99 of 0.08, **0.54** and **1.5** at 50,000 an hour. No real hard disk was timed.
+[The journal](../journal/sharing-disks.md) has the model, and runs beside 100 MB fields.
+
+A point seeks to each of a running simulation's newest steps, unless nodes have them [in memory](operations.md#open-steps-in-memory). With 20 simulations on three disks and a cold page cache,
+a point in about 20 such steps takes 2.4 to 3.1 seeks. At 50,000 an hour that is 18 to 26% of the busiest disk's time, by counts on small fields that are scaled to 100 MB ([method](../journal/open-steps-in-memory.md)).
+
+On three sites of 13 machines with 8 modelled hard disks each, a point makes 7 or 8 calls to nodes, or 11 while one of its simulations is running ([method](../journal/shard-placement.md#calls-on-real-nodes)).

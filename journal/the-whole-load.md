@@ -10,3 +10,86 @@ about 280 MB/s into each, 4 ms for a call, and some 24 GB of disk.
 | Does one site take 40 fields of 100 MB a second for ten minutes, with sealing, expiry, checked reads and one machine destroyed, and with level backlogs? | It takes about 60 cores, 17 GB/s of writes and 2 TB of disk | Nodes receive 4.3 bytes for each one, which fills the links of 62. Space asks for more: 160 open volumes of 32 steps, and a window in which they get sealed, need about 180 disks of 24 GB. Writers need 32 more. A tenth of that goes first, to find our own mistakes cheaply |
 | Do three sites of 100 disks, at 500,000 requests an hour, come through one machine's power loss, and lose nothing when a whole site loses power? | That load overloads 32 cores, and a killed process loses no write | The 39 VMs on which [a site collapsed](separate-machines.md#300-nodes-in-the-true-size-layout), and generators that keep their power |
 | Do disks that are held to a hard disk's rate carry their share of the full site, with the p99 table met? | Model disks know only the work that nodes declare, and not the file system's | A VM has one disk. 28 leave a stripe of 13 a choice. They get 160 MB/s and 20,000 requests an hour, as 700 get 4 GB/s and 500,000 |
+
+**All three answers are misses.** No answer was wrong in any run, and no loss was found. Each run was made once, with TLS and etcd, and [Capacity](../docs/capacity.md) has the tables.
+The VMs' traffic goes through tunnels that use their cores, and their processors differ by up to two times.
+
+## 4 GB/s
+
+Commit 72556f25, with volumes of 32 steps, a window of 180 s, `sealing_memory` of 4.4 GB and `repair_after` of 30 s. Each step was one field, so the log took 40 commits a second, where steps of 256 variables would make 0.16.
+
+| Nodes | Writers | Seconds | Fields a second: due; saved | A step's p50 | Points' p50; p99 | Plain TCP into a node | Used |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 18 | 12 | 300 | 4.0; 4.0 | 2.8 s | 0.016; 0.064 | 256 to 524 MB/s | 98 |
+| 180 | 136 | 780 | 40.4; 38.0 from 180 s on | 21 s | 0.073; 0.53 | 62 to 383 MB/s | 89 |
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 | 13 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Fields a second | 35.1 | 37.1 | 36.0 | 37.3 | 35.2 | 38.6 | 36.6 | 38.9 | 39.6 | 39.6 | 38.2 | 38.6 | 37.8 |
+
+The node was destroyed at 386 s. Of 31,490 steps, 676 were still unsent a minute after the end. One receipt said `replayed`, which the benchmark counts as a miss. No step was refused.
+
+**We started too few writers.** Each sends one step at a time, and had 3.37 s for it. By the gateways' logs a step took 3.37 s on average, so no writer could make up for a delay.
+The small run had warned of it, with 2.8 s of 3.0, and we added only an eighth. Nodes used two fifths of their network and cores, so more writers may well reach 40. That was not run.
+
+The gateways may be the next limit. The janitor's process used a whole core, and the others two thirds, which probably explains the points' waits. In 12 s of its profile,
+15% went to `SiteClock.now`, which counted 180 machines' votes anew for each stripe that it looked at. 129 fields fell back to passing through a gateway, and one gateway grew to 2.8 GB.
+
+On 18 nodes, with no fault, up to 224 MB/s of shards were being moved. Open copies make such small disks uneven, and we think that balancing chased them. On 180 there was none.
+
+## Power loss at 300 disks
+
+Commit 81006c02, with default timers and twelve generators on VMs of their own. A VM's eight disks were folders of one loop device, which the earlier trial's power cut also needed.
+
+| From | What happened | Of about 1,390 requests in 10 s, refused |
+| --- | --- | --- |
+| 0 s | Nothing | 976 to 1,169 |
+| 61 s | A VM at the running simulation's site loses power for 8 s | 1,061 to 1,113 |
+| 121 s | So does the one with its first gateway, an etcd member and a holder of the log | 1,009 to 1,334 |
+| 211 s | All 13 do, and 12 are started again after 8 s. The first point is answered at 224 s | All, and then 1,010 to 1,324 |
+
+**The lake refused 82% of 500,000 requests an hour, and did so before any fault.** With a node for each disk, de88362 had [held that rate](separate-machines.md#300-nodes-in-the-true-size-layout) until its power cut.
+Those were other VMs, but this looks like a regression. It also means that the run cannot say whether the collapse after one VM's power loss is mended.
+
+- Nearly every refusal was "the nodes of SITE are too busy", at two of the sites. The third had no slow read in the first minute.
+- In the first 2 s, 247 points were answered, which is all that were due. From then on the lake took about 160 points, refused everything for some 4 s, and repeated. Those that it took waited 4 s.
+- At one site, two VMs lost over four of their eight cores to their host, and had most of the slow reads. A slow machine should only double the waits.
+- At the running simulation's site, four VMs had over 3,000 slow reads each in a minute. They used 1.3 to 1.4 cores of eight, and lost none. Many slow reads elsewhere were cancelled ones, as hedges are.
+
+We think that one interpreter now does the work that eight shared, that a series' few machines concentrate it, and that reading round late nodes multiplies it. No node was profiled, so that is a guess.
+Next: profile such a node, and run the same lake with a node for each disk. Refusing everything whenever nodes are behind also wastes what they could do.
+
+The promise check's workload (`--seed 3301`, 110 s) ran across the site's cut. It found nothing against the five promises, and failed on progress: 234 of 512 fetches were served. No census was taken.
+Afterwards every site had all its copies. The steps of the mix's writers all succeeded, but up to 154 s late. The logs of four VMs and the check's record were not kept.
+
+**Two attempts never began**, because the generators were still issuing tokens at their start. Twelve generators with 300 identities needed about 45 s to be ready. The earlier trial had said so, and this run was not rehearsed locally.
+That, and machines left waiting between steps, used up the time for a run at a lower rate. The three trials took 648 core-hours, and some 200 of them were spent waiting.
+
+## Hard disks
+
+The model ran twice on a shared machine, near 70b6dc40 and near b4f88464, at loads of 7 to 80. Its backlog stayed under 8 GB, and reached 12.5 during the rebuild.
+
+| p99 in each run | Points | Small | Full |
+| --- | --- | --- | --- |
+| Finished simulations | 0.11, 0.14 | 0.32, 0.36 | 0.53, 0.61 |
+| All follow a running one | 0.19, 0.21 | 0.46, 0.48 | 0.47, 1.3 |
+| A rebuild. By a slip the first run's reads were warm, so it does not count | 0.20 | 0.55 | 0.94 |
+
+Ingest and upkeep took 44% of the model's time, where [counted system calls](write-cpu.md) give 52%, so the model flatters. One lost disk of 28 is 25 times the full site's share of reads that must be rebuilt.
+The site is not nearly full, and with fields this small it does not pace its seals.
+
+The held disks ran 81006c02 on 28 VMs of two cores, with the log on three unheld ones. Eight writers sent 15 MB fields with a window of 850 s. The archive was at nside 128, with `volume_bytes` of 520 MB so that both
+closed their volumes at 32 steps. The other settings were `lane_step_bytes` 262144, `piece_scale` 256, `scrub_rate` 9.7e6 and `abandon_after` 40.
+
+| From | Requests | Saved, MB/s | Unsealed, GB | Operations a second: mean; busiest |
+| --- | --- | --- | --- | --- |
+| 0 s | Only the writers' checks | 157 to 174 | Rose from 6.5 to 21 | |
+| 850 s | Finished simulations: p99 0.47, 0.76, 1.6 | 168 to 170 | 20 to 21 | 74; 102 |
+| 1,020 s | All follow a running one: 360 of 822 refused, 2 unanswered | 139 to 168 | Rose to 39 | 82; 138 |
+| 1,200 s | Only the writers' checks | 159 to 174 | Fell to 29 | 78; 116 |
+
+The backlog grew until expiry began, so we cannot call it level. With the running simulation, the busiest disk stood at its paced limit, basins waited two minutes, and sealing stopped for two.
+The model had shown nothing like it. We suspect the seeks to open steps, whose small fields the page cache's eviction also takes, but did not trace it. That every request follows one run is harsher than Zipf's law.
+
+Nodes logged "fields of a read are absent or damaged here" 37 times, and once on the 180 nodes. No answer lacked a field, and no copy was missing. We did not find the cause.
+The planned rebuild on held disks was not run.
