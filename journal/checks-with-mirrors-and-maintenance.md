@@ -1,0 +1,47 @@
+# The checks with mirrors and maintenance
+
+A reader who wrote none of the code read each change to a fault check from 37461c06 to 898c9602, and the other tests that lost a line.
+The verdicts come from the diffs. No check was run against a broken lake to see it fail.
+
+A new excuse, rest, warm-up or longer limit counts as weaker, however good its reason. A commit with one weaker part is listed as weaker.
+Of ten commits to the fault checks, five are weaker and five are stricter.
+
+## Fault checks
+
+| Commit | Verdict | Reason |
+| --- | --- | --- |
+| d64a0e46 | **Weaker** in three ways, stricter in one | The model excuses more `mixed` marks and more unlisted gaps, and takes a rule of rank from the lake. See below |
+| 60a0138b | **Weaker** | A reinstated field that is past its least lifetime, and does not come back, may now count as expired. The manual already allowed that |
+| f41803e5 | **Weaker** | If two disks or more were emptied or set back, the restart trial lets a site refuse a resent step for the whole limit. The next step must then be taken, with a sequence that proves the refused one saved. So nothing demands there that a writer's retry ever succeeds |
+| 13d0e644 | **Weaker**, with one new demand | "Half a step is delivered" has a new excuse: the request names a grid, the field was saved anew on another, and it is listed as expired. Six assertions bound the excuse. Delivering that field is a new breach |
+| d2172720 | **Weaker** in one scene, stricter in three new ones | After a target with one released field is wiped and refilled, status had to count no lost field. It may now count one, and the commit's message does not say so. The new scenes are a refill with nothing released, and a source that is cut or paused midway |
+| 13cc7d4b | Stricter | It adds a restore of the catalog with every holder, and a start with `never_restored` |
+| 4bec8d08 | Stricter | It only adds the scenes of mirrors |
+| 81006c02 | Stricter | It only adds a test that adds and removes a disk of a running node |
+| 4b8fb3a0 | Stricter | A token of the same subject outside the project must neither see a mirror nor take it over |
+| 25029073 | Stricter | It only adds the scenes of maintenance |
+
+### The model in d64a0e46
+
+1. **Weaker, with the manual unchanged.** An expired numbered field at any site lets a step be `mixed` after a cut. Before, it had to be at a site that missed the upload. It must now be of an earlier attempt, which narrows the excuse a little.
+2. **Weaker, with the manual changed to fit the lake.** The expired half of a step need not be listed if its key was withdrawn. The model excuses a withdrawal of any version at any site, even one that has since expired. Seed 75672 was settled with this weaker promise.
+3. **Weaker, with the manual changed to fit the lake.** After a cut, a field takes the rank of a higher unnumbered upload of its key, and loses its number. The model still demands one outcome, but it is one that it used to reject. The manual says this of rivals, while the model does not ask whether the bytes differ.
+4. **Stricter.** Any restart of a variable used to excuse the gaps among its expired steps. Now only one that leaves it no lasting step at an answering site does.
+
+## Other tests
+
+| Commit | Test | Verdict | Reason |
+| --- | --- | --- | --- |
+| 5610141d | Seeds 75981 and 76610 leave `test_histories_that_disagree.py` | Stricter | The same calls and seeds must now pass in `test_model_histories.py`, against an unchanged model |
+| d64a0e46 | That file is deleted, with 75531 and 75672 | **Weaker** | The same calls and seeds must now pass, but against the model as loosened in 1 and 2 above |
+| 6b8b9c2a | `test_conservative.py` | **Weaker** | A map on HN32 may read 0.2 of the fields' bytes, where it was 0.1. The target 7/11, whose columns do not divide the circle, became 7.2/11. Two excuses for its edge columns went with it. The test is newer than 37461c06 |
+| cfb602b0 | The wide CSV in `test_formats.py` | As strict | Daily means replace yearly ones, which its twelve days cannot give |
+| 13cc7d4b | `test_an_entry_goes_to_holders_only_and_needs_two_machines` is renamed | As strict | "Holders only" was abolished. The disks asked are still compared exactly, and a new test fixes the spares' turns |
+| c6ec1ebb | `test_interpolation.py` | As strict | The refusal must name the third method too |
+| 4bec8d08, bc6ec04f | `test_copy_rounds.py`, `test_overtaken_copy.py`, `test_copies.py` | As strict | They follow moved code, with the same assertions |
+| 13cc7d4b, 81006c02, ba308584, 31b3436d, 2d267c16, ef5de6c7 | `test_belief.py`, `test_gathering.py`, `test_at_once.py`, `node/bench.py`, `test_selections.py`, `test_conservative.py` | As strict | The changed lines are signatures, imports and fixtures |
+
+## What the checks do not demand
+
+- The histories in `test_equal_bytes_behind_a_cut.py` were expected failures at 898c9602, and not strict ones.
+- The promise check and the simulator's random faults have no mirror, maintenance or `never_restored`. Only written scenes and tests try those.
