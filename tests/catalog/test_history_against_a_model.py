@@ -11,8 +11,8 @@ from cubelake.catalog import records
 from cubelake.catalog.frozen.migration import supersedes
 from cubelake.catalog.rules.apply import apply
 from cubelake.catalog.simulations.bookmarks import Bookmark
+from cubelake.catalog.state.hiding_codes import ranges_of
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.veils import ranges_of
 from cubelake.catalog.summaries.listing import list_streams, tally
 from cubelake.catalog.view import View
 from cubelake.gateway.reading.planning.plan import Planner

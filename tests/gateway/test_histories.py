@@ -19,14 +19,14 @@ def test_a_restart_is_told_even_if_the_new_run_has_not_reached_the_days_asked():
     request = parse_request({"expver": NAME, "number": "1", "date": date(10)})
     plan = Planner(orca.view, "orca", request, 100).plan()
     history = history_of(orca.view, orca.view.mark(), request, plan.site_result, plan.past)
-    assert [list(run.heeded) for run in history.runs] == [["orca"]]
+    assert [list(run.facts_applied) for run in history.runs] == [["orca"]]
 
 
 def test_a_site_in_doubt_must_hear_of_an_attempt_though_its_author_delivers_nothing():
     """That attempt may have superseded the steps in doubt."""
 
-    def opened(run, heeded):
-        history = ResultHistory("1.1", runs=[RunHistory(run, heeded, b"")])
+    def opened(run, facts_applied):
+        history = ResultHistory("1.1", runs=[RunHistory(run, facts_applied, b"")])
         return Opened(pack(SiteResult("site")), SiteCost(), 0, history=history)
 
     results = {"orca": opened(RunName(NAME, "?p"), {}), "lynx": opened(RUN, {"lynx": 1.0})}

@@ -2,8 +2,8 @@
 
 from cubelake.catalog import records
 from cubelake.catalog.rules.apply import apply
+from cubelake.catalog.state.hiding_codes import KINDS, SHOWN, WITHDRAWN
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.veils import KINDS, SHOWN, WITHDRAWN
 from cubelake.catalog.view import View
 from cubelake.gateway.simulations import selecting
 from cubelake.gateway.simulations.calls import Place, StepQuery
@@ -149,9 +149,7 @@ class Site:
         found = []
         for stream, variables, steps in selecting.select(self.view, query, hidden=True):
             own = stream.in_state(state, min(variables), steps[stream.are_live(steps)])
-            for step, code in zip(
-                own.tolist(), stream.veil_codes(min(variables), own), strict=True
-            ):
+            for step, code in zip(own.tolist(), stream.codes_at(min(variables), own), strict=True):
                 entry = stream.hidings[code // KINDS - 1].entry if state == WITHDRAWN else 0
                 found += [
                     (entry, stream.moment(step), Place(stream.name, step, n)) for n in variables

@@ -323,7 +323,7 @@ class NoteFormat(Record):
     format: int
 
 
-class Heir(NamedTuple):
+class Resaved(NamedTuple):
     """A new attempt has saved fields of the `old` step again, unchanged, in the `new` one."""
 
     old: tuple[str, int]  # stream and sequence
@@ -357,7 +357,7 @@ class Commit(Record):
     # The entry at which the proposer began to ask other sites about its steps. See elsewhere.py.
     asked: tuple[int, list[Reach]] | None = None
     unchecked: bool = False  # whether a site could not be asked what it has withdrawn of its keys
-    heirs: list[Heir] = []
+    resaved: list[Resaved] = []
     unneeded: list[Address] = []  # of staged fields whose very bytes were saved already
     replayed: tuple[FieldSelection, ...] = ()  # which it found saved. They must still be readable.
     repeated: tuple[FieldSelection, ...] = ()  # as in Repeats, with its copies of other sites'

@@ -13,15 +13,15 @@ from cubelake.layout import SiteHealth
 SAMPLED_VOLUMES = 500  # of a lost disk, for the size of all
 
 
-def heirs_of(view: View, health: SiteHealth) -> dict[str, str]:
+def replacements_of(view: View, health: SiteHealth) -> dict[str, str]:
     """For each lost disk whose volumes wait for repair, the disk that its node has now."""
-    return {lost: heir for lost, heir in health.heirs.items() if view.volumes_on.get(lost)}
+    return {lost: new for lost, new in health.replacements.items() if view.volumes_on.get(lost)}
 
 
-def after_repair(view: View, health: SiteHealth, heirs: Mapping[str, str]) -> SiteHealth:
+def after_repair(view: View, health: SiteHealth, replacements: Mapping[str, str]) -> SiteHealth:
     """The site without that room. What too few disks are left to rebuild needs none."""
     disks = dict(health.disks)
-    for lost, heir in heirs.items():
+    for lost, new in replacements.items():
         numbers = view.volumes_on[lost]
         some = [view.volumes[number] for number in itertools.islice(numbers, SAMPLED_VOLUMES)]
         size = sum(
@@ -31,5 +31,5 @@ def after_repair(view: View, health: SiteHealth, heirs: Mapping[str, str]) -> Si
             >= (one.stripe.data_shards if one.stripe else 1)
         )
         owed = size * len(numbers) // len(some)
-        disks[heir] = replace(disks[heir], free=max(0, disks[heir].free - owed))
-    return replace(health, disks=disks) if heirs else health
+        disks[new] = replace(disks[new], free=max(0, disks[new].free - owed))
+    return replace(health, disks=disks) if replacements else health

@@ -68,10 +68,10 @@ class SiteHealth:
         return frozenset(disk.name for disk in self._up)
 
     @cached_property
-    def heirs(self) -> Mapping[str, str]:
+    def replacements(self) -> Mapping[str, str]:
         """For each disk that was replaced, the one that is up in its place."""
         replaced = ((lost, disk.name) for disk in self._up for lost in disk.replaces)
-        return {lost: heir for lost, heir in replaced if lost not in self.disks}
+        return {lost: new for lost, new in replaced if lost not in self.disks}
 
     @cached_property
     def _stripe_bytes(self) -> int:

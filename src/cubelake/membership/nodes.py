@@ -400,12 +400,12 @@ class Nodes:
         if node.vitals and not node.is_for(vitals):
             await self._link_anew(node).check()
             raise Unavailable(f"{node.name} has another disk now")
-        was_unheeded = node.vitals is not None and node.vitals.history != vitals.history
+        was_ignored = node.vitals is not None and node.vitals.history != vitals.history
         node.accept(vitals)
         node.usual_disk = self.usual_disk
         if is_new and vitals.is_blank:
             self.name_disk(node, node.name)
-        if is_new or was_unheeded:
+        if is_new or was_ignored:
             told = await self._ask_vitals(node, timeout)
             if node.has_accepted(told) and told.incarnation == vitals.incarnation:
                 node.accept(told)

@@ -92,7 +92,7 @@ class Pulse(Call[Vitals]):
 
     format: int = FIRST_FORMAT  # that the site uses
     index: int = 0  # that the catalog had reached a moment ago, if the caller can tell
-    # The serial of the disk that the caller accepts. A node with another heeds nothing of the call.
+    # The serial of the disk that the caller accepts. A node with another ignores the call.
     accepted: str | None = None  # None from a release that accepts any
     lake: str = ""  # A disk with another label tells only that. One with none takes this.
     now: float | None = None  # a time that most of the site's clocks have passed

@@ -242,9 +242,9 @@ class DiskService:
         self.check()
         if self._is_of_another_lake(call):
             return self._label_only()
-        if self._journal is None or (self._heeds(call) and self._has_to_be_saved(call)):
+        if self._journal is None or (self._is_meant_for_disk(call) and self._has_to_be_saved(call)):
             return None
-        if self._heeds(call):
+        if self._is_meant_for_disk(call):
             self._note(call)
         return self._vitals()
 
@@ -253,7 +253,7 @@ class DiskService:
             return vitals
         if self._journal is None:
             await asyncio.to_thread(lambda: self.journal)
-        if self._heeds(call):
+        if self._is_meant_for_disk(call):
             self._note(call)
             await self._save_news(call)
         return self._vitals()
@@ -269,7 +269,7 @@ class DiskService:
     def _is_of_another_lake(self, call: calls.Pulse) -> bool:
         return self.label.lake not in ("", call.lake) and call.accepted is not None
 
-    def _heeds(self, call: calls.Pulse) -> bool:
+    def _is_meant_for_disk(self, call: calls.Pulse) -> bool:
         is_judged = call.format < 4 or call.accepted_history == self._history.mark
         return call.accepted in (None, self.label.serial) and is_judged
 

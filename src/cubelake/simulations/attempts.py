@@ -221,11 +221,15 @@ def numbered(claims: Claims, forecast: int | None, number: int) -> Attempt:
     return known if known.opened > 0 else Attempt(number, number)
 
 
-def latest_restarts(claims: Claims, heeded: dict[str, float], bounds: tuple[int, int]) -> Claims:
+def latest_restarts(
+    claims: Claims, facts_applied: dict[str, float], bounds: tuple[int, int]
+) -> Claims:
     """Returns the claims of the last few restarts that may begin or end between two base times."""
     ends = np.stack([claims["first"].real, claims["last"].real])
     is_near = (ends[0] <= bounds[1]) & (bounds[0] <= np.where(is_restart(claims), *ends[::-1]))
-    within = is_open_ended(claims) & is_near & (claims["born"] <= max(heeded.values(), default=0))
+    within = (
+        is_open_ended(claims) & is_near & (claims["born"] <= max(facts_applied.values(), default=0))
+    )
     latest = chosen(claims, np.flatnonzero(within)[-MOST_TOLD:])
     lowest = np.unique(latest["rank"])[-RESTARTS_TOLD:].min(initial=np.inf)
     return chosen(latest, latest["rank"] >= lowest)

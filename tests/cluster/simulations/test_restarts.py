@@ -211,7 +211,7 @@ def test_supersede_is_refused_with_what_to_call(lake, shared_cluster):
     old.check_readable(lake, [0])
 
 
-def test_a_request_heeds_a_restart_that_only_sites_without_the_run_have_heard_of(make_cluster):
+def test_a_request_applies_a_restart_that_only_sites_without_the_run_have_heard_of(make_cluster):
     cluster = make_cluster(sites=["orca", "lynx", "kestrel"], nodes=1, copies=1)
     orca, lynx, kestrel = map(cluster.connect, ["orca", "lynx", "kestrel"])
     runs = [Simulation(f"000{number}") for number in range(3)]

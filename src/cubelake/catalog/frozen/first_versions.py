@@ -2,8 +2,8 @@
 
 from cubelake.catalog.records import CopiedFields
 from cubelake.catalog.simulations.versioning import name_steps
+from cubelake.catalog.state.hiding_codes import sequences_in
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.veils import sequences_in
 
 
 def migrate(state: State) -> None:

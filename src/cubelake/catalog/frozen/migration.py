@@ -24,10 +24,10 @@ from cubelake.catalog.records import Restart
 from cubelake.catalog.rules.scheduling import note_restart
 from cubelake.catalog.simulations import epochs, hiding, numbering
 from cubelake.catalog.simulations.stamps import Stamps
+from cubelake.catalog.state.hiding_codes import ranges_of
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import NO_STREAMS
 from cubelake.catalog.state.tables import Restarted, SimulationRow, Tables
-from cubelake.catalog.state.veils import ranges_of
 from cubelake.model.calendars import CALENDAR_KEY
 from cubelake.model.field import GRID_FILE_KEY, Variable, key_text
 from cubelake.model.moments import Moment, Moments, time_key
@@ -154,13 +154,13 @@ def _make_records(state: State) -> None:
         records[ANY_PROJECT] = RunRecord(ANY_PROJECT, agreed=True)
     for run in sorted(records):
         state.put_record(run, records[run])
-    heeded: defaultdict[RunName, list[tuple[int, Versions]]] = defaultdict(list)
+    facts_applied: defaultdict[RunName, list[tuple[int, Versions]]] = defaultdict(list)
     for one in tables.restarts:
-        steps = heeded[RunName(one.restart.name, one.restart.project)]
+        steps = facts_applied[RunName(one.restart.name, one.restart.project)]
         versions = dict(steps[-1][1]) if steps else {}
         versions[one.restart.site] = max(versions.get(one.restart.site, 0.0), one.restart.issued)
         steps.append((one.entry, versions))
-    tables.heeded = {run: tuple(steps) for run, steps in heeded.items()}
+    tables.facts_applied = {run: tuple(steps) for run, steps in facts_applied.items()}
     for name, simulation in list(tables.simulations.items()):
         tables.simulations[name] = with_epochs(state, simulation)
     own = (one.restart.issued for one in tables.restarts if one.restart.site == tables.site)

@@ -9,9 +9,9 @@ from cubelake.catalog.frozen import scheduling
 from cubelake.catalog.frozen.sparing import sent_before
 from cubelake.catalog.rules.scheduling import note_restart
 from cubelake.catalog.simulations import overtaking
+from cubelake.catalog.state.hiding_codes import ranges_of
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.veils import ranges_of
 from cubelake.model.field import key_text
 from cubelake.model.moments import time_key
 from cubelake.simulations import attempts

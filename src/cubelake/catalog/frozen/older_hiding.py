@@ -17,9 +17,7 @@ from cubelake.catalog.simulations.field_states import (
     variables_in,
 )
 from cubelake.catalog.simulations.numbering import numbers_of
-from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.veils import (
+from cubelake.catalog.state.hiding_codes import (
     KINDS,
     SHOWN,
     SUPERSEDED,
@@ -28,6 +26,8 @@ from cubelake.catalog.state.veils import (
     ranges_of,
     sequences_in,
 )
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.stream import Stream
 from cubelake.model.arrays import distinct, without
 from cubelake.model.field import GRID_FILE_KEY
 from cubelake.model.run_names import simulation_name
@@ -70,7 +70,7 @@ def _supersede_overtaken(state: State, stream: Stream) -> None:
 
 def _redraw(stream: Stream) -> None:
     """Gives each hidden field its own state. The same fields are readable, after every entry."""
-    hidings, stream.hidings, stream.veils = stream.hidings, (), ()
+    hidings, stream.hidings, stream.hiding_codes = stream.hidings, (), ()
     for hiding in hidings:
         selections = [FieldSelection(stream.name, hiding.steps, hiding.variables)]
         if hiding.kind == "reinstated":  # Format 3 could bring back a superseded field.
@@ -118,11 +118,11 @@ def _for_good(
 ) -> tuple[Hiding, ...]:
     """Returns the hidings that supersede withdrawn fields, which can then not be reinstated."""
     hidings = []
-    for selection in selections if blank.kind == "superseded" and stream.veils else ():
+    for selection in selections if blank.kind == "superseded" and stream.hiding_codes else ():
         asked, chosen = sequences_in(selection.steps), variables_in(stream, selection)
         groups: list[frozenset[int] | None] = [*map(frozenset, stream.alike(chosen))]
         for group in groups + [None] * (len(chosen) == len(stream.schema.variables)):
-            codes = stream.veil_codes(min(group) if group else None, asked)
+            codes = stream.codes_at(min(group) if group else None, asked)
             if len(steps := asked[codes % KINDS == WITHDRAWN]):
                 hidings.append(replace(blank, steps=ranges_of(steps), variables=group))
     return tuple(hidings)

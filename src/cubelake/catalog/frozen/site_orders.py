@@ -20,11 +20,7 @@ from cubelake.catalog.simulations.hiding import (
     reinstate,
     supersede_withdrawn,
 )
-from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.spans import NO_STREAMS
-from cubelake.catalog.state.spans import SUPERSEDED as SUPERSEDED_STREAM
-from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.veils import (
+from cubelake.catalog.state.hiding_codes import (
     KINDS,
     SHOWN,
     WITHDRAWN,
@@ -33,6 +29,10 @@ from cubelake.catalog.state.veils import (
     ranges_of,
     sequences_in,
 )
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.spans import NO_STREAMS
+from cubelake.catalog.state.spans import SUPERSEDED as SUPERSEDED_STREAM
+from cubelake.catalog.state.stream import Stream
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.moments import Moments
 from cubelake.simulations import copies
@@ -87,7 +87,10 @@ def supersede_corrected(state: State, run: RunName, order: Withdrawal) -> None:
     keys, streams = order.copies.keys, state.by_default_name.get(run.name, NO_STREAMS)
     times = [at for one in keys for at in Moments.unpack(one.moments).ends()]
     for stream in streams.reaching(min(times), max(times), SUPERSEDED_STREAM):
-        if not stream.veils or state.tables.simulations[stream.source].project != run.project:
+        if (
+            not stream.hiding_codes
+            or state.tables.simulations[stream.source].project != run.project
+        ):
             continue
         named = _with_keys(state, stream, stream.steps_between(min(times), max(times)), keys)
         selections = []
@@ -123,14 +126,14 @@ def _carry_out(
 
 def _changed_since(stream: Stream, variable: int, steps: Ints, kind: int, entry: int) -> Flags:
     """Returns which of these fields came to be shown, or withdrawn, after that entry."""
-    codes = stream.veil_codes(variable, steps)
+    codes = stream.codes_at(variable, steps)
     return (codes % KINDS == kind) & (codes // KINDS > stream.count_hidings_by(entry))
 
 
 def supersede_all_saved_again(state: State) -> None:
     """Does so for the keys that were saved again before format 4, and can still be read."""
     for stream in (state.tables.streams[name] for name in sorted(state.tables.streams)):
-        for alike in stream.alike(stream.schema.variables.tolist()) if stream.veils else ():
+        for alike in stream.alike(stream.schema.variables.tolist()) if stream.hiding_codes else ():
             times = stream.moments(stream.in_state(WITHDRAWN, alike[0], stream.all_steps()))
             by_moments: defaultdict[bytes, list[int]] = defaultdict(list)
             for variable in alike if len(times) else ():
@@ -145,7 +148,7 @@ def supersede_all_outlived(state: State) -> None:
     blank = Hiding((), None, state.index, "superseded", SAVED_AGAIN)
     for stream in (state.tables.streams[name] for name in sorted(state.tables.streams)):
         selections = []
-        for alike in stream.alike(stream.schema.variables.tolist()) if stream.veils else ():
+        for alike in stream.alike(stream.schema.variables.tolist()) if stream.hiding_codes else ():
             steps = stream.in_state(WITHDRAWN, alike[0], stream.all_steps())
             steps, outlived = steps[stream.are_live(steps)], defaultdict[Ranges, list[int]](list)
             for variable in alike if len(steps) else ():

@@ -7,8 +7,8 @@ from collections.abc import Iterable
 import numpy as np
 
 from cubelake.catalog.records import NoteSent
+from cubelake.catalog.state.hiding_codes import ranges_of, sequences_in
 from cubelake.catalog.state.tables import Tables
-from cubelake.catalog.state.veils import ranges_of, sequences_in
 from cubelake.model.arrays import distinct
 from cubelake.simulations import attempts
 from cubelake.simulations.attempts import Attempt, Claims

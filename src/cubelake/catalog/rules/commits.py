@@ -14,21 +14,21 @@ from cubelake.catalog.rules.forgetting import forgotten_steps
 from cubelake.catalog.simulations import (
     elsewhere,
     epochs,
-    heirs,
     hiding,
     numbering,
     obeying,
     projects,
     recording,
+    resaved,
     stamps,
     versioning,
 )
 from cubelake.catalog.simulations.field_states import variables_in
 from cubelake.catalog.state.extents import FIRST, IN_VOLUME, LENGTH, SPACING
+from cubelake.catalog.state.hiding_codes import sequences_in
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import PART, SAVING, UPLOAD, Stream
 from cubelake.catalog.state.tables import Tables
-from cubelake.catalog.state.veils import sequences_in
 from cubelake.model.arrays import distinct
 from cubelake.model.field import UNDATED_AXES, UNDATED_KEY
 from cubelake.model.moments import Moment, Moments
@@ -55,7 +55,7 @@ def lengthen(state: State, *records: r.Lengthen) -> bool:
 
 
 def expire(state: State, now: float) -> None:
-    heirs.keep_due_steps(state, now)
+    resaved.keep_due_steps(state, now)
     for _, name in state.live_streams.up_to(now):
         stream = state.tables.streams[name]
         if state.tables.format >= 5:
@@ -90,7 +90,7 @@ def commit(state: State, record: r.Commit) -> bool:
         tables.streams[append.stream].note_mirrored(append.mirrored)
     for append in record.appends if record.unchecked else ():
         tables.streams[append.stream].note_unchecked(append.after + 1, record.at)
-    heirs.note(state, record.heirs)
+    resaved.note(state, record.resaved)
     _fill_volumes(state, record)
     if tables.format >= 2:  # A stored log may begin with entries of format 1.
         _add_to_simulations(state, record, parts, newcomers)

@@ -16,9 +16,9 @@ from cubelake.catalog.records import Keep, Lengthen, Release
 from cubelake.catalog.simulations.field_states import change_fields, states_of
 from cubelake.catalog.simulations.hiding import by_stream, groups_in
 from cubelake.catalog.simulations.numbering import share_expiry
+from cubelake.catalog.state.hiding_codes import SHOWN, SUPERSEDED, Hiding, sequences_in
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.veils import SHOWN, SUPERSEDED, Hiding, sequences_in
 from cubelake.model.arrays import Ints
 
 LONG_AGO = 1.0  # an expiry that has passed by any clock

@@ -14,11 +14,11 @@ import numpy as np
 
 from cubelake.catalog.simulations.epochs import EPOCH
 from cubelake.catalog.simulations.numbering import LOG_ROW, ChangeKind
+from cubelake.catalog.state.hiding_codes import Hiding
 from cubelake.catalog.state.schema import Schema
 from cubelake.catalog.state.spans import Streams
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import SimulationRow
-from cubelake.catalog.state.veils import Hiding
 from cubelake.model.arrays import Ints
 
 Numbers = frozenset[int]  # of variables
@@ -64,7 +64,7 @@ class Alterations:
 
     def shown(self, stream: Stream, steps: Ints) -> Grouped:
         """Likewise, those that are not hidden by now. They may have expired."""
-        if not stream.veils:
+        if not stream.hiding_codes:
             return self.saved(stream, steps)
         return self._grouped(stream, steps, lambda n, s: stream.unhidden(n, stream.steps_of(n, s)))
 

@@ -5,8 +5,15 @@ from collections.abc import Iterable
 import numpy as np
 from msgspec.structs import replace
 
+from cubelake.catalog.state.hiding_codes import (
+    KINDS,
+    SHOWN,
+    SUPERSEDED,
+    Hiding,
+    ranges_of,
+    sequences_in,
+)
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.veils import KINDS, SHOWN, SUPERSEDED, Hiding, ranges_of, sequences_in
 from cubelake.model.arrays import Ints, distinct
 from cubelake.simulations.record import FieldSelection
 
@@ -54,7 +61,7 @@ def states_of(stream: Stream, steps: Ints) -> Ints:
     states = np.full(len(steps), SUPERSEDED)
     for alike in stream.alike(stream.schema.variables.tolist()):
         places = np.searchsorted(steps, own := stream.steps_of(alike[0], steps))
-        states[places] = np.minimum(states[places], stream.veil_codes(alike[0], own) % KINDS)
+        states[places] = np.minimum(states[places], stream.codes_at(alike[0], own) % KINDS)
     return states
 
 

@@ -9,8 +9,8 @@ from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from cubelake.catalog.simulations import hiding, overtaking
+from cubelake.catalog.state.hiding_codes import ranges_of, sequences_in
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.veils import ranges_of, sequences_in
 from cubelake.model.moments import Moments
 from cubelake.simulations import attempts
 from cubelake.simulations.attempts import Attempt, Claims, claims_in

@@ -14,10 +14,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog.simulations import overtaking
+from cubelake.catalog.state.hiding_codes import ranges_of, sequences_in
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.leftovers import Leftover
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.veils import ranges_of, sequences_in
 from cubelake.model.arrays import Flags, Ints
 from cubelake.simulations import attempts
 from cubelake.simulations.attempts import NO_NUMBER, Attempt, Claims, Ranks, Times, claims_in

@@ -13,11 +13,7 @@ from msgspec.structs import replace
 from cubelake.catalog.frozen import older_hiding
 from cubelake.catalog.simulations import epochs, numbering, stamps
 from cubelake.catalog.simulations.field_states import change_fields, steps_in, variables_in
-from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.spans import HIDDEN
-from cubelake.catalog.state.spans import SUPERSEDED as SUPERSEDED_STREAM
-from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.veils import (
+from cubelake.catalog.state.hiding_codes import (
     SHOWN,
     WITHDRAWN,
     Hiding,
@@ -25,6 +21,10 @@ from cubelake.catalog.state.veils import (
     ranges_of,
     sequences_in,
 )
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.spans import HIDDEN
+from cubelake.catalog.state.spans import SUPERSEDED as SUPERSEDED_STREAM
+from cubelake.catalog.state.stream import Stream
 from cubelake.model.arrays import Flags, Ints, without
 from cubelake.model.moments import Moment, Moments
 from cubelake.simulations.attempts import member_of
@@ -101,7 +101,7 @@ def hide_as(
 
 def _hide_in(stream: Stream, selections: list[FieldSelection], blank: Hiding) -> tuple[Hiding, ...]:
     """Returns the hidings that took out readable fields. Withdrawn ones are superseded for good."""
-    if blank.kind == "superseded" and stream.veils:
+    if blank.kind == "superseded" and stream.hiding_codes:
         change_fields(stream, selections, WITHDRAWN, blank)
     asked = ((sequences_in(one.steps), one) for one in selections)
     live = [replace(one, steps=ranges_of(steps[stream.are_live(steps)])) for steps, one in asked]
@@ -113,7 +113,7 @@ def supersede_withdrawn(state: State, variables: list[int], moments: Moments) ->
     first, last = moments.ends()
     groups = dict.fromkeys(state.streams_of[variable] for variable in variables)
     near = {one.name: one for own in groups for one in own.reaching(first, last, SUPERSEDED_STREAM)}
-    for stream in (near[name] for name in sorted(near) if near[name].veils):
+    for stream in (near[name] for name in sorted(near) if near[name].hiding_codes):
         steps = stream.steps_at(moments)
         selection = FieldSelection(stream.name, ranges_of(steps), frozenset(variables))
         blank = Hiding((), None, state.index, "superseded", SAVED_AGAIN)

@@ -9,11 +9,11 @@ import numpy as np
 
 from cubelake.catalog.records import Append
 from cubelake.catalog.simulations import hiding
+from cubelake.catalog.state.hiding_codes import Hiding, ranges_of
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import NO_STREAMS, Streams
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Tables
-from cubelake.catalog.state.veils import Hiding, ranges_of
 from cubelake.model.arrays import without
 from cubelake.simulations import doubt, orders
 from cubelake.simulations.orders import Fields, Order, code_of

@@ -12,10 +12,10 @@ import numpy as np
 
 from cubelake.catalog.simulations import epochs, hiding
 from cubelake.catalog.simulations.field_states import change_fields
+from cubelake.catalog.state.hiding_codes import SHOWN, WITHDRAWN, Hiding, ranges_of, sequences_in
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import NO_STREAMS, SUPERSEDED, Bound
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.veils import SHOWN, WITHDRAWN, Hiding, ranges_of, sequences_in
 from cubelake.model.arrays import Flags, Ints, without
 from cubelake.model.field import GRID_FILE_KEY
 from cubelake.model.run_names import simulation_name

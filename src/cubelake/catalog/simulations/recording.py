@@ -52,9 +52,9 @@ def epoch_of(tables: Tables, runs: Iterable[RunName]) -> complex:
     return complex(np.max([0j, *ranks]))
 
 
-def heeded(tables: Tables, run: RunName, as_of: int | None = None) -> Versions:
+def facts_applied(tables: Tables, run: RunName, as_of: int | None = None) -> Versions:
     """Returns the last urgent facts that the site had applied, now or after that entry."""
-    steps = tables.heeded.get(run, ())
+    steps = tables.facts_applied.get(run, ())
     count = len(steps) if as_of is None else bisect.bisect_right(steps, as_of, key=itemgetter(0))
     return steps[count - 1][1] if count else {}
 
@@ -198,13 +198,13 @@ def _note_half_steps(state: State, record: RunRecord, new: Claims) -> None:
 
 def _store(state: State, record: RunRecord) -> None:
     state.put_record(record.run, record)
-    before = heeded(state.tables, record.run)
+    before = facts_applied(state.tables, record.run)
     urgent = record.urgent.items()
     now = before | {site: stamp for site, stamp in urgent if record.seen.get(site, 0.0) >= stamp}
     if now != before:
         state.tables.last_stamp = max(state.tables.last_stamp, now.get(state.tables.site, 0.0))
-        steps = state.tables.heeded.get(record.run, ())
-        state.tables.heeded[record.run] = (*steps, (state.index, now))
+        steps = state.tables.facts_applied.get(record.run, ())
+        state.tables.facts_applied[record.run] = (*steps, (state.index, now))
 
 
 def _unheard(known: Claims, news: RunRecord, site: str, seen: float) -> Claims:

@@ -7,9 +7,9 @@ import numpy as np
 
 from cubelake.catalog.records import CopiedFields
 from cubelake.catalog.simulations.numbering import numbers_of
+from cubelake.catalog.state.hiding_codes import Variables
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.veils import Variables
 from cubelake.simulations.versions import Origin, Version
 
 

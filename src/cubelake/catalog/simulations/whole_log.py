@@ -12,10 +12,10 @@ import numpy as np
 from cubelake.catalog.simulations import epochs
 from cubelake.catalog.simulations.altered import WITHDRAWALS, Alterations, Numbers, all_variables
 from cubelake.catalog.simulations.numbering import ChangeKind, log_rows, streams_of
+from cubelake.catalog.state.hiding_codes import SHOWN, sequences_in
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import SimulationRow
-from cubelake.catalog.state.veils import SHOWN, sequences_in
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.moments import Moments
 

@@ -11,6 +11,7 @@ from cubelake.catalog.eras import Mark, contradicts, mark_at
 from cubelake.catalog.records import STAGED_FIELD
 from cubelake.catalog.state import checkpoints
 from cubelake.catalog.state.extents import AT, IN_COLUMN, IN_VOLUME, LENGTH, sequences_of
+from cubelake.catalog.state.hiding_codes import drawn
 from cubelake.catalog.state.order_spans import OrderSpans
 from cubelake.catalog.state.ranking import Ranking
 from cubelake.catalog.state.restarted_runs import RestartedRuns
@@ -25,7 +26,6 @@ from cubelake.catalog.state.tables import (
     Volume,
     Writer,
 )
-from cubelake.catalog.state.veils import drawn
 from cubelake.catalog.state.whereabouts import Whereabouts
 from cubelake.model.arrays import Ints, aranges
 from cubelake.model.field import Identity, Variable
@@ -70,8 +70,8 @@ class State:
         self.searchable.add_all({n: k.variable for n, k in enumerate(tables.variables) if k.latest})
         self.spans, self.order_spans = Spans(), OrderSpans()
         for _, name in self.by_change.above(-1):
-            if (stream := tables.streams[name]).hidings and not stream.veils:
-                stream.veils = drawn((), stream.hidings, 0)
+            if (stream := tables.streams[name]).hidings and not stream.hiding_codes:
+                stream.hiding_codes = drawn((), stream.hidings, 0)
             self.spans.note(stream)
         self.index_streams()
         self.by_default_name = self._grouped((n, s) for s in streams for n in s.default_names)

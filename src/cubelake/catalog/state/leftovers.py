@@ -2,7 +2,7 @@
 
 import msgspec
 
-from cubelake.catalog.state.veils import Ranges
+from cubelake.catalog.state.hiding_codes import Ranges
 from cubelake.simulations.attempts import Attempt
 
 

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 import msgspec
 import numpy as np
 
-from cubelake.catalog.state.veils import Ranges
+from cubelake.catalog.state.hiding_codes import Ranges
 from cubelake.model.arrays import Ints, aranges, distinct
 
 ROW = np.dtype([("first", "<i4"), ("last", "<i4"), ("entry", "<i8"), ("upload", "<u8")])

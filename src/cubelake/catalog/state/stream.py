@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from cubelake.catalog.state import veils
+from cubelake.catalog.state import hiding_codes
 from cubelake.catalog.state.extents import (
     EXTENT,
     FIRST,
@@ -25,11 +25,11 @@ from cubelake.catalog.state.extents import (
     sequences_of,
     without_volume,
 )
+from cubelake.catalog.state.hiding_codes import KINDS, SHOWN, Hiding, HidingCodes, Ranges, Variables
 from cubelake.catalog.state.leftovers import Leftover
 from cubelake.catalog.state.lifetimes import Lifetimes
 from cubelake.catalog.state.repeats import NO_REPEATS, Repeats
 from cubelake.catalog.state.schema import NO_TRACK, TRACK, Schema
-from cubelake.catalog.state.veils import KINDS, SHOWN, Hiding, Ranges, Variables, Veils
 from cubelake.catalog.state.versions import NO_VERSIONS, StreamVersions
 from cubelake.model.arrays import Flags, Ints, changes
 from cubelake.model.moments import Beat, Moment, Moments
@@ -91,8 +91,8 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
     born: int = 0  # the entry that began it
     expired_at: int = 0  # the last entry that expired any step
     hidings: tuple[Hiding, ...] = ()
-    # From format 3 on. Before, veils are drawn anew when a checkpoint is read.
-    veils: Veils = ()
+    # From format 3 on. Before, they are drawn anew when a checkpoint is read.
+    hiding_codes: HidingCodes = ()
     freed: dict[int, float] = {}  # by sequence, the expiry that a step had until it was freed
     copied: Ranges = ()  # the steps that `copy` brought from another site
     # From format 4 on.
@@ -102,7 +102,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
     mirrored: tuple[tuple[Variables, Ranges], ...] = ()  # as in Append
     # Steps that were saved as in `Commit.unchecked`: the first, the last, and when that was saved.
     unchecked: tuple[tuple[int, int, float], ...] = ()
-    heirs: dict[int, tuple[tuple[str, int], ...]] = {}  # by sequence, the new steps of a Heir
+    resaved: dict[int, tuple[tuple[str, int], ...]] = {}  # by sequence, the new steps of Resaved
     parts: bytes = b""  # PART rows, from the first that has `first_kept`
     # From format 5 on.
     versions: StreamVersions = NO_VERSIONS
@@ -162,7 +162,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         """
         earlier = copy.copy(self)
         if self.hidings and self.hidings[-1].entry > entry:
-            earlier.hidings, earlier.veils = (), ()
+            earlier.hidings, earlier.hiding_codes = (), ()
             count = self.count_hidings_by(entry)
             later = (one for one in self.hidings[count:] if one.order in orders)
             # Without the hidings in between, one may no longer leave its steps empty.
@@ -175,10 +175,12 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
 
     def without_withdrawals(self) -> "Stream":
         """A copy in which only superseded fields are hidden."""
-        return msgspec.structs.replace(self, veils=veils.without_withdrawals(self.veils))
+        return msgspec.structs.replace(
+            self, hiding_codes=hiding_codes.without_withdrawals(self.hiding_codes)
+        )
 
     def hide(self, hidings: tuple[Hiding, ...]) -> None:
-        self.veils = veils.drawn(self.veils, hidings, len(self.hidings))
+        self.hiding_codes = hiding_codes.drawn(self.hiding_codes, hidings, len(self.hidings))
         self.hidings += hidings
 
     def count_hidings_by(self, entry: int) -> int:
@@ -187,21 +189,21 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
     def hidings_made_by(self, entry: int) -> tuple[Hiding, ...]:
         return self.hidings[self.count_hidings_by(entry - 1) : self.count_hidings_by(entry)]
 
-    def veil_codes(self, variable: int | None, sequences: Ints) -> Ints:
-        """What hides each of the variable's fields, or with None each whole step. See veils.py."""
-        return veils.codes_at(self.veils, variable, sequences)
+    def codes_at(self, variable: int | None, sequences: Ints) -> Ints:
+        """What hides each of the variable's fields, or with None each whole step."""
+        return hiding_codes.codes_at(self.hiding_codes, variable, sequences)
 
     def hidings_of(self, variable: int, sequences: Ints) -> tuple[list[Hiding], Ints]:
         """The hidings of these hidden fields, and each field's place among them."""
-        codes, places = np.unique(self.veil_codes(variable, sequences), return_inverse=True)
+        codes, places = np.unique(self.codes_at(variable, sequences), return_inverse=True)
         return [self.hidings[code // KINDS - 1] for code in codes.tolist()], places
 
-    def veiled_with(self, variable: int) -> list[bool]:
+    def in_code_arrays(self, variable: int) -> list[bool]:
         """Equal for variables whose fields have always been hidden together."""
-        return [own is None or variable in own for own, _ in self.veils]
+        return [own is None or variable in own for own, _ in self.hiding_codes]
 
     def is_hidden(self, variable: int | None, sequence: int) -> bool:
-        return bool(self.veils) and not len(self.unhidden(variable, np.array([sequence])))
+        return bool(self.hiding_codes) and not len(self.unhidden(variable, np.array([sequence])))
 
     def all_steps(self) -> Ints:
         """The sequences from 1 on, with those that have expired."""
@@ -225,14 +227,14 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         return among[np.isin(among, sequences_of(extents))]
 
     def unhidden(self, variable: int | None, sequences: Ints) -> Ints:
-        if not self.veils:
+        if not self.hiding_codes:
             return sequences
-        return sequences[self.veil_codes(variable, sequences) % KINDS == SHOWN]
+        return sequences[self.codes_at(variable, sequences) % KINDS == SHOWN]
 
     def in_state(self, kind: int, variable: int, sequences: Ints) -> Ints:
         """The steps, live or not, whose field of the variable is SHOWN, WITHDRAWN or SUPERSEDED."""
         own = self.steps_of(variable, sequences)
-        return own[self.veil_codes(variable, own) % KINDS == kind]
+        return own[self.codes_at(variable, own) % KINDS == kind]
 
     def readable(self, variable: int | None, sequences: Ints) -> Ints:
         """The steps in which the variable is live and not hidden. With None, any may be."""
@@ -243,14 +245,14 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         """Yields each note on the variable that holds, with those of its steps that can be read."""
         for one in self.leftovers:
             if one.holds_at(as_of) and variable in one.variables:
-                yield one, self.readable(variable, veils.sequences_in(one.steps))
+                yield one, self.readable(variable, hiding_codes.sequences_in(one.steps))
 
     def alike(self, variables: Iterable[int]) -> list[list[int]]:
         """Groups those of the variables that it has, by tracks, hidings, versions and repeats."""
         groups: defaultdict[tuple[int, ...], list[int]] = defaultdict(list)
         for variable in variables:
             if place := self.schema.column_of(variable):
-                kind = *self.veiled_with(variable), *self.versions.groups_of(variable)
+                kind = *self.in_code_arrays(variable), *self.versions.groups_of(variable)
                 groups[place.track, *kind, *self.repeats.groups_of(variable)].append(variable)
         return list(groups.values())
 
@@ -457,8 +459,8 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         self._set_expiries(expiries)
         if self.freed:
             self.freed = {step: at for step, at in self.freed.items() if self.expiry(step)}
-        if self.heirs:
-            self.heirs = {step: own for step, own in self.heirs.items() if self.expiry(step)}
+        if self.resaved:
+            self.resaved = {step: own for step, own in self.resaved.items() if self.expiry(step)}
         extents, tracks = self.extents_around(int(sequences[0]), int(sequences[-1]))
         counts = count_held(extents, sequences)
         left = self.live_fields - int(counts @ self.schema.sizes[tracks])

@@ -198,7 +198,9 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     # The projects that accept each version of a grid file. All accept one that is not listed.
     grid_files: dict[str, tuple[str, ...]] = {}
     # The urgent facts of each record that had been applied, from each of some entries on.
-    heeded: dict[RunName, tuple[tuple[int, Versions], ...]] = {}
+    facts_applied: dict[RunName, tuple[tuple[int, Versions], ...]] = msgspec.field(
+        default_factory=dict, name="heeded"
+    )
     last_stamp: float = 0.0  # of the urgent facts that were stated here
     jobs: dict[int, JobSeen] = {}  # the latest that sent parts
     makers: dict[str, dict[int, int]] = {}  # the latest steps of several jobs: each part's job

@@ -7,7 +7,7 @@ from collections.abc import Iterable, Iterator
 import msgspec
 import numpy as np
 
-from cubelake.catalog.state.veils import Variables
+from cubelake.catalog.state.hiding_codes import Variables
 from cubelake.model.arrays import Ints
 from cubelake.simulations.versions import Origin, Version
 

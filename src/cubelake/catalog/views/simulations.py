@@ -94,9 +94,9 @@ class SimulationView(FieldView):
     def has_records(self, seen: list[tuple[RunName, int]]) -> bool:
         return all(self.record_changed(run) == entry for run, entry in seen)
 
-    def heeded(self, run: RunName, entry: int | None = None) -> Versions:
+    def facts_applied(self, run: RunName, entry: int | None = None) -> Versions:
         """The last urgent facts of the record that the site had applied, now or by that entry."""
-        return recording.heeded(self._tables, run, entry)
+        return recording.facts_applied(self._tables, run, entry)
 
     def restarted_runs(self, request: Request) -> list[RunName]:
         """The restarted runs that the request may reach at any site, as far as their names tell."""

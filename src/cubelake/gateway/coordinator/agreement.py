@@ -16,7 +16,7 @@ from cubelake.gateway.coordinator import moves
 from cubelake.gateway.coordinator.histories import Lag, lagging
 from cubelake.gateway.coordinator.site_stream import SiteStream
 from cubelake.gateway.other_sites.routes import Routes
-from cubelake.gateway.reading.calls import FirstHeeded, ResultHistory
+from cubelake.gateway.reading.calls import FirstApplied, ResultHistory
 from cubelake.gateway.simulations.spreading import relay
 
 Streams = Mapping[str, SiteStream]  # by site
@@ -97,12 +97,12 @@ class Agreement:
         """
         ahead = [(lag.run, streams[lag.ahead].opened.history) for lag in lags]
         facts = [
-            (run, one.heeded)
+            (run, one.facts_applied)
             for run, history in ahead
             for one in history.runs + history.restarted
             if one.run == run
         ]
-        if not (mark := await self._ask(name, FirstHeeded(facts))):
+        if not (mark := await self._ask(name, FirstApplied(facts))):
             return False
         read_at = Mark.parse(streams[name].opened.history.mark)
         later = await self._listing(name, mark)

@@ -54,17 +54,23 @@ def _lacks(own: dict[RunName, RunHistory], news: RunHistory, site: str, opened: 
     run = news.run
     if run not in own and (run.project or any(other.name == run.name for other in own)):
         return False
-    heeded = own[run].heeded if run in own else {}
-    unheeded = [author for author, stamp in news.heeded.items() if heeded.get(author, 0.0) < stamp]
-    if site in unheeded and (run in own or opened.history.stamp < news.heeded[site]):
+    facts_applied = own[run].facts_applied if run in own else {}
+    unapplied = [
+        author
+        for author, stamp in news.facts_applied.items()
+        if facts_applied.get(author, 0.0) < stamp
+    ]
+    if site in unapplied and (run in own or opened.history.stamp < news.facts_applied[site]):
         return True  # It was read just before it saved what has hidden the other's steps.
-    return bool(unheeded) and _delivers(opened, run.name)
+    return bool(unapplied) and _delivers(opened, run.name)
 
 
 def uncompared(site: str, opened: Opened) -> list[Missing]:
     """Returns what keeps an answer from being whole once that site's result is left out."""
     runs = opened.history.runs
-    names = [one.run.name for one in runs if one.heeded or doubt.is_stand_in(one.run.project)]
+    names = [
+        one.run.name for one in runs if one.facts_applied or doubt.is_stand_in(one.run.project)
+    ]
     return [
         Missing({"source": name}, "unreachable", None, site, _MAY_BE_HIGHER)
         for name in names

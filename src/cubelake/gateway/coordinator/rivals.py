@@ -105,7 +105,7 @@ class Rivals:
         key = key_text(variable.key_at(*next(iter(rivals or differing))))
         if not rivals:
             raise Unavailable(f"a copy of {key} expired or was replaced while it was being read")
-        if any(one.heeded and doubt.is_stand_in(one.run.project) for one in told):
+        if any(one.facts_applied and doubt.is_stand_in(one.run.project) for one in told):
             raise Unavailable(f"two attempts may have saved {key}, and its project is in doubt")
         if not self._is_fixed:
             await note_rivals(self._routes, simulation_name(variable), sites, rivals)

@@ -102,7 +102,8 @@ class SiteSource(msgspec.Struct):
     default_names: list[str] = []
     in_doubt: bool = False  # whether its project is. It may then be part of any project's run.
     terminated: bool = False  # by a rescue
-    heeded: dict[str, Versions] = {}  # by default name: the urgent facts that the site has applied
+    # By default name: the urgent facts that the site has applied.
+    facts_applied: dict[str, Versions] = msgspec.field(default_factory=dict, name="heeded")
     seen: list[tuple[RunName, Versions]] = []  # how far its copy of each record goes
     written_at: list[str] = []  # sites
     began: float | None = None

@@ -74,7 +74,7 @@ def changes(
     `exchanged` says that the sites have given each other their records since the settled changes
     were made.
     """
-    if _differing(pair for log in logs for pair in log.source.heeded.items()):
+    if _differing(pair for log in logs for pair in log.source.facts_applied.items()):
         return  # One site has applied an attempt that may still hide steps at another.
     told = Told(logs, position) if any(log.source.variables for log in logs) else None
     agreed = exchanged or not differing_records(logs)

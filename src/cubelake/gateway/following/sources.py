@@ -123,7 +123,7 @@ class SourceReader:
             default_names=defaults,
             in_doubt=in_doubt,
             terminated=view.is_terminated(name),
-            heeded={run.name: view.heeded(run) for run in runs},
+            facts_applied={run.name: view.facts_applied(run) for run in runs},
             seen=[(run, view.record(run).seen) for run in runs],
             written_at=sorted({site for run in runs for site in view.record(run).sites}),
             began=view.stamps(name).first,

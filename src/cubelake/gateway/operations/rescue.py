@@ -23,8 +23,8 @@ from cubelake.catalog.log.rebuilding import new_generation, replay
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.rules import apply as rules
 from cubelake.catalog.state import rescued
+from cubelake.catalog.state.hiding_codes import ranges_of
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.veils import ranges_of
 from cubelake.catalog.stores import Checkpoint
 from cubelake.catalog.stores.base import LogStore
 from cubelake.catalog.view import View

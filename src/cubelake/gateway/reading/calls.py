@@ -28,7 +28,7 @@ FIRST_WINDOW = 4  # batches that are asked for at once. An answer of no more is 
 
 class RunHistory(NamedTuple):
     run: RunName
-    heeded: Versions  # the urgent facts of its record that the site has applied
+    facts_applied: Versions  # the urgent facts of its record that the site has applied
     restarts: bytes  # the claims of the latest ones within the times asked
 
 
@@ -178,7 +178,7 @@ class ReduceBatch(Call[int | ShortBatch]):
     inputs: ReductionInputs = msgspec.field(name="brief")
 
 
-class FirstHeeded(Call[str]):
+class FirstApplied(Call[str], tag="FirstHeeded"):
     """Asks for the first mark at which the site had applied these urgent facts. Empty if none."""
 
     facts: list[tuple[RunName, Versions]]

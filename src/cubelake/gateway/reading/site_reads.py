@@ -28,7 +28,7 @@ from cubelake.gateway.reading.calls import (
     FIRST_WINDOW,
     CopiedSeries,
     Digests,
-    FirstHeeded,
+    FirstApplied,
     HoldResult,
     IsHeld,
     Opened,
@@ -110,7 +110,7 @@ class SiteReads:
             ReadBatch: self._read_batch,
             ReduceBatch: self._reduce_batch,
             Digests: self._digests,
-            FirstHeeded: self._first_heeded,
+            FirstApplied: self._first_applied,
         }
 
     async def _open(self, call: OpenResult, body: memoryview) -> Reply[Opened]:
@@ -129,7 +129,7 @@ class SiteReads:
             history = history_of(view, mark, call.request, plan.site_result, plan.past)
             history.stamp = stamp
             history.restarted = [
-                RunHistory(run, view.heeded(run, mark.entry), b"")
+                RunHistory(run, view.facts_applied(run, mark.entry), b"")
                 for run in view.restarted_runs(call.request)
                 if view.as_of is None and run.name not in plan.past.names
             ]
@@ -278,13 +278,15 @@ class SiteReads:
                 batch.frames += [frame_head(frame, len(body)), body]
                 at += tile.length
 
-    async def _first_heeded(self, call: FirstHeeded, body: memoryview) -> str:
+    async def _first_applied(self, call: FirstApplied, body: memoryview) -> str:
         view = await self._catalog.current()
 
-        def has_heeded(entry: int) -> bool:
-            return not any(is_behind(view.heeded(run, entry), own) for run, own in call.facts)
+        def has_applied(entry: int) -> bool:
+            return not any(
+                is_behind(view.facts_applied(run, entry), own) for run, own in call.facts
+            )
 
-        first = bisect.bisect_left(range(view.index + 1), True, key=has_heeded)
+        first = bisect.bisect_left(range(view.index + 1), True, key=has_applied)
         return str(view.mark(first)) if first <= view.index else ""
 
     async def _digests(self, call: Digests, body: memoryview) -> list[bytes | None]:

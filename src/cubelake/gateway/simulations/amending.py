@@ -7,7 +7,7 @@ import numpy as np
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Commit, Lengthen
-from cubelake.catalog.state.veils import ranges_of
+from cubelake.catalog.state.hiding_codes import ranges_of
 from cubelake.errors import (
     BadRequest,
     Conflict,

@@ -2,8 +2,8 @@
 
 from collections.abc import Iterable, Iterator
 
+from cubelake.catalog.state.hiding_codes import sequences_in
 from cubelake.catalog.state.stream import EXPIRED
-from cubelake.catalog.state.veils import sequences_in
 from cubelake.catalog.view import View
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations.calls import Key, Place

@@ -12,9 +12,9 @@ import numpy as np
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Commit, Lengthen
+from cubelake.catalog.state.hiding_codes import SUPERSEDED, ranges_of
 from cubelake.catalog.state.spans import HIDDEN
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.veils import SUPERSEDED, ranges_of
 from cubelake.catalog.view import View
 from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.asking import Asker

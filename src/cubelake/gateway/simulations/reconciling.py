@@ -11,9 +11,9 @@ import numpy as np
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import NoteRivals, NoteSameBytes
 from cubelake.catalog.simulations import same_bytes
+from cubelake.catalog.state.hiding_codes import sequences_in
 from cubelake.catalog.state.indexed import Saved
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.veils import sequences_in
 from cubelake.errors import Unavailable
 from cubelake.gateway.following.calls import CompareSteps
 from cubelake.gateway.following.naming import hash_of

@@ -10,9 +10,9 @@ import numpy as np
 
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.simulations.numbering import numbers_of
+from cubelake.catalog.state.hiding_codes import ranges_of, sequences_in
 from cubelake.catalog.state.spans import BURIED, Bound
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.veils import ranges_of, sequences_in
 from cubelake.catalog.view import View
 from cubelake.catalog.views.fields import asked_of, is_asked
 from cubelake.errors import BadRequest

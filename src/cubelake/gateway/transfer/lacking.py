@@ -6,8 +6,8 @@ from collections.abc import Iterator, Set
 import numpy as np
 from msgspec.structs import replace
 
+from cubelake.catalog.state.hiding_codes import KINDS, SHOWN
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.veils import KINDS, SHOWN
 from cubelake.catalog.view import View
 from cubelake.gateway.transfer.calls import Offer, Offered
 from cubelake.model.arrays import Flags, Ints
@@ -70,7 +70,7 @@ def _are_settled(
 ) -> Flags:
     """Whether each field is served and not in doubt, or has expired since that entry."""
     live = stream.are_live(steps)
-    settled = live & (stream.veil_codes(variable, steps) % KINDS == SHOWN)
+    settled = live & (stream.codes_at(variable, steps) % KINDS == SHOWN)
     for at in np.flatnonzero(settled).tolist() if damaged else ():
         address = stream.address(variable, int(steps[at]))
         settled[at] = not (address and address[VOLUME] in damaged)
@@ -81,6 +81,6 @@ def _are_settled(
 
 def _releases(stream: Stream, variable: int, steps: Ints) -> Ints:
     """Returns the entry that released each field, or 0."""
-    numbers, places = np.unique(stream.veil_codes(variable, steps) // KINDS, return_inverse=True)
+    numbers, places = np.unique(stream.codes_at(variable, steps) // KINDS, return_inverse=True)
     hidings = (stream.hidings[number - 1] if number else None for number in numbers.tolist())
     return np.array([one.entry if one and one.kind == "released" else 0 for one in hidings])[places]

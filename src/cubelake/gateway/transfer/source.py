@@ -11,8 +11,8 @@ from msgspec.structs import replace
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import OPEN
+from cubelake.catalog.state.hiding_codes import sequences_in
 from cubelake.catalog.state.leftovers import why_mixed
-from cubelake.catalog.state.veils import sequences_in
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, CubelakeError, Forbidden, Incomplete, NotFound, Unavailable
 from cubelake.gateway.reading.batches import A_MESSAGE_BYTE

@@ -5,7 +5,7 @@ from typing import Literal
 import msgspec
 
 from cubelake.catalog.records import Keep, NoteSameBytes, Release
-from cubelake.catalog.state.veils import Ranges
+from cubelake.catalog.state.hiding_codes import Ranges
 from cubelake.gateway.simulations.calls import Place, StepQuery
 from cubelake.simulations.orders import Fields, OrderName
 from cubelake.simulations.record import RunName, Versions

@@ -9,8 +9,8 @@ from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import OPEN
 from cubelake.catalog.simulations.obeying import record_for
+from cubelake.catalog.state.hiding_codes import KINDS, Hiding, ranges_of
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.veils import KINDS, Hiding, ranges_of
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Forbidden
 from cubelake.gateway.reading.fetching.reader import FieldReader
@@ -159,7 +159,7 @@ def _by_state(
 ) -> Iterator[tuple[Hiding | None, bool, Ints]]:
     """Groups the fields by their last hiding, whether they were repeated since, and expiry."""
     repeated = np.isin(steps, stream.repeats.steps_since(since.entry, variable))
-    numbers = stream.veil_codes(variable, steps) // KINDS
+    numbers = stream.codes_at(variable, steps) // KINDS
     groups = 4 * numbers + 2 * repeated + stream.are_live(steps)
     for group in np.unique(groups).tolist():
         hiding = stream.hidings[group // 4 - 1] if group > 3 else None

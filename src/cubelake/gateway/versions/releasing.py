@@ -13,7 +13,7 @@ import numpy as np
 
 from cubelake.catalog.records import Keep, Lengthen, NoteSameBytes, Release
 from cubelake.catalog.simulations import same_bytes
-from cubelake.catalog.state.veils import ranges_of
+from cubelake.catalog.state.hiding_codes import ranges_of
 from cubelake.errors import BadRequest, Conflict, Forbidden, NotFound, Unavailable
 from cubelake.flow.tasks import all_of
 from cubelake.gateway.simulations.access import require_owner

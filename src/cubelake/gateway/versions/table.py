@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake.catalog.simulations.obeying import record_for
-from cubelake.catalog.state.veils import ranges_of, sequences_in
+from cubelake.catalog.state.hiding_codes import ranges_of, sequences_in
 from cubelake.gateway.simulations.calls import Place
 from cubelake.gateway.versions.calls import FieldState, Holding
 from cubelake.model.field import key_text

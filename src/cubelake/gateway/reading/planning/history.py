@@ -10,9 +10,9 @@ import numpy as np
 
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.simulations.obeying import record_for
+from cubelake.catalog.state.hiding_codes import KINDS, SHOWN, Hiding, sequences_in
 from cubelake.catalog.state.leftovers import why_mixed
 from cubelake.catalog.state.stream import EXPIRED, Stream
-from cubelake.catalog.state.veils import KINDS, SHOWN, Hiding, sequences_in
 from cubelake.catalog.view import View
 from cubelake.errors import Missing, Unavailable
 from cubelake.gateway.reading.calls import ClosedRun, Orders, ResultHistory, RunHistory
@@ -56,10 +56,12 @@ def history_of(
         run = RunName(name, view.project_by_keys(name) or "")
         if view.format >= 5:
             history.orders[record_for(*run)] = view.orders_applied(record_for(*run), mark.entry)
-        heeded, claims = view.heeded(run, mark.entry), view.record(run).claims
-        if heeded or run.project:
-            latest = attempts.latest_restarts(attempts.claims_in(claims), heeded, past.bounds[name])
-            history.runs.append(RunHistory(run, heeded, latest.tobytes()))
+        facts_applied, claims = view.facts_applied(run, mark.entry), view.record(run).claims
+        if facts_applied or run.project:
+            latest = attempts.latest_restarts(
+                attempts.claims_in(claims), facts_applied, past.bounds[name]
+            )
+            history.runs.append(RunHistory(run, facts_applied, latest.tobytes()))
             history.scopes |= scopes_of(latest, view.record(run).scopes)
     if request.as_of:
         forgotten = islice(view.forgotten_since(request), MOST_LISTED)
@@ -144,7 +146,7 @@ class Historian:
 
     def with_hidden_as_expired(self, streams: list[Stream], variable: int) -> list[Stream]:
         """Returns copies in which the steps that are hidden for this variable have expired."""
-        covered = [covers for stream in streams for covers in stream.veiled_with(variable)]
+        covered = [covers for stream in streams for covers in stream.in_code_arrays(variable)]
         if (kind := (id(streams), *covered)) not in self._copies:
             self._copies[kind] = [_hidden_as_expired(stream, variable) for stream in streams]
         return self._copies[kind]
@@ -192,7 +194,7 @@ class Historian:
         gone = Moments.unpack(packed)
         steps = stream.steps_between(*gone.ends())
         steps = steps[np.searchsorted(stream.moments(steps).sortable(), gone.sortable())]
-        codes, reasons = stream.veil_codes(None, steps), defaultdict[tuple[str, str], list](list)
+        codes, reasons = stream.codes_at(None, steps), defaultdict[tuple[str, str], list](list)
         for code in np.unique(codes).tolist():
             hiding = None if code % KINDS == SHOWN else stream.hidings[code // KINDS - 1]
             reasons[_cause(hiding)].append(code)
@@ -221,11 +223,14 @@ def _cause(hiding: Hiding | None) -> tuple[str, str]:
 
 def _hidden_as_expired(stream: Stream, variable: int) -> Stream:
     """Returns a copy with hidden steps expired. It is renamed, as the cutter caches by name."""
-    if not stream.veils:
+    if not stream.hiding_codes:
         return stream
-    shown, codes = copy.copy(stream), stream.veil_codes(variable, np.arange(stream.last + 2))
+    shown, codes = copy.copy(stream), stream.codes_at(variable, np.arange(stream.last + 2))
     hidden = codes[stream.first_kept : stream.last + 1] % KINDS != SHOWN
-    shown.name, shown.simulation = f"{stream.name}\n{stream.veiled_with(variable)}", stream.source
+    shown.name, shown.simulation = (
+        f"{stream.name}\n{stream.in_code_arrays(variable)}",
+        stream.source,
+    )
     shown.expiries = np.where(hidden, EXPIRED, stream.expiry_array()).tobytes()
-    shown.veils = ((None, codes.astype("<i4").tobytes()),)
+    shown.hiding_codes = ((None, codes.astype("<i4").tobytes()),)
     return shown

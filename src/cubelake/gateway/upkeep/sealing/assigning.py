@@ -7,7 +7,7 @@ from collections import Counter
 from cubelake.catalog.view import View
 from cubelake.config import Settings
 from cubelake.errors import StorageFull
-from cubelake.gateway.refilling import after_repair, heirs_of
+from cubelake.gateway.refilling import after_repair, replacements_of
 from cubelake.gateway.upkeep.sealing import plan, room
 from cubelake.gateway.upkeep.sealing.backlog import Backlog
 from cubelake.gateway.upkeep.sealing.job import SealJob, scratch_bytes
@@ -42,8 +42,8 @@ class Round:
         self.is_full = self.room_left <= 1  # or nearly
         self.is_hurried = False  # by `cubelake seal`
         self.most_bytes = health.volume_bytes(settings.volume_bytes)  # of a stripe
-        self._heirs = heirs_of(view, health)
-        self._left = after_repair(view, health, self._heirs)
+        self._replacements = replacements_of(view, health)
+        self._left = after_repair(view, health, self._replacements)
         self.assigned: list[SealJob] = []
         self.waiting: list[int] = []  # the oldest volume of each job that was not assigned
         self.obstacle: str | None = None
@@ -110,9 +110,9 @@ class Round:
         return code
 
     def _held(self, units: list[Unit]) -> Counter[str]:
-        """What a lost disk had counts for its heir, since repair then need not put it there."""
+        """What a lost disk had counts for its replacement, which repair then need not fill."""
         held = room.held_now(self.view, units, self._backlog.emptying)
-        held.update({heir: held[lost] for lost, heir in self._heirs.items() if held[lost]})
+        held.update({new: held[lost] for lost, new in self._replacements.items() if held[lost]})
         return held
 
     def _job_for(self, family: int, units: list[Unit]) -> SealJob | None:

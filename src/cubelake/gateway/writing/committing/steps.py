@@ -10,9 +10,9 @@ from cubelake.catalog.records import Append, Lengthen
 from cubelake.catalog.simulations.changes import step_key
 from cubelake.catalog.simulations.numbering import has_step, numbers_of, side_stream_name
 from cubelake.catalog.state.extents import EXTENT, add_extent
+from cubelake.catalog.state.hiding_codes import ranges_of
 from cubelake.catalog.state.spans import FEW, HIDDEN
 from cubelake.catalog.state.stream import EXPIRED, Stream
-from cubelake.catalog.state.veils import ranges_of
 from cubelake.catalog.summaries.listing import termination_notice
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict

@@ -5,7 +5,7 @@ from collections.abc import Collection
 
 from cubelake.catalog.view import View
 from cubelake.config import Settings
-from cubelake.gateway.refilling import after_repair, heirs_of
+from cubelake.gateway.refilling import after_repair, replacements_of
 from cubelake.layout.placement import Policy, Predecessor, choose_disks
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
@@ -33,7 +33,7 @@ def choose_nodes(
     writing = Counter(name for number in written for name in volumes[number].disks)
     writing.update(opening)
     health = nodes.health()
-    health = after_repair(view, health, heirs_of(view, health))
+    health = after_repair(view, health, replacements_of(view, health))
     beside = beside if nodes.usual_disk.must_seek else ()
     chosen = choose_disks(policy, health, writing, size, after, runtime().random.random, beside)
     return {name: nodes.by_disk[name] for name in chosen}

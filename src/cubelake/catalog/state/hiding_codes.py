@@ -1,11 +1,12 @@
 """Which of a stream's fields are hidden, and why.
 
-A stream keeps a list of its hidings, for snapshots and reasons. Beside it are its veils: for each
-set of variables, an array that gives the last hiding of each step. Reads use only those, so they
-cost the same however many hidings there have been.
+A stream keeps a list of its hidings, for snapshots and reasons. Beside it are its hiding codes: for
+each set of variables, an array that gives the last hiding of each step. Reads use only those, so
+they cost the same however many hidings there have been.
 
 From format 4 on, a hiding names exactly the fields whose state it changes, so each hidden field has
-a code of its own. The veil of whole steps then says only that none of a step's fields can be read.
+a code of its own. The array for whole steps then says only that none of a step's fields can be
+read.
 """
 
 import bisect
@@ -21,7 +22,7 @@ from cubelake.simulations.orders import OrderName
 
 Ranges = tuple[tuple[int, int], ...]  # of sequences: first and last, ascending
 Variables = frozenset[int] | None  # None for whole steps
-Veils = tuple[tuple[Variables, bytes], ...]  # int32 codes, by sequence
+HidingCodes = tuple[tuple[Variables, bytes], ...]  # int32 codes, by sequence
 
 # A code is a hiding's number, counted from 1, times KINDS, plus its kind. 0 is no hiding.
 SHOWN, WITHDRAWN, SUPERSEDED, KINDS = 0, 1, 2, 4
@@ -67,9 +68,9 @@ class Hiding(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unkn
         return at > 0 and sequence <= self.steps[at - 1][1]
 
 
-def drawn(veils: Veils, hidings: Iterable[Hiding], earlier: int) -> Veils:
-    """Returns the veils after these further hidings, which so many came before."""
-    packed, codes = dict(veils), dict[Variables, np.ndarray]()
+def drawn(hiding_codes: HidingCodes, hidings: Iterable[Hiding], earlier: int) -> HidingCodes:
+    """Returns the codes after these further hidings, which so many came before."""
+    packed, codes = dict(hiding_codes), dict[Variables, np.ndarray]()
     for number, hiding in enumerate(hidings, earlier + 1):
         kinds = {hiding.variables: _KIND[hiding.kind]}
         if hiding.leaves != SHOWN:
@@ -86,13 +87,13 @@ def drawn(veils: Veils, hidings: Iterable[Hiding], earlier: int) -> Veils:
     return tuple((packed | {variables: own.tobytes() for variables, own in codes.items()}).items())
 
 
-def codes_at(veils: Veils, variable: int | None, sequences: Ints) -> Ints:
+def codes_at(hiding_codes: HidingCodes, variable: int | None, sequences: Ints) -> Ints:
     """Returns the code that decides each of a variable's fields, or with None, each whole step.
 
     A field that was hidden before the rest of its step keeps its own reason.
     """
     whole = own = np.zeros(len(sequences), np.int64)
-    for variables, packed in veils:
+    for variables, packed in hiding_codes:
         if variables is None or variable is None or variable in variables:
             codes = np.frombuffer(packed, "<i4").take(sequences, mode="clip")
             if variables is None:
@@ -103,6 +104,6 @@ def codes_at(veils: Veils, variable: int | None, sequences: Ints) -> Ints:
     return np.where(own % KINDS != SHOWN, own, np.maximum(own, whole))
 
 
-def without_withdrawals(veils: Veils) -> Veils:
-    arrays = ((variables, np.frombuffer(packed, "<i4")) for variables, packed in veils)
+def without_withdrawals(hiding_codes: HidingCodes) -> HidingCodes:
+    arrays = ((variables, np.frombuffer(packed, "<i4")) for variables, packed in hiding_codes)
     return tuple((own, (codes * (codes % KINDS == SUPERSEDED)).tobytes()) for own, codes in arrays)
