@@ -91,7 +91,7 @@ On d3b03801, four of the 2,000 of `--seeds 75001:77001` disagreed. These and the
 | 83167 | The fix for 76610 let a part add a member | [The lake](bugs/1153-part-adds-to-a-saved-step.md) |
 | 84338 | One member's withdrawn steps hid another's late start | [The lake](bugs/1154-withdrawn-member-hides-a-late-start.md) |
 | 84778 | A withdrawn field expired before `reinstate`, and its snapshot ended | The model. By the manual, it does not come back |
-| 84192, 85517 | Both sides of a cut saved equal bytes, and a subscriber heard of them again after their withdrawal | **Open**, as an expected failure in `tests/simulations/test_equal_bytes_behind_a_cut.py` |
-| 85321 | Equal bytes from behind a cut kept a late subscriber from hearing an earlier withdrawal and reinstatement | **Open**, as an expected failure in `tests/simulations/test_equal_bytes_behind_a_cut.py` |
+| 84192, 85517 | Both sides of a cut saved equal bytes, and a subscriber heard of them again after their withdrawal | [The lake](bugs/1155-equal-bytes-confuse-a-subscriber.md) |
+| 85321 | Equal bytes from behind a cut kept a late subscriber from hearing an earlier withdrawal and reinstatement | [The lake](bugs/1155-equal-bytes-confuse-a-subscriber.md) |
 
 For bug 1150 we weighed never resetting a schedule. That is the simplest rule, but a job that restarts with other output would be refused until it declared that.

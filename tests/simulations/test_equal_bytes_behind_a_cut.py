@@ -1,10 +1,6 @@
 """Subscribers hear of equal bytes from both sides of a cut as of one version."""
 
-import pytest
-
 from tests.simulations.test_model_histories import assert_agree, python
-
-pytestmark = pytest.mark.xfail(raises=AssertionError, reason="see journal/reference-model.md")
 
 
 def test_a_withdrawal_is_heard_though_another_site_later_saved_the_same_bytes():

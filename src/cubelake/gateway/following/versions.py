@@ -157,8 +157,10 @@ class Versions:
         heard = [turn for turn in self._turns if turn is also or turn.is_heard]
         orders = {t.version: t for t in sorted(heard, key=lambda t: t.stage) if t.effect.is_ordered}
         overtaken = {(t.version, t.effect.cause) for t in heard if t.effect.cause.real < 0}
+        causes = {one.effect.cause for one in orders.values() if one.effect.hides}
         for turn in {turn.log: turn for turn in heard}.values():
             is_hidden = turn.effect.hides or orders.get(turn.version, turn).effect.hides
+            is_hidden |= bool(turn.then and turn.then.effect.cause in causes)
             is_hidden |= bool(turn.then and (turn.version, turn.then.effect.cause) in overtaken)
             if self._is_live(turn) and not is_hidden:
                 yield turn
@@ -188,10 +190,11 @@ class Versions:
     def _place(self, turn: Turn) -> tuple[float, ...]:
         """What is done to known versions comes first, and a version that can be read comes last."""
         own = [one for one in self._turns if one.alike == turn.alike]
+        stage = _stage_at_saving(turn, own) if turn.effect.version else turn.stage
         if any(one.is_heard for one in own):
-            return 0, *(_stage_at_saving(turn, own) if turn.effect.version else turn.stage)
+            return 0, *stage
         saved_at = min((one.effect.act != Act.SAVE, one.effect.at) for one in own)[1]
-        return 1, bool(self.readers(turn)), saved_at, turn.effect.act != Act.SAVE
+        return 1, bool(self.readers(turn)), saved_at, turn.effect.act != Act.SAVE, *stage
 
     def _used_until(self, save: Turn) -> float:
         if save.then:
