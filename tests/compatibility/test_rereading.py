@@ -3,6 +3,7 @@
 import os
 
 import pytest
+from msgspec.structs import replace
 
 from cubelake import grib
 from cubelake.grib.messages.skimming import header_of, skim
@@ -48,7 +49,11 @@ def check(lake):
         result = lake.extract(asked, feature=GLOBE)
         got = {canonical(field.key): field.values.tobytes() for field in result.fields()}
         assert [got[canonical(key)] for key in keys] == [grib.decode(m).tobytes() for m in messages]
-        assert all(each.variable in [h.variable for h in headers] for each in result.series())
+        for each in result.series():  # The client adds the standard names that ecCodes lacks.
+            stored = [header.variable for header in headers]
+            name, lacking = each.variable.standard_name, ("", "unknown", None)
+            named = [replace(v, standard_name=name) for v in stored if v.standard_name in lacking]
+            assert each.variable in stored + named
         receipt = lake.ingest(messages, stream=case, set=given)
         assert {step.status for step in receipt.steps} == {"replayed"}
 

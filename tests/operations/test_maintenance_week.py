@@ -46,7 +46,7 @@ def test_a_week_of_maintenance(tmp_path):
             assert len(list(lake.subscribe({"expver": "0001"}, timeout=0))) == 4
             assert {one.reason for one in everything(lake, ALONE).missing} == {"maintenance"}
             printed = run(meanwhile)
-            assert "IN MAINTENANCE" in printed and "answers for kestrel" in printed
+            assert "closed for maintenance" in printed and "answers for kestrel" in printed
 
             cluster.start(*cluster.names("kestrel"))
             assert "kestrel is in service" in run(reopen)

@@ -119,4 +119,4 @@ def test_many_cells_are_selected_by_a_child_and_cross_between_sites_once(make_cl
 )
 def test_a_call_to_a_node_carries_a_bounded_share_of_many_regions(segments, calls):
     program = SimpleNamespace(ground=SimpleNamespace(segments=range(segments)))
-    assert _Flow("fine", program, None, 10_000_000).widest == 10_000_000 // calls
+    assert _Flow("fine", program, None, 10_000_000, None, None).widest == 10_000_000 // calls

@@ -43,6 +43,6 @@ def maintenance(lake: str, site: str, end: bool, stopped: tuple[str, ...]) -> No
 
 def maintenance_lines(status: MaintenanceStatus) -> Iterator[str]:
     if status.stage:
-        yield f"IN MAINTENANCE: {STAGES[status.stage]}"
+        yield f"closed for maintenance: {STAGES[status.stage]}"
     for site, size in status.accounts.items():
         yield f"answers for {site}, which is in maintenance, from an account of {size_text(size)}"

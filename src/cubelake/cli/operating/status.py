@@ -77,7 +77,7 @@ def _print_site(name: str, report: Report) -> None:
     if seen:
         lines = [*_catalog_lines(seen.catalog), *_space_lines(seen), *_health_lines(seen)]
     elif report.get("in_maintenance"):
-        lines = ["IN MAINTENANCE, and switched off or out of reach"]
+        lines = ["closed for maintenance, and switched off or out of reach"]
     else:
         lines = [f"UNREACHABLE: {report['error']}"]
     for line in lines:
