@@ -52,7 +52,7 @@ Commit 81006c02, with default timers and twelve generators on VMs of their own. 
 Those were other VMs, but this looks like a regression. It also means that the run cannot say whether the collapse after one VM's power loss is mended.
 
 - Nearly every refusal was "the nodes of SITE are too busy", at two of the sites. The third had no slow read in the first minute.
-- In the first 2 s, 247 points were answered, which is all that were due. From then on the lake took about 160 points, refused everything for some 4 s, and repeated. Those that it took waited 4 s.
+- In the first 2 s, 247 points were answered, which is about all that were due. From then on the lake took about 160 points, refused everything for some 4 s, and repeated. Those that it took waited 4 s.
 - At one site, two VMs lost over four of their eight cores to their host, and had most of the slow reads. A slow machine should only double the waits.
 - At the running simulation's site, four VMs had over 3,000 slow reads each in a minute. They used 1.3 to 1.4 cores of eight, and lost none. Many slow reads elsewhere were cancelled ones, as hedges are.
 
@@ -60,10 +60,10 @@ We think that one interpreter now does the work that eight shared, that a series
 Next: profile such a node, and run the same lake with a node for each disk. Refusing everything whenever nodes are behind also wastes what they could do.
 
 The promise check's workload (`--seed 3301`, 110 s) ran across the site's cut. It found nothing against the five promises, and failed on progress: 234 of 512 fetches were served. No census was taken.
-Afterwards every site had all its copies. The steps of the mix's writers all succeeded, but up to 154 s late. The logs of four VMs and the check's record were not kept.
+Afterwards every site had all its copies. The steps of the mix's writers all succeeded, but up to 154 s late. The logs of three VMs and the check's record were not kept.
 
 **Two attempts never began**, because the generators were still issuing tokens at their start. Twelve generators with 300 identities needed about 45 s to be ready. The earlier trial had said so, and this run was not rehearsed locally.
-That, and machines left waiting between steps, used up the time for a run at a lower rate. The three trials took 648 core-hours, and some 200 of them were spent waiting.
+That, and machines left waiting between steps, used up the time for a run at a lower rate. The three trials took 648 core-hours, and some 300 of them were spent waiting.
 
 ## Hard disks
 
@@ -91,5 +91,5 @@ closed their volumes at 32 steps. The other settings were `lane_step_bytes` 2621
 The backlog grew until expiry began, so we cannot call it level. With the running simulation, the busiest disk stood at its paced limit, basins waited two minutes, and sealing stopped for two.
 The model had shown nothing like it. We suspect the seeks to open steps, whose small fields the page cache's eviction also takes, but did not trace it. That every request follows one run is harsher than Zipf's law.
 
-Nodes logged "fields of a read are absent or damaged here" 37 times, and once on the 180 nodes. No answer lacked a field, and no copy was missing. We did not find the cause.
+Nodes logged "fields of a read are absent or damaged here" 37 times, and once on the 180 nodes. No answer lacked a field, and no copy was missing. All 37 came during the overload, at many nodes and mostly for whole sealed stripes, so they may be rebuilds that ran out of time. We did not trace them.
 The planned rebuild on held disks was not run.
