@@ -69,6 +69,8 @@ def test_generated_calls_get_described_answers(schema, headers, method, path):
         case.call_and_validate(headers=headers, checks=CHECKS)
 
     call()
+    if path == "/v1/admin/maintenance":  # The other tests need the site to take writes.
+        assert operation.Case(body={"end": True}).call(headers=headers).status_code == 200
     anonymous = operation.Case(query={"stream": "any"} if path == "/v1/events" else {}).call()
     assert (anonymous.status_code == 401) == bool(operation.definition.raw["security"])
 
