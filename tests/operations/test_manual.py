@@ -1,4 +1,4 @@
-"""docs/operations.md, followed as written, with loopback addresses for its machines."""
+"""The operator's pages, followed as written, with loopback addresses for their machines."""
 
 import contextlib
 import getpass
@@ -18,7 +18,8 @@ from cubelake.config import Settings
 from tests.lake import BOX, Simulation
 
 HERE = Path(__file__).parent
-MANUAL = (HERE.parents[1] / "docs" / "operations.md").read_text()
+PAGES = "operations.md", "disks.md", "catalog.md", "configuration.md"
+MANUAL = "".join((HERE.parents[1] / "docs" / page).read_text() for page in PAGES)
 RUN = Simulation()
 
 
