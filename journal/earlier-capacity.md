@@ -366,7 +366,7 @@ loaded with `disk_operations`, so its stripes were [placed](../docs/architecture
 Model disks that take 7 ms for every read give a p99 of 0.08, **0.54** and **1.5** at 50,000 an hour. No real hard disk was timed.
 [The journal](../journal/sharing-disks.md) has the model, and runs beside 100 MB fields.
 
-A point seeks to each of a running simulation's newest steps, unless nodes have them [in memory](../docs/operations.md#open-steps-in-memory). With 20 simulations on three disks and a cold page cache,
+A point seeks to each of a running simulation's newest steps, unless nodes have them [in memory](../docs/disks.md#open-steps-in-memory). With 20 simulations on three disks and a cold page cache,
 a point in about 20 such steps takes 2.4 to 3.1 seeks. At 50,000 an hour that is 18 to 26% of the busiest disk's time, by counts on small fields that are scaled to 100 MB ([method](../journal/open-steps-in-memory.md)).
 
 On three sites of 13 machines with 8 modelled hard disks each, a point makes 7 or 8 calls to nodes, or 11 while one of its simulations is running ([method](../journal/shard-placement.md#calls-on-real-nodes)).

@@ -314,5 +314,5 @@ one succeeds. Both were [fixed later](scrubbing-the-catalog.md#a-rebuild-that-st
 
 We first took 52007 for a coincidence, as the catalog failed in the very second in which the disks were emptied. The second seed had the same timing.
 Probably losing a node brings on a checkpoint, which is the first thing to touch pages that every connection had long held in memory.
-The [manual](../docs/operations.md#rescuing-a-catalog) asks for a rescue when the catalog and two nodes are lost, and the simulated operator
+The [manual](../docs/catalog.md#rescuing-a-catalog) asks for a rescue when the catalog and two nodes are lost, and the simulated operator
 does not run one here. But a scrub of the embedded catalog would find such damage while the nodes can still replace it. It has [since been built](scrubbing-the-catalog.md).

@@ -22,7 +22,7 @@ groups:
     annotations:
       summary: '{{ $labels.instance }} cannot read its site''s catalog'
       action: Run `cubelake status`, whose line `trouble` names what the site waits for.
-      runbook: docs/operations.md#a-site-that-waits-for-a-node
+      runbook: docs/catalog.md#a-site-that-waits-for-a-node
       status: UNAVAILABLE
   - alert: CubelakeCatalogMemberNotReady
     expr: max by (member) (cubelake_catalog_member_healthy) == 0
@@ -32,7 +32,7 @@ groups:
     annotations:
       summary: The etcd member {{ $labels.member }} does not vote
       action: Start its machine, or replace the member.
-      runbook: docs/operations.md#replacing-a-catalog-member
+      runbook: docs/catalog.md#replacing-a-catalog-member
       status: NOT READY, STOPPED, PAUSED
   - alert: CubelakeNodeSilent
     expr: max by (node) (cubelake_node_up) == 0 unless max by (node) (cubelake_node_refused) == 1
@@ -54,7 +54,7 @@ groups:
     annotations:
       summary: The disk {{ $labels.disk }} is silent, though its node answers
       action: Run `cubelake status`, which says why. Mount the disk, or replace it. The node needs no restart.
-      runbook: docs/operations.md#replacing-a-disk
+      runbook: docs/disks.md#replacing-a-disk
       status: SILENT
   - alert: CubelakeNodeRefused
     expr: max by (node, disk) (cubelake_node_refused) == 1
@@ -64,7 +64,7 @@ groups:
     annotations:
       summary: The disk of {{ or $labels.disk $labels.node }} is another lake's, or a copy
       action: Give the node its own disk back, or an empty one.
-      runbook: docs/operations.md#disks
+      runbook: docs/disks.md#a-disk-that-is-refused
       status: REFUSED
   - alert: CubelakeFieldsLost
     expr: cubelake_lost_fields > 0
@@ -84,7 +84,7 @@ groups:
     annotations:
       summary: The file system of {{ or $labels.disk $labels.node }} may lose what it has synced
       action: Move its data folder to a local disk.
-      runbook: docs/operations.md#disks
+      runbook: docs/disks.md#file-systems
       status: NOT SAFE
   - alert: CubelakeClocksJumped
     expr: cubelake_clock_jump_seconds != 0
@@ -114,7 +114,7 @@ groups:
     annotations:
       summary: '{{ or $labels.disk $labels.node }} has stopped an unusually large clean-up'
       action: Look at it with `cubelake cleanup` before you let it go on.
-      runbook: docs/operations.md#what-is-deleted
+      runbook: docs/disks.md#what-is-deleted
       status: STOPPED
   - alert: CubelakeLinkDown
     expr: cubelake_link_up == 0

@@ -1,6 +1,5 @@
-"""What a request for `all` lacks, by "What is due" in docs/requests.md.
+"""What a request for `all` lacks, by "What is due" in docs/schedules.md.
 
-The numbers are those of its rules.
 It imports nothing of the product. Where a run is too short to show its schedule, it says nothing.
 """
 
@@ -30,7 +29,7 @@ def surely_missing(run: Run) -> set[Key]:
     daily = {key for key, said in run.declared.items() if said in ("daily", "dated")}
     daily = set() if run.is_forecast else daily
     days = [key.day for key in readable if series[key[:2]] > 1 or key in daily] or [0]
-    missing = {  # 7
+    missing = {  # a step that is split between sites
         one.key
         for one in expired_halves(run)
         if run.declared.get(one.key) not in ("irregular", "unknown") or _is_last(run, one)
@@ -46,8 +45,8 @@ def surely_missing(run: Run) -> set[Key]:
         own = [Key(member, param, day) for day in DAYS]
         is_declared = any(key.param == param for key in run.declared)
         is_daily = any(key in saved and key._replace(day=key.day + 1) in saved for key in own)
-        for key in own if readable.keys() & own else hidden.intersection(own):  # 6
-            is_begun = min(days) <= key.day or (  # 3 and 4
+        for key in own if readable.keys() & own else hidden.intersection(own):
+            is_begun = min(days) <= key.day or (  # the span, or a declared first date
                 key in daily and run.declared[key] == "dated" and not expired
             )
             if (
@@ -68,7 +67,7 @@ def never_missing(run: Run) -> set[Key]:
     outside = {key for key in EVERY_KEY if not min([*days, *dated]) <= key.day <= max(days)}
     outside -= {one.key for one in expired_halves(run)}
     left, delivered = {key[:2] for key in readable}, {key.param for key in readable}
-    outside = {key for key in outside if key[:2] in left or key.param not in delivered}  # 6
+    outside = {key for key in outside if key[:2] in left or key.param not in delivered}
     if run.is_forecast and run.declared:  # Its steps are then due to the end.
         spared = outside = set()
     variables = {one.key[:2] for one in run.held}

@@ -1,6 +1,6 @@
 """The manual's rules for uploads and restarts. It imports nothing of the product.
 
-They are in docs/simulations.md, and under "Changing a saved step" in docs/ingest.md.
+They are in docs/simulations.md, and under "Changing a saved step" in docs/attempts.md.
 """
 
 from checks.histories.calls import SITES, Call, Key
@@ -67,7 +67,7 @@ def _obey(run: Run, claim: Claim, sites: tuple[str, ...]) -> None:
 
 
 def _mix(run: Run, claim: Claim, hidden: list[Held]) -> None:
-    """By "Uploads behind a cut" in docs/ingest.md."""
+    """By "Uploads behind a cut" in docs/attempts.md."""
     others = [one for one in run.held if one.key == claim.key and one.version != claim.version]
     replaced = {one.site for one in others if one in hidden and one.rank < claim.saved_as}
     unaware = set(SITES).difference(claim.known_at)
@@ -234,7 +234,7 @@ def _keep_the_rest(run: Run, correction: Held, expires: int) -> None:
 
 
 def _add_part(run: Run, call: Call, versions: Versions) -> None:
-    """The numbers are those of the rules under "Parts" in docs/ingest.md."""
+    """The numbers are those under "Parts from several attempts" in docs/attempts.md."""
     assert call.attempt is not None
     near = [part for part in run.parts if part.call.site == call.site]
     if any(part.call.days != call.days for part in near):
