@@ -41,6 +41,8 @@ SLOWNESS = 4.0  # of the workload, beside the promise check's
 ANALYSTS = 2
 SPREAD_BYTES = range(100, 1 << 20)  # Answers are small too, and most should go in parts.
 TRACEBACK = re.compile(rb'"traceback": .*')  # which says where the code lies
+# A run's folder is named after its process. A recorded error may end in the middle of that name.
+FOLDER_NAME = re.compile(rb'cubelake-[\d-]*(?=")')
 OVERTIME = 1200.0  # seconds, which is longer than all the waits for recovery together
 COLLECT_EVERY = 2.0  # seconds between collections of young garbage
 FULL_EVERY = 50  # collections
@@ -127,7 +129,8 @@ def _conclude(
     history, digest = verdict.history, xxhash.xxh3_128()
     for entry in record.load(folder / "record"):
         if not isinstance(entry, record.Census):  # File systems differ in their sizes.
-            digest.update(msgspec.json.encode(entry).replace(bytes(folder), b""))
+            line = msgspec.json.encode(entry).replace(bytes(folder), b"")
+            digest.update(FOLDER_NAME.sub(b"", line))
     for path in sorted(folder.glob("logs/*")):
         lines = TRACEBACK.sub(b"", path.read_bytes())
         digest.update(lines.replace(bytes(folder), b""))
