@@ -82,7 +82,16 @@ def test_the_modeller(follow, tmp_path):
 
 
 def test_the_operator(follow, tmp_path):
-    follow("tutorial-operator.md")
+    printed = follow("tutorial-operator.md")
     cities = pandas.read_csv(ROOT / "examples" / "cities.csv")
     assert len(pandas.read_csv(tmp_path / "cities.csv")) == 730 * len(cities)
     assert list((tmp_path / "lake/data/orca-node-2").rglob("*.shard"))
+    homes = {"icon": "orca", "ifs-fesom": "kestrel", "ifs-nemo": "lynx"}
+    for model, site in homes.items():
+        [row] = re.findall(rf"(?m)^d1_\S+_{model}_.*", printed)
+        assert re.findall("orca|kestrel|lynx", row) == [site]
+    models = pandas.read_csv(tmp_path / "models.csv").model
+    assert models.value_counts().to_dict() == dict.fromkeys(homes, 730 * len(cities))
+    partial = pandas.read_csv(tmp_path / "partial.csv", low_memory=False)
+    assert set(partial.dropna(subset="value").model) == {"icon", "ifs-fesom"}
+    assert partial.missing.str.contains("unreachable.*ifs-nemo").any()
