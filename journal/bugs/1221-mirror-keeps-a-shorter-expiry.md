@@ -1,6 +1,6 @@
 # A mirror does not extend a step that something else saved first
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An independent test of the manual.
 
@@ -8,4 +8,6 @@
 
 **Cause.** A mirror passes over the versions that its site has, whatever their expiry, and never brings back one that has expired there.
 
-**Fix.** None yet. A mirror should extend each present step that it fits once, and not again at each restart. So its row needs the target's entry up to which that was done.
+**Fix.** Before any step expires, and before an order changes or ends, each mirror extends the steps that it fits and that others have saved. Its row has the entry up to which that was done, so a restart renews nothing.
+
+**Test.** The scenes `it_keeps_a_step_that_was_first_saved_for_less_by_a` and `it_extends_only_what_it_fits_and_only_once`, in tests/simulation/mirror_scenes.py.

@@ -1,6 +1,6 @@
 # A mirror passes over another project's published run, and does not say so
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An independent test of the manual.
 
@@ -8,4 +8,6 @@
 
 **Cause.** Only a project's writers may copy its runs. A new order gets `Forbidden`, but for a standing one `list_steps` leaves the run out without a reason.
 
-**Fix.** None yet. `list_steps` should pass that refusal to `refuse`, so that it becomes the mirror's `trouble`.
+**Fix.** `list_steps` passes the refusal on, also for steps that are older than the publication. It becomes the mirror's `trouble`, and `caught_up` stands still.
+
+**Test.** The scene `it_names_a_published_run_that_it_may_not_copy`, in tests/simulation/mirror_scenes.py.

@@ -10,7 +10,7 @@ from datetime import UTC, datetime
 import pytest
 
 import cubelake
-from cubelake.errors import BadRequest, Forbidden, Incomplete, NotFound
+from cubelake.errors import BadRequest, Forbidden, Incomplete, NotFound, Unavailable
 from cubelake.gateway.transfer.link import Link
 from tests.lake import PARAMS, Simulation, eventually
 from tests.simulation.scenes import scene_in
@@ -155,6 +155,80 @@ def it_does_not_bring_back_what_has_left_the_target(cluster, how):
     lynx.mirror(WHOLE, "lynx")
     catch_up(lynx)
     assert held(lynx) == fields(RUN, [0, 1, 2])
+
+
+@scene("mirror", "copy", "upload", "upload and an outage", "upload and its end")
+def it_keeps_a_step_that_was_first_saved_for_less_by_a(cluster, how):
+    orca, lynx = start(cluster, TWO)
+    if how == "mirror":
+        user(cluster, lynx, "ana").mirror(WHOLE, "lynx", "2s")
+    mirror = lynx.mirror(WHOLE, "lynx", "1y")
+    for day in range(8):
+        if how.startswith("upload"):
+            lynx.ingest(RUN.steps([day]), expires="2s")
+        orca.ingest(RUN.steps([day]))
+        if how == "copy":
+            lynx.copy(RUN.request([day]), "lynx", expires="2s")
+        time.sleep(0.7 * (day < 7))
+    if how.endswith("outage"):
+        cluster.kill(*cluster.names("lynx"))
+        time.sleep(5)
+        cluster.start(*cluster.names("lynx"))
+    if how.endswith("end"):
+        lynx.end_mirror(mirror)
+    time.sleep(10)
+    assert held(lynx) == fields(RUN, range(8))
+
+
+@scene()
+def it_extends_only_what_it_fits_and_only_once(cluster):
+    orca, lynx = start(cluster, TWO)
+    lynx.ingest(RUN.steps([0]), expires="5s")
+    lynx.mirror(WHOLE, "lynx", "40s")
+    began = time.monotonic()
+    lynx.ingest(RUN.steps([1]) + OTHER.steps([1]), expires="5s")
+    orca.ingest(RUN.steps([2]))
+    time.sleep(20)
+    cluster.kill(*cluster.names("lynx"))
+    cluster.start(*cluster.names("lynx"))
+    assert held(lynx) == fields(RUN, range(3)) and not held(lynx, run=OTHER)
+    time.sleep(began + 52 - time.monotonic())
+    assert not held(lynx)
+
+
+@scene("keys", "name")
+def it_names_a_published_run_that_it_may_not_copy(cluster, how):
+    orca, lynx = start(cluster, TWO)
+    bob = user(cluster, lynx, "bob")
+    orca.ingest(RUN.steps([0]), project="p1", stream="theirs")
+    lynx.ingest(RUN.steps([1]), project="p1", stream="theirs", expires="25s")
+    orca.ingest(OTHER.steps([0]), project="-")
+    bob.mirror({"expver": "all"} if how == "keys" else "theirs", "lynx")
+    catch_up(lynx)
+    assert not bob.mirrors()[0].trouble
+    orca.publish(WHOLE)
+    assert "'theirs'" in trouble_of(bob)
+    orca.ingest(OTHER.steps([1]))
+    time.sleep(30)
+    assert bob.mirrors()[0].lag > 25 and not held(lynx)
+    assert held(lynx, run=OTHER) == fields(OTHER, [0, 1] * (how == "keys"))
+
+
+@scene()
+def it_says_that_a_source_is_in_maintenance(cluster):
+    orca, lynx = start(cluster, TWO)
+    orca.ingest(RUN.steps([0]))
+    orca.maintenance("orca")
+    cluster.kill(*cluster.names("orca"))
+    time.sleep(5)
+    with pytest.raises(Unavailable, match="orca is in maintenance"):
+        lynx.copy(WHOLE, "lynx")
+    lynx.mirror(WHOLE, "lynx")
+    assert trouble_of(lynx) == "orca is in maintenance"
+    cluster.start(*cluster.names("orca"))
+    orca.maintenance("orca", end=True)
+    catch_up(lynx)
+    assert held(lynx) == fields(RUN, [0])
 
 
 @scene("all", "but a released field")
@@ -313,6 +387,9 @@ def bad_orders_are_refused_and_a_dated_one_ends(cluster):
     for selector, expires, why in [
         ({"param": "2t"}, None, "fits 2 simulations"),
         (WHOLE, "soon", "expires"),
+        (WHOLE | {"date": -1}, None, "relative date"),
+        (WHOLE | {"date": "20200101/to/0"}, None, "relative date"),
+        (WHOLE | {"valid": "-3/to/0"}, None, "relative date"),
         (WHOLE | {"site": "lynx"}, None, "another site"),
         (WHOLE | {"site": "mars"}, None, "unknown site"),
     ]:

@@ -408,6 +408,15 @@ class NoteMirrored(Record):
     mirrors: list[tuple[str, int, float]]  # each one's id, `changed` and `caught_up`
 
 
+class KeepMirrored(Record):
+    """Extends the steps that a mirror fits, and that something else had saved by an entry."""
+
+    id: str
+    changed: int  # as in its MirrorRow
+    entry: int
+    lengthen: list[Lengthen]
+
+
 class Learn(Record):
     """Facts for a simulation's record that another site has stamped."""
 
@@ -629,6 +638,7 @@ AnyRecord = (
     | OrderMirror
     | EndMirror
     | NoteMirrored
+    | KeepMirrored
     | Publish
     | SetQuota
     | AcceptGridFile

@@ -267,7 +267,7 @@ class Gateway:
         if not catalog.store.is_remote:  # etcd's supervisors check their own members.
             repeat(lambda: scrub_catalog(catalog, gateways, settings), 0)
         repeat(self.ingest.volumes.close_unused, beat)
-        repeat(self._janitor.look_around, beat)
+        repeat(lambda: self._janitor.look_around(self.mirrors.keep_steps), beat)
         repeat(self._janitor.checkpoint, beat)
         repeat(self._janitor.rebalance, 4 * beat)
         repeat(self._janitor.take_stock, settings.scrub_pause)
@@ -283,6 +283,7 @@ class Gateway:
         repeat(self._reconciler.look_for_rivals, 2 * beat)
         repeat(self._reconciler.recheck_rivals, 10 * beat)
         repeat(self.mirrors.keep_running, beat)
+        repeat(self.mirrors.keep_steps_early, 10 * beat)
         repeat(self.mirrors.record_progress, RECORD_EVERY)
         repeat(self._reload_if_behind, beat)
         repeat(lambda: record_edition(catalog, gateways), beat)

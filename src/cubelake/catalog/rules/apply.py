@@ -66,6 +66,9 @@ def apply(state: State, record: r.AnyRecord) -> int:
             mirroring.end(tables, record)
         case r.NoteMirrored():
             mirroring.note_progress(tables, record)
+        case r.KeepMirrored():
+            if mirroring.note_kept(tables, record):
+                commits.lengthen(state, *record.lengthen)
         case r.AdvanceMaintenance():
             maintenance.advance(tables, record, state.index)
         case r.AccountPiece() | r.RelyOnAccount() | r.Defer() | r.EndAccount():

@@ -90,6 +90,8 @@ def commit(state: State, record: r.Commit) -> bool:
         tables.streams[append.stream].note_mirrored(append.mirrored)
     for append in record.appends if record.unchecked else ():
         tables.streams[append.stream].note_unchecked(append.after + 1, record.at)
+    if record.mirror:
+        mirroring.note_saved(state, record.mirror)
     resaved.note(state, record.resaved)
     _fill_volumes(state, record)
     if tables.format >= 2:  # A stored log may begin with entries of format 1.

@@ -15,6 +15,7 @@ _WRITES = (
     | r.StagePart
     | r.AddFacts
     | r.Keep
+    | r.KeepMirrored
     | r.Release
     | r.Define
     | r.Declare

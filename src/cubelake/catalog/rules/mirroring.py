@@ -5,7 +5,7 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from cubelake.catalog.records import EndMirror, MirrorBasis, NoteMirrored, OrderMirror
+from cubelake.catalog.records import EndMirror, KeepMirrored, MirrorBasis, NoteMirrored, OrderMirror
 from cubelake.catalog.simulations.numbering import streams_of
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.tables import MirrorRow, Tables
@@ -18,7 +18,8 @@ def order(state: State, record: OrderMirror) -> bool:
     mirrors = state.tables.mirrors
     if known := given_before(mirrors, record):
         name = known.order.id
-        mirrors[name] = replace(known, order=replace(record, id=name), changed=state.index)
+        again = replace(record, id=name)
+        mirrors[name] = replace(known, order=again, changed=state.index, kept=-1, saved=())
     elif len(mirrors) < MOST_MIRRORS:
         mirrors[record.id] = MirrorRow(record, state.index, state.index, record.at)
     return bool(known) or record.id in mirrors
@@ -39,6 +40,21 @@ def note_progress(tables: Tables, record: NoteMirrored) -> None:
     for name, changed, caught_up in record.mirrors:
         if (known := tables.mirrors.get(name)) and known.changed == changed:
             tables.mirrors[name] = replace(known, caught_up=caught_up)
+
+
+def note_saved(state: State, basis: MirrorBasis) -> None:
+    known = state.tables.mirrors[basis.id]
+    state.tables.mirrors[basis.id] = replace(known, saved=(*known.saved, state.index))
+
+
+def note_kept(tables: Tables, record: KeepMirrored) -> bool:
+    """False if the order has changed, or another gateway has come as far."""
+    known = tables.mirrors.get(record.id)
+    if not known or known.changed != record.changed or known.kept >= record.entry:
+        return False
+    saved = tuple(entry for entry in known.saved if entry > record.entry)
+    tables.mirrors[record.id] = replace(known, kept=record.entry, saved=saved)
+    return True
 
 
 def still_holds(state: State, basis: MirrorBasis) -> bool:

@@ -148,6 +148,8 @@ class MirrorRow(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
     changed: int  # the entry that last gave it
     ordered_at: float
     caught_up: float | None = None  # as last noted
+    kept: int = -1  # It has extended the steps that were there after this entry.
+    saved: tuple[int, ...] = ()  # the later entries in which it saved steps itself
 
 
 class Tables(msgspec.Struct, forbid_unknown_fields=True):

@@ -52,7 +52,7 @@ class Routes:
     def __init__(self, gateways: Gateways) -> None:
         self.here = gateways.site
         self.handlers: Handlers = {}  # for calls from gateways, this one included
-        self.answering_for: Callable[[str], Awaitable[Handlers]] | None = None  # as in Route
+        self.answering_for: Callable[[str], Awaitable[Handlers]] = _nobody  # as in Route
         self._gateways = gateways
 
     @property
@@ -94,12 +94,15 @@ class Routes:
         self, name: str, kind: type, attempt: Callable[[Route], Awaitable[R]], expected: float
     ) -> R:
         """As `through_any`, unless the site's account answers that kind of call."""
-        if self.answering_for and kind in (handlers := await self.answering_for(name)):
+        handlers = await self.answering_for(name)
+        if kind in handlers:
             try:
                 return await attempt(Route(self, None, handlers))
             except Unavailable:
                 if await self.answering_for(name):  # Otherwise the site may be back.
                     raise
+        elif handlers and not await self.is_up(name):
+            raise Unavailable(f"{name} is in maintenance")
         return await self.through_any(name, attempt, expected)
 
     async def through_any(
@@ -154,6 +157,10 @@ class Routes:
     async def ask(self, name: str, call: Call[R], expected: float = 0.0) -> R:
         """Calls the site. The call must be safe to make twice."""
         return (await self.reach(name, type(call), lambda route: route.call(call), expected)).value
+
+
+async def _nobody(site: str) -> Handlers:
+    return {}
 
 
 async def _any_serves(links: list[GatewayLink]) -> bool:

@@ -111,6 +111,15 @@ def saved_by(chosen: list[Chosen], mark: Mark) -> list[Chosen]:
     return [one for one in then if len(one.steps)]
 
 
+def shown_since(one: Chosen, entry: int) -> Chosen:
+    """Keeps the steps that later entries have saved or reinstated."""
+    stream, steps = one.stream, one.steps
+    later = stream.hidings[stream.count_hidings_by(entry) :]
+    again = tuple(ends for hiding in later if hiding.kind == "reinstated" for ends in hiding.steps)
+    are_new = (steps > stream.last_at(entry)) | np.isin(steps, sequences_in(again))
+    return one._replace(steps=steps[are_new])
+
+
 def selections_of(places: Iterable[Place]) -> tuple[FieldSelection, ...]:
     steps: defaultdict[tuple[str, int], list[int]] = defaultdict(list)
     for stream, sequence, variable in places:

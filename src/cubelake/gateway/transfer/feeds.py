@@ -82,7 +82,8 @@ class Feed:
         return self.means.now()
 
     def hindrance(self) -> str | None:
-        if self._may_hold() and not self.means.gateways.partners(self.site):
+        is_absent = self.site in self.means.catalog.view.sites_in_maintenance
+        if self._may_hold() and not (is_absent or self.means.gateways.partners(self.site)):
             return f"the site {self.site} cannot be reached"
         return self.trouble or self.left_out
 

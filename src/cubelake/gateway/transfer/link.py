@@ -93,7 +93,7 @@ class Link:
             await route.call(Echo())
             return route
 
-        return await self._routes.through_any(self._site, answering)
+        return await self._routes.reach(self._site, Echo, answering, 0.0)
 
     async def _read_through(self, route: Route, places: list[Place]) -> list[memoryview]:
         reading = asyncio.create_task(self._read(route, places))

@@ -4,10 +4,12 @@ import asyncio
 import contextlib
 import functools
 from collections.abc import Callable
+from datetime import date
 from typing import Any
 
 import msgspec
 
+from cubelake.catalog.eras import Mark
 from cubelake.catalog.records import EndMirror, NoteMirrored, OrderMirror
 from cubelake.catalog.rules.mirroring import MOST_MIRRORS, given_before
 from cubelake.catalog.state.tables import MirrorRow
@@ -18,9 +20,11 @@ from cubelake.gateway.other_sites.asking import Asker
 from cubelake.gateway.simulations import selecting
 from cubelake.gateway.simulations.amending import check_one_is_meant
 from cubelake.gateway.simulations.calls import Amend, StepQuery
+from cubelake.gateway.simulations.selecting import Chosen
 from cubelake.gateway.transfer.feeds import Feed, Means
+from cubelake.gateway.transfer.keeping import keeping
 from cubelake.gateway.transfer.target import sources_of
-from cubelake.host.process import Background
+from cubelake.host.process import Background, Pacer
 from cubelake.membership.gateways import GatewayLink
 from cubelake.protocol.mirrors import Mirror, MirrorOrder
 from cubelake.query import parse_request
@@ -79,6 +83,7 @@ class Mirrors:
         self._gateways, self._asker = means.gateways, asker
         self._background, self._is_revoked = background, is_revoked
         self._running: dict[str, tuple[Running, asyncio.Task[Any]]] = {}
+        self._looked: dict[str, Mark] = {}  # how far it has looked for each one's steps to extend
         self.handlers: Handlers = {TellProgress: self._tell}
 
     # Orders
@@ -87,6 +92,11 @@ class Mirrors:
         """A writer has one order for each selector, so it is safe to repeat."""
         here, drawer = self._routes.here, self._means.drawer
         drawer.expiry(asked.expires)
+        if isinstance(asked.selector, dict) and _has_relative_dates(asked.selector):
+            raise BadRequest(
+                "a mirror outlasts today, so it takes no relative date, such as -1: write the date"
+                " out, or leave it out and let `expires` limit what is kept"
+            )
         await self._catalog.require_format(5, "to keep a mirror, the site")
         if not (sites := sources_of(self._routes, steps)):
             raise BadRequest(f"a mirror at {here} needs another site to copy from")
@@ -98,9 +108,10 @@ class Mirrors:
         record = OrderMirror(name, selector, asked.expires, writer, self._means.now())
         if not given_before(self._catalog.view.mirrors, record):
             check_one_is_meant(steps, (one.keys for one in found.values()))
+        await self.keep_steps()  # by the order as it was
         if not await self._catalog.propose(record):
             raise TooLarge(f"{here} has {MOST_MIRRORS} mirrors, which is the limit: end one first")
-        await drawer.keep(steps, asked.expires)
+        await self.keep_steps()
         row = given_before(self._catalog.view.mirrors, record)
         return await self._find(row.order.id if row else name, writer)
 
@@ -109,6 +120,7 @@ class Mirrors:
         mirror = await self._find(name, writer)
         if writer.subject != mirror.owner and writer.role != "admin":
             raise Forbidden(f"only {mirror.owner!r} or an admin may end that mirror")
+        await self.keep_steps()
         await self._catalog.propose(EndMirror(name))
         return mirror
 
@@ -143,13 +155,10 @@ class Mirrors:
         return shown, longest
 
     def _describe(self, row: MirrorRow, heard: list[Progress]) -> Mirror:
-        order, steps = row.order, steps_of(row.order)
+        order = row.order
         current = [one for one in heard if one.changed == row.changed] or [Progress(row.changed)]
         best = max(current, key=lambda one: one.caught_up or 0.0)
         caught_up = max(best.caught_up or 0.0, row.caught_up or 0.0) or None
-        chosen = []
-        with contextlib.suppress(BadRequest):  # A later run's calendar may lack its dates.
-            chosen = selecting.select(self._catalog.view.narrowed(steps.projects), steps)
         return Mirror(
             order.id,
             self._routes.here,
@@ -158,10 +167,16 @@ class Mirrors:
             order.owner.subject,
             max(0.0, self._means.now() - (caught_up or row.ordered_at)),
             caught_up,
-            sorted({one.stream.source for one in chosen}),
+            sorted({one.stream.source for one in self._fitted_by(row)}),
             best.left,
             REVOKED if self._is_revoked(order.owner) else best.trouble,
         )
+
+    def _fitted_by(self, row: MirrorRow) -> list[Chosen]:
+        steps = steps_of(row.order)
+        with contextlib.suppress(BadRequest):  # A later run's calendar may lack its dates.
+            return selecting.select(self._catalog.view.narrowed(steps.projects), steps)
+        return []
 
     def _may_see(self, reader: Identity, row: MirrorRow, simulations: list[str]) -> bool:
         """A member's selector may name a secret, until its runs show that it does not."""
@@ -204,6 +219,29 @@ class Mirrors:
                 running = Running(self._means, row, self._sites(row))
                 self._running[name] = running, self._background.repeat(running.mirror, 1.0)
 
+    async def keep_steps(self) -> None:
+        """Extends the steps that others have saved. It comes before each expiry."""
+        pacer = Pacer()
+        for name in list((await self._catalog.current()).mirrors):
+            view = self._catalog.view
+            row = view.mirrors.get(name)
+            if not row or self._is_revoked(row.order.owner) or self._has_lapsed(row.order):
+                continue
+            if view.maintenance.stage == "over" and self._may_have_new_steps(row):
+                expires, mark = self._means.drawer.expiry(row.order.expires), view.mark()
+                record = keeping(view, row, self._fitted_by(row), expires)
+                if record.lengthen or row.saved:
+                    await self._catalog.propose(record)
+                self._looked[name] = mark
+                await pacer.rest()
+        self._looked = {n: at for n, at in self._looked.items() if n in self._catalog.view.mirrors}
+
+    def _may_have_new_steps(self, row: MirrorRow) -> bool:
+        view, mark = self._catalog.view, self._looked.get(row.order.id)
+        if not (mark and view.has_passed(mark)) or row.changed > mark.entry:
+            return True
+        return bool(view.streams_changed_since(mark.entry))
+
     def _sites(self, row: MirrorRow) -> list[str]:
         """A site that the selector names may have left the lake."""
         request = steps_of(row.order).request
@@ -218,6 +256,11 @@ class Mirrors:
         except BadRequest:
             return True
         return False
+
+    async def keep_steps_early(self) -> None:
+        """So that listings and forecasts of free space do not count on the shorter expiries."""
+        if self._running:
+            await self.keep_steps()
 
     async def record_progress(self) -> None:
         progress = self._progress().items()
@@ -238,3 +281,11 @@ def _parsed(selector: bytes, projects: Projects) -> StepQuery:
     if isinstance(given := msgspec.json.decode(selector), str):
         return StepQuery(given, projects=projects)
     return StepQuery(request=parse_request(given), projects=projects)
+
+
+def _has_relative_dates(selector: dict[str, Any]) -> bool:
+    """Whether a selector that is sound today would mean something else on another day."""
+    try:
+        return parse_request(selector, today=date(2000, 1, 1)) != parse_request(selector)
+    except BadRequest:
+        return True

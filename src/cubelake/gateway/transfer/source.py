@@ -11,7 +11,6 @@ from msgspec.structs import replace
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import OPEN
-from cubelake.catalog.state.hiding_codes import sequences_in
 from cubelake.catalog.state.leftovers import why_mixed
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, CubelakeError, Forbidden, Incomplete, NotFound, Unavailable
@@ -154,10 +153,10 @@ def list_steps(view: View, call: ListSteps) -> Listed:
 
     for one in (chosen := _chosen(view, call)):
         for own in _readable_after(one, call.after):
-            if is_member(call.steps.projects, _project_of(view, own.stream.source)):
+            if _may_copy(view, call, own):
                 by_simulation[own.stream.source].append(own)
-            elif not call.is_mirror:
-                raise Forbidden("only the writers of its project may copy a simulation")
+            else:  # It is published, or the view would not have it.
+                refuse(Forbidden(f"only the writers of its project may copy {own.stream.source!r}"))
     left = sum(_count(one) for own in by_simulation.values() for one in own)
     for name, groups in sorted(by_simulation.items()):
         is_unread = any(one.stream.name in view.unread for one in groups)
@@ -175,17 +174,16 @@ def _chosen(view: View, call: ListSteps) -> list[Chosen]:
         return selecting.select(view, call.steps)
     if not view.streams_changed_since(mark.entry):
         return []
-    chosen = selecting.select(view, call.steps)
-    return [_shown_since(one, mark.entry) for one in chosen if one.stream.changed > mark.entry]
+    return [
+        # The old steps of another project's run may only now have been published.
+        selecting.shown_since(one, mark.entry) if _may_copy(view, call, one) else one
+        for one in selecting.select(view, call.steps)
+        if one.stream.changed > mark.entry
+    ]
 
 
-def _shown_since(one: Chosen, entry: int) -> Chosen:
-    """Keeps the steps that later entries have saved or reinstated."""
-    stream, steps = one.stream, one.steps
-    later = stream.hidings[stream.count_hidings_by(entry) :]
-    again = tuple(ends for hiding in later if hiding.kind == "reinstated" for ends in hiding.steps)
-    are_new = (steps > stream.last_at(entry)) | np.isin(steps, sequences_in(again))
-    return one._replace(steps=steps[are_new])
+def _may_copy(view: View, call: ListSteps, one: Chosen) -> bool:
+    return is_member(call.steps.projects, _project_of(view, one.stream.source))
 
 
 def _project_of(view: View, simulation: str) -> str:

@@ -5,10 +5,10 @@ breaks if two gateways do this at once, or if one wakes from a pause.
 """
 
 import contextlib
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Iterable
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import Close, Drain
+from cubelake.catalog.records import Close, Drain, Expire
 from cubelake.catalog.state.tables import Writer
 from cubelake.catalog.view import View
 from cubelake.config import Settings, SiteConfig
@@ -77,7 +77,7 @@ class Janitor:
         self._was_idle, self._next_rebalance = False, 0.0
         self._checkpointer = Checkpointer(catalog, nodes)
 
-    async def look_around(self) -> None:
+    async def look_around(self, before_expiry: Callable[[], Awaitable[None]]) -> None:
         if not self._on_duty:
             self._view = None
             self._unchecked.clear()
@@ -97,6 +97,8 @@ class Janitor:
         self.sealer.look()
         if (now := self._nodes.clock.surely_passed()) is not None:
             for record in decisions.expiry(view, now, self._settings.abandon_after):
+                if isinstance(record, Expire):
+                    await before_expiry()
                 await self._catalog.propose(record)
 
     def hurry_sealing(self, before: int) -> SealProgress | None:
