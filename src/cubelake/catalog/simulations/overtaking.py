@@ -147,7 +147,9 @@ def hide_for_attempt(
     is_news = (selections or restarts) and site != state.tables.site
     late_for = _late_for(state, before.run, claims, rank) if is_news else []
     if selections:
-        hiding.hide(state, selections, "superseded", reason, rank)
+        number = int(rank.real) if state.tables.format >= 5 else None
+        blank = Hiding((), None, state.index, "superseded", reason, attempt=number)
+        hiding.hide_as(state, selections, blank, rank)
     for simulation in map(state.tables.simulations.__getitem__, late_for):
         late = epochs.with_late(simulation, rank, claims["first"].min(), claims["last"].max())
         state.put_simulation(simulation.name, late)

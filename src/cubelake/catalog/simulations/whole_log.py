@@ -12,7 +12,7 @@ import numpy as np
 from cubelake.catalog.simulations import epochs
 from cubelake.catalog.simulations.altered import WITHDRAWALS, Alterations, Numbers, all_variables
 from cubelake.catalog.simulations.numbering import ChangeKind, log_rows, streams_of
-from cubelake.catalog.state.hiding_codes import SHOWN, sequences_in
+from cubelake.catalog.state.hiding_codes import SHOWN, Hiding, sequences_in
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import SimulationRow
@@ -36,7 +36,7 @@ _COLUMNS = {
     "fields": np.int64,  # the number of its set of variables
     "copied": np.int64,  # likewise, of those that it saves as copies
     "released": np.int64,  # and of those that the site has since left to others
-    "order": complex,  # one more than the rank of the order that made it, and its stamp
+    "cause": complex,  # see `causes`
     "slot": np.int64,  # of its stream
     "sequence": np.int64,
     "live": bool,  # whether that step has yet to expire
@@ -49,7 +49,8 @@ _COLUMNS = {
     "opens": bool,  # one of the withdrawals with which that epoch begins
     "undone_by": np.int64,  # the step's next whole withdrawal, or 0
 }
-CAUSE = np.dtype([("first", "<i4"), ("cause", "<c16")])  # of the changes from that number on
+# Of the changes from the number `first` on.
+CAUSE = np.dtype([("first", "<i4"), ("cause", "<c16"), ("round", "<c16")])
 ByFields = Iterator[tuple[Numbers, Ints]]
 LogName = tuple[str, str]  # a site, and a simulation's name there
 
@@ -131,14 +132,17 @@ class WholeLog:
             yield Alike(Act.COPY, variables, numbers, originals, origin)
 
     def causes(self) -> bytes:
-        """Returns CAUSE rows. What one order or restart does has the same cause at every site.
+        """Returns CAUSE rows. What one order or attempt does has the same cause at every site.
 
-        An order's is positive, and sorts as its name does. A restart's is negative. Others are 0.
+        An order's is positive, and sorts as its name does. An attempt's is negative. Others are 0.
+        A cause that is heard at one site holds for all, so it must never change.
+
+        Withdrawals of one round are told together. A late attempt can move them to its own.
         """
-        is_restart = self["opens"] & (self["order"] == 0)
-        causes = np.where(is_restart, -1 - self["epoch"], self["order"])
-        firsts = np.flatnonzero(np.diff(causes)) + 1
-        return np.rec.fromarrays([firsts, causes[firsts]], CAUSE).tobytes()
+        causes, by_attempt = self["cause"], np.where(self["opens"], -1 - self["epoch"], 0)
+        rounds = np.where(causes.real > 0, causes, by_attempt)
+        firsts = np.flatnonzero((np.diff(causes) != 0) | (np.diff(rounds) != 0)) + 1
+        return np.rec.fromarrays([firsts, causes[firsts], rounds[firsts]], CAUSE).tobytes()
 
     def standing(self, heard: Flags) -> ByFields:
         """Yields the fields whose last heard change saved them, by the numbers of those changes."""
@@ -242,9 +246,8 @@ class WholeLog:
         made = [altered.of(stream, step, number, kind, entry) for step, number, entry in causes]
         self["fields"][numbers] = [self._number_of(one.variables) for one in made]
         self["act"][numbers] = Act.REINSTATE
-        orders = (one.hiding.order for one in made)
-        self["order"][numbers] = [complex(one.rank + 1, one.stamp) if one else 0 for one in orders]
-        if len(unnamed := numbers[self["order"][numbers] == 0]) and self.last_untraced:
+        self["cause"][numbers] = [_cause_of(one.hiding) for one in made]
+        if len(unnamed := numbers[self["cause"][numbers].real <= 0]) and self.last_untraced:
             self.last_untraced = int(unnamed[-1])
         if kind in WITHDRAWALS:
             hidings = [one.hiding for one in made]
@@ -289,6 +292,8 @@ class WholeLog:
         follows = (time[after] == time[before]) & (after >= first) & self["withdraws"][after]
         self["since"][after[follows]] = self["logged_in"][before[follows]]
         self["opens"][new] &= self["since"][new] < self["logged_in"][new]
+        unnamed = new[self["opens"][new] & (self["cause"][new] == 0)]  # as before format 5
+        self["cause"][unnamed] = -1 - self["logged_in"][unnamed]
         if len(places := np.flatnonzero(self["whole"][near])):
             earlier = near[: places[-1]]
             later = near[places[np.searchsorted(places, np.arange(places[-1]), "right")]]
@@ -302,3 +307,9 @@ class WholeLog:
         moved = self["withdraws"][own] & (self["since"][own] < rank)
         moved &= (rank <= self["epoch"][own]) & (late["first"] <= time) & (time <= late["last"])
         self["epoch"][own][moved], self["opens"][own][moved] = rank, True
+
+
+def _cause_of(hiding: Hiding) -> complex:
+    if hiding.order:
+        return complex(hiding.order.rank + 1, hiding.order.stamp)
+    return 0 if hiding.attempt is None else -1 - hiding.attempt

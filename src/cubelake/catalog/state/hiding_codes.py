@@ -62,6 +62,7 @@ class Hiding(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unkn
     leaves: int = SHOWN
     again: bool = False  # whether the fields were hidden already, so that answers lose nothing
     order: OrderName | None = None  # that made it, which is the same at every site
+    attempt: int | None = None  # likewise, if no order did. It was not noted before format 5
 
     def has_step(self, sequence: int) -> bool:
         at = bisect.bisect_right(self.steps, (sequence, math.inf))

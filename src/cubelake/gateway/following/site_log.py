@@ -30,6 +30,7 @@ class Effect(NamedTuple):
     at: float  # by its site's clock, or as near to that as is known
     version: VersionName | None  # that it saves or copies
     cause: complex  # as in WholeLog.causes
+    round: complex  # likewise
 
     @property
     def hides(self) -> bool:
@@ -106,7 +107,7 @@ class Log:
         """Their numbers, the times of their steps, and the stamps of their orders."""
         found = []
         for acts in (one for one in self.source.history or () if one.act == Act.REINSTATE):
-            causes = self._causes_of(numbers := _numbers(acts))
+            causes = self._causes_of(numbers := _numbers(acts))["cause"]
             made = Stamps(self.source.stamps).nearest(numbers, early=False)
             found.append((numbers, _times([acts.moments]), np.where(causes, causes.imag, made)))
         return found
@@ -153,15 +154,15 @@ class Log:
         numbers = Moments.unpack(acts.numbers)[taken]
         made = Stamps(self.source.stamps).nearest(numbers.base, early=acts.act in _EARLY).tolist()
         caused = self._causes_of(numbers.base).tolist()
-        for moment, (number, original), at, cause in zip(
+        for moment, (number, original), at, (_, cause, round_) in zip(
             moments[taken].pairs(), numbers.pairs(), made, caused, strict=True
         ):
             version = (*acts.origin, original) if acts.origin else (*self.place, number)
             saved = version if acts.act in (Act.SAVE, Act.COPY) else None
-            yield moment, Effect(number, acts.act, variables, at, saved, cause)
+            yield moment, Effect(number, acts.act, variables, at, saved, cause, round_)
 
     def _causes_of(self, numbers: np.ndarray) -> np.ndarray:
-        return self._causes["cause"][self._causes["first"].searchsorted(numbers, "right") - 1]
+        return self._causes[self._causes["first"].searchsorted(numbers, "right") - 1]
 
     @cached_property
     def _causes(self) -> np.ndarray:

@@ -117,9 +117,9 @@ class Versions:
 
     def goes_with_held(self, turn: Turn) -> bool:
         """Whether one attempt hid both its version and another that the subscriber has."""
-        cause = turn.then.effect.cause if turn.then else 0j
+        own = turn.then.effect.round if turn.then else 0j
         ends = (one.then for one in self._held(None) if one.version != turn.version)
-        return cause.real < 0 and any(end and end.effect.cause == cause for end in ends)
+        return own.real < 0 and any(end and end.effect.round == own for end in ends)
 
     def is_contested(self) -> bool:
         return len({turn.alike for turn in self._readable}) > 1
@@ -218,10 +218,10 @@ class Versions:
         for copy in filter(_is_untraced, self._turns):
             self._join({copy.version, self._original_of(copy).version})
         self._bytes = {turn: turn.alike for turn in self._turns}
-        by_cause: dict[complex, set[VersionName]] = {}
-        for turn in (one for one in self._turns if one.effect.hides and one.effect.cause):
-            by_cause.setdefault(turn.effect.cause, set()).add(turn.version)
-        for group in by_cause.values():
+        by_round: dict[complex, set[VersionName]] = {}
+        for turn in (one for one in self._turns if one.effect.hides and one.effect.round):
+            by_round.setdefault(turn.effect.round, set()).add(turn.version)
+        for group in by_round.values():
             self._join(group)
 
     def _join(self, versions: Iterable[VersionName]) -> None:
