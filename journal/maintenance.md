@@ -46,5 +46,18 @@ A change that a copy's site logs too is told from there. An order already held f
 ## What is not exact
 
 - A snapshot cannot name the account's state once anything in it has been hidden. It then lacks the site.
-- In a lake of two sites, one that was named as stopped and starts behind a cut has nobody to ask, and uses the old account.
-- A rescue that loses the site's own record of its maintenance lets it take writes. The others give up the account only when they next reach it.
+- A whole site that is restored on purpose from before its maintenance cannot know of it. The others give up the account when they next reach it.
+
+## Who can know that a maintenance goes on
+
+Two ways to a short `all` were known. A site that had been named as stopped could start behind a cut, with nobody to ask. And a rescue could lose the site's own record, so that it took writes.
+The first was wider than we thought: of three sites, two stopped ones each took the other's word.
+
+| Option for a site that starts | Why not, or why |
+| --- | --- |
+| Refuse `--stopped` unless one site in service logs the end | A lake of two could never end without the other. The witness may also go into maintenance, be rescued or be removed |
+| A lease on the account | Safety would rest on clocks, and a site that is switched off renews nothing |
+| **Word passes from the closed site through running gateways** | Chosen. A running gateway cannot have been named as stopped, so its site logs any end. Its word is kept only in memory. The price is one command, if all gateways that could be asked have restarted at once |
+
+A rescue that is not proved whole puts the site in a stage of its own, from which each gateway runs the ordinary ending. That ends the latest period that any other site knows, and so also fetches the extensions that were kept for it.
+The price is that a rescued site behind a cut takes no writes without an operator's word. Such a rescue moves the site to format 5 if its nodes read that, since the entry of the upgrade may be lost too.

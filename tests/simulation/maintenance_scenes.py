@@ -1,14 +1,22 @@
 """The rules of docs/maintenance.md. See scenes.py."""
 
+import asyncio
 import contextlib
 import functools
+import shutil
 import time
 from collections import Counter
 
 import pytest
 
-from cubelake.errors import Conflict, Incomplete, Unavailable
+from checks.simulation.machine.loop import Loop
+from cubelake import Timeouts
+from cubelake.config import load_config
+from cubelake.errors import BadRequest, Conflict, Incomplete, Unavailable
 from cubelake.gateway.maintenance import closing
+from cubelake.gateway.operations import rescue
+from tests.cluster.failures.test_recovery import forget_catalog
+from tests.cluster.failures.test_rescue import forget_entries
 from tests.lake import BOX, Simulation, when
 from tests.simulation.scenes import scene_in
 from tests.simulation.site_scenes import DAYS, POINT, RIVAL, RUN, start
@@ -161,6 +169,113 @@ def it_takes_no_write_while_a_site_may_rely_on_its_account(cluster):
     cluster.kill(*cluster.names("kestrel"))
     cluster.start(*cluster.names("lynx"))
     assert ("unreachable", "kestrel", None) in listed(everything(lynx, partial=True))
+
+
+@scene("one of two", "two of three")
+def stopped_sites_that_start_behind_a_cut_do_not_use_the_account(cluster, how):
+    others = ["orca"] if how == "one of two" else ["orca", "lynx"]
+    kestrel, orca, *_ = start(cluster, ["kestrel", *others])
+    orca.ingest(RUN.steps(DAYS))
+    kestrel.maintenance("kestrel")
+    cluster.kill(*(processes := [name for site in others for name in cluster.names(site)]))
+    kestrel.maintenance("kestrel", end=True, stopped=others)
+    kestrel.ingest(RUN.steps([4]), "kestrel")
+    for site in others:
+        cluster.links.cut("kestrel", site)
+    cluster.start(*processes)
+    time.sleep(10)
+    with pytest.raises(Incomplete, match="maintenance LAKE orca --still-closed kestrel"):
+        everything(orca)
+    cluster.links.heal("kestrel", "orca")
+    time.sleep(10)
+    RUN.check(everything(orca), range(5))
+    with pytest.raises(BadRequest, match="no account of kestrel"):
+        orca.maintenance("orca", still_closed="kestrel")
+
+
+@scene()
+def a_gateway_that_starts_takes_the_word_of_a_sibling_or_an_operator(cluster):
+    kestrel, orca = start(cluster, ["kestrel", "orca"], gateways=2)
+    orca.ingest(RUN.steps(DAYS))
+    kestrel.maintenance("kestrel")
+    cluster.kill(*cluster.names("kestrel"))
+    time.sleep(3)
+    for name in (gateways := cluster.names("orca", role="gateway")):
+        cluster.kill(name)
+        cluster.start(name)
+        time.sleep(3)
+    RUN.check(everything(orca), DAYS)
+    cluster.kill(*gateways)
+    cluster.start(*gateways)
+    with pytest.raises(Incomplete, match="--still-closed"):
+        everything(orca)
+    assert orca.status()["maintenance"]["in_doubt"] == ["kestrel"]
+    orca.maintenance("orca", still_closed="kestrel")
+    time.sleep(3)
+    for name in gateways:
+        cluster.kill(name)
+        RUN.check(everything(orca), DAYS)
+        cluster.start(name)
+        time.sleep(3)
+
+
+def rescue_as_of(cluster, index):
+    """Kestrel loses its store, the records of two nodes, and the third's later entries."""
+    cluster.kill(*cluster.names("kestrel"))
+    forget_catalog(cluster)
+    *emptied, kept = nodes = cluster.names("kestrel", role="node")
+    for node in emptied:
+        shutil.rmtree(cluster.data(node))
+    forget_entries(cluster, kept, index)
+    cluster.start(*nodes)
+    (gateway,) = cluster.names("kestrel", role="gateway")
+    config = load_config(cluster.config_path)
+
+    async def go_ahead():
+        async with rescue.reach_site(config, gateway) as (catalog, links):
+            findings = await rescue.survey(config, gateway, catalog, links)
+            assert not findings.whole and findings.state.index <= index
+            await rescue.install(catalog.store, findings, links.now(), links.now() + 60)
+
+    with asyncio.Runner(loop_factory=Loop) as runner:
+        runner.run(go_ahead())
+    cluster.start(gateway)
+
+
+@scene("in service", "in an earlier period")
+def a_rescued_site_takes_no_write_while_another_may_rely_on_its_account(cluster, how):
+    cluster.configure(sites=["kestrel", "orca"], nodes=3, gateways=1)
+    cluster.start(*cluster.names())
+    kestrel, orca = (
+        cluster.connect(one, timeouts=Timeouts(retry=0)) for one in cluster.config.sites
+    )
+    orca.ingest(RUN.steps(DAYS))
+    kestrel.ingest(ALONE.steps(DAYS), expires="100s")
+    if how == "in an earlier period":
+        kestrel.maintenance("kestrel")
+    time.sleep(5)
+    index = kestrel.status("kestrel")["catalog"]["index"]
+    kestrel.maintenance("kestrel", end=True)
+    kestrel.maintenance("kestrel")
+    orca.extend({"expver": ALONE.expver}, "1y")
+    cluster.links.cut("kestrel", "orca")
+    rescue_as_of(cluster, index)
+    write = functools.partial(kestrel.ingest, RUN.steps([4]), "kestrel", stream="new", project="-")
+    with pytest.raises(Unavailable, match="in maintenance"):
+        write()
+    with pytest.raises(Conflict, match="--stopped orca"):
+        kestrel.maintenance("kestrel", end=True)
+    RUN.check(everything(orca), DAYS)
+    if how == "in service":
+        ALONE.check(kestrel.extract(ALONE.request(DAYS, feature=POINT, site="kestrel")), DAYS)
+    cluster.links.heal("kestrel", "orca")
+    time.sleep(10)
+    if how == "in an earlier period":
+        kestrel.maintenance("kestrel", end=True)
+    write()
+    RUN.check(everything(orca), range(5))
+    time.sleep(120)
+    ALONE.check(everything(orca, ALONE), DAYS)
 
 
 @scene()

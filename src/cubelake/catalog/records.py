@@ -560,8 +560,9 @@ class NoteToken(Record):
     now: float
 
 
-# It takes no writes; serves nothing either; applies what the others changed; is back in service.
-MaintenanceStage = Literal["stopping", "closed", "ending", "over"]
+# It takes no writes; serves nothing either; applies what the others changed; does so while it
+# serves reads, since it may have lost the record of a period; is back in service.
+MaintenanceStage = Literal["stopping", "closed", "ending", "rescued", "over"]
 Deferrable = Lengthen | MoveCursor | DropCursor | NoteWriter | NoteRivals
 
 

@@ -552,10 +552,19 @@ class Lake:
         return self.call("POST", "/v1/admin/drain", order, site or self.site)
 
     def maintenance(
-        self, site: str, *, end: bool = False, stopped: Sequence[str] = ()
+        self,
+        site: str,
+        *,
+        end: bool = False,
+        stopped: Sequence[str] = (),
+        still_closed: str | None = None,
     ) -> dict[str, Any]:
-        """Take a site into maintenance, or with `end` out of it, despite any `stopped` sites."""
-        order = {"end": end, "stopped": [stopped] if isinstance(stopped, str) else list(stopped)}
+        """Take a site into maintenance, or with `end` out of it, despite any `stopped` sites.
+
+        With `still_closed`, only tell the site that this other one has not left its maintenance.
+        """
+        names = [stopped] if isinstance(stopped, str) else list(stopped)
+        order = {"end": end, "stopped": names, "still_closed": still_closed}
         return self.call("POST", "/v1/admin/maintenance", order, site)
 
     def accept_clocks(self, site: str | None = None) -> float:

@@ -6,6 +6,8 @@ import logging
 from pathlib import Path
 from typing import cast
 
+from msgspec.structs import replace
+
 from cubelake.catalog.log.creating import CreationOrder
 from cubelake.catalog.log.forwarding import Forwarder
 from cubelake.catalog.log.lockout import Lockout
@@ -191,8 +193,9 @@ class Gateway:
         )
 
         self.closer = Closer(catalog, routes, asker)
-        self._accounts = Accounts(catalog, routes, asker, self._answering_for)
-        routes.answering_for = self._accounts.answering_for
+        self.accounts = Accounts(catalog, gateways, routes, asker, self._answering_for)
+        routes.answering_for = self.accounts.answering_for
+        routes.accounts_in_doubt = self.accounts.in_doubt
 
         routes.handlers = {
             Greet: self._greet,
@@ -201,7 +204,7 @@ class Gateway:
             **self.token_lister.handlers,
         }
         always = siblings, forwarder, spreader, learner, self.access, self._keeper, self.mirrors
-        for part in (*always, self._accounts):
+        for part in (*always, self.accounts):
             routes.handlers |= part.handlers
         for serving in (
             reads,
@@ -259,7 +262,8 @@ class Gateway:
         self._keeper.load()
         repeat(lambda: self.summaries.keep_fresh(self.background), beat)
         repeat(self._keeper.keep, beat)
-        repeat(self._accounts.check, beat)
+        repeat(self.accounts.check, beat)
+        repeat(self.closer.end_if_rescued, beat)
         repeat(self._probe_loop, 0)
         repeat(lambda: enrol_disks(catalog, nodes, gateways, settings), 0)
         repeat(lambda: keep_time(catalog, nodes.clock, gateways), beat)
@@ -300,6 +304,7 @@ class Gateway:
             self.mirrors.report(reader),
         )
         status.mirrors, status.longest_mirror_lag = mirrors
+        status.maintenance = replace(status.maintenance, in_doubt=self.accounts.in_doubt())
         return status
 
     def _damaged_volumes(self) -> dict[int, int]:

@@ -6,6 +6,7 @@ import msgspec
 class MaintenanceOrder(msgspec.Struct, forbid_unknown_fields=True):
     end: bool = False
     stopped: list[str] = []  # sites that need not be heard before it ends
+    still_closed: str | None = None  # another site, whose account this one is to use
 
 
 class MaintenanceReceipt(msgspec.Struct):
@@ -17,3 +18,11 @@ class MaintenanceReceipt(msgspec.Struct):
 class MaintenanceStatus(msgspec.Struct, frozen=True):
     stage: str | None = None  # of the site's own: stopping, closed or ending
     accounts: dict[str, int] = {}  # the bytes of each that it relies on, by the site in maintenance
+    in_doubt: list[str] = []  # those of the sites whose accounts the gateway may not use
+
+
+def doubt_text(here: str, site: str) -> str:
+    return (
+        f"{site} was in maintenance, but may have ended it while {here} was stopped. If it has not,"
+        f" an admin can say so: cubelake maintenance LAKE {here} --still-closed {site}"
+    )

@@ -30,7 +30,7 @@ from cubelake.catalog.log.waiting import Waiter, WaitingLine, answer_all, still_
 from cubelake.catalog.older_formats import format_needed
 from cubelake.catalog.records import Record
 from cubelake.catalog.rules.apply import HalfApplied, apply_entry
-from cubelake.catalog.rules.maintenance import REFUSED
+from cubelake.catalog.rules.maintenance import REFUSED, refusal
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.stores.base import (
     ENTRY_LIMIT,
@@ -225,7 +225,7 @@ class Replica:
         except TimeoutError:
             raise Unavailable(f"the site's catalog takes no changes: {self.trouble}") from None
         if outcome == REFUSED:
-            raise Unavailable(f"{self.state.tables.site} is in maintenance, and takes no changes")
+            raise Unavailable(refusal(self.state.tables))
         await self.until_visible()
         return outcome
 

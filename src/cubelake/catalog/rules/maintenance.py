@@ -30,7 +30,23 @@ _NEWS = r.Learn | r.Lengthen | r.MoveCursor | r.DropCursor
 def refuses(maintenance: Maintenance, record: r.Record) -> bool:
     if maintenance.stage == "over":
         return False
-    return isinstance(record, _WRITES if maintenance.stage == "ending" else _WRITES | _NEWS)
+    is_returning = maintenance.stage in ("ending", "rescued")
+    return isinstance(record, _WRITES if is_returning else _WRITES | _NEWS)
+
+
+def refusal(tables: Tables) -> str:
+    if tables.maintenance.stage != "rescued":
+        return f"{tables.site} is in maintenance, and takes no changes"
+    return (
+        f"{tables.site} was rescued, and takes no changes while another site may take it to be in"
+        f" maintenance. `cubelake maintenance LAKE {tables.site} --end` says which it waits for"
+    )
+
+
+def allow_for_lost_period(tables: Tables) -> None:
+    """A site that is known to be in maintenance stays so, and its return ends a lost period too."""
+    if tables.maintenance.stage == "over":
+        tables.maintenance = replace(tables.maintenance, stage="rescued")
 
 
 def advance(tables: Tables, record: r.AdvanceMaintenance, index: int) -> None:

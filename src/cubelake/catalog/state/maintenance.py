@@ -14,7 +14,7 @@ class Maintenance(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_f
 
     @property
     def serves(self) -> bool:
-        return self.stage in ("over", "stopping")
+        return self.stage in ("over", "stopping", "rescued")
 
 
 class Account(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):

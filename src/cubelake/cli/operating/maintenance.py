@@ -6,12 +6,13 @@ import click
 
 from cubelake.cli.access import access_options, open_lake
 from cubelake.cli.display import size_text
-from cubelake.protocol.maintenance import MaintenanceStatus
+from cubelake.protocol.maintenance import MaintenanceStatus, doubt_text
 
 STAGES = {
     "stopping": "it takes no writes, but the others lack its account. Repeat the command",
     "closed": "it serves nothing",
     "ending": "it has yet to finish returning. Repeat the command with --end",
+    "rescued": "it was rescued, and takes no writes until all sites answer. See --end",
 }
 
 
@@ -25,12 +26,21 @@ STAGES = {
     metavar="SITE",
     help="With --end: another site whose gateways are all stopped, and need not be told.",
 )
+@click.option(
+    "--still-closed",
+    metavar="OTHER",
+    help="Only tell SITE, whose gateways have started anew, that OTHER is still in maintenance.",
+)
 @access_options
-def maintenance(lake: str, site: str, end: bool, stopped: tuple[str, ...]) -> None:
+def maintenance(
+    lake: str, site: str, end: bool, stopped: tuple[str, ...], still_closed: str | None
+) -> None:
     """Close a site, and have the others answer for it. It is safe to repeat."""
     with open_lake(lake, site) as connected:
-        done = connected.maintenance(site, end=end, stopped=stopped)
-    if end:
+        done = connected.maintenance(site, end=end, stopped=stopped, still_closed=still_closed)
+    if still_closed:
+        click.echo(f"{site} answers for {still_closed}.")
+    elif end:
         click.echo(f"{site} is in service.")
     elif done["untold"]:
         raise click.ClickException(
@@ -41,8 +51,9 @@ def maintenance(lake: str, site: str, end: bool, stopped: tuple[str, ...]) -> No
         click.echo(f"{site} is in maintenance, and may be switched off.")
 
 
-def maintenance_lines(status: MaintenanceStatus) -> Iterator[str]:
+def maintenance_lines(here: str, status: MaintenanceStatus) -> Iterator[str]:
     if status.stage:
         yield f"closed for maintenance: {STAGES[status.stage]}"
     for site, size in status.accounts.items():
-        yield f"answers for {site}, which is in maintenance, from an account of {size_text(size)}"
+        usual = f"answers for {site}, which is in maintenance, from an account of {size_text(size)}"
+        yield doubt_text(here, site) if site in status.in_doubt else usual

@@ -110,6 +110,11 @@ def _risks(findings: Findings, spared_until: float) -> list[str]:
         "The streams above will be ended, so that no sequence number is used twice: writers need"
         " new stream names. A stream that is not listed would count from 1 again.",
     ]
+    if findings.may_lack_maintenance:
+        lines.append(
+            "The site will take no writes until it has reached every other site, since they may"
+            " take it to be in maintenance. See `cubelake maintenance --end`."
+        )
     if findings.silent:
         lines.append("A silent node that returns puts aside whatever this catalog does not name.")
     if staged := len(view.staged):

@@ -217,7 +217,7 @@ def _health_lines(seen: SiteStatus) -> Iterator[str]:
     routine = f", {seen.repairs_sweeping:,} for a routine check" if seen.repairs_sweeping else ""
     yield f"copies:  {seen.missing_copies:,} missing, {waiting}{routine}"
     yield from _alarms(seen)
-    yield from maintenance_lines(seen.maintenance)
+    yield from maintenance_lines(seen.site, seen.maintenance)
     if aside := sum(node.aside_bytes for node in seen.nodes if node.up):
         yield f"aside:   {size_text(aside)}, removed and kept for now"
     last = "not seen" if seen.since_last_step is None else f"{seen.since_last_step:,.0f} s ago"

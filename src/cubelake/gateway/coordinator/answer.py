@@ -26,6 +26,7 @@ from cubelake.model.arrays import Buffer
 from cubelake.protocol.answer import End, SiteResult
 from cubelake.protocol.api import Cost, SiteCost, with_address
 from cubelake.protocol.delivery import Delivery, deliveries
+from cubelake.protocol.maintenance import doubt_text
 from cubelake.protocol.snapshot import (
     is_unheard,
     snapshot_text,
@@ -227,6 +228,8 @@ class Answer:
         ruling = await self._amend(ruling, judged)
         if ruling.missing and not self._order.partial:
             hints = [with_address(hint, self._routes.url) for hint in ruling.hints]
+            doubted = filter(evidence.silent.__contains__, self._routes.accounts_in_doubt())
+            hints += [doubt_text(self._routes.here, site) for site in doubted]
             raise query.incomplete(ruling.missing, hints)
         if wanted := wrongly_skipped(streams, ruling.omitted):
             if not (self._ruled_on or any(evidence.gaps.values())):

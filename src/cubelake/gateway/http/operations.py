@@ -26,7 +26,7 @@ from cubelake.gateway.operations.status import project_use
 from cubelake.gateway.upkeep.catalog.timekeeping import accept_clocks
 from cubelake.gateway.upkeep.sealing.orders import seal_now
 from cubelake.protocol.api import Sites
-from cubelake.protocol.maintenance import MaintenanceOrder
+from cubelake.protocol.maintenance import MaintenanceOrder, MaintenanceReceipt
 from cubelake.protocol.moves import MOVE_PATH, MoveOrder
 from cubelake.query import parse_expiry
 from cubelake.security import tokens
@@ -143,10 +143,16 @@ async def drain(request: web.Request) -> web.Response:
 @routes.post("/v1/admin/maintenance")
 async def maintenance(request: web.Request) -> web.Response:
     authorize(request, "admin")
-    closer, order = request.app[GATEWAY].closer, await read_body(request, MaintenanceOrder)
+    gateway, order = request.app[GATEWAY], await read_body(request, MaintenanceOrder)
     if order.stopped and not order.end:
         raise BadRequest("sites are named as stopped only to end a maintenance")
-    note(end=order.end, stopped=order.stopped)
+    note(end=order.end, stopped=order.stopped, still_closed=order.still_closed)
+    if order.still_closed is not None:
+        if order.end:
+            raise BadRequest("still_closed is about another site, and does not go with end")
+        await gateway.accounts.vouch(gateway.routes.check_site(order.still_closed))
+        return reply(MaintenanceReceipt(order.still_closed, [gateway.site_name], []))
+    closer = gateway.closer
     return reply(await (closer.end(order.stopped) if order.end else closer.begin()))
 
 

@@ -1,5 +1,7 @@
 """What sites ask each other about maintenance. Each call is safe to make twice, or late."""
 
+import msgspec
+
 from cubelake.catalog.records import AccountRecord, Deferrable
 from cubelake.simulations.record import RunName
 from cubelake.transport import Call
@@ -14,11 +16,17 @@ class LogAccount(Call[bool]):
         return 5
 
 
-class HasEnded(Call[bool]):
-    """Asks whether that period of that site's maintenance is known to have ended."""
+class LatestPeriod(msgspec.Struct, frozen=True):
+    period: int  # 0 if there has been none
+    has_ended: bool
+    is_sure: bool  # The gateway cannot have missed its end.
+
+
+class FetchPeriod(Call[LatestPeriod]):
+    """Asks a gateway what it knows of that site's maintenance."""
 
     site: str
-    period: int
+    known: int = 0  # the period that the caller knows
 
     def needs_format(self) -> int:
         return 5

@@ -1,5 +1,6 @@
 """Takes this site into maintenance, and out of it. Each step is logged, or is safe to repeat."""
 
+import contextlib
 import itertools
 from collections.abc import Collection
 from typing import Any, TypeVar
@@ -20,7 +21,7 @@ from cubelake.catalog.state.maintenance import Maintenance
 from cubelake.errors import BadRequest, Conflict, Unavailable
 from cubelake.flow.tasks import all_of, answers_from
 from cubelake.gateway.maintenance.absent_catalog import in_maintenance
-from cubelake.gateway.maintenance.calls import FetchDeferred, HasEnded, ListRecords, LogAccount
+from cubelake.gateway.maintenance.calls import FetchDeferred, FetchPeriod, ListRecords, LogAccount
 from cubelake.gateway.other_sites.asking import Asker
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.simulations.spreading import RECORDS_A_CALL, relay
@@ -44,7 +45,8 @@ def only_while_serving(catalog: Replica, site: str, handlers: Handlers) -> Handl
         if (before := catalog.view.maintenance).serves:
             reply = await handlers[type(call)](call, body)
             after = catalog.view.maintenance  # The handler has brought it up to date.
-            if after == before or after.stage == "stopping":
+            was_rescued = "rescued" in (before.stage, after.stage) and after.period == before.period
+            if after == before or after.stage == "stopping" or was_rescued:
                 return reply
         raise in_maintenance(site)
 
@@ -77,7 +79,7 @@ class Closer:
 
         absent = self._catalog.view.sites_in_maintenance
         others = [site for site in self._asker.others if site not in absent]
-        given = await answers_from(await self._answering(others, period), hand_over)
+        given = await answers_from(await self._periods_at(others), hand_over)
         self._require_begun(own := await self._advance(period, "closed"), period)
         eras = self._catalog.view.eras
         terms = RelyOnAccount(self._here, period, digest, len(pieces), own.closed_at, eras)
@@ -86,34 +88,47 @@ class Closer:
         return MaintenanceReceipt(self._here, list(told), untold)
 
     async def end(self, stopped: Collection[str]) -> MaintenanceReceipt:
-        """The others use the account until most of what they changed has been applied here."""
         if self._here in map(self._routes.check_site, stopped):
             raise BadRequest(f"{self._here} is the site that returns, so it cannot be stopped")
         own = (await self._catalog.sync()).maintenance
         if own.stage == "over":
             return MaintenanceReceipt(self._here, [], [])
-        others = await self._answering(self._asker.others, period := own.period)
+        return await self._end(own, stopped)
+
+    async def _end(self, own: Maintenance, stopped: Collection[str]) -> MaintenanceReceipt:
+        """The others use the account until most of what they changed has been applied here."""
+        periods = await self._periods_at(self._asker.others)
+        others, period = list(periods), own.period
         silent = [site for site in self._asker.others if site not in others]
         if unnamed := [site for site in silent if site not in stopped]:
             raise Conflict(
-                f"{self._here} stays in maintenance, since {', '.join(unnamed)} cannot be reached"
-                " and may rely on its account. Try again later. If all gateways there are stopped,"
-                f" say so with --stopped {unnamed[0]}"
+                f"{self._here} takes no writes yet, since {', '.join(unnamed)} cannot be reached"
+                " and may take it to be in maintenance. Try again later. If all gateways there are"
+                f" stopped, say so with --stopped {unnamed[0]}"
             )
-        await self._advance(period, "ending")
+        own = await self._advance(period, "ending")
+        if own.period != period or own.stage == "over":  # Another call has ended it meanwhile.
+            return MaintenanceReceipt(self._here, [], [])
         reached = await all_of([self._pass_records(site, self._here) for site in others])
-        dropping = LogAccount(EndAccount(self._here, period))
+        latest = max([period, *periods.values()])  # A rescue may have lost it.
+        dropping = LogAccount(EndAccount(self._here, latest))
         await all_of([self._ask(site, dropping) for site in others])
         sources = zip(others, reached, strict=True)
         await all_of([self._pass_records(site, self._here, since) for site, since in sources])
         deferred = await all_of(
-            [self._ask(one, FetchDeferred(self._here, period)) for one in others]
+            [self._ask(one, FetchDeferred(self._here, latest)) for one in others]
         )
         records = itertools.chain(*deferred)
         while some := list(itertools.islice(records, RECORDS_AT_ONCE)):
             await all_of(list(map(self._catalog.propose, some)))
         await self._advance(period, "over")
         return MaintenanceReceipt(self._here, others, silent)
+
+    async def end_if_rescued(self) -> None:
+        if self._catalog.view.maintenance.stage == "rescued":
+            with contextlib.suppress(Conflict, Unavailable):  # Status and each refusal tell of it.
+                if (own := (await self._catalog.sync()).maintenance).stage == "rescued":
+                    await self._end(own, ())
 
     async def _advance(self, period: int, stage: MaintenanceStage) -> Maintenance:
         await self._catalog.propose(AdvanceMaintenance(period, stage))
@@ -125,9 +140,10 @@ class Closer:
                 f"{self._here} has begun to end its maintenance: finish that with --end first"
             )
 
-    async def _answering(self, sites: list[str], period: int) -> list[str]:
-        call = HasEnded(self._here, period)
-        return list(await answers_from(sites, lambda site: self._asker.ask(site, call)))
+    async def _periods_at(self, sites: list[str]) -> dict[str, int]:
+        """Returns the latest period that each has heard of, if it answers."""
+        told = await answers_from(sites, lambda one: self._asker.ask(one, FetchPeriod(self._here)))
+        return {site: latest.period for site, latest in told.items()}
 
     async def _pass_records(self, source: str, target: str, since: int = -1) -> int:
         """Returns the entry at the source up to which the target now has its runs' records."""

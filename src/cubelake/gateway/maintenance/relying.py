@@ -1,4 +1,8 @@
-"""Keeps other sites' accounts, and decides when this gateway answers from one."""
+"""Keeps other sites' accounts, and decides when this gateway answers from one.
+
+A maintenance can end without the sites whose gateways are all stopped. So a gateway that has
+started needs the word of the site itself, of a gateway that has had such word, or of an operator.
+"""
 
 import asyncio
 import contextlib
@@ -6,15 +10,22 @@ from collections.abc import Callable
 
 from cubelake.catalog.accounts import OpenAccount
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import Deferrable, EndAccount
+from cubelake.catalog.records import Deferrable, EndAccount, RelyOnAccount
 from cubelake.catalog.state.maintenance import Account
-from cubelake.errors import Unavailable
+from cubelake.errors import BadRequest, Unavailable
 from cubelake.flow.tasks import answers_from, note_seen
 from cubelake.gateway.maintenance.absent_catalog import AbsentCatalog
-from cubelake.gateway.maintenance.calls import FetchDeferred, HasEnded, ListRecords, LogAccount
+from cubelake.gateway.maintenance.calls import (
+    FetchDeferred,
+    FetchPeriod,
+    LatestPeriod,
+    ListRecords,
+    LogAccount,
+)
 from cubelake.gateway.maintenance.stand_in import StandIn
 from cubelake.gateway.other_sites.asking import Asker
 from cubelake.gateway.other_sites.routes import Routes
+from cubelake.membership.gateways import GatewayLink, Gateways
 from cubelake.runtime import runtime
 from cubelake.simulations.record import RunName
 from cubelake.transport.server import Handlers
@@ -26,16 +37,18 @@ class Accounts:
     def __init__(
         self,
         catalog: Replica,
+        gateways: Gateways,
         routes: Routes,
         asker: Asker,
         handlers_for: Callable[[str, AbsentCatalog], Handlers],
     ) -> None:
         self._catalog, self._routes, self._asker = catalog, routes, asker
-        self._handlers_for = handlers_for
+        self._gateways, self._handlers_for = gateways, handlers_for
+        self._sure: dict[str, int] = {}  # by site, the period of which it has had word
         self._stand_ins: dict[tuple[str, int], asyncio.Task[StandIn | None]] = {}
         self.handlers: Handlers = {
             LogAccount: self._log,
-            HasEnded: self._has_ended,
+            FetchPeriod: self._latest_period,
             FetchDeferred: self._deferred,
             ListRecords: self._list_records,
         }
@@ -52,6 +65,19 @@ class Accounts:
         stand_in = await asyncio.shield(task)
         return stand_in.handlers if stand_in else {}
 
+    def in_doubt(self) -> list[str]:
+        """Returns the sites whose accounts it has, but may not use."""
+        periods = self._catalog.view.sites_in_maintenance
+        return [site for site, period in periods.items() if self._sure.get(site) != period]
+
+    async def vouch(self, site: str) -> None:
+        """Takes an operator's word that the site has been closed ever since it gave its account."""
+        period = (await self._catalog.sync()).sites_in_maintenance.get(site)
+        if period is None or await self._ask_around(site, period):
+            raise BadRequest(f"{self._routes.here} has no account of {site} that is still in force")
+        self._sure[site] = period
+        await self._open_if_sure(site, period)
+
     async def check(self) -> None:
         """Opens accounts before requests need them, and drops those that have ended."""
         periods = self._catalog.view.sites_in_maintenance
@@ -63,46 +89,60 @@ class Accounts:
                     await self._catalog.propose(EndAccount(site, period))
                 elif (site, period) not in self._stand_ins:
                     await self.answering_for(site)
-                elif await self._goes_on(site, period) and not await self.answering_for(site):
-                    del self._stand_ins[site, period]
+                elif not await self._ask_around(site, period):
+                    await self._open_if_sure(site, period)
+
+    async def _open_if_sure(self, site: str, period: int) -> None:
+        if self._sure.get(site) == period and not await self.answering_for(site):
+            self._stand_ins.pop((site, period), None)
+            await self.answering_for(site)
 
     async def _open(self, site: str, account: Account) -> StandIn | None:
-        if not await self._goes_on(site, account.period):
+        if await self._ask_around(site, account.period) or self._sure.get(site) != account.period:
             return None
         # A generation of its own tells those who follow its summary that its entries are too.
         opened = await asyncio.to_thread(OpenAccount, account, runtime().random.getrandbits(62))
         catalog = AbsentCatalog(self._catalog, self._asker, site, account.period, opened)
         return StandIn(site, catalog, self._handlers_for(site, catalog), self._routes.handlers)
 
-    async def _goes_on(self, site: str, period: int) -> bool:
-        """This site may have been named as stopped, so it takes the word of that one or of all."""
-        absent, call = self._catalog.view.sites_in_maintenance, HasEnded(site, period)
-        others = [one for one in self._asker.others if one not in absent]
+    async def _ask_around(self, site: str, period: int) -> bool:
+        """Returns whether any gateway knows that the period has ended, and notes any other word."""
+        links = [link for own in self._gateways.by_site.values() for link in own]
+        if self._sure.get(site) != period:
+            await asyncio.gather(*map(self._routes.is_up, self._routes.sites))
 
-        async def ask_itself(one: str) -> bool:
+        async def ask(link: GatewayLink) -> LatestPeriod:
             try:
                 async with asyncio.timeout(ANSWER_WAIT):
-                    return (await self._routes.through_any(one, lambda to: to.call(call))).value
+                    return (await link.small.call(FetchPeriod(site, period))).value
             except TimeoutError:
-                raise Unavailable(f"{one} did not answer in time") from None
+                raise Unavailable(f"{link.name} did not answer in time") from None
 
-        told = await answers_from(others + [site] * await self._routes.is_up(site), ask_itself)
-        if any(told.values()):
+        told = (await answers_from([link for link in links if link.serving], ask)).values()
+        if any((one.period, one.has_ended) > (period, False) for one in told):
             await self._catalog.propose(EndAccount(site, period))
-            return False
-        return site in told or told.keys() >= set(others)
+            return True
+        if any(one.is_sure and one.period == period for one in told):
+            self._sure[site] = period
+        return False
 
     async def _log(self, call: LogAccount, body: memoryview) -> bool:
         is_logged = bool(await self._catalog.propose(call.record))
-        await self.answering_for(call.record.site)
+        if is_logged and isinstance(call.record, RelyOnAccount):  # The order may be a repeat.
+            await self._ask_around(call.record.site, call.record.period)
+            await self._open_if_sure(call.record.site, call.record.period)
         return is_logged
 
-    async def _has_ended(self, call: HasEnded, body: memoryview) -> bool:
+    async def _latest_period(self, call: FetchPeriod, body: memoryview) -> LatestPeriod:
         view = await self._catalog.current()
         if call.site == self._routes.here:
-            return (view.maintenance.period, view.maintenance.serves) != (call.period, False)
+            own = view.maintenance
+            if own.serves or own.period < call.known:  # It may have been restored from before it.
+                return LatestPeriod(max(own.period, call.known), has_ended=True, is_sure=True)
+            return LatestPeriod(own.period, has_ended=False, is_sure=own.stage == "closed")
         account = view.accounts.get(call.site, Account())
-        return (account.period, account.has_ended) > (call.period, False)
+        is_sure = self._sure.get(call.site) == account.period
+        return LatestPeriod(account.period, account.has_ended, is_sure)
 
     async def _deferred(self, call: FetchDeferred, body: memoryview) -> list[Deferrable]:
         account = (await self._catalog.current()).accounts.get(call.site, Account())

@@ -22,6 +22,7 @@ from cubelake.catalog.log.log_replicas import longest_history
 from cubelake.catalog.log.rebuilding import new_generation, replay
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.rules import apply as rules
+from cubelake.catalog.rules.maintenance import allow_for_lost_period
 from cubelake.catalog.state import rescued
 from cubelake.catalog.state.hiding_codes import ranges_of
 from cubelake.catalog.state.indexed import State
@@ -44,7 +45,7 @@ from cubelake.model.slices import expand, slices_at, table_of
 from cubelake.node import table
 from cubelake.node.calls import Contents, Fetch, Inventory, LogDump
 from cubelake.node.table import AT_COLUMN, AT_POSITION, ENTRY_WIDTH, LENGTH
-from cubelake.protocol.formats import OLDEST_FORMAT
+from cubelake.protocol.formats import NEWEST_FORMAT, OLDEST_FORMAT
 from cubelake.runtime import runtime
 from cubelake.simulations.record import RunRecord, of_unknown_project
 from cubelake.transport import Credentials, Peer, Reply
@@ -73,6 +74,7 @@ class Findings:
     stripes: dict[int, FoundStripe] = field(default_factory=dict)  # that the state does not name
     saved: list[bytes] = field(default_factory=list)  # the digests of the fields saved as files
     runs: set[str] = field(default_factory=set)  # their default names
+    may_lack_maintenance: bool = False  # Other sites may rely on an account that it has forgotten.
 
     @property
     def view(self) -> View:
@@ -149,6 +151,8 @@ async def survey(config: LakeConfig, gateway: str, catalog: Replica, nodes: Node
         held=dict(zip(heard, map(set, inventories), strict=True)),
     )
     if not findings.whole:
+        is_upgraded = all(node.reads_format >= NEWEST_FORMAT for node in heard)
+        findings.may_lack_maintenance = is_upgraded and len(config.sites) > 1
         findings.stripes = await find_stripes(findings.view, findings.held)
         await _find_unrecorded(findings)
     return findings
@@ -189,6 +193,10 @@ async def install(store: LogStore, findings: Findings, now: float, spared_until:
         _allow_for_lost_entries(state, findings.held, findings.stripes)
         _spare_steps(findings, now, spared_until)
         state.tables.found = rescued.with_digests(state.tables.found, findings.saved)
+    if findings.may_lack_maintenance:
+        if state.tables.format < NEWEST_FORMAT:  # That entry may be lost as well.
+            rules.apply(state, records.Upgrade(NEWEST_FORMAT))
+        allow_for_lost_period(state.tables)
     for name in sorted(one for one in findings.runs if not View(state).recorded_owners(one)):
         rules.apply(state, records.Learn(RunRecord(of_unknown_project(name), reserved=True)))
     if not await store.restore(0, Checkpoint(new_generation(), state.index, state.pack()), 0):

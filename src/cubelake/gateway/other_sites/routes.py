@@ -53,6 +53,7 @@ class Routes:
         self.here = gateways.site
         self.handlers: Handlers = {}  # for calls from gateways, this one included
         self.answering_for: Callable[[str], Awaitable[Handlers]] = _nobody  # as in Route
+        self.accounts_in_doubt: Callable[[], list[str]] = list  # by site
         self._gateways = gateways
 
     @property
