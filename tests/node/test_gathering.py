@@ -5,6 +5,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from cubelake.errors import Unavailable
 from cubelake.node.calls import Holders, ReadShards, ShardInfo, SourceNode
 from cubelake.node.shards import gathering
 from cubelake.node.shards.gathering import Gatherer, Peers, Wanted
@@ -93,6 +94,30 @@ def test_shards_that_were_checked_and_fall_short_are_not_asked_again(sound, call
 
     asyncio.run(scene())
     assert asked == [False, True, True, True][:calls]
+
+
+def test_bytes_that_did_not_come_in_time_are_not_checked_for_damage():
+    asked, infos = [], {n: msgspec.structs.replace(INFO, stripe=n) for n in (1, 2)}
+    holders = [Holders([n], [SourceNode(name, "", 0)], []) for n, name in [(1, "late"), (2, "b")]]
+
+    async def read(source, call, ranges):
+        asked.append((source.name, call.verify))
+        if source.name == "late":
+            raise Unavailable("it did not answer in time")
+        return Reply(b"\1", [bytes(10)])
+
+    def steps():
+        yield Wanted(np.array([[1, 0, 10, 0], [2, 0, 10, 0]]), infos)
+        for stripe in (1, 1, 2):
+            assert len((yield Wanted(np.array([[stripe, 0, 10, 1]]), infos))) == 10
+
+    peers = Peers(None, "own", None)
+    peers.read = read
+    gatherer = Gatherer(peers, msgspec.msgpack.encode(holders), bulk=False)
+    asyncio.run(drive(steps(), None, gatherer))
+    assert asked == [("late", False), ("b", False), ("b", True)]
+    assert gatherer.unreached
+    assert not gatherer.short
 
 
 @pytest.mark.parametrize(("site_format", "calls"), [(4, 9), (5, 3)])

@@ -91,7 +91,10 @@ class DiskReads:
                 reply = joined(reply, rest)
         if reply.value.lacking:
             fields = int(table_of(reply.value.lacking)[:, COUNT].sum())
-            log.warning("%d fields of a read are absent or damaged here", fields)
+            if reply.value.unsure:
+                log.warning("%d fields of a read need nodes that did not answer in time", fields)
+            else:
+                log.warning("%d fields of a read are absent or damaged here", fields)
         return self._counted(reply)
 
     def _counted(self, reply: Reply[Tiles]) -> Reply[Tiles]:

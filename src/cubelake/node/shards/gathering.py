@@ -337,6 +337,7 @@ class Gatherer:
         self._asking = Asking(peers.read, peers.site_format)
         self.short: set[int] = set()  # stripes whose shards were checked, and fell short
         self._in_vain: dict[bytes, Buffer] = {}  # what came of that, by the ranges
+        self._unanswered: set[int] = set()  # stripes that fell short because nodes were silent
 
     @property
     def unreached(self) -> bool:
@@ -374,7 +375,12 @@ class Gatherer:
     async def _gather_again(self, wanted: Wanted) -> Buffer:
         """If every node that is up has checked its shard, and they fall short, they are not asked
         a third time. That would only delay the refusal.
+
+        Bytes that never came are not in doubt. Having them checked would only add to the work of
+        nodes that are late already, so a user's read leaves them to its gateway.
         """
+        if not self._upkeep and self._unanswered.issuperset(wanted.ranges[:, STRIPE].tolist()):
+            return bytes(int(wanted.ranges[:, LENGTH].sum()))
         key = wanted.ranges[:, :FAILURES].tobytes()
         if key in self._in_vain:
             return self._in_vain[key]
@@ -400,6 +406,9 @@ class Gatherer:
             [groups[g].get(at, ranges[keys == key]) for key, (g, at) in asked.items()]
         )
         is_whole = all(one.sound.all() for one in got)
+        for (key, (group, _)), one in () if is_whole else zip(asked.items(), got, strict=True):
+            if groups[group].unreached:
+                self._unanswered.update(ranges[keys == key][~one.sound, STRIPE].tolist())
         if len(got) == 1:
             return [memoryview(got[0].data)], is_whole
         left = {key: memoryview(one.data) for key, one in zip(asked, got, strict=True)}
