@@ -14,6 +14,7 @@ from cubelake.catalog.state.tables import Span, Staged, Volume, Writer
 from cubelake.membership.clocks import ClockNote
 from cubelake.membership.register import Enrolled
 from cubelake.model.arrays import Flags, Ints
+from cubelake.model.slices import COUNT
 from cubelake.node.calls import NO_HISTORY, HistoryMark, Vitals
 
 SAMPLED_VOLUMES = 1000  # Of more, a sample tells what share has expired.
@@ -128,6 +129,14 @@ class StorageView:
     def contents(self, number: int) -> tuple[Ints, Ints]:
         """The slices of a volume that must be kept, and those that have expired."""
         return self._state.contents(number)
+
+    def needed_in(self, number: int) -> Ints:
+        """The slices whose loss counts. A released field stays with its step, but is never read."""
+        return self._state.contents(number, released=False)[0]
+
+    def count_released(self, number: int) -> int:
+        kept, needed = self.contents(number)[0], self.needed_in(number)
+        return int(kept[:, COUNT].sum() - needed[:, COUNT].sum())
 
     def discarded_in(self, number: int) -> Ints:
         return self._state.discarded_in(number)

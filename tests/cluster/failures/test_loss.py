@@ -67,6 +67,26 @@ def test_lost_fields_are_listed_withhold_nothing_and_can_be_sent_again(make_clus
     eventually(lambda: not any(map(lake.status("orca").get, ["lost_fields", "missing_copies"])))
 
 
+@pytest.mark.parametrize("first", ["released", "lost"])
+def test_a_released_field_is_no_loss(make_cluster, first):
+    cluster = make_cluster(sites=["kestrel", "orca"], settings=COPIES)
+    lake, run = cluster.connect("kestrel"), Simulation("0001")
+    lake.ingest(run.steps(range(3)), site="kestrel")
+    lake.copy(run.request(range(3)), "orca")
+
+    def counts():
+        return list(map(lake.status("orca").get, ["lost_fields", "missing_copies"]))
+
+    if first == "released":
+        lake.release(run.request([1], ["2t"]), "orca")
+    spoil(cluster, "orca", 1, lambda data: [flip_a_byte(data, run.field(day)) for day in (1, 2)])
+    assert lake.download(run.request(range(3), site="orca"), partial=True).missing
+    eventually(lambda: counts() == [1 if first == "released" else 2, 3])
+    lake.release(run.request([2] if first == "released" else [1, 2], ["2t"]), "orca")
+    eventually(lambda: counts() == [0, 0], 60)
+    run.check(lake.extract(run.request(range(3), feature=BOX)), range(3))
+
+
 @pytest.mark.parametrize("in_parts", [True, False])
 def test_lost_fields_are_restored_in_place_only_if_they_are_known_to_be_the_same(
     make_cluster, in_parts

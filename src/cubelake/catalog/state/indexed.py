@@ -300,7 +300,9 @@ class State:
         hidden = (step for step in own if step[0].is_hidden(variable, step[1]))
         return next(((s.name, at) for s, at in hidden if s.has_from(upload, variable, at)), None)
 
-    def contents(self, number: int, *, staged: bool = True) -> tuple[Ints, Ints]:
+    def contents(
+        self, number: int, *, staged: bool = True, released: bool = True
+    ) -> tuple[Ints, Ints]:
         """The slices of a volume that must be kept, and those that have expired."""
         kept, expired = [np.zeros((2, 0), np.int64)], [np.zeros((2, 0), np.int64)]
         for name, first, last in self.tables.volumes[number].spans:
@@ -314,6 +316,9 @@ class State:
                 [extents[:, IN_COLUMN].repeat(lengths), aranges(extents[:, AT], lengths)]
             )
             live = stream.are_live(sequences_of(extents))
+            if stream.hidings and not released:
+                variables = stream.schema.variables[stream.schema.places_on(tracks[own])]
+                live &= ~stream.are_released(variables.repeat(lengths), sequences_of(extents))
             if lost := self.tables.given_up.get(number):
                 live &= ~np.isin(places[0] + 1j * places[1], [complex(*place) for place in lost])
             kept.append(places[:, live])

@@ -57,9 +57,13 @@ class Schema:
 
     def columns_on(self, tracks: Ints) -> Ints:
         """The columns of each track's variables, end to end."""
+        return self.columns[self.places_on(tracks)]
+
+    def places_on(self, tracks: Ints) -> Ints:
+        """Where the table has each track's variables, end to end."""
         counts, starts = self.sizes[tracks], np.cumsum(self.sizes) - self.sizes
-        return self._columns_by_track[aranges(starts[tracks], counts)]
+        return self._places_by_track[aranges(starts[tracks], counts)]
 
     @cached_property
-    def _columns_by_track(self) -> Ints:
-        return self.columns[np.lexsort((self.columns, self.tracks))]
+    def _places_by_track(self) -> Ints:
+        return np.lexsort((self.columns, self.tracks))

@@ -198,6 +198,15 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         codes, places = np.unique(self.codes_at(variable, sequences), return_inverse=True)
         return [self.hidings[code // KINDS - 1] for code in codes.tolist()], places
 
+    def are_released(self, variables: Ints, sequences: Ints) -> Flags:
+        """Of each pair of a variable and a step."""
+        is_release = np.array([False, *(one.kind == "released" for one in self.hidings)])
+        found = np.zeros(len(sequences), bool)
+        for variable in np.unique(variables).tolist() if is_release.any() else ():
+            own = variables == variable
+            found[own] = is_release[self.codes_at(variable, sequences[own]) // KINDS]
+        return found
+
     def in_code_arrays(self, variable: int) -> list[bool]:
         """Equal for variables whose fields have always been hidden together."""
         return [own is None or variable in own for own, _ in self.hiding_codes]

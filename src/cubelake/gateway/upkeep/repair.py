@@ -113,9 +113,8 @@ class Repairer:
         all_asked = all(
             n.up for n in self._nodes.holding(layout.disks)
         ) and self._locator.knows_all(layout)
-        lacking = await asyncio.gather(
-            *[self._ask(nodes[r.disk], call, [nodes[one] for one in r.sources]) for r in refills]
-        )
+        takers = [(nodes[one.disk], [nodes[disk] for disk in one.sources]) for one in refills]
+        lacking = await self._ask_all(call, takers)
         volume = self._catalog.view.volumes.get(number)
         if volume and volume.sealed_in and volume.placed != call.index:
             return False  # It was sealed meanwhile, and its copies may have been freed.
@@ -140,6 +139,19 @@ class Repairer:
         if waits := bool(leaving and has_expired) and not self._requests.have_passed(index):
             self._filled_at[number] = record.before, index
         return waits
+
+    async def _ask_all(
+        self, call: Fill, takers: list[tuple[NodeLink, list[NodeLink]]]
+    ) -> list[int | None]:
+        """How many needed fields each node still lacks, having tried its sources."""
+
+        async def ask(own: Fill) -> list[int | None]:
+            return await asyncio.gather(*[self._ask(node, own, rest) for node, rest in takers])
+
+        lacking, view = await ask(call), self._catalog.view
+        if all(lacking) and call.volume in view.volumes and view.count_released(call.volume):
+            return await ask(replace(call, slices=view.needed_in(call.volume).tobytes()))
+        return lacking
 
     async def _ask(self, node: NodeLink, call: Fill, sources: list[NodeLink]) -> int | None:
         """How many fields the node still lacks, if it answers."""

@@ -104,7 +104,7 @@ class Strays:
             if not volume.disks:
                 stripes.add(volume.sealed_in)
             else:
-                copies.append((layout, number, view.contents(number)[0].tobytes()))
+                copies.append((layout, number, view.needed_in(number).tobytes()))
         for reread in (False, True, False):  # Nothing is reread while any is known to be short.
             for holders, number, kept in copies:
                 if not await self._is_complete(holders, Verify(number, kept, reread)):
@@ -271,7 +271,7 @@ class Strays:
             return await self._remove_unnamed(disk, number, index)
         node, drained = self._nodes.by_disk[disk], health.disks[disk].draining
         stopped = _has_stopped_clean_up(node) and not drained
-        check = Verify(number, view.contents(number)[0].tobytes(), reread=not stopped)
+        check = Verify(number, view.needed_in(number).tobytes(), reread=not stopped)
         if fate is Stray.ADOPT or not await self._is_complete(layout, check):
             return await self._adopt(node, Place(number, volume.placed, [*layout.disks, disk]))
         if stopped:

@@ -86,9 +86,9 @@ class FieldReader:
         return digests
 
     async def count_lost(self, volume: int) -> int:
-        """Reads every message of the volume that must be kept."""
+        """Reads every message of the volume that is still needed."""
         view = self._catalog.view
-        if volume not in view.volumes or not len(kept := view.contents(volume)[0]):
+        if volume not in view.volumes or not len(kept := view.needed_in(volume)):
             return 0
         size = view.mean_field_bytes(volume)
         fanout = self.fanout(Read("digests", b"", verify=True), 1e-4 + 1e-8 * size, bulk=True)

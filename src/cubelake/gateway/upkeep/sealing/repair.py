@@ -192,15 +192,12 @@ class StripeRepairer:
                 self._losses.note_lost(member, number, 0)
             return
         all_asked = all(node.up for node in self._nodes.holding(layout.disks))
-        if (
-            all_asked
-            and self._locator.knows_all(layout)
-            and self._counted.get(number) != (faults, enough)
-        ):
+        facts = faults, enough, sum(map(self._catalog.view.count_released, self._members(number)))
+        if all_asked and self._locator.knows_all(layout) and self._counted.get(number) != facts:
             for member in self._members(number):
                 await self._strays.adopt_copies(member)
             await self.count_lost(number)
-            self._counted[number] = faults, enough
+            self._counted[number] = facts
 
     async def count_lost(self, number: int) -> None:
         for member in self._members(number):
