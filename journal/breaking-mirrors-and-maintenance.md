@@ -22,7 +22,7 @@ The first two were still there on d4fd3a35. In both, `caught_up` advances.
 3. A `copy` that needs a site in maintenance waits 19 s. It and a mirror's `trouble` then say that the site "cannot be reached", not that it is in maintenance. This was seen just before maintenance landed.
 4. A mirror accepts `date=-1`. By the code, each process parses that once, so its meaning would change at a restart. That was not tried.
 
-## One result that is not explained
+## A short answer after a restore
 
 Nine nodes ran with the embedded catalog. The catalog, the gateway and all five holders of the log were set back to snapshots, from before 22 steps and a withdrawal. The site started without one other node, and then with it.
 
@@ -30,7 +30,8 @@ Nine nodes ran with the embedded catalog. The catalog, the gateway and all five 
 - On d4fd3a35, the same trial gave all 48. No commit between them was meant to change this, so the pass does not explain the failure.
 
 Four fields is what the snapshot had, less the withdrawn step. The withdrawal was the last change, so the spare copies seem to have brought the whole log back.
-The likely cause is that every copy of the later fields lay on the five restored nodes. To settle it, repeat the trial until it is short again, and check that `missing` has all 44.
+The likely cause is that every copy of the later fields lay on the five restored nodes. Two later trials on seven nodes were short too, by 16 and 68 of 96 fields, and both listed exactly those as `lost`.
+They are now `test_fields_whose_every_copy_was_set_back_with_the_log_are_listed_as_missing`. Three copies cannot outlive five disks that go back at once.
 
 ## Tried, with no wrong answer
 

@@ -177,6 +177,33 @@ def test_other_disks_rebuild_a_catalog_that_was_restored_with_every_holder(make_
     RUN.check_readable(lake, range(3))
 
 
+def test_fields_whose_every_copy_was_set_back_with_the_log_are_listed_as_missing(make_cluster):
+    cluster = make_cluster(nodes=7, gateways=1)
+    lake, nodes = cluster.connect(), cluster.names(role="node")
+    runs = [Simulation(f"{number:04}") for number in range(2, 26)]
+    lake.ingest(RUN.steps([0]))
+    eventually(lambda: holders(lake) == set(nodes[:5]) and is_mended(lake))
+    cluster.pause(*cluster.names())
+    folders = cluster.folder / "data" / "kestrel-catalog", *map(cluster.data, nodes[:5])
+    snapshot = {path: path.read_bytes() for one in folders for path in one.rglob("*.sqlite*")}
+    cluster.resume(*cluster.names())
+    for run in runs:
+        lake.ingest(run.steps([1, 2]))
+    cluster.kill(*cluster.names())
+    for path, content in snapshot.items():
+        path.write_bytes(content)
+    for node in nodes[:5]:
+        for path in cluster.data(node).glob("v*/volumes/*"):
+            path.unlink()
+    cluster.up()
+    request = RUN.request([1, 2]) | {"expver": [run.expver for run in runs]}
+    got = lake.download(request, cluster.folder / "out.grib", partial=True)
+    content = got.path.read_bytes()
+    absent = {run.expver for run in runs if run.field(1) not in content}
+    assert absent <= {name for gap in got.missing for name in gap.key["expver"].split("/")}
+    assert got.fields + sum(gap.count for gap in got.missing) == 4 * len(runs)
+
+
 def test_a_site_that_is_never_restored_starts_without_a_holder_and_a_member(make_cluster):
     cluster = make_cluster(catalog="etcd", gateways=1, settings={"never_restored": True})
     lake, dead = cluster.connect(), [ONE, cluster.names(role="catalog")[0]]
