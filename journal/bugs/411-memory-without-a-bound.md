@@ -18,7 +18,7 @@ stored cursors and records of attempts have no limit in all. See [sizes of work]
 | Stored cursors | A selector's cursor had a part for every simulation that it ever passed. From format 4 on, a part goes when its simulation is forgotten |
 | Records of attempts | A run that only one site had keeps just its highest number at every site, once that site forgets it. **Open** for runs of several sites and for operational forecasts that go on: a site that forgot its own could be sent it again, or miss that a silent site's steps were superseded |
 | A node's incoming copies | A node that holds 3 GiB of fields refuses further copies, and the writer sends the step again. It cannot wait, since two nodes could wait for each other. A site of three nodes never comes so far |
-| TLS key changes | 300 of them left 8 kB of answers in the session. Those are now sent after each 256 KiB that is read, and a connection ends at 64 KiB of them. A node's bulk connections do not do so, but last only as long as their greeting or permit, unless they are from the lake's own processes |
+| TLS key changes | 300 of them left 8 kB of answers in the session. Those are now sent after each 256 KiB that is read, and a connection ends at 64 KiB of them. A bulk connection sends each at once, and reads no further from a peer that does not take them |
 | A leak at gateways | Not tried again. [Tracing found none](../sizes-of-work.md) |
 
 **Cost.** On a grid file, an outline that is more than small work is redrawn twice, and the second time still takes the gateway's own memory.

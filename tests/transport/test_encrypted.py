@@ -18,7 +18,7 @@ from cubelake.gateway.http.app import close_if_worn
 from cubelake.gateway.http.listening import listen
 from cubelake.local import LocalCluster
 from cubelake.local.ports import reserve_port
-from cubelake.security.sessions import Tls
+from cubelake.security.sessions import Tls, TlsSocket
 from cubelake.security.tls import TlsFiles
 from cubelake.transport import Call, Credentials, Peer, Server, connection
 from cubelake.transport.encrypted import RECORD_BYTES, SLICE_BYTES, behind
@@ -120,7 +120,30 @@ def test_a_close_without_tls_gives_up_on_a_peer_that_reads_nothing():
     uvloop.run(scenario())
 
 
-@pytest.mark.skipif(not shutil.which("openssl"), reason="Python cannot change a session's keys")
+@contextlib.asynccontextmanager
+async def openssl_client(listening):
+    if not shutil.which("openssl"):
+        pytest.skip("Python cannot change a session's keys")
+    address = "{}:{}".format(*listening.getsockname())
+    client = await asyncio.create_subprocess_exec(
+        "openssl", "s_client", "-connect", address, stdin=PIPE, stdout=DEVNULL, stderr=PIPE
+    )
+    try:
+        async with asyncio.timeout(60):
+            yield client
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            client.kill()
+        await client.wait()
+
+
+async def change_keys(client, times):
+    """It takes a K that it reads by itself as the order to, and confirms each."""
+    for _ in range(times):
+        client.stdin.write(b"K\n")
+        await client.stderr.readuntil(b"KEYUPDATE")
+
+
 def test_a_peer_may_change_its_keys_but_not_without_end(config, monkeypatch):
     monkeypatch.setattr("cubelake.transport.encrypted.SLICE_BYTES", 100)
     monkeypatch.setattr("cubelake.transport.encrypted.ANSWER_BYTES", 1000)
@@ -130,32 +153,39 @@ def test_a_peer_may_change_its_keys_but_not_without_end(config, monkeypatch):
         tls = Tls(TlsFiles.of(config.tls.folder, "orca-gateway-1"))
         protocol = behind(tls, lambda: ours, mutual=False)
         with contextlib.closing(await loop.create_server(protocol, "127.0.0.1", 0)) as listener:
-            address = "{}:{}".format(*listener.sockets[0].getsockname())
-            client = await asyncio.create_subprocess_exec(
-                "openssl", "s_client", "-connect", address, stdin=PIPE, stdout=DEVNULL, stderr=PIPE
-            )
-
-            async def change_keys(times):
-                """It takes a K that it reads by itself as the order to, and confirms each."""
-                for _ in range(times):
-                    client.stdin.write(b"K\n")
-                    await client.stderr.readuntil(b"KEYUPDATE")
-
-            try:
-                async with asyncio.timeout(60):
-                    assert await ours.events.get() == "made"
-                    await change_keys(10)
-                    client.stdin.write(b"hello")
-                    while ours.received != b"hello":
-                        await asyncio.sleep(0.01)
-                    with pytest.raises(asyncio.IncompleteReadError):
-                        await change_keys(10_000)
-            finally:
-                with contextlib.suppress(ProcessLookupError):
-                    client.kill()
-                await client.wait()
+            async with openssl_client(listener.sockets[0]) as client:
+                assert await ours.events.get() == "made"
+                await change_keys(client, 10)
+                client.stdin.write(b"hello")
+                while ours.received != b"hello":
+                    await asyncio.sleep(0.01)
+                with pytest.raises(asyncio.IncompleteReadError):
+                    await change_keys(client, 10_000)
 
     asyncio.run(scenario())
+
+
+def test_a_bulk_connection_keeps_no_answers_to_changes_of_keys(config):
+    session = Tls(TlsFiles.of(config.tls.folder, "orca-node-1")).answering()
+
+    def receive(listener):
+        with listener.accept()[0] as sock:
+            secured, room = TlsSocket(session, sock), bytearray(5)
+            secured.shake_hands()
+            secured.recv_into(memoryview(room))
+            return room
+
+    async def scenario():
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            listener.settimeout(60)
+            async with openssl_client(listener) as client:
+                receiving = asyncio.ensure_future(asyncio.to_thread(receive, listener))
+                await change_keys(client, 300)
+                client.stdin.write(b"hello")
+                assert await receiving == b"hello"
+
+    asyncio.run(scenario())
+    assert session.outgoing() == b""
 
 
 def test_all_that_was_sent_arrives_before_the_end(config):

@@ -25,15 +25,28 @@ static const Tls *tls_at(const Py_buffer *addresses) {
 
 typedef Py_ssize_t Pump(const Tls *tls, int fd, char *body, Py_ssize_t length, char *batch);
 
+/* Sends all that the session has ready. Returns whether it could. */
+static int send_records(const Tls *tls, int fd, char *batch) {
+    for (int left; (left = tls->bio_read(tls->outgoing, batch, 2 * BATCH_BYTES)) > 0;)
+        for (char *at = batch; left;) {
+            int sent = send(fd, at, left, 0);
+            if (sent < 0 && errno != EINTR) return 0;
+            if (sent > 0) at += sent, left -= sent;
+        }
+    return 1;
+}
+
 static Py_ssize_t receive_body(const Tls *tls, int fd, char *body, Py_ssize_t length, char *batch) {
     Py_ssize_t done = 0;
     while (done < length) {
         int count = tls->ssl_read(tls->ssl, body + done, Py_MIN(length - done, BATCH_BYTES));
+        if (count <= 0 && tls->ssl_get_error(tls->ssl, count) != WANT_READ) break;
+        /* Answers to the peer's changes of keys would otherwise pile up. */
+        if (!send_records(tls, fd, batch)) break;
         if (count > 0) {
             done += count;
             continue;
         }
-        if (tls->ssl_get_error(tls->ssl, count) != WANT_READ) break;
         while ((count = recv(fd, batch, BATCH_BYTES, 0)) < 0 && errno == EINTR) continue;
         if (count <= 0 || tls->bio_write(tls->incoming, batch, count) != count) break;
     }
@@ -43,14 +56,8 @@ static Py_ssize_t receive_body(const Tls *tls, int fd, char *body, Py_ssize_t le
 static Py_ssize_t send_body(const Tls *tls, int fd, char *body, Py_ssize_t length, char *batch) {
     Py_ssize_t done = 0;
     while (done < length) {
-        int count = tls->ssl_write(tls->ssl, body + done, Py_MIN(length - done, BATCH_BYTES)), left;
-        if (count <= 0) break;
-        while ((left = tls->bio_read(tls->outgoing, batch, 2 * BATCH_BYTES)) > 0)
-            for (char *at = batch; left;) {
-                int sent = send(fd, at, left, 0);
-                if (sent < 0 && errno != EINTR) return done;
-                if (sent > 0) at += sent, left -= sent;
-            }
+        int count = tls->ssl_write(tls->ssl, body + done, Py_MIN(length - done, BATCH_BYTES));
+        if (count <= 0 || !send_records(tls, fd, batch)) break;
         done += count;
     }
     return done;
