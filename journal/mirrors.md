@@ -35,4 +35,7 @@ Idle, that mirror cost the target's gateway about 5% of a core. One call should 
 
 ## Usage
 
-`cubelake usage` was finished too late to land, and is [a patch](usage.patch). Each gateway counts its own answers in a file for each day, so a read writes nothing to the catalog. Its cost to a read was not measured.
+Each gateway counts its own answers in a file for each day, so a read writes nothing to the catalog. A row is one analyst's requests for one set of runs. So a request counts once for a project, and hidden runs can be left out afterwards.
+
+The first version kept 90 days in memory, and dropped the oldest beyond 300,000 rows. But a row can have thousands of runs, and one analyst could have pushed out every day in silence.
+Memory now has only the last 30 s. A day's room is counted in runs, and a full day says so.

@@ -243,7 +243,7 @@ def it_refills_what_the_target_loses(cluster, how):
     wipe(cluster, "lynx")
     eventually(lambda: held(lynx) == fields(RUN, range(3)) - released)
     assert lynx.ls().sites[1].streams == before
-    eventually(lambda: lynx.status()["lost_fields"] <= len(released))
+    eventually(lambda: lynx.status()["lost_fields"] == 0)
 
 
 @scene("rival", "loss")

@@ -14,6 +14,7 @@ COMMANDS = {
     "up": "trying.cluster:up",
     "down": "trying.cluster:down",
     "status": "operating.status:status",
+    "usage": "operating.usage:usage",
     "link": "trying.link:link",
     "login": "login:login",
     "logout": "login:logout",

@@ -66,6 +66,7 @@ from cubelake.protocol.api import (
 from cubelake.protocol.mirrors import Mirror, MirrorOrder, site_of
 from cubelake.protocol.simulations import Simulations
 from cubelake.protocol.status import ProjectUse
+from cubelake.protocol.usage import USUAL_DAYS, Usage
 from cubelake.query import jsonable
 
 if TYPE_CHECKING:
@@ -540,6 +541,11 @@ class Lake:
         return self._gateways.json(
             Published, "POST", target("/v1/publications", site=site), order, site or self.site
         )
+
+    def usage(self, site: str | None = None, days: int = USUAL_DAYS) -> Usage:
+        """Requests and bytes by run, project and analyst, that one site took or all did."""
+        path = target("/v1/usage", site=site and self._gateways.site_named(site), days=days)
+        return self._gateways.json(Usage, "GET", path)
 
     def set_quota(self, project: str, bytes: int | None, site: str | None = None) -> ProjectUse:
         """Limit the GRIB that a project keeps at a site, as an admin. None removes the limit."""

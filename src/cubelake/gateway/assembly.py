@@ -71,6 +71,8 @@ from cubelake.gateway.upkeep.catalog.upgrade import site_reads_format, upgrade_w
 from cubelake.gateway.upkeep.janitor import Janitor
 from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.sealing.orders import SealNow
+from cubelake.gateway.usage.counting import SAVE_EVERY, Tally
+from cubelake.gateway.usage.reporting import UsageReporter
 from cubelake.gateway.versions.gathering import Gatherer
 from cubelake.gateway.versions.holdings import HoldingsServer
 from cubelake.gateway.versions.releasing import Releaser
@@ -188,6 +190,8 @@ class Gateway:
             catalog, gateways, routes, summaries, drawer, nodes.now, self._damaged_volumes
         )
         self.mirrors = Mirrors(means, asker, background, self.access.is_revoked)
+        self.tally = Tally(Path(config.locate(name).section.data), nodes.now)
+        self.usage = UsageReporter(catalog, gateways, asker, self.tally)
         self._reporter = Reporter(
             section, catalog, nodes, gateways, settings, credentials, background
         )
@@ -204,7 +208,7 @@ class Gateway:
             **self.token_lister.handlers,
         }
         always = siblings, forwarder, spreader, learner, self.access, self._keeper, self.mirrors
-        for part in (*always, self.accounts):
+        for part in (*always, self.usage, self.accounts):
             routes.handlers |= part.handlers
         for serving in (
             reads,
@@ -264,6 +268,7 @@ class Gateway:
         repeat(self._keeper.keep, beat)
         repeat(self.accounts.check, beat)
         repeat(self.closer.end_if_rescued, beat)
+        repeat(self.tally.save, SAVE_EVERY)
         repeat(self._probe_loop, 0)
         repeat(lambda: enrol_disks(catalog, nodes, gateways, settings), 0)
         repeat(lambda: keep_time(catalog, nodes.clock, gateways), beat)
@@ -295,6 +300,7 @@ class Gateway:
         repeat(self.token_lister.spread, SPREAD_EVERY)
 
     async def stop(self) -> None:
+        await self.tally.save()
         self.background.cancel()
         await self.catalog.store.close()
 

@@ -19,6 +19,7 @@ from cubelake.gateway.http.operations import (
 )
 from cubelake.gateway.http.reads import KeysQuery
 from cubelake.gateway.http.simulations import SimulationsQuery
+from cubelake.gateway.http.usage import UsageQuery
 from cubelake.gateway.http.writes import AtSite, IngestQuery, PermitQuery
 from cubelake.protocol import api
 from cubelake.protocol.access import SignIn, TokenList
@@ -29,6 +30,7 @@ from cubelake.protocol.mirrors import Mirror, MirrorOrder
 from cubelake.protocol.moves import MOVE_PATH, MoveOrder
 from cubelake.protocol.simulations import Simulations
 from cubelake.protocol.status import ProjectUse, SealProgress, SiteStatus
+from cubelake.protocol.usage import Usage
 
 GRIB = "application/octet-stream"
 
@@ -172,6 +174,8 @@ OPERATIONS = [
     Operation("publish", "POST", "/v1/publications", "write",
               "Let every reader see a project's simulation", api.Published, api.Publication,
               AtSite),
+    Operation("usage", "GET", "/v1/usage", "read",
+              "Count requests and bytes by run, project and analyst", Usage, None, UsageQuery),
     Operation("setQuota", "PUT", "/v1/admin/quotas", "admin",
               "Limit what a project keeps at this site", ProjectUse, QuotaOrder),
     Operation("readToken", "POST", "/v1/read-token", "read",

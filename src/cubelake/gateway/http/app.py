@@ -7,7 +7,16 @@ from aiohttp.typedefs import Handler
 
 from cubelake.errors import BadRequest, CubelakeError, Problem
 from cubelake.gateway.assembly import Gateway
-from cubelake.gateway.http import copies, events, mirrors, operations, reads, simulations, writes
+from cubelake.gateway.http import (
+    copies,
+    events,
+    mirrors,
+    operations,
+    reads,
+    simulations,
+    usage,
+    writes,
+)
 from cubelake.gateway.http.common import (
     GATEWAY,
     MOST_JSON_BYTES,
@@ -66,6 +75,6 @@ def make_app(gateway: Gateway) -> web.Application:
     app = web.Application(middlewares=middlewares, client_max_size=MOST_JSON_BYTES)
     app[GATEWAY] = gateway
     app.on_response_prepare.extend([add_request_id, ask_for_bbr, close_if_worn])
-    for module in (reads, simulations, writes, copies, mirrors, events, operations):
+    for module in (reads, simulations, writes, copies, mirrors, usage, events, operations):
         app.add_routes(module.routes)
     return app

@@ -10,6 +10,7 @@ from aiohttp import web
 
 from cubelake.errors import BadRequest, CubelakeError, Missing, Outgrown, Unavailable
 from cubelake.flow.effort import sizes_for
+from cubelake.flow.workshop import analyst
 from cubelake.gateway.coordinator.answer import Answer
 from cubelake.gateway.coordinator.reduced_answer import ReducedAnswer
 from cubelake.gateway.coordinator.site_stream import SiteOrder
@@ -162,17 +163,20 @@ def _last_frame(end: End) -> bytes:
     return frame_head(end)
 
 
-async def _relay(answer: Answer, outlet: ResponseOutlet) -> None:
+async def _relay(answer: Answer, outlet: ResponseOutlet) -> End | None:
     try:
         await answer.relay(outlet)
-        outlet.write([_last_frame(answer.end())])
+        outlet.write([_last_frame(end := answer.end())])
     except CubelakeError as error:
         note_failure(error)
         outlet.write([frame_head(Failure(error.to_problem()))])
+        return None
+    return end
 
 
 async def _answer(request: web.Request, want: Want) -> web.StreamResponse:
     response: web.StreamResponse | None = None
+    end: End | None
     try:
         async with asyncio.timeout(request.app[GATEWAY].settings.request_deadline):
             answer = await _open_answer(request, want)
@@ -182,7 +186,7 @@ async def _answer(request: web.Request, want: Want) -> web.StreamResponse:
                 if CALENDARS_HEADER not in request.headers:
                     _refuse_calendars(answer.site_results())
                 if (frames := answer.whole()) is not None:  # in one write with its headers
-                    body = b"".join([*frames, _last_frame(answer.end())])
+                    body = b"".join([*frames, _last_frame(end := answer.end())])
                     response = web.Response(body=body, headers=FRAMES)
                     if link := LongLink.under(request.transport):
                         link.before_sending(len(body))
@@ -190,8 +194,12 @@ async def _answer(request: web.Request, want: Want) -> web.StreamResponse:
                 else:
                     await answer.wait_for_place()
                     await (response := web.StreamResponse(headers=FRAMES)).prepare(request)
-                    await _relay(answer, ResponseOutlet(request, response))
+                    end = await _relay(answer, ResponseOutlet(request, response))
                 await response.write_eof()
+                if end and want != "keys":
+                    told = [one for one in answer.site_results() if one.site in end.sites]
+                    sizes = request.writer.output_size, end.site_bytes
+                    request.app[GATEWAY].tally.count(analyst.get(), told, *sizes)
             finally:
                 answer.close()
     except TimeoutError:

@@ -1,0 +1,1 @@
+"""`usage`: each gateway counts the requests that it answers, and any gateway adds them up."""

@@ -1,0 +1,104 @@
+"""Gathers every gateway's counts, and adds up those that the caller may know of."""
+
+import asyncio
+import itertools
+
+import msgspec
+
+from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.simulations.publications import SingleRun
+from cubelake.catalog.view import View
+from cubelake.errors import BadRequest
+from cubelake.flow.tasks import answers_from
+from cubelake.gateway.other_sites.asking import Asker
+from cubelake.gateway.usage.counting import Row, Tally
+from cubelake.membership.gateways import Gateways
+from cubelake.protocol.usage import DAYS_KEPT, Usage, Use
+from cubelake.security.tokens import Identity, Projects, is_member
+from cubelake.transport import Call
+from cubelake.transport.server import Handlers
+
+SIBLING_WAIT = 5.0
+
+
+class SiteCounts(msgspec.Struct):
+    rows: list[Row]
+    lacking: list[str]  # gateways
+
+
+class CountUse(Call[SiteCounts]):
+    days: int
+    with_siblings: bool = False
+
+    def needs_format(self) -> int:
+        return 5
+
+
+class UsageReporter:
+    def __init__(self, catalog: Replica, gateways: Gateways, asker: Asker, tally: Tally) -> None:
+        self._catalog, self._gateways, self._asker, self._tally = catalog, gateways, asker, tally
+        self.handlers: Handlers = {CountUse: self._count}
+
+    async def report(self, reader: Identity, sites: list[str], days: int) -> Usage:
+        if not 1 <= days <= DAYS_KEPT:
+            raise BadRequest(f"`days` is from 1 to {DAYS_KEPT}")
+        call = CountUse(days, with_siblings=True)
+        counts = await answers_from(sites, lambda site: self._asker.ask(site, call, SIBLING_WAIT))
+        lacking = [site for site in sites if site not in counts]
+        lacking += [name for own in counts.values() for name in own.lacking]
+        names = await asyncio.to_thread(_default_names, counts)
+        shown = _shown(await self._catalog.current(), names, reader.sees)
+        by_run, by_project, by_analyst = await asyncio.to_thread(_add_up, counts, shown)
+        analysts = [
+            one for one in by_analyst if reader.role == "admin" or one.name == reader.subject
+        ]
+        return Usage(by_run, by_project, analysts, lacking)
+
+    async def _count(self, call: CountUse, body: memoryview) -> SiteCounts:
+        siblings, own = self._gateways.siblings if call.with_siblings else [], CountUse(call.days)
+        asked = [link for link in siblings if link.up and link.reads_format >= 5]
+        heard = await answers_from(asked, lambda link: link.bulk.ask(own, SIBLING_WAIT))
+        here = await self._tally.counts(call.days)
+        found = SiteCounts(here.rows, [] if here.is_whole else [self._gateways.name])
+        for link in siblings:
+            theirs = heard.get(link, SiteCounts([], [link.name]))
+            found.rows += theirs.rows
+            found.lacking += theirs.lacking
+        return found
+
+
+def _default_names(counts: dict[str, SiteCounts]) -> set[str]:
+    return {run.default_name for own in counts.values() for row in own.rows for run in row.runs}
+
+
+def _shown(view: View, default_names: set[str], projects: Projects) -> dict[str, str]:
+    """Returns the runs that the reader may see, each with its project if the reader is in that.
+
+    A run whose owner this site does not know may be any project's.
+    """
+    shown = {}
+    for name in default_names:
+        owners = {*view.recorded_owners(name), *view.forgotten_projects(name)}
+        own = [one for one in owners if is_member(projects, one)]
+        are_open = (one in own or view.is_published(one, SingleRun(name, None)) for one in owners)
+        if projects is None or (owners and all(are_open)):
+            shown[name] = max(own, default="")
+    return shown
+
+
+def _add_up(counts: dict[str, SiteCounts], shown: dict[str, str]) -> list[list[Use]]:
+    """Returns the use by run, project and analyst. A request counts once in each that it is of."""
+    tables: list[dict[str, Use]] = [{}, {}, {}]
+    for site, row in ((site, row) for site, own in counts.items() for row in own.rows):
+        met = {}
+        for run, size, crossed in zip(row.runs, row.bytes, row.site_bytes, strict=True):
+            if run.default_name in shown:
+                names = run.name, shown[run.default_name], row.analyst
+                for table, name in itertools.compress(zip(tables, names, strict=True), names):
+                    use = table.setdefault(name, Use(name))
+                    use.bytes, use.site_bytes = use.bytes + size, use.site_bytes + crossed
+                    met[id(use)] = use
+        for use in met.values():
+            use.requests += row.requests
+            use.asked_at[site] = use.asked_at.get(site, 0) + row.requests
+    return [sorted(own.values(), key=lambda use: (-use.requests, use.name)) for own in tables]
