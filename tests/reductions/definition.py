@@ -16,7 +16,7 @@ COMPARE |= {"at_least": operator.ge, "at_most": operator.le}
 PERIODS = {"day": "D", "month": "M", "season": "Q-NOV", "year": "Y"}
 
 
-def statistic(name, v, seconds=1, thresholds=(), years=None):
+def statistic(name, v, seconds=1, thresholds=(), years=None, min_length=1):
     def meets(v):
         return np.all([np.isfinite(v), *(COMPARE[how](v, x) for how, x in thresholds)], axis=0)
 
@@ -25,7 +25,7 @@ def statistic(name, v, seconds=1, thresholds=(), years=None):
     if name[1].isdigit() and name != "p90":
         seconds = np.broadcast_to(seconds, len(v))
         return DEFINED.quantile(v, seconds // np.gcd.reduce(seconds), float(f"0.{name[1:]}"))
-    return DEFINED.over_period(v, seconds, meets).get(name, np.nan)
+    return DEFINED.over_period(v, seconds, meets, min_length).get(name, np.nan)
 
 
 def defined(plain, series):

@@ -74,12 +74,17 @@ def pass_on(source, target):
 
 def by_group(name, values, starts):
     groups = np.split(values, starts[1:-1])
-    return np.array([[statistic(name, v, 1, ABOVE) for v in own.T] for own in groups], float) + 0.0
+    found = [[statistic(name, v, 1, ABOVE, min_length=3) for v in own.T] for own in groups]
+    return np.array(found, float) + 0.0
 
 
 @pytest.mark.parametrize(
     "names",
-    [("max", "mean", "min", "sum", "std", "count", "fraction"), ("spell", "sum"), ("p90", "std")],
+    [
+        ("max", "mean", "min", "sum", "std", "count", "fraction"),
+        ("spell", "spells", "spell_steps", "sum"),
+        ("p90", "std"),
+    ],
 )
 @pytest.mark.parametrize("width", [1, 40])
 @pytest.mark.parametrize("seed", range(3))
@@ -87,7 +92,7 @@ def test_any_split_by_rows_and_columns_gives_the_same_bits(seed, width, names):
     random, starts = np.random.default_rng(seed), np.array([0, 1, 30, 60, 90, 200])
     values = awkward(random, (width, 200), 60).T.copy()
     values[17, 1::7] = np.nan
-    program = Program((GroupedStage(Stage("time", names, ABOVE), starts),), (), False)
+    program = Program((GroupedStage(Stage("time", names, ABOVE, min_length=3), starts),), (), False)
     expected = np.stack([by_group(name, values, starts) for name in names], axis=1)
     np.testing.assert_array_equal(scattered(program, values, random), expected)
 

@@ -21,7 +21,7 @@ from cubelake.model.meaning import (
     units_times_seconds,
 )
 from cubelake.model.moments import DAY
-from cubelake.model.reduction import COUNTS, Branch, Period, Stage, joins_steps
+from cubelake.model.reduction import COUNTS, EXCESSES, Branch, Period, Stage, joins_steps
 from cubelake.model.standard_names import standard_name_of
 
 ADJECTIVES: dict[Period, str] = {
@@ -111,6 +111,14 @@ def duration_words(seconds: int) -> str:
     return unit if seconds == units[unit] else f"{seconds // units[unit]} {unit}s"
 
 
+def period_words(stage: Stage) -> str:
+    """The time that each of its results covers, as it follows `per`. Empty if that varies."""
+    if stage.length:
+        days, hours = divmod(stage.length // 3600, 24)
+        return f"{days} days" if not hours else duration_words(stage.length)
+    return str(stage.period) if stage.period in ADJECTIVES else ""
+
+
 def offered_statistics(variables: Iterable[Variable]) -> dict[str, str]:
     """The usual statistics that suit all of these, as words of `reduce`, each with its units."""
     kinds = {meaning_of(variable): variable for variable in variables}
@@ -181,13 +189,24 @@ def _senseless(measure: Measure, stage: Stage, statistic: str) -> str | None:
             "is here neither a rate nor an amount over a known time, so it has no total."
             " Use `sum` to add its values as they are"
         )
-    if joins_steps(stage) and statistic == "sum" and measure.accrual == "per_day":
+    if statistic == "degree_days" and measure.accrual == "total":
+        return "is an amount and no level, so it has no degree days. Ask for its `excess`"
+    if joins_steps(stage) and statistic in ("sum", "excess") and measure.accrual == "per_day":
         return "holds the mean amount of one day, so its sum means nothing. Ask for its `total`"
     return None
 
 
 def _after(measure: Measure, stage: Stage, statistic: str) -> Measure:
-    period = str(stage.period) if stage.period in ADJECTIVES else ""
+    if stage.window:  # Windows overlap, so their amounts do not add up.
+        found = _after(measure, Stage("time", stage.statistics, period="all"), statistic)
+        steps = f"{measure.per}s" if measure.per.isalpha() else "steps"
+        is_amount = found.accrual == "total"
+        return replace(found, accrual="none", per=f"{stage.window} {steps}") if is_amount else found
+    period = period_words(stage)
+    if statistic in EXCESSES:
+        units = f"{measure.units} day" if statistic == "degree_days" else measure.units
+        units = units.removeprefix("1 ").strip()
+        return Measure(units, "", measure.quantity, "total", True, period, combines=True)
     if statistic in COUNTS:
         adds_up = statistic == "count" and joins_steps(stage)
         accrual: Accrual = "total" if adds_up else "none"

@@ -1,18 +1,22 @@
 """What a request asks to have reduced: stages, each of which takes the last one's results."""
 
 from itertools import product
-from typing import Literal
+from typing import Literal, get_args
 
 import msgspec
 
 from cubelake.errors import Missing
 
-Period = Literal["day", "month", "season", "year", "all", "calendar_month", "calendar_season"]
+Pooled = Literal["calendar_month", "calendar_season", "day_of_year", "hour_of_day"]
+Period = Literal["day", "month", "season", "year", "all", "fixed", Pooled]
 Comparison = Literal["above", "below", "at_least", "at_most"]
 Threshold = tuple[Comparison, float]
 
 MEMBER_KEYS = ("number", "realization", "model")
-COUNTS = {"count", "fraction", "spell"}  # statistics of whether values meet thresholds
+POOLED = get_args(Pooled)  # periods that recur, and whose occurrences make one result
+SPELLS = {"spell", "spells", "spell_steps"}  # the longest, their number, and the steps in them
+COUNTS = {"count", "fraction", *SPELLS}  # statistics of whether values meet thresholds
+EXCESSES = {"excess", "degree_days"}  # and of how far they lie beyond one
 INCOMPLETE = "incomplete"  # the reason that is given for a result that lacks steps or members
 UNCOVERED = "uncovered"  # and for an area that a grid covers in part, or not at all
 SHARE_COVERED = "share_covered"  # the key that then says how much
@@ -39,6 +43,15 @@ class Stage(msgspec.Struct, frozen=True, omit_defaults=True):
     mask: Mask | None = None
     onto: str | None = None  # the regions are the boxes of this `grid`
     zonal: bool = False  # the regions are rows: those of `onto`, or else the stored ones
+    length: int = 0  # the seconds of a `fixed` period
+    origin: int | None = None  # a day at whose start one of those begins
+    window: int = 0  # the steps of a running window, which takes the place of a period
+    centred: bool = False  # a window stands for its middle step, and not for its last
+    min_length: int = 1  # the steps from which a spell counts
+    percentiles: tuple[Threshold, ...] = ()  # further thresholds, as quantiles by day of the year
+    base_period: tuple[int, int] | None = None  # of those quantiles, as [start, stop) in seconds
+    whole_only: bool = False  # results that are not whole are left out, from this stage on
+    by_param: "tuple[tuple[str, Stage], ...]" = ()  # what takes its place for each parameter
     # The planner sets these, by what it finds stored.
     uneven: bool = False  # the inputs differ in length, and fractions and spreads weigh them
     rising: str = ""  # in a difference, the names of running totals that must not fall
@@ -48,6 +61,14 @@ class Stage(msgspec.Struct, frozen=True, omit_defaults=True):
     def makes_boxes(self) -> bool:
         """Whether it is a conservative interpolation, whose results are a map."""
         return self.onto is not None and not self.zonal
+
+    @property
+    def needs_format_5(self) -> bool:
+        """A process of format 4 would pass over part of it, or fail on it."""
+        keys = self.onto, self.zonal, self.window, self.percentiles, self.whole_only, self.by_param
+        is_new_period = self.period in ("fixed", "day_of_year", "hour_of_day")
+        new_statistics = {"spells", "spell_steps", *EXCESSES}.intersection(self.statistics)
+        return any(keys) or is_new_period or bool(new_statistics)
 
 
 DIFFERENCE = Stage("fields", ("difference",))
@@ -77,7 +98,7 @@ class Reduction(msgspec.Struct, frozen=True, omit_defaults=True):
     @property
     def needs_format_5(self) -> bool:
         """A process of format 4 would pass over part of it."""
-        return self.at_sites or any(stage.onto or stage.zonal for stage in self.stages)
+        return self.at_sites or any(stage.needs_format_5 for stage in self.stages)
 
     @property
     def first_period(self) -> Stage | None:

@@ -5,23 +5,30 @@ as a dict of arrays [term, state, branch, column]. Rows of results are states to
 ingredient is `values`.
 """
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 
 import numpy as np
 
 from cubelake.errors import BadRequest
 from cubelake.kernel.group_sums import group_sums
-from cubelake.model.arrays import Flags, Floats, Ints, lengths_from, ramps
+from cubelake.model.arrays import Flags, Floats, Ints, changes, lengths_from
 from cubelake.model.moments import iso_time
-from cubelake.model.reduction import Stage, Threshold, branches, quantile_of
+from cubelake.model.reduction import EXCESSES, SPELLS, Comparison, Stage, branches, quantile_of
+from cubelake.reductions import spells
+from cubelake.reductions.base_period import Samples
 from cubelake.reductions.exact import canonical, fewest_terms, products, rounded, sum_terms
+from cubelake.reductions.groups import by_group, equal_groups
 
 States = dict[str, Floats]
 Factors = dict[str, Floats]  # a number for each input, under the names below
+Limits = Sequence[tuple[Comparison, float | Floats]]  # thresholds, for all values or for each
 
 WEIGHTS = "weights"  # in a mean; absent if all are 1
 SECONDS = "seconds"  # by which a rate becomes a total
+DAYS_LONG = "days_long"  # by which an excess becomes degree days
+DATE = "date"  # its day, where thresholds are a base period's
+RESULT = "result"  # the row that it counts in, where a group is a whole series; -1 for none
 CENTRED = "centred"  # years from the middle of its group, for a trend
 FOLLOWS = "follows"  # 0 after a gap in time, which ends a spell
 SIGNS = "signs"  # its factor in a difference
@@ -34,7 +41,6 @@ SLACK = "slack"  # how far packing may have moved a running total
 FLOAT_SLACK = 2.0**-20  # and how far a 32-bit float may have, as a share of it
 FLOAT_STEP = 2.0**-23  # between 32-bit floats, such as reference values, as a share of them
 SAME = 1e-12  # the share of a threshold within which a value counts as equal to it
-LOOP_FROM = 1024  # values in a group, from which `reduceat` is the slower way
 
 _INGREDIENTS = {
     "sum": ("sum",),
@@ -44,7 +50,7 @@ _INGREDIENTS = {
     "total": ("total",),
     "count": ("hits",),
     "fraction": ("hits",),
-    "spell": ("spell",),
+    **{name: (name,) for name in sorted(SPELLS | EXCESSES)},
     "std": ("sum", "squares"),
     "trend": ("moment", "spread"),
 }
@@ -52,15 +58,16 @@ _UNEVEN_INGREDIENTS = {
     "fraction": ("weighted_hits", "weight"),
     "std": ("exactly_weighted", "weighted_squares", "weight"),
 }
-_TERMS = {"min": 1, "max": 1, "hits": 1, "spell": 3, "squares": 3, "weight": 0, "spread": 0}
+_TERMS = {"min": 1, "max": 1, "hits": 1, "squares": 3, "weight": 0, "spread": 0}
+_TERMS |= dict.fromkeys(SPELLS, 3)
 _COMPARISONS = {
     "above": (np.greater, SAME),
     "below": (np.less, -SAME),
     "at_least": (np.greater_equal, -SAME),
     "at_most": (np.less_equal, SAME),
 }
-_NO_LONGER_MEANS = {"sum", "total", "min", "max", "count", "spell", "std", "trend"}
-_NO_LONGER_RATES = {"sum", "total", "count", "fraction", "spell", "trend"}
+_NO_LONGER_MEANS = {"sum", "total", "min", "max", "count", "std", "trend", *SPELLS, *EXCESSES}
+_NO_LONGER_RATES = {"sum", "total", "count", "fraction", "trend", *SPELLS, *EXCESSES}
 
 
 class Aggregator:
@@ -70,8 +77,8 @@ class Aggregator:
         self.stage, self.direction = stages[-1], direction
         asked = self.stage.statistics
         # Percentiles need all their inputs at once, so these wait as they are.
-        self.keeps_inputs = not _INGREDIENTS.keys() >= set(asked)
-        self.needs_order = "spell" in asked  # only the states of adjacent inputs can merge
+        self.keeps_inputs = not _INGREDIENTS.keys() >= set(asked) or bool(self.stage.percentiles)
+        self.needs_order = not SPELLS.isdisjoint(asked)  # only adjacent states can merge
         recipes = _INGREDIENTS | _UNEVEN_INGREDIENTS if self.stage.uneven else _INGREDIENTS
         self.ingredients = {each for name in asked for each in recipes.get(name, ())}
         if direction and "mean" in asked:
@@ -87,16 +94,21 @@ class Aggregator:
         """About how many numbers a state has for each column."""
         return sum(_TERMS.get(name, 2) for name in self.ingredients)
 
-    def fold(self, rows: States, starts: Ints, factors: Factors) -> States:
+    def fold(self, rows: States, starts: Ints, factors: Factors, more: Limits = ()) -> States:
         """A state for the rows from each of `starts` up to the next. NaN spreads."""
-        values = rows[VALUES][0]
-        others = self.ingredients - {"squares"}
-        single = {name: self._alone(name, values, factors) for name in others}
+        values, limits = rows[VALUES][0], [*self.stage.thresholds, *more]
+        others = self.ingredients - {"squares", *SPELLS}
+        single = {name: self._alone(name, values, factors, limits) for name in others}
         if COVER in rows:
             single[COVER] = rows[COVER]
         states = self.merge(single, starts, np.ones(len(values), np.int64))
         if "squares" in self.ingredients:
             states["squares"] = _sums(values[None], starts, squares=True)
+        if self.needs_order:
+            met = hits(self._compared(values), limits)
+            follows = factors.get(FOLLOWS, np.ones(len(values))) != 0
+            for name in sorted(self.ingredients & SPELLS):
+                states[name] = spells.fold(name, self.stage.min_length, met, follows, starts)
         return states
 
     def merge(self, states: States, starts: Ints, counts: Ints) -> States:
@@ -113,7 +125,12 @@ class Aggregator:
     def compute(self, rows: States, starts: Ints, factors: Factors) -> States:
         """Rows of results, from all the inputs of each group."""
         values = rows[VALUES][0]
-        states, counts = self.fold(rows, starts, factors), lengths_from(starts, len(values))
+        limits = [
+            (how, self._daily(values, starts, factors, q)) for how, q in self.stage.percentiles
+        ]
+        if RESULT in factors:
+            starts = changes(factors[RESULT].astype(np.int64))
+        states, counts = self.fold(rows, starts, factors, limits), lengths_from(starts, len(values))
         found = [
             self._statistic(name, states, counts)
             if name in _INGREDIENTS
@@ -123,6 +140,16 @@ class Aggregator:
         if self.stage.rising:
             _refuse_falls(self.stage.rising, found[0], rows, starts, factors)
         return self._rows(found, states.get(COVER))
+
+    def _daily(self, values: Floats, starts: Ints, factors: Factors, quantile: float) -> Floats:
+        """Each value's threshold from the base period. A series begins at each of `starts`."""
+        assert self.stage.base_period
+        series = np.split(self._compared(values), starts[1:])
+        found = [
+            Samples(days.astype(np.int64), self.stage.base_period).thresholds(own, quantile)
+            for own, days in zip(series, np.split(factors[DATE], starts[1:]), strict=True)
+        ]
+        return np.concatenate(found) if len(found) > 1 else found[0]
 
     def _rows(self, statistics: list[Floats], cover: Floats | None) -> States:
         if self.stage.from_zero:
@@ -139,7 +166,7 @@ class Aggregator:
         if (quantile := quantile_of(name)) is None:
             return _of_pairs(name, values, starts, counts, factors)
         out = np.empty((len(starts), *values.shape[1:]))
-        for which, block in _equal_groups(values, starts, counts):
+        for which, block in equal_groups(values, starts, counts):
             out[which] = np.quantile(block, quantile, axis=1)
             if self.stage.uneven:
                 weights = factors[WEIGHTS][starts[which, None] + np.arange(block.shape[1])]
@@ -149,12 +176,11 @@ class Aggregator:
                 )
         return out
 
-    def _hits(self, values: Floats) -> Floats:
-        return hits(
-            np.maximum(values, 0) if self.stage.from_zero else values, self.stage.thresholds
-        )
+    def _compared(self, values: Floats) -> Floats:
+        """As they are held against a threshold."""
+        return np.maximum(values, 0) if self.stage.from_zero else values
 
-    def _alone(self, ingredient: str, values: Floats, factors: Factors) -> Floats:
+    def _alone(self, ingredient: str, values: Floats, factors: Factors, limits: Limits) -> Floats:
         """That of each input by itself."""
 
         def factor(name: str, applies: Flags | bool = True) -> Floats:
@@ -176,17 +202,20 @@ class Aggregator:
             case "spread":
                 values = factor(CENTRED) ** 2
             case "hits":
-                values = self._hits(values)
+                values = hits(self._compared(values), limits)
             case "weighted_hits":
-                values = self._hits(values) * factor(WEIGHTS, self._are_means)
+                values = hits(self._compared(values), limits) * factor(WEIGHTS, self._are_means)
             case "exactly_weighted" | "weighted_squares":
                 terms = (
                     [values] if ingredient == "exactly_weighted" else products([values], [values])
                 )
                 return np.stack(products([factor(WEIGHTS, self._are_means)], terms))
-            case "spell":  # those that begin the inputs, that end them, and the longest
-                met = self._hits(values)
-                return np.stack([met * factor(FOLLOWS), met, met])
+            case "excess" | "degree_days":
+                [(how, limit)], own = limits, self._compared(values)
+                values = own - limit if how in ("above", "at_least") else limit - own
+                np.maximum(values, 0, out=values)
+                if ingredient == "degree_days":
+                    values *= factor(DAYS_LONG)
         return values[None]
 
     def _merged(self, ingredient: str, own: Floats, starts: Ints, counts: Ints) -> Floats:
@@ -198,8 +227,8 @@ class Aggregator:
                 return by_group(np.fmax if area else np.maximum, own[0], starts)[None]
             case "hits" | "weighted_hits":
                 return by_group(np.add, own[0], starts)[None]
-            case "spell":
-                return _merged_spells(own, starts, counts)
+            case name if name in SPELLS:
+                return spells.merge(name, self.stage.min_length, own, starts, counts)
         return _sums(own, starts)
 
     def _statistic(self, name: str, states: States, counts: Ints) -> Floats:
@@ -221,8 +250,8 @@ class Aggregator:
                 return states["weighted_hits"][0] / exact("weight")
             case "fraction":
                 return states["hits"][0] / inputs
-            case "spell":
-                return states["spell"][2]
+            case _ if name in SPELLS:
+                return states[name][2]
             case "trend":
                 return exact("moment") / exact("spread")
             case "std" if self.stage.uneven:
@@ -291,7 +320,7 @@ def _total(terms: Floats) -> Floats:
 
 def seconds_a_value(stage: Stage) -> float:
     """About what a node's core takes for each input."""
-    slow = {"std": 4e-9, "spell": 6e-8, "wind_speed": 1.5e-8}
+    slow = {"std": 4e-9, "wind_speed": 1.5e-8} | dict.fromkeys(SPELLS, 1.5e-8)
     return sum(2e-8 if quantile_of(n) is not None else slow.get(n, 2e-9) for n in stage.statistics)
 
 
@@ -299,23 +328,13 @@ def component(which: str, degrees: Floats) -> Floats:
     return (np.sin if which == "sine" else np.cos)(np.radians(degrees))
 
 
-def hits(values: Floats, thresholds: Sequence[Threshold]) -> Floats:
+def hits(values: Floats, thresholds: Limits) -> Floats:
     """1 where a value meets all thresholds, 0 where it does not, and NaN where it is missing."""
     tests = [(*_COMPARISONS[how], limit) for how, limit in thresholds]
-    each = [compare(values, limit + share * abs(limit)) for compare, share, limit in tests]
+    each = [compare(values, limit + share * np.abs(limit)) for compare, share, limit in tests]
     met = np.logical_and.reduce(each).astype(np.float64)
     met[np.isnan(values)] = np.nan
     return met
-
-
-def by_group(operation: np.ufunc, values: Floats, starts: Ints) -> Floats:
-    """Reduces values[starts[i]:starts[i + 1]] for each i."""
-    if values[0].size == 1 or values.size < LOOP_FROM:
-        return operation.reduceat(values, starts)
-    out = np.empty((len(starts), *values.shape[1:]))
-    for which, block in _equal_groups(values, starts, np.diff(starts, append=len(values))):
-        out[which] = operation.reduce(block, axis=1)
-    return out
 
 
 def joined(several: Sequence[States]) -> States:
@@ -345,20 +364,6 @@ def _sums(terms: Floats, starts: Ints, *, squares: bool = False) -> Floats:
     return np.stack(sum_terms(flat, longest, partial(by_group, np.add, starts=starts)))
 
 
-def _equal_groups(values: Floats, starts: Ints, counts: Ints) -> Iterator[tuple[Ints, Floats]]:
-    """Some groups of one length, and their values as [group, input, ...]."""
-    changes = np.flatnonzero(np.diff(counts, prepend=-1))
-    if values.size >= LOOP_FROM * len(changes):  # Neighbours need no copy.
-        for which in np.split(np.arange(len(starts)), changes[1:]):
-            first, length = starts[which[0]], counts[which[0]]
-            block = values[first : first + len(which) * length]
-            yield which, block.reshape(len(which), length, *values.shape[1:])
-    else:
-        for length in np.unique(counts):
-            which = np.flatnonzero(counts == length)
-            yield which, values[starts[which, None] + np.arange(length)]
-
-
 def _of_pairs(name: str, values: Floats, starts: Ints, counts: Ints, factors: Factors) -> Floats:
     combine: Callable[[Floats, Floats], Floats] = _speed
     if name != "wind_speed":  # a difference or an anomaly
@@ -374,24 +379,3 @@ def _of_pairs(name: str, values: Floats, starts: Ints, counts: Ints, factors: Fa
 
 def _speed(u: Floats, v: Floats) -> Floats:
     return np.sqrt(u * u + v * v)
-
-
-def _merged_spells(spells: Floats, starts: Ints, counts: Ints) -> Floats:
-    """Joins neighbours in pairs, until one is left of each group."""
-    sizes, lengths = np.diff(starts, append=len(counts)), counts[:, None, None]
-    while len(lengths) > len(sizes):
-        rank = ramps(sizes)
-        late = np.flatnonzero(rank % 2)
-        early, kept = late - 1, np.flatnonzero(rank % 2 == 0)
-        (head, tail, best), (next_head, next_tail, next_best) = spells[:, early], spells[:, late]
-        across = tail + next_head
-        pairs = [
-            np.where(head == lengths[early], across, head),
-            np.where(next_head == lengths[late], across, next_tail),
-            np.maximum(np.maximum(best, next_best), across),
-        ]
-        places, added = kept.searchsorted(early), lengths[late]
-        spells, lengths, sizes = spells[:, kept], lengths[kept], (sizes + 1) // 2
-        spells[:, places] = pairs
-        lengths[places] += added
-    return spells

@@ -13,6 +13,7 @@ from cubelake.model.reduction import Stage
 from cubelake.model.regions import Segments
 from cubelake.reductions.aggregator import (
     COVER,
+    RESULT,
     SLACK,
     VALUES,
     Aggregator,
@@ -33,6 +34,7 @@ class GroupedStage:
     """A stage, and which of its inputs form groups. Inputs and groups are numbered from 0.
 
     It may be a window on the whole. A stage over an area makes a group of each input's cells.
+    With the factor RESULT, a group gives several rows, and no step can follow it.
     """
 
     stage: Stage
@@ -217,7 +219,13 @@ class Cascade:
         groups = step.groups_of(whole.firsts)
         if aggregator.keeps_inputs:
             groups, starts = np.unique(groups, return_index=True)
-            rows = aggregator.compute(whole.states, starts, step.factors_of(whole.firsts))
+            factors = step.factors_of(whole.firsts)
+            rows = aggregator.compute(whole.states, starts, factors)
+            if RESULT in factors:
+                results = factors[RESULT].astype(np.int64)
+                groups = results[changes(results)]
+                rows = {name: own[:, groups >= 0] for name, own in rows.items()}
+                groups = groups[groups >= 0]
         else:
             rows = aggregator.finish(whole.states, whole.counts)
         if step.stage.over == "area":

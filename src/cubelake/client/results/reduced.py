@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, replace
 from itertools import accumulate
+from math import prod
 
 import numpy as np
 
@@ -89,8 +90,10 @@ class ReducedAssembly:
 
         Fields that are interpolated before they are reduced count, since they all arrive here.
         """
-        reduction, tracks = self.basis.reduction, self._plan.results
-        size = len(branches(reduction.stages)) * sum(map(self._values_in, tracks))
+        size = sum(
+            prod(len(stage.statistics) for stage in stages) * self._values_in(track)
+            for track, stages in self._plan.results.items()
+        )
         arriving = (track for flow in self._plan.distributed for track in flow.outputs)
         return max(size, sum(map(self._values_in, arriving))) if self._blends_here else size
 
@@ -236,7 +239,7 @@ class ReducedAssembly:
             share = np.broadcast_to(
                 1.0 if rows.cover is None else rows.cover, rows.values.shape[1:]
             )
-        ways, found = branches(reduction.stages), []
+        ways, found = branches(self._plan.results[track]), []
         for at in sorted(range(len(ways)), key=lambda at: _as_asked(ways[at])):
             fragment = Fragment(
                 track.variable, "", times.moments, order, rows.values[at], self._cells_of(track)

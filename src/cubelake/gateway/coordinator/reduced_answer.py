@@ -184,7 +184,8 @@ def _basis(request: query.Request, results: list[SiteResult], ruling: Ruling) ->
     bare = [msgspec.structs.replace(untold(own), cells={}, alternatives={}) for own in results]
     points = is_points(request.feature) and not request.interpolation
     facts = ruling.omitted, ruling.last_known, lacks_fields(ruling.missing)
-    return Format4Basis(request.reduce, points, bare, *facts)
+    kind = Format5Basis if request.reduce.needs_format_5 else Format4Basis
+    return kind(request.reduce, points, bare, *facts)
 
 
 def _checked_and_packed(request: query.Request, basis: Basis, settled: bool) -> bytes:

@@ -187,6 +187,7 @@ class Batcher:
             ranges = max(ranges, len(edges))
             cost.disk_bytes += round(BLOCK_BYTES * blocks * read.sealed * slices[:, COUNT].sum())
         scattered = feature is not None and geometry.is_points(feature)
+        scattered |= isinstance(read.places, Blends)  # the corners around a coarser grid's places
         area = Area(call.grid_cells, cells, ranges, scattered=scattered)
         add_cold_cost(cost, self._catalog.view, slices, area, scale, self._reader.seconds_a_read())
 
@@ -214,7 +215,7 @@ class Batcher:
         used = (file.step, file.digest) if file else None
         is_upgraded = self._catalog.view.format >= 5
         if reduction and reduction.needs_format_5 and not (is_upgraded or reduction.at_sites):
-            raise Unavailable("box and zonal means need format 5: finish the lake's upgrade")
+            raise Unavailable("this statistic needs format 5: finish the lake's upgrade")
         if reduction and reduction.area:
             if coordinates and reduction.area.fractions and call.size not in (None, "small"):
                 # Work on a grid file has no cap on its memory, so a child tries this part first.

@@ -124,6 +124,9 @@ class OpenResult(Call[Opened], tag="OpenShare"):
         return next((size for size in ALLOWANCE if size in self.tolerated), None)
 
     def needs_format(self) -> int:
+        stages = self.request.reduce.stages if self.request.reduce else ()
+        if any(stage.needs_format_5 for stage in stages):
+            return 5
         return 5 if self.reread or self.nearer or self.request.only else 4
 
 

@@ -185,7 +185,8 @@ class Reducer:
             if read.sealed > 0.5:
                 widest = MOST_SEALED_CELLS * read.values // max(1, way.values)
                 part = part._replace(band=min(part.band, widest))
-            return _smaller(part, way.seconds / flow.columns, most, by_cells=read.sealed > 0.5)
+            run = 2 * RUN_STEPS * math.prod(own.stage.window or 1 for own in flow.program.steps)
+            return _smaller(part, way.seconds / flow.columns, most, run if read.sealed > 0.5 else 1)
 
         async def reduce_portion(part: Portion, way: GridRead) -> Portion | None:
             seconds = flow.seconds(way, part)
@@ -233,15 +234,15 @@ class Reducer:
         return call, picked(self._plan.slices[flow.grid], distinct(part.rows))
 
 
-def _smaller(portion: Portion, a_value: float, most: float, *, by_cells: bool) -> Iterator[Portion]:
-    """Each is about `most` seconds of work.
+def _smaller(portion: Portion, a_value: float, most: float, run: int) -> Iterator[Portion]:
+    """Each is about `most` seconds of work, and has `run` inputs or more if it can.
 
     Sealed fields are cut by cells, since they are read in runs of steps. Others are cut by rows,
     since some packings can only be decoded whole.
     """
     (start, stop), count = portion.columns, len(portion.rows)
     values = most / a_value
-    band = max(1, min(portion.band, int(values / min(count, 2 * RUN_STEPS if by_cells else 1))))
+    band = max(1, min(portion.band, int(values / min(count, run))))
     edges = np.linspace(start, stop, math.ceil((stop - start) / band) + 1).astype(int).tolist()
     parts = math.ceil(count / max(1, values // (edges[1] - edges[0])))
     for columns in pairwise(edges):

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from itertools import pairwise
+from math import prod
 
 import msgspec
 import numpy as np
@@ -122,8 +123,10 @@ class Reducing:
         # Sealed fields are read in runs of steps, so they are cut by cells before rows. Others
         # are not, since some packings can only be decoded whole.
         steps = min(len(rows), most, RUN_STEPS if self._call.holders else 1)
-        band = min(cells, CHUNK_VALUES // max(steps, 1))
-        for chunk in _chunks(slices, rows, min(most, CHUNK_VALUES // band)):
+        # A value is copied for each window that holds it.
+        room = CHUNK_VALUES // prod(step.stage.window or 1 for step in self._job.steps)
+        band = min(cells, max(1, room // max(steps, 1)))
+        for chunk in _chunks(slices, rows, min(most, max(1, room // band))):
             for start, stop in pairwise([*range(0, cells, band), cells]):
                 part = ranges_between(ranges, start, stop).tobytes()
                 call = msgspec.structs.replace(self._call, slices=chunk.tobytes(), ranges=part)

@@ -5,6 +5,7 @@ import math
 import re
 from collections.abc import Iterator
 from functools import partial
+from itertools import pairwise
 from typing import Any, get_args
 
 import msgspec
@@ -16,7 +17,9 @@ from cubelake.model.calendars import GREGORIAN, date_of
 from cubelake.model.ensembles import ROLE_KEY
 from cubelake.model.reduction import (
     COUNTS,
+    EXCESSES,
     MEMBER_KEYS,
+    POOLED,
     WIND_SPEED,
     Comparison,
     Mask,
@@ -26,7 +29,7 @@ from cubelake.model.reduction import (
     joins_steps,
     quantile_of,
 )
-from cubelake.query.limits import MAX_STAGES, MAX_STATISTICS, check_limit
+from cubelake.query.limits import MAX_STAGES, MAX_STATISTICS, MAX_WINDOW, check_limit
 from cubelake.query.parse.lists import read_axis, read_terms, split_items
 from cubelake.query.parse.native import plain_value
 from cubelake.query.parse.spelling import DAY, in_some_calendar, parse_date, shorten
@@ -39,20 +42,29 @@ _SYNONYMS |= {"stdev": "std", "sd": "std", "spread": "std", "probability": "frac
 _SYNONYMS |= {"longest_spell": "spell", "daily": "day", "monthly": "month", "yearly": "year"}
 _SYNONYMS |= {"seasonal": "season", "annual": "year", "overall": "all", "whole": "all"}
 _SYNONYMS |= {"month_of_year": "calendar_month", "center": "centre", "ensemble": "number"}
+_SYNONYMS |= {"hour": "1h", "hourly": "1h", "dayofyear": "day_of_year"}
 _BASIC = ("mean", "sum", "min", "max")
 _OVER_MEMBERS = (*_BASIC, "std", "p90", "count", "fraction")
+_INDICES = ("spell", "spells", "spell_steps", "excess", "degree_days")
 _STATISTICS = {
     "area": _BASIC,
     "zonal": _BASIC,
-    "time": (*_OVER_MEMBERS, "total", "spell", "trend", "anomaly"),
+    "time": (*_OVER_MEMBERS, "total", "trend", "anomaly", *_INDICES),
 }
 _STATISTICS |= dict.fromkeys(MEMBER_KEYS, _OVER_MEMBERS)
-_PERIODS = ("day", "month", "season", "year", "all", "calendar_month", "calendar_season")
+_PERIODS = ("day", "month", "season", "year", "all", *POOLED)
+# About how many days long the periods are that a stage first sorts its steps into.
+_DAYS = {"hour_of_day": 1 / 24, "day": 1, "day_of_year": 1, "month": 30, "season": 90, "year": 365}
+_LENGTH = re.compile(r"([0-9]{1,5})_?(h|hours?|hourly|d|days?|daily)")
+_RUNNING = re.compile(r"running_([0-9]{1,9})")
 _PERCENTILE = re.compile(r"p(100|[0-9]{1,2}(\.[0-9]{1,6})?)")
 _THRESHOLDS = (*get_args(Comparison), "equals")
 _OPTIONS = {
     "area": ("by", "weights", "mask"),
-    "time": ("period", "utc_offset", "year_starts", "baseline"),
+    "time": (
+        *("period", "utc_offset", "year_starts", "origin", "whole_only"),
+        *("window", "centred", "baseline", "min_length"),
+    ),
 }
 _KEYS = ("derive", *_STATISTICS, *_OPTIONS["area"], *_OPTIONS["time"], *_THRESHOLDS)
 
@@ -152,22 +164,27 @@ def _from_words(raw: Any) -> list[dict[str, Any]]:
     for word in split_items("reduce", raw):
         over, _, statistic = _spelled(word).rpartition("_")
         over = _SYNONYMS.get(over, over)
-        if over not in ("wind", "area", "zonal", *MEMBER_KEYS, *_PERIODS):
+        if not _as_mapping(over, [statistic]):
             raise BadRequest(
-                f"reduce={shorten(word)}: write area-, zonal-, daily-, monthly-, seasonal-,"
-                " yearly-, overall- or ensemble- before a statistic, as in area-mean/monthly-sum"
+                f"reduce={shorten(word)}: write area-, zonal-, 6h-, daily-, monthly-, seasonal-,"
+                " yearly-, overall-, running-5- or ensemble- before a statistic, as in"
+                " area-mean/monthly-sum. One with a threshold needs a mapping"
             )
         if not stages or stages[-1][0] != over:
             stages.append((over, []))
         stages[-1][1].append(statistic)
-    return [
-        {"derive": f"wind_{names[0]}"}
-        if over == "wind"
-        else {"time": names, "period": over}
-        if over in _PERIODS
-        else {over: names}
-        for over, names in stages
-    ]
+    return [_as_mapping(over, names) for over, names in stages]
+
+
+def _as_mapping(over: str, names: list[str]) -> dict[str, Any]:
+    """Empty if no statistic is taken over such a thing."""
+    if over == "wind":
+        return {"derive": f"wind_{names[0]}"}
+    if running := _RUNNING.fullmatch(over):
+        return {"time": names, "window": running[1]}
+    if over in _PERIODS or _LENGTH.fullmatch(over):
+        return {"time": names, "period": over}
+    return {over: names} if over in ("area", "zonal", *MEMBER_KEYS) else {}
 
 
 def _from_mapping(raw: dict[str, Any]) -> Iterator[Stage]:
@@ -184,20 +201,74 @@ def _from_mapping(raw: dict[str, Any]) -> Iterator[Stage]:
     if "derive" in given:
         _choose(given["derive"], ("wind_speed",), "thing to derive")
         yield WIND_SPEED
-    thresholds, counting = _thresholds(given), 0
-    for over in filter(given.__contains__, _STATISTICS):
-        stage = Stage(over, _statistics(over, given[over]))
-        if COUNTS.intersection(stage.statistics):
-            stage, counting = msgspec.structs.replace(stage, thresholds=thresholds), counting + 1
-        yield {"area": _area, "zonal": _zonal, "time": _time}.get(over, lambda stage, _: stage)(
-            stage, given
-        )
-    if counting != bool(thresholds):
-        raise BadRequest(
-            "reduce: a threshold (above, below, at_least, at_most or equals) and one count,"
-            ' fraction, probability or spell go together, as in {"time": "count", "above": 293.15,'
-            ' "period": "year"}'
-        )
+    overs = [over for over in _STATISTICS if over in given]
+    stages = [_for_each_param(over, given) for over in overs]
+    counting = [over for over, own in zip(overs, stages, strict=True) if _compares(own)]
+    if len(counting) != any(name in given for name in _THRESHOLDS):
+        raise BadRequest(_THRESHOLD_RULE)
+    if "min_length" in given and not any(
+        {"spells", "spell_steps"} & {*s.statistics} for s in stages
+    ):
+        raise BadRequest("reduce: `min_length` goes with `spells` or `spell_steps`")
+    if "baseline" in given and not any(own.baseline or own.percentiles for own in stages):
+        raise BadRequest(_BASELINE_RULE)
+    yield from stages
+
+
+_THRESHOLD_RULE = (
+    "reduce: a threshold (above, below, at_least, at_most or equals) and one count, fraction,"
+    ' probability, spell or excess go together, as in {"time": "count", "above": 293.15,'
+    ' "period": "year"}'
+)
+_BASELINE_RULE = (
+    'reduce: an anomaly is a stage of its own, with a baseline, as in {"time": "anomaly",'
+    ' "baseline": "1991/to/2020", "period": "calendar_month"}. Otherwise a baseline, a period and'
+    ' a threshold such as "above": "p90" go together'
+)
+
+
+def _compares(stage: Stage) -> bool:
+    return not (COUNTS | EXCESSES).isdisjoint(stage.statistics)
+
+
+def _for_each_param(over: str, given: dict[str, Any]) -> Stage:
+    """Its statistics may be a mapping from parameters, and so may its thresholds then."""
+    if not isinstance(given[over], dict):
+        return _stage(over, given)
+    varying = {
+        key: {str(name).strip().lower(): own for name, own in given[key].items()}
+        for key in (over, *_THRESHOLDS)
+        if isinstance(given.get(key), dict)
+    }
+    if not varying[over] or any(own.keys() - varying[over].keys() for own in varying.values()):
+        raise BadRequest('reduce: give each parameter a statistic, as in {"time": {"2t": "mean"}}')
+    shared, stages = {key: own for key, own in given.items() if key not in varying}, {}
+    for name in varying[over]:
+        values = {key: own[name] for key, own in varying.items() if name in own}
+        stages[name] = _stage(over, shared | values)
+        if len(values) > 1 and not _compares(stages[name]):
+            raise BadRequest(_THRESHOLD_RULE)
+    if len({own.baseline for own in stages.values()}) > 1:
+        raise BadRequest(_BASELINE_RULE)
+    return msgspec.structs.replace(
+        max(stages.values(), key=lambda own: len(own.percentiles)),
+        statistics=tuple(dict.fromkeys(n for own in stages.values() for n in own.statistics)),
+        by_param=tuple(stages.items()),
+    )
+
+
+def _stage(over: str, given: dict[str, Any]) -> Stage:
+    stage = Stage(over, _statistics(over, given[over]))
+    if _compares(stage):
+        percentiles = _percentiles(given) if over == "time" else ()
+        fixed = _thresholds({key: given[key] for key in given.keys() - dict(percentiles).keys()})
+        if not (fixed or percentiles):
+            raise BadRequest(_THRESHOLD_RULE)
+        if EXCESSES.intersection(stage.statistics) and len(fixed + percentiles) > 1:
+            raise BadRequest("reduce: an excess and degree days take one of `above` and `below`")
+        stage = msgspec.structs.replace(stage, thresholds=fixed, percentiles=percentiles)
+    complete = {"area": _area, "zonal": _zonal, "time": _time}.get(over)
+    return complete(stage, given) if complete else stage
 
 
 def _area(stage: Stage, given: dict[str, Any]) -> Stage:
@@ -231,28 +302,79 @@ _NOT_KEYS = {"feature", "area", "reduce", "format"}
 
 def _time(stage: Stage, given: dict[str, Any]) -> Stage:
     anomaly = "anomaly" in stage.statistics
-    if anomaly != ("baseline" in given) or (anomaly and len(stage.statistics) > 1):
+    if (anomaly or stage.percentiles) and ("baseline" not in given or "window" in given):
+        raise BadRequest(_BASELINE_RULE)
+    if ("period" in given) == ("window" in given) and not anomaly:
         raise BadRequest(
-            "reduce: an anomaly is a stage of its own, with a baseline, as in"
-            ' {"time": "anomaly", "baseline": "1991/to/2020", "period": "calendar_month"}'
+            f"reduce: `time` and one `period` ({', '.join(_PERIODS)}, or a length such as 6h or"
+            " 10d) go together, or else `time` and a `window`"
         )
-    if "period" not in given and not anomaly:
-        raise BadRequest(f"reduce: `time` and one `period` ({', '.join(_PERIODS)}) go together")
-    period = _choose(given.get("period", "all"), _PERIODS, "period")
-    if "year_starts" in given and period != "year":
-        raise BadRequest("reduce: `year_starts` goes with the period `year`")
+    if "window" in given:
+        stage = msgspec.structs.replace(stage, window=_steps("window", given["window"]))
+        check_limit(stage.window, MAX_WINDOW, "steps in a window")
+    else:
+        stage = _with_period(stage, given.get("period", "all"))
+    for name, applies, what in (
+        ("year_starts", stage.period == "year", "the period `year`"),
+        ("origin", stage.length or stage.period == "day", "a period of hours or days"),
+        ("centred", stage.window, "a `window`"),
+        ("whole_only", not (anomaly or stage.period in ("all", *POOLED)), "successive periods"),
+    ):
+        if name in given and not applies:
+            raise BadRequest(f"reduce: `{name}` goes with {what}")
     if anomaly:
-        period = f"calendar_{period}" if period in ("month", "season") else period
-        if period in ("day", "year") or "utc_offset" in given:
-            raise BadRequest(
-                "reduce: an anomaly is from the mean of all, of a month or of a season"
-            )
-        return msgspec.structs.replace(stage, period=period, baseline=_baseline(given["baseline"]))
+        return _anomaly(stage, given)
     hours = _number("utc_offset", given.get("utc_offset", 0))
     if not -14 <= hours <= 14:
         raise BadRequest(f"reduce: utc_offset is in hours, from -14 to 14, not {hours:g}")
-    offset, month = round(hours * 60) * 60, _first_month(given.get("year_starts", 1))
-    return msgspec.structs.replace(stage, period=period, utc_offset=offset, year_starts=month)
+    return msgspec.structs.replace(
+        stage,
+        utc_offset=round(hours * 60) * 60,
+        year_starts=_first_month(given.get("year_starts", 1)),
+        origin=_origin(given["origin"]) if "origin" in given else None,
+        centred=_flag("centred", given.get("centred", False)),
+        whole_only=_flag("whole_only", given.get("whole_only", False)),
+        min_length=_steps("min_length", given.get("min_length", 1)),
+        base_period=_baseline(given["baseline"]) if stage.percentiles else None,
+    )
+
+
+def _with_period(stage: Stage, raw: Any) -> Stage:
+    word = _spelled("/".join(split_items("reduce", raw)))
+    if not (found := _LENGTH.fullmatch(_SYNONYMS.get(word, word))) or not int(found[1]):
+        period = _choose(raw, (*_PERIODS, "6h", "10d"), "period")
+        return msgspec.structs.replace(stage, period=period)
+    if (length := int(found[1]) * (DAY if found[2][0] == "d" else 3600)) == DAY:
+        return msgspec.structs.replace(stage, period="day")
+    return msgspec.structs.replace(stage, period="fixed", length=length)
+
+
+def _anomaly(stage: Stage, given: dict[str, Any]) -> Stage:
+    if len(stage.statistics) > 1:
+        raise BadRequest(_BASELINE_RULE)
+    period = f"calendar_{stage.period}" if stage.period in ("month", "season") else stage.period
+    if period not in ("all", *POOLED) or "utc_offset" in given:
+        raise BadRequest(
+            "reduce: an anomaly is from the mean of all, of a month or of a season, or of a"
+            " day_of_year or an hour_of_day"
+        )
+    return msgspec.structs.replace(stage, period=period, baseline=_baseline(given["baseline"]))
+
+
+def _origin(raw: Any) -> int:
+    return in_some_calendar(partial(parse_date, "/".join(split_items("origin", raw)), None))
+
+
+def _steps(name: str, raw: Any) -> int:
+    if not re.fullmatch(r"[1-9][0-9]{0,8}(\.0)?", text := str(raw).strip()):
+        raise BadRequest(f"reduce: `{name}` is a number of steps, such as 5, not {shorten(text)!r}")
+    return int(float(text))
+
+
+def _flag(name: str, raw: Any) -> bool:
+    if (text := str(raw).strip().lower()) not in ("true", "false"):
+        raise BadRequest(f"reduce: `{name}` is true or false, not {shorten(text)!r}")
+    return text == "true"
 
 
 def _first_month(raw: Any) -> int:
@@ -280,9 +402,13 @@ def _baseline(raw: Any) -> tuple[int, int]:
 def _check_periods(periods: list[Stage], *, is_followed: bool) -> None:
     """`is_followed` says that another stage over time comes after the last of these."""
     followed = periods if is_followed else periods[:-1]
-    if any(stage.period not in ("day", "month", "season", "year") for stage in followed):
+    if any(stage.period in ("all", *POOLED) for stage in followed):
         raise BadRequest("reduce: no stage over time can follow one that joins the years")
-    ranks = [_PERIODS.index(str(stage.period).removeprefix("calendar_")) for stage in periods]
+    ranks = [
+        stage.length / DAY or _DAYS.get(stage.period.removeprefix("calendar_"), math.inf)
+        for stage in periods
+        if stage.period
+    ]
     if ranks != sorted(ranks):
         raise BadRequest("reduce: a period cannot be shorter than that of an earlier stage")
     if any(stage.utc_offset not in (0, periods[0].utc_offset) for stage in periods):
@@ -301,6 +427,8 @@ def _chained(stages: tuple[Stage, ...]) -> tuple[Stage, ...]:
         raise BadRequest("reduce: `derive` must be the first stage")
     timed = [stage for stage in stages if stage.over == "time"]
     periods = [stage for stage in timed if joins_steps(stage)]
+    if any(early.window and late.baseline for early, late in pairwise(timed)):
+        raise BadRequest("reduce: take the anomaly first, and then its running window")
     if periods:
         _check_periods(periods, is_followed=timed[-1] is not periods[-1])
     offset = periods[0].utc_offset if periods else 0
@@ -335,6 +463,13 @@ def _thresholds(given: dict[str, Any]) -> tuple[Threshold, ...]:
         value = _number("equals", given["equals"])
         found += [("at_least", value), ("at_most", value)]
     return tuple(found)
+
+
+def _percentiles(given: dict[str, Any]) -> tuple[Threshold, ...]:
+    """The thresholds that are written as `p90`, with their quantiles."""
+    words = {name: _spelled(str(given[name])) for name in get_args(Comparison) if name in given}
+    found = {name: quantile_of(word) for name, word in words.items() if _PERCENTILE.fullmatch(word)}
+    return tuple((name, share) for name, share in found.items() if share is not None)
 
 
 def _number(name: str, raw: Any) -> float:

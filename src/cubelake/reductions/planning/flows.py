@@ -12,6 +12,7 @@ import numpy as np
 
 from cubelake.errors import BadRequest
 from cubelake.model.arrays import Floats, Ints, aranges
+from cubelake.model.calendars import Calendar, calendar_at, date_of
 from cubelake.model.meaning import Meaning, turns_at_poles
 from cubelake.model.measures import measure_of
 from cubelake.model.moments import DAY
@@ -25,10 +26,20 @@ from cubelake.model.reduction import (
     weighs_by_length,
 )
 from cubelake.protocol.answer import Basis
-from cubelake.reductions.aggregator import ENDS, GRAIN, SECONDS, SIGNS, WEIGHTS, Factors, are_means
+from cubelake.reductions.aggregator import (
+    ENDS,
+    GRAIN,
+    RESULT,
+    SECONDS,
+    SIGNS,
+    WEIGHTS,
+    Factors,
+    are_means,
+)
 from cubelake.reductions.cascade import GroupedStage, Program
-from cubelake.reductions.planning import members, periods, sense
+from cubelake.reductions.planning import members, periods, sense, windows
 from cubelake.reductions.planning.calendar import unit_of
+from cubelake.reductions.planning.parameters import by_stages
 from cubelake.reductions.planning.totals import in_key_order, refuse_overlaps, successive
 from cubelake.reductions.planning.tracks import (
     Grouping,
@@ -78,7 +89,7 @@ class Flow:
 class ReductionPlan:
     distributed: list[Flow]  # from the stored fields, on nodes and at sites
     local: list[Flow]  # what needs all their results in one place, in the order to be run
-    results: list[InputSeries]
+    results: dict[InputSeries, tuple[Stage, ...]]  # with the stages that make each
     needs_format_5: bool  # A process of format 4 would make another plan from the same basis.
     is_mapped: bool  # as Reduction's
 
@@ -103,6 +114,7 @@ def _phase_starts(reduction: Reduction, *, several_grids: bool) -> list[int]:
         at
         for at, stage in enumerate(reduction.stages)
         if stage.baseline
+        or (at and reduction.stages[at - 1].percentiles)
         or (stage.over == "model" and several_grids)
         or (reduction.blended and not reduction.at_sites and at == 0)
     ]
@@ -110,14 +122,31 @@ def _phase_starts(reduction: Reduction, *, several_grids: bool) -> list[int]:
 
 def make_plan(basis: Basis) -> ReductionPlan:
     reduction = basis.reduction
-    tracks = stored_tracks(basis, over_time=reduction.first_period is not None)
+    stored = stored_tracks(basis, over_time=reduction.first_period is not None)
+    plans = []
+    for stages, tracks in by_stages(reduction.stages, stored):
+        own = msgspec.structs.replace(reduction, stages=stages)
+        plans.append(_plan_for(msgspec.structs.replace(basis, reduction=own), tracks, stored))
+    return ReductionPlan(
+        [flow for plan in plans for flow in plan.distributed],
+        [flow for plan in plans for flow in plan.local],
+        {track: stages for plan in plans for track, stages in plan.results.items()},
+        reduction.needs_format_5 or any(plan.needs_format_5 for plan in plans),
+        reduction.is_mapped,
+    )
+
+
+def _plan_for(basis: Basis, tracks: list[InputSeries], every: list[InputSeries]) -> ReductionPlan:
+    """For those of the answer's series that go through the same stages."""
+    reduction = basis.reduction
     _refuse_meaningless(reduction, tracks)
-    planner = _Planner(basis, tracks)
-    cuts = _phase_starts(reduction, several_grids=len({track.grid for track in tracks}) > 1)
+    planner = _Planner(basis, tracks, every)
+    several_grids = len({track.grid for track in tracks}) > 1
+    cuts = _phase_starts(reduction, several_grids=several_grids)
     phases: list[list[Flow]] = []
     for start, stop in zip([0, *cuts], [*cuts, len(reduction.stages)], strict=True):
         earlier, stages = reduction.stages[:start], reduction.stages[start:stop]
-        across_grids = bool(phases) and stages[0].over == "model"
+        across_grids = bool(phases) and several_grids and stages[0].over == "model"
         if across_grids and not (basis.points or any(stage.over == "area" for stage in earlier)):
             raise BadRequest("reduce: the models have different grids, so take an area first")
         if across_grids and any(stage.zonal and not stage.onto for stage in earlier):
@@ -126,25 +155,29 @@ def make_plan(basis: Basis) -> ReductionPlan:
         phases.append([planner.flow(own, earlier, stages) for own in lanes])
         tracks = [track for flow in phases[-1] for track in flow.outputs]
     local = [flow for phase in phases[1:] for flow in phase]
-    return ReductionPlan(phases[0], local, tracks, planner.needs_format_5, reduction.is_mapped)
+    results = dict.fromkeys(tracks, reduction.stages)
+    return ReductionPlan(phases[0], local, results, planner.needs_format_5, reduction.is_mapped)
 
 
 def has_running_values(basis: Basis) -> bool:
     """Whether any step is first subtracted from the next."""
     if not basis.reduction.first_period:
         return False
-    planner = _Planner(basis, tracks := stored_tracks(basis, over_time=True))
+    tracks = stored_tracks(basis, over_time=True)
+    planner = _Planner(basis, tracks, tracks)
     return any((planner.succession(track).sizes > 1).any() for track in tracks)
 
 
 class _Planner:
     """Series that share their Times share the work on them, so Python runs little for each."""
 
-    def __init__(self, basis: Basis, stored: list[InputSeries]) -> None:
+    def __init__(self, basis: Basis, stored: list[InputSeries], every: list[InputSeries]) -> None:
         self._reduction, self._basis = basis.reduction, basis
         self.needs_format_5 = basis.reduction.needs_format_5
-        asked = _range_asked(basis, stored)
-        self._by_period = cache(lambda times, at: periods.by_period(times, self._stage(at), asked))
+        self._asked = asked = _range_asked(basis, stored)
+        self._first_day = cache(lambda calendar: _first_day(basis.reduction, every, calendar))
+        self._by_period = cache(self._over_time)
+        self._whole_rows = cache(lambda times: times[times.whole])
         self._baselines = cache(
             lambda times, at: periods.baseline_means(times, self._stage(at), asked)
         )
@@ -203,9 +236,41 @@ class _Planner:
             if stage.baseline:
                 baseline = self._baseline(tracks, earlier, at)
             made = self._anomalies(tracks, at) if stage.baseline else self._group(tracks, at)
-            advance(self._as_found(_level(stage, made), at, bool(rising)), made)
-        leaves, steps = _numbered(levels, sum(len(track.times) for track in tracks))
+            kept = made
+            if any(own.whole_only for own in self._reduction.stages[: at + 1]):
+                kept = [self._only_whole(*each) for each in made]
+            level = _by_series(stage, made, kept) if stage.percentiles else _level(stage, kept)
+            advance(self._as_found(level, at, bool(rising)), kept)
+        rows = len(levels[-1].sizes) if levels else sum(len(track.times) for track in tracks)
+        leaves, steps = _numbered(levels, rows)
         return Flow(inputs, leaves, Program(steps, earlier, direction), tracks, baseline)
+
+    def _only_whole(self, track: InputSeries, grouping: Grouping) -> Made:
+        """A series without any whole row keeps them all, so that the answer says what it lacks."""
+        times, takes, sizes, factors = grouping
+        if times.whole.all() or not times.whole.any():
+            return track, grouping
+        used = times.whole.repeat(sizes)
+        factors = {name: own[used] for name, own in factors.items()}
+        kept = Grouping(self._whole_rows(times), takes[used], sizes[times.whole], factors)
+        return _made(track, kept)
+
+    def _over_time(self, times: Times, at: int) -> Grouping:
+        stage, *later = self._reduction.stages[at:]
+        if stage.window:
+            is_last = all(own.over != "time" for own in later)
+            return windows.by_window(times, stage, self._asked, is_last=is_last)
+        return periods.by_period(times, self._anchored(stage, times), self._asked)
+
+    def _anchored(self, stage: Stage, times: Times) -> Stage:
+        """With the origin of its periods as a day of this series' calendar."""
+        if not stage.length:
+            return stage
+        calendar = calendar_at(times.begin[0])
+        if stage.origin is None:
+            return msgspec.structs.replace(stage, origin=self._first_day(calendar))
+        origin = calendar.nearest_days(*date_of(stage.origin))[0]
+        return msgspec.structs.replace(stage, origin=origin)
 
     def _as_found(self, level: _Level, at: int, rising: bool) -> _Level:
         """Tells the stage what the planner has learnt of its inputs."""
@@ -242,7 +307,7 @@ class _Planner:
         stage, alike = self._reduction.first_period, (track.times, track.meaning.statistic)
         assert stage
         if alike not in self._successive:
-            unit, spans = unit_of(stage), self._reduction.spans
+            unit, spans = unit_of(self._anchored(stage, track.times)), self._reduction.spans
             self._successive[alike] = successive(track, unit, stage.utc_offset, spans)
         if track.meaning.needs_format_5:
             self.needs_format_5 |= bool((self._successive[alike].sizes > 1).any())
@@ -344,6 +409,15 @@ def _range_asked(basis: Basis, stored: list[InputSeries]) -> periods.Range:
     return periods.Range(reduction.dates_given, basis.lacking, *selected)
 
 
+def _first_day(reduction: Reduction, stored: list[InputSeries], calendar: Calendar) -> int:
+    """The local day on which the answer begins, so that all its series have the same periods."""
+    assert reduction.first_period
+    starts = [int(times.begin.min()) for times in {track.times: None for track in stored}]
+    first = min(start for start in starts if calendar_at(start) == calendar)
+    asked = (start for start, _ in reduction.spans if calendar_at(start) == calendar)
+    return (max(first, min(asked, default=first)) + reduction.first_period.utc_offset) // DAY
+
+
 def _grain(reduction: Reduction) -> float | None:
     """The place of the fourth digit of its first threshold, if it has one."""
     limits = (limit for stage in reduction.stages for _, limit in stage.thresholds)
@@ -386,6 +460,23 @@ def _level(stage: Stage, made: list[Made]) -> _Level:
     return _Level(stage, takes, np.concatenate([each.sizes for each in groupings]), factors)
 
 
+def _by_series(stage: Stage, made: list[Made], kept: list[Made]) -> _Level:
+    """Each series is one group, since every period needs the thresholds of its base period.
+
+    The steps of a period that is left out may still be in the base period.
+    """
+    level = _level(stage, made)
+    wanted = np.concatenate(
+        [
+            every.times.whole | (own is every)
+            for (_, every), (_, own) in zip(made, kept, strict=True)
+        ]
+    )
+    results = np.where(wanted, wanted.cumsum() - 1.0, -1).repeat(level.sizes)
+    sizes = np.array([len(grouping.takes) for _, grouping in made])
+    return level._replace(sizes=sizes, factors=level.factors | {RESULT: results})
+
+
 def _numbered(levels: list[_Level], results: int) -> tuple[Ints, tuple[GroupedStage, ...]]:
     """From the last stage back, each group's inputs are given the next numbers.
 
@@ -398,6 +489,8 @@ def _numbered(levels: list[_Level], results: int) -> tuple[Ints, tuple[GroupedSt
             if stage.over == "area":
                 steps.append(GroupedStage(stage, NO_STARTS))
             continue
+        if any(level.stage.window for level in levels):
+            windows.check_inputs(int(sizes[order].sum()))
         taken = aranges((sizes.cumsum() - sizes)[order], sizes[order])
         starts = np.append(0, sizes[order].cumsum())
         steps.append(

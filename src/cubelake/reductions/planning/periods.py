@@ -14,25 +14,38 @@ import numpy as np
 
 from cubelake.errors import BadRequest
 from cubelake.model.arrays import Flags, Floats, Ints, aranges, changes, lengths_from
-from cubelake.model.calendars import calendar_at, date_of
+from cubelake.model.calendars import calendar_at
 from cubelake.model.moments import DAY, Moments
-from cubelake.model.reduction import Stage, weighs_by_length
+from cubelake.model.reduction import POOLED, SPELLS, Stage, weighs_by_length
 from cubelake.query.completeness.instants import are_next_steps, instants_due
 from cubelake.query.window import time_text
-from cubelake.reductions.aggregator import CENTRED, FOLLOWS, SECONDS, WEIGHTS, Factors
+from cubelake.reductions.aggregator import (
+    CENTRED,
+    DATE,
+    DAYS_LONG,
+    FOLLOWS,
+    SECONDS,
+    WEIGHTS,
+    Factors,
+)
+from cubelake.reductions.base_period import Samples, days_of
 from cubelake.reductions.planning.calendar import (
-    DAYS,
     Unit,
     date_text,
+    kinds_of,
     month_starts,
     months_of,
     start_of,
+    starts_between,
     unit_of,
     years_of,
 )
 from cubelake.reductions.planning.tracks import Grouping, Times
 
 OTHER_GRID = "the series changes its grid within the dates asked: choose dates on one of them"
+UNEVEN_STEPS = "a period is no whole number of the series' steps: choose a length that is"
+SHORT_BASELINE = "the baseline lacks days: all its dates must be among those of the request"
+_BY_LENGTH = {"total", "degree_days"}  # statistics that multiply by each step's length
 
 
 class Range(NamedTuple):
@@ -75,7 +88,7 @@ def by_period(times: Times, stage: Stage, asked: Range) -> Grouping:
     sizes = lengths_from(first, len(times))
     past_the_last = stops + (unit is None and times.are_instants)
     periods = _Pieces(starts, past_the_last, first, sizes)
-    pieces = _in_months(periods, local, asked.months if unit != DAYS else ())
+    pieces = _in_months(periods, local, () if unit and unit.divides_a_day else asked.months)
     filled = _are_filled(times, local, pieces, shift)
     sampled = ~filled
     if asked.hours and times.utc_offset is None and sampled.any():
@@ -89,13 +102,19 @@ def by_period(times: Times, stage: Stage, asked: Range) -> Grouping:
             edges = np.array(asked.spans).T + shift
             cause = _crossing(local, *edges) or _short_of_an_edge(local, *edges)
         whole = (whole | asked.dates_given) & (not (asked.lacking or cause))
-    is_calendar = str(stage.period).startswith("calendar_")
-    if times.changes_grid and (is_calendar or not unit):
+    is_pooled = stage.period in POOLED
+    if times.changes_grid and (is_pooled or not unit):
         whole, cause = np.zeros_like(whole), OTHER_GRID
     whole &= np.logical_and.reduceat(times.whole, first)
     lengths = sizes[:0]
-    if any(weighs_by_length(name) or name in ("total", "spell") for name in stage.statistics):
+    if any(weighs_by_length(name) or name in _BY_LENGTH | SPELLS for name in stage.statistics):
         lengths = _lengths(local, pieces, filled, sampled, ends_at_a_row=unit is None)
+    if unit and unit.seconds != DAY and _BY_LENGTH.intersection(stage.statistics):
+        due = np.add.reduceat(pieces.stops - pieces.starts, pieces.starts.searchsorted(starts))
+        if (uneven := whole & (np.add.reduceat(lengths, first) != due)).any():
+            whole, cause = whole & ~uneven, cause or UNEVEN_STEPS
+    if stage.base_period and not _has_base_period(times, stage.base_period, shift, asked):
+        whole, cause = np.zeros_like(whole), SHORT_BASELINE
     rows = Moments(starts, np.zeros_like(starts)), starts, stops, sizes, whole
     made, takes = (
         Times(
@@ -103,15 +122,37 @@ def by_period(times: Times, stage: Stage, asked: Range) -> Grouping:
         ),
         np.arange(len(times)),
     )
-    if is_calendar:
-        made, takes = _across_years(made, first, asked)
-    factors = _factors(stage, local, lengths, takes, made.steps)
+    if is_pooled:
+        made, takes = _pooled(made, first, asked)
+    factors = factors_for(stage, local, lengths, takes, made.steps)
     if FOLLOWS in factors and times.are_instants and len(times) > 1:
         follows = factors[FOLLOWS] * _skip_no_step(times, asked.hours)[takes]
         # A forecast's steps may widen, and other forecasts may have instants between them.
         is_next = are_next_steps(times.history, times.moments)[takes]
         factors[FOLLOWS] = np.maximum(follows, is_next & (np.diff(takes, prepend=0) == 1))
     return Grouping(made, takes, made.steps, factors)
+
+
+def _has_base_period(times: Times, period: tuple[int, int], shift: int, asked: Range) -> bool:
+    """Whether the rows fill it. Raises BadRequest if they cannot give each day a threshold."""
+    days = (times.begin + shift) // DAY
+    if (np.diff(days) == 0).any() or (times.end - times.begin > DAY).any():
+        raise BadRequest(
+            "reduce: a percentile for each day of the year needs one value a day."
+            " Put a stage such as daily-max before it"
+        )
+    start, stop = days_of(period, calendar_at(times.begin[0]))
+    if not Samples(days, period).have_thresholds.all():
+        raise _outside_the_dates(start * DAY, stop * DAY)
+    inside = times[(start <= days) & (days < stop)]
+    return bool(inside.whole.all()) and _spans(inside, start * DAY, stop * DAY, asked, shift)
+
+
+def _outside_the_dates(start: int, stop: int) -> BadRequest:
+    return BadRequest(
+        f"reduce: the baseline, {date_text(start)} to {date_text(stop - 1)}, must be among"
+        " the dates of the request, and hold each part of the year that they do"
+    )
 
 
 def _skip_no_step(times: Times, hours: tuple[tuple[int, int], ...]) -> Flags:
@@ -244,20 +285,15 @@ def _short_of_an_edge(local: Times, starts: Ints, stops: Ints) -> str | None:
 def baseline_means(times: Times, stage: Stage, asked: Range) -> tuple[Grouping, Ints]:
     """The means that an anomaly takes away, and which of them belongs to each row."""
     assert stage.baseline
-    calendar, unit = calendar_at(times.begin[0]), unit_of(stage)
-    start = calendar.nearest_days(*date_of(stage.baseline[0] // DAY))[0] * DAY
-    stop = (calendar.nearest_days(*date_of(stage.baseline[1] // DAY - 1))[1] + 1) * DAY
-    inside = (start <= times.begin) & (times.begin < stop)
-    kinds = _kinds(times.begin, unit)
+    start, stop = (day * DAY for day in days_of(stage.baseline, calendar_at(times.begin[0])))
+    inside, unit = (start <= times.begin) & (times.begin < stop), unit_of(stage)
+    kinds = kinds_of(times.begin, unit)
     if not np.isin(kinds, kinds[inside]).all():
-        raise BadRequest(
-            f"reduce: the baseline, {date_text(start)} to {date_text(stop - 1)}, must be among"
-            " the dates of the request, and hold each month or season that they do"
-        )
+        raise _outside_the_dates(start, stop)
     rows = np.flatnonzero(inside)
     as_given = asked._replace(dates_given=True, lacking=False, spans=())
     means = by_period(times[rows], Stage("time", ("mean",), period=stage.period), as_given)
-    own = _kinds(means.times.begin, unit)
+    own = kinds_of(means.times.begin, unit)
     if unit is None:
         whole = means.times.whole & _spans(times[rows], start, stop, asked)
     else:
@@ -266,42 +302,41 @@ def baseline_means(times: Times, stage: Stage, asked: Range) -> tuple[Grouping, 
     return means, own.argsort()[np.sort(own).searchsorted(kinds)]
 
 
-def _kinds(seconds: Ints, unit: Unit | None) -> Ints:
-    return months_of(start_of(seconds, unit)) % 12 if unit else np.zeros_like(seconds)
-
-
-def _spans(times: Times, start: int, stop: int, asked: Range) -> bool:
-    """Whether the rows fill the time between these, as far as rows of their length can."""
+def _spans(times: Times, start: int, stop: int, asked: Range, shift: int = 0) -> bool:
+    """Whether the rows fill the local time between these, as far as rows of their length can."""
+    local = replace(times, begin=times.begin + shift, end=times.end + shift)
     if not times.are_instants:
         longest = (times.end - times.begin).max()
-        start = times.begin[0] if times.begin[0] - start < longest else start
-        stop = max(stop, times.end[-1])
+        start = local.begin[0] if local.begin[0] - start < longest else start
+        stop = max(stop, local.end[-1])
     baseline = _Pieces(*np.array([[start], [stop], [0], [len(times)]]))
-    pieces = _in_months(baseline, times, asked.months)
-    whole = _are_filled(times, times, pieces, 0)
+    pieces = _in_months(baseline, local, asked.months)
+    whole = _are_filled(times, local, pieces, shift)
     if asked.hours and times.utc_offset is None:
-        whole |= _are_sampled(times, pieces, 0, asked.hours)
+        whole |= _are_sampled(times, pieces, shift, asked.hours)
     return bool(whole.all())
 
 
 def _in_every_year(begin: Ints, unit: Unit, kinds: Ints, start: int, stop: int) -> Flags:
-    """Whether each kind of month or season is there whenever it begins between these."""
-    due = np.unique(start_of(np.arange(start, stop, 28 * DAY), unit))
-    absent = np.setdiff1d(due[due >= start], start_of(begin, unit))
-    return ~np.isin(kinds, months_of(absent) % 12)
+    """Whether each kind of period is there whenever it begins between these."""
+    absent = np.setdiff1d(starts_between(start, stop, unit), start_of(begin, unit))
+    return ~np.isin(kinds, kinds_of(absent, unit))
 
 
-def _across_years(periods: Times, first: Ints, asked: Range) -> tuple[Times, Ints]:
-    """Each month or season of all years, under the start of its first. With their inputs."""
-    months = months_of(periods.begin)
-    _, earliest, kinds = np.unique(months % 12, return_index=True, return_inverse=True)
+def _pooled(periods: Times, first: Ints, asked: Range) -> tuple[Times, Ints]:
+    """All periods of each kind, such as Januaries, under the start of the first. With inputs."""
+    unit, begin = periods.unit, periods.begin
+    assert unit
+    _, earliest, kinds = np.unique(kinds_of(begin, unit), return_index=True, return_inverse=True)
     order = earliest[kinds].argsort(kind="stable")
     opens = np.flatnonzero(np.diff(kinds[order], prepend=-1))
     counts = np.diff(opens, append=len(order))
     early, late = order[opens], order[opens + counts - 1]
     whole = np.logical_and.reduceat(periods.whole[order], opens) & (not asked.lacking)
     if not asked.dates_given:
-        whole &= months[late] - months[early] == 12 * (counts - 1)
+        due = starts_between(begin[0], begin[-1] + 1, unit)
+        rank = kinds_of(due, unit).argsort(kind="stable").argsort()[due.searchsorted(begin)]
+        whole &= rank[late] - rank[early] == counts - 1
     steps = np.add.reduceat(periods.steps[order], opens)
     joined = replace(periods[early], end=periods.end[late], steps=steps, whole=whole)
     return joined, aranges(first[order], periods.steps[order])
@@ -338,7 +373,7 @@ def _stride(times: Times) -> int:
     return int(np.diff(times.begin).min()) if len(times) > 1 else times.history.interval or 1
 
 
-def _factors(stage: Stage, times: Times, lengths: Ints, takes: Ints, sizes: Ints) -> Factors:
+def factors_for(stage: Stage, times: Times, lengths: Ints, takes: Ints, sizes: Ints) -> Factors:
     first, asked = sizes.cumsum() - sizes, set(stage.statistics)
     factors: Factors = {}
     if any(map(weighs_by_length, asked)):
@@ -349,7 +384,11 @@ def _factors(stage: Stage, times: Times, lengths: Ints, takes: Ints, sizes: Ints
         factors[SECONDS] = lengths[takes].astype(np.float64)
     if "trend" in asked:
         factors[CENTRED] = _centred(years_of(times.begin[takes]), first, sizes)
-    if "spell" in asked:
+    if "degree_days" in asked:
+        factors[DAYS_LONG] = lengths[takes] / DAY
+    if stage.percentiles:
+        factors[DATE] = (times.begin[takes] // DAY).astype(np.float64)
+    if asked & SPELLS:
         ends = (times.begin + lengths)[takes]
         factors[FOLLOWS] = np.append(1.0, times.begin[takes][1:] <= ends[:-1])
     return factors

@@ -7,7 +7,7 @@ import numpy as np
 
 from cubelake.model.arrays import Floats, Ints, changes
 from cubelake.protocol.answer import SiteResult
-from cubelake.reductions.aggregator import Aggregator
+from cubelake.reductions.aggregator import RESULT, Aggregator
 from cubelake.reductions.cascade import Columns
 from cubelake.reductions.planning.flows import Flow, ReductionPlan, SiteInputs
 
@@ -102,7 +102,11 @@ def _numbers_sent(flow: Flow, inputs: Ints) -> tuple[Ints, Floats, Floats]:
             aggregator = Aggregator((step.stage,), False)
             numbers = held if aggregator.keeps_inputs else aggregator.usual_terms
             columns[places[first]] += branches * numbers * ~whole
-            finished, places = groups[whole], places[first[whole]]
+            opens = first[whole]
+            if RESULT in step.factors:
+                opens = changes(step.factors[RESULT][finished].astype(np.int64))
+                opens = opens[whole.repeat(held)[opens]]
+            finished, places = groups[whole], places[opens]
         branches *= len(step.stage.statistics)
     unfinished = sent.sum(axis=1)
     columns[places] += branches

@@ -54,7 +54,7 @@ def _spoilt(track: InputSeries, stage: Stage) -> str | None:
             f"reduce: the totals of {name} cover stretches of different lengths, so their"
             f" {min(wrong)} means nothing. Sum them first, as in daily-sum/monthly-mean"
         )
-    if track.meaning.statistic == "mean" and "sum" in asked:
+    if track.meaning.statistic == "mean" and asked & {"sum", "excess"}:
         return (
             f"reduce: the means of {name} cover stretches of different lengths, so their sum"
             " means nothing. Take their mean, or for a rate their total"
