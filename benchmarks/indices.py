@@ -57,6 +57,7 @@ def at_the_data(lake: Any, name: str, assets: Any) -> np.ndarray:
 
 def with_xclim(lake: Any, name: str, assets: Any) -> np.ndarray:
     import xclim
+    from xclim.compute import run_length as runs
 
     dataset = lake.extract(REQUEST | {"param": INDICES[name][0]}, feature=assets).to_xarray()
     series = max(dataset.data_vars.values(), key=np.size)
@@ -64,7 +65,9 @@ def with_xclim(lake: Any, name: str, assets: Any) -> np.ndarray:
         if name == "heating degree days":
             found = xclim.atmos.heating_degree_days(series, thresh="290.15 K")
         elif name == "hot spells":
-            found = xclim.atmos.hot_spell_frequency(series, thresh="298.15 K", window=3, freq="YS")
+            found = runs.resample_and_rl(
+                series > 298.15, True, runs.windowed_run_events, window=3, freq="YS"
+            )
         elif name == "Rx5day":
             found = xclim.atmos.max_n_day_precipitation_amount(series, window=5, freq="YS")
         else:

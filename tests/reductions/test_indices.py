@@ -1,5 +1,7 @@
 """Climate indices against xclim's, and bit for bit against the manual's definition."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 import xarray as xr
@@ -83,17 +85,20 @@ def test_degree_days(lake, calendar):
 
 
 @each_calendar
-@pytest.mark.parametrize("length", [1, 6])
+@pytest.mark.parametrize("length", [1, 5])
 def test_spells_of_a_least_length(lake, calendar, length):
-    tas, atmos, hot = TAS[calendar], xclim.atmos, [("above", 293.0)]
-    for name, index in {
-        "spells": atmos.hot_spell_frequency,
-        "spell_steps": atmos.hot_spell_total_length,
-    }.items():
-        reduce = {"time": name, "above": 293, "min_length": length} | YEARLY
-        defined = by_year(tas, lambda v, name=name: statistic(name, v, 1, hot, min_length=length))
-        theirs = index(tas, thresh="293 K", window=length, freq="YS")
-        compare(lake, ask(calendar, reduce=reduce), theirs, defined)
+    tas, atmos, mild = TAS[calendar], xclim.atmos, [("above", 279.0)]
+    indices = {"spells": atmos.hot_spell_frequency, "spell_steps": atmos.hot_spell_total_length}
+    for name, index in indices.items():
+        theirs = partial(index, thresh="279 K", window=length, freq="YS")
+        each_year = xr.concat([theirs(own) for _, own in tas.groupby("time.year")], "time")
+        defined = by_year(tas, partial(statistic, name, thresholds=mild, min_length=length))
+        spells = {"time": name, "above": 279} | YEARLY
+        compare(lake, ask(calendar, reduce=spells | {"min_length": length}), each_year, defined)
+        # Given several years, these two indices measure a spell across New Year.
+        in_spell = [{"time": how, "window": length, "centred": True} for how in ("min", "max")]
+        [series] = lake.extract(ask(calendar), True, reduce=[*in_spell, spells]).series()
+        np.testing.assert_array_equal(series.values[[1, 3]], values_of(theirs(tas))[[1, 3]])
 
 
 @each_calendar

@@ -1,0 +1,82 @@
+"""The recipes of the manual's how-to page, run as written."""
+
+import importlib.util
+import json
+import os
+import re
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from tests.calendars.runs import CELL, drawn, fields
+from tests.lake import Simulation
+
+PAGE = (Path(__file__).parents[1] / "docs" / "how-to.md").read_text()
+DAILY, XCLIM, R, FROM_FDB, INGEST = re.findall(r"```\w+\n(.*?)```", PAGE, flags=re.DOTALL)
+HOURS = drawn("proleptic_gregorian", "2014-12-01", 62 * 24, "h")
+TAS, PR = HOURS * 20 + 245, HOURS / 2**15
+SCHEMA = """date: Date; time: Time; expver: Expver; param: Param;
+[ class, dataset, activity, experiment, generation, model, realization, expver, stream
+  [ resolution, type, levtype [ date, time, param ]]]
+"""
+
+
+@pytest.fixture(scope="module")
+def folder(shared_cluster, tmp_path_factory):
+    """Where the lake is called `lake`. December is of one run and site, and January of another."""
+    lake = shared_cluster.connect()
+    for site, run, hours in ("kestrel", "hist", slice(744)), ("orca", "ssp3-7.0", slice(744, None)):
+        keys = {"model": "icon", "experiment": run}
+        rain = fields(PR[hours], "pr", "kg m-2 s-1", **keys)
+        lake.ingest(fields(TAS[hours], method="point", **keys) + rain, site)
+    folder = tmp_path_factory.mktemp("how-to")
+    (folder / "lake").symlink_to(shared_cluster.folder)
+    return folder
+
+
+def run(folder, *command, given=b"", **env):
+    env = os.environ | env | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
+    done = subprocess.run(command, cwd=folder, env=env, input=given, capture_output=True)
+    assert done.returncode == 0, done.stderr.decode()
+    return done.stdout.decode()
+
+
+@pytest.mark.filterwarnings("ignore")  # xclim's
+def test_hourly_to_daily_and_xclim(folder, monkeypatch):
+    monkeypatch.chdir(folder)
+    exec(DAILY, names := {})
+    days, hours = names["days"].squeeze(), TAS.values[:, CELL].reshape(62, 24)
+    assert np.array_equal([days.tas_day_min, days.tas_day_max], [hours.min(1), hours.max(1)])
+    assert np.array_equal(days.pr, PR.values[:, CELL].astype(float).reshape(62, 24).mean(1))
+    pytest.importorskip("xclim")
+    exec(XCLIM, names)
+    for index in names["thaws"], names["wet_days"]:
+        assert index.to_dataarray().values.ravel().tolist() == [31, 31]
+
+
+def test_r(shared_cluster, folder):
+    probe = ["Rscript", "-e", "library(httr)"]
+    if not shutil.which("Rscript") or subprocess.run(probe, capture_output=True).returncode:
+        pytest.skip("R with httr is not installed")
+    access = {"CUBELAKE_URL": shared_cluster.url(), "CUBELAKE_TOKEN": shared_cluster.token}
+    printed = run(folder, "Rscript", "-", given=R.encode(), **access)
+    assert printed == f"31 days, with a peak of {TAS.values[:744, CELL].max():.7g} K\n"
+
+
+@pytest.mark.skipif(not importlib.util.find_spec("pyfdb"), reason="pyfdb is not installed")
+def test_fdb(shared_cluster, folder, tmp_path):
+    (tmp_path / "schema").write_text(SCHEMA)
+    spaces = [{"handler": "Default", "roots": [{"path": str(tmp_path)}]}]
+    settings = {"type": "local", "engine": "toc", "schema": f"{tmp_path}/schema", "spaces": spaces}
+    (config := tmp_path / "fdb.yaml").write_text(json.dumps(settings))
+    archive = "import pyfdb, sys; db = pyfdb.FDB(); db.archive(sys.stdin.buffer.read()); db.flush()"
+    for seed in 1, 2:  # The second overwrites the first.
+        grib = Simulation(seed=seed).steps(range(33))
+        run(folder, "python", "-c", archive, given=grib, FDB5_CONFIG_FILE=str(config))
+    run(folder, "python", "-c", FROM_FDB, FDB5_CONFIG_FILE=str(config))
+    run(folder, "bash", "-ec", INGEST)
+    Simulation(seed=2).check_readable(shared_cluster.connect(), range(31))
