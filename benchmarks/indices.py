@@ -28,7 +28,7 @@ YEARLY = {"period": "year"}
 INDICES: dict[str, tuple[str, Any]] = {
     "heating degree days": ("2t", {"time": "degree_days", "below": 290.15} | YEARLY),
     "hot spells": ("2t", {"time": "spells", "above": 298.15, "min_length": 3} | YEARLY),
-    "Rx5day": ("avg_tprate", "running-5-total/yearly-max"),
+    "Rx5day": ("avg_tprate", "centred-5-total/yearly-max"),
     "TX90p": ("2t", {"time": "count", "above": "p90", "baseline": "1990/to/2019"} | YEARLY),
 }
 
@@ -48,7 +48,7 @@ def load(lake: Any, sites: list[str]) -> None:
 
 def at_the_data(lake: Any, name: str, assets: Any) -> np.ndarray:
     param, reduce = INDICES[name]
-    # The archive has no days before 1990 to fill that year's first windows, as xclim has none.
+    # The first and the last year lack two windows each, for xclim too.
     result = lake.extract(
         REQUEST | {"param": param}, name == "Rx5day", feature=assets, reduce=reduce
     )

@@ -189,7 +189,7 @@ def test_it_moves_to_the_newest_format_only_once_every_process_is_there(cluster)
     impatient = cluster.connect(timeouts=cubelake.Timeouts(retry=0))
     with pytest.raises(cubelake.Unavailable, match="needs format 5"):
         RUN.restart(impatient, 30, 2)
-    with pytest.raises(cubelake.Unavailable, match="needs format 5"):
+    with pytest.raises(cubelake.BadRequest, match="needs format 5"):
         impatient.extract(RUN.request(range(30)), feature=GLOBE, reduce="running-2-max")
     with pytest.raises(cubelake.Unavailable, match="needs format 5"):
         impatient.ingest(RUN.steps([0]), set={"expver": "cal", "calendar": "noleap"})

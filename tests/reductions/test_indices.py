@@ -33,7 +33,7 @@ def weather(calendar):
 
 TAS = {calendar: weather(calendar) for calendar in LONGEST_YEAR}
 RAIN = {"units": "kg m-2 s-1", "standard_name": "precipitation_flux"}
-PR = {name: ((run - 288).clip(0) / 2**16).assign_attrs(RAIN) for name, run in TAS.items()}
+PR = {name: ((290 - run).clip(0) / 2**16).assign_attrs(RAIN) for name, run in TAS.items()}
 
 
 @pytest.fixture(scope="module")
@@ -104,12 +104,12 @@ def test_spells_of_a_least_length(lake, calendar, length):
 @each_calendar
 def test_rx5day(lake, calendar):
     pr = PR[calendar]
-    sums = [[0] * 4 + DEFINED.running(v * 86400, 5, "sum") for v in pr.values.T]
-    request = ask(calendar, "pr", reduce="running-5-total/yearly-max")
+    sums = [[0, 0, *DEFINED.running(v * 86400, 5, "sum"), 0, 0] for v in pr.values.T]
+    request = ask(calendar, "pr", reduce="centred-5-total/yearly-max")
     theirs = xclim.atmos.max_n_day_precipitation_amount(pr, window=5, freq="YS")
     defined = by_year(pr.copy(data=np.transpose(sums)), np.max)
-    series = compare(lake, request, theirs, defined, (False, True, False, True, True))
-    np.testing.assert_allclose(series.values[0], values_of(theirs)[0], rtol=1e-12)
+    series = compare(lake, request, theirs, defined, (False, True, False, True, False))
+    np.testing.assert_allclose(series.values[::4], values_of(theirs)[::4], rtol=1e-12)
     assert series.units == "kg m-2"
 
 

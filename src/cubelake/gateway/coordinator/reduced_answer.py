@@ -20,7 +20,7 @@ from cubelake.gateway.coordinator.strays import lacks_fields
 from cubelake.gateway.reading.calls import FIRST_WINDOW, Guess, ReductionInputs
 from cubelake.gateway.reading.masks import Collector, pack_ranges
 from cubelake.geometry import is_points
-from cubelake.model.reduction import Mask, Reduction
+from cubelake.model.reduction import NEEDS_FORMAT_5, Mask, Reduction
 from cubelake.protocol.answer import Basis, End, Format4Basis, Format5Basis, SiteResult, frame_head
 from cubelake.protocol.api import Cost
 from cubelake.protocol.snapshot import is_unheard
@@ -59,7 +59,12 @@ class ReducedAnswer(Answer):
 
     async def open(self) -> None:
         request = self._order.request
-        if request.reduce and request.reduce.blended:
+        assert request.reduce
+        if any(stage.needs_format_5 for stage in request.reduce.stages):
+            for name in self._names:
+                if self._routes.reads_less_than(name, 5):
+                    raise BadRequest(NEEDS_FORMAT_5.format(site=name))
+        if request.reduce.blended:
             self._order = replace(self._order, request=_blending(request, at_sites=True))
         try:
             await self._open_with_guess()

@@ -56,7 +56,7 @@ _PERIODS = ("day", "month", "season", "year", "all", *POOLED)
 # About how many days long the periods are that a stage first sorts its steps into.
 _DAYS = {"hour_of_day": 1 / 24, "day": 1, "day_of_year": 1, "month": 30, "season": 90, "year": 365}
 _LENGTH = re.compile(r"([0-9]{1,5})_?(h|hours?|hourly|d|days?|daily)")
-_RUNNING = re.compile(r"running_([0-9]{1,9})")
+_RUNNING = re.compile(r"(running|centred)_([0-9]{1,9})")
 _PERCENTILE = re.compile(r"p(100|[0-9]{1,2}(\.[0-9]{1,6})?)")
 _THRESHOLDS = (*get_args(Comparison), "equals")
 _OPTIONS = {
@@ -181,7 +181,7 @@ def _as_mapping(over: str, names: list[str]) -> dict[str, Any]:
     if over == "wind":
         return {"derive": f"wind_{names[0]}"}
     if running := _RUNNING.fullmatch(over):
-        return {"time": names, "window": running[1]}
+        return {"time": names, "window": running[2], "centred": running[1] == "centred"}
     if over in _PERIODS or _LENGTH.fullmatch(over):
         return {"time": names, "period": over}
     return {over: names} if over in ("area", "zonal", *MEMBER_KEYS) else {}
