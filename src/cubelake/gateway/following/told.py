@@ -53,7 +53,10 @@ class Told:
 
     def in_the_way_of(self, log: Log, entry: Entry, *, by_clocks: bool) -> Log | None:
         """Returns a log that must go first. The change is the next of its step in its own."""
-        ahead = (one.versions.ahead_of(log, by_clocks=by_clocks) for one in self._parts(log, entry))
+        ahead = (
+            one.versions.ahead_of(log, entry.named, by_clocks=by_clocks)
+            for one in self._parts(log, entry)
+        )
         return next(filter(None, ahead), None)
 
     def awaited_by(self, log: Log, entry: Entry) -> Log | None:

@@ -37,6 +37,9 @@ def _rivals_among(rows: list[Row], sites: Collection[str]) -> list[Row]:
                 rivalled.add(own.step)
             elif others:
                 continue
+            elif own.holding.state == "withdrawn":  # Its rival may have been withdrawn with it.
+                theirs = (one for one in live(row.copies, "withdrawn") if one.site not in sites)
+                rivalled.update(own.step for other in theirs if not row.are_same(own, other))
             kept.append(row)
     if plain := [own for step, own in steps.items() if step not in rivalled]:
         raise BadRequest(
