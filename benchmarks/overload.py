@@ -47,15 +47,18 @@ class Outcome(NamedTuple):
 
 
 class Generator:
-    def __init__(self, cluster: LocalCluster, oracle: Oracle) -> None:
+    def __init__(
+        self, cluster: LocalCluster, oracle: Oracle, analysts: int = ANALYSTS, gained: int = 0
+    ) -> None:
+        """`gained` is as in `Oracle.draw_dates`."""
         lake, tls = cluster.connect(), cluster.config.tls
         with ThreadPoolExecutor(32) as pool:
             issue = functools.partial(lake.issue_token, role="read", lifetime="1h")
-            issued = pool.map(issue, (f"overload-{number}" for number in range(ANALYSTS)))
+            issued = pool.map(issue, (f"overload-{number}" for number in range(analysts)))
             self._tokens = [each["token"] for each in issued]
         self._urls = [url for own in lake.sites.values() for url in own]
         self._trust = ssl.create_default_context(cafile=tls and Path(tls.folder, "ca.pem"))
-        self._oracle = oracle
+        self._oracle, self._gained = oracle, gained
 
     async def offer(self, arrivals: list[Arrival]) -> list[Outcome]:
         connector = aiohttp.TCPConnector(limit=0, ssl=self._trust)
@@ -76,7 +79,7 @@ class Generator:
         return Outcome(one.kind, status, one.due, time.perf_counter() - start - one.due, late)
 
     async def _ask(self, session: aiohttp.ClientSession, arrival: Arrival) -> str:
-        request = self._oracle.request_for(self._oracle.draw_dates(arrival.turn, 0))
+        request = self._oracle.request_for(self._oracle.draw_dates(arrival.turn, self._gained))
         body = json.dumps({"request": request | {"feature": arrival.place.feature}})
         headers = HEADERS | {"Authorization": f"Bearer {self._tokens[arrival.identity]}"}
         url, tail = f"{self._urls[arrival.turn % len(self._urls)]}/v1/extract", b""

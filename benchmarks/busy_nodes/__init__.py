@@ -1,0 +1,1 @@
+"""A site of machines with many disks, up to and past its capacity."""

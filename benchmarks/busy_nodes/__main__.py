@@ -1,0 +1,120 @@
+"""The mix at rising rates, on machines whose disks each take 1 to 4 ms for a read.
+
+\b
+    cubelake up DIR --detach --sites kestrel --nodes 4 --disks 8 --gateways 8 --tls --catalog etcd
+    cubelake bench load DIR --nside 32
+    python -m benchmarks.busy_nodes DIR 50 150 750
+
+Each number is a trial of so many requests a second. Reads are cold, and one simulation runs.
+The lake is started anew, and is stopped at the end. As in overload.py, answers are not decoded.
+"""
+
+import contextlib
+import subprocess
+import time
+from collections import Counter
+from collections.abc import Iterator
+from pathlib import Path
+
+import click
+import numpy as np
+import uvloop
+from msgspec.structs import replace
+
+from benchmarks.overload import Generator, Outcome
+from benchmarks.read_cpu import kept_cold
+from cubelake.bench.driving.machine import Meter
+from cubelake.bench.driving.running import RunningSimulations
+from cubelake.bench.driving.target import Target
+from cubelake.bench.workload.classes import SHARES
+from cubelake.bench.workload.oracle import read_oracles
+from cubelake.bench.workload.schedule import Traffic, draw_arrivals
+from cubelake.config import NodeConfig, save_config
+from cubelake.local import LocalCluster
+from cubelake.local.ports import reserve_port
+
+ANALYSTS = 300
+
+
+@contextlib.contextmanager
+def a_node_for_each_disk(cluster: LocalCluster) -> Iterator[None]:
+    config, sites = cluster.config, {}
+    for name, site in config.sites.items():
+        nodes = [
+            NodeConfig(disk.name, node.host, reserve_port(), disk.data, domain=node.name)
+            for node in site.nodes
+            for disk in node.all_disks()
+        ]
+        sites[name] = replace(site, nodes=nodes)
+    save_config(replace(config, sites=sites), cluster.config_path)
+    try:
+        (cluster.folder / "token").unlink()  # so that the new nodes get their certificates
+        cluster.configure()
+        yield
+    finally:
+        save_config(config, cluster.config_path)
+
+
+def start(cluster: LocalCluster, *, late: bool) -> None:
+    if late:
+        source, library = Path(__file__).with_name("late_disks.c"), cluster.folder / "late.so"
+        subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
+        cluster.start(*cluster.names(role="node"), env={"LD_PRELOAD": str(library)}, wait=False)
+    cluster.up()
+
+
+def report(outcomes: list[Outcome], seconds: float) -> str:
+    """Of the trial's second half."""
+    answered = [one for one in outcomes if one.status == "answered"]
+    ended = [one for one in answered if seconds / 2 <= one.due + one.wait < seconds]
+    rates = (f"{2 * sum(one.kind == kind for one in ended) / seconds:.1f}" for kind in SHARES)
+    parts = [f"goodput {'+'.join(rates)}"]
+    for kind in SHARES:
+        if waits := [one.wait for one in answered if one.kind == kind and one.due >= seconds / 2]:
+            parts.append("{} {:.3f}/{:.2f}".format(kind, *np.percentile(waits, [50, 99])))
+    misses = Counter(one.status for one in outcomes if one.status != "answered")
+    parts += [f"{status} {count / len(outcomes):.1%}" for status, count in misses.items()]
+    return ", ".join([*parts, f"sent late {max(one.late for one in outcomes):.2f}"])
+
+
+@click.command(help=__doc__)
+@click.argument("folder", metavar="DIR", type=click.Path(path_type=Path, resolve_path=True))
+@click.argument("rates", nargs=-1, type=float)
+@click.option("--seconds", default=20.0, show_default=True, help="Of each trial.")
+@click.option("--only", type=click.Choice(list(SHARES)), help="One class, in place of the mix.")
+@click.option("--apart", is_flag=True, help="Serve the same disks with a node for each.")
+@click.option("--late/--quick", default=True, help="Whether reads are delayed.")
+@click.option("--lead-in", default=0, help="Steps that are written first.")
+def main(
+    folder: Path,
+    rates: list[float],
+    seconds: float,
+    only: str | None,
+    apart: bool,
+    late: bool,
+    lead_in: int,
+) -> None:
+    cluster, oracle = LocalCluster(folder), read_oracles(folder / "bench")[0]
+    cluster.down()
+    with contextlib.ExitStack() as stack:
+        if apart:
+            stack.enter_context(a_node_for_each_disk(cluster))
+        stack.callback(cluster.down)
+        start(cluster, late=late)
+        target = Target(str(folder))
+        running = stack.enter_context(RunningSimulations(target, oracle, 1, lead_in))
+        generator = Generator(cluster, oracle, ANALYSTS, running.gained or 0)
+        stack.enter_context(kept_cold(target.node_folders()))
+        for seed, rate in enumerate([20.0, *rates]):  # The first opens connections and shards.
+            shares = {only: 1.0} if only else SHARES
+            traffic = Traffic(3600 * rate, seconds if seed else 3, seed, shares, ANALYSTS)
+            arrivals = draw_arrivals(traffic, oracle.atlas(), 1)
+            with Meter(cluster) as meter:
+                began, outcomes = time.monotonic(), uvloop.run(generator.offer(arrivals))
+            took, used = time.monotonic() - began, meter.usage(0).cpu_seconds
+            cores = f"cores {used['node'] / took:.2f} nodes {used['gateway'] / took:.2f} gateways"
+            print(f"{rate:g}/s: {report(outcomes, seconds)}, {cores}" * bool(seed), flush=True)
+
+
+if __name__ == "__main__":
+    main()
