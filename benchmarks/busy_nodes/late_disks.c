@@ -3,9 +3,12 @@
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <linux/aio_abi.h>
+#include <pthread.h>
 #include <stdarg.h>
 #include <stdbool.h>
 #include <stdint.h>
+#include <sys/eventfd.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
@@ -13,7 +16,18 @@
 #define CACHESTAT 451
 #define REAL(name) ({ static typeof(name) *own; own ? own : (own = dlsym(RTLD_NEXT, #name)); })
 
-static __thread int64_t announced_until, submitted_until; /* nanoseconds */
+static __thread int64_t announced_until; /* nanoseconds */
+
+/* A queue of direct reads. */
+typedef struct {
+    long name;
+    int64_t due;
+    int bell; /* that is to be rung again then */
+} Queue;
+
+static Queue queues[1024];
+static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+static pthread_cond_t submitted = PTHREAD_COND_INITIALIZER;
 
 static int64_t in_nanoseconds(const struct timespec *time) {
     return time->tv_sec * 1000000000ll + time->tv_nsec;
@@ -40,17 +54,45 @@ static bool is_cold(int fd, uint64_t offset) {
     return !REAL(syscall)(CACHESTAT, fd, range, counts, 0) && !counts[0];
 }
 
+static void *ring_bells(void *unused) {
+    for (pthread_mutex_lock(&lock);;) {
+        int64_t began = now(), next = began + 1000000000;
+        for (Queue *one = queues; one->name; one++)
+            if (one->bell && one->due <= began)
+                eventfd_write(one->bell, 1), one->bell = 0;
+            else if (one->bell && one->due < next)
+                next = one->due;
+        const struct timespec time = {next / 1000000000, next % 1000000000};
+        pthread_cond_clockwait(&submitted, &lock, CLOCK_MONOTONIC, &time);
+    }
+}
+
+/* When the queue's reads end. With `given`, new ones begin. */
+static int64_t due_of(long name, const struct iocb *given) {
+    static pthread_t ringer;
+    pthread_mutex_lock(&lock);
+    Queue *own = queues;
+    while (own->name && own->name != name) own++;
+    if (given) *own = (Queue){name, end_of_a_read(), given->aio_resfd};
+    if (given && own->bell && !ringer) pthread_create(&ringer, NULL, ring_bells, NULL);
+    const int64_t due = own->due;
+    pthread_mutex_unlock(&lock);
+    if (given && given->aio_resfd) pthread_cond_signal(&submitted);
+    return due;
+}
+
 long syscall(long number, ...) {
     long a[6];
     va_list given;
     va_start(given, number);
     for (int i = 0; i < 6; i++) a[i] = va_arg(given, long);
     va_end(given);
-    if (number == SYS_io_submit) submitted_until = end_of_a_read();
-    if (number == SYS_io_getevents && a[1]) {
+    if (number == SYS_io_submit) due_of(a[0], *(struct iocb **)a[2]);
+    if (number == SYS_io_getevents) {
         const int64_t limit = a[4] ? now() + in_nanoseconds((void *)a[4]) : INT64_MAX;
-        if (limit < submitted_until) return sleep_until(limit), 0;
-        sleep_until(submitted_until);
+        const int64_t due = due_of(a[0], NULL);
+        if (limit < due) return sleep_until(limit), 0;
+        sleep_until(due);
     }
     return REAL(syscall)(number, a[0], a[1], a[2], a[3], a[4], a[5]);
 }

@@ -93,26 +93,49 @@ def test_a_read_at_once_can_leave_out_the_fields_of_other_volumes(site):
     assert cut.others.startswith(slices[-1].tobytes()) and len(cut.others) == 8 * sheets.PART_WIDTH
 
 
-def at_once(site, cell, patience):
+@pytest.fixture
+def bell():
+    with open(os.eventfd(0), "rb", buffering=0) as file:
+        yield file
+
+
+def at_once(site, cell, bell):
     slices = slices_at([(NUMBER, *address) for address in site.fields]).tobytes()
     ranges = np.array([cell, cell + 1]).tobytes()
-    cut = sheets.cut_at_once(site.volumes, slices, ranges, 0, 1 << 22, patience)
-    expected = np.array([field.values[cell] for field in site.fields.values()])
-    assert cut.others or kernel.values_of(cut.tile).tobytes() == expected.tobytes()
-    return not cut.others
+    return sheets.cut_at_once(site.volumes, slices, ranges, 0, 1 << 22, bell, spares_cache=True)
 
 
-def test_a_read_at_once_waits_for_the_disk_only_if_it_may(site):
-    assert not at_once(site, 50_000, 0) and not cached_bytes(site)
-    if not at_once(site, 50_000, 60):
+def finished(begun, bell):
+    if not isinstance(begun, sheets.BegunCut):
         pytest.skip("this disk takes no reads that must not wait to be started")
-    assert not cached_bytes(site)
+    while not begun.is_read():
+        bell.read(8)
+    return begun.finish()
 
 
-def test_reads_that_were_not_waited_for_spoil_no_later_ones(site):
+def test_reads_at_once_go_to_the_disk_together_and_only_with_a_bell(site, bell):
+    assert at_once(site, 50_000, 0).gave_up
+    cells = range(30_000, 60_000, 3001)
+    begun = [at_once(site, cell, bell.fileno()) for cell in cells]
+    cuts = {cell: finished(one, bell) for cell, one in zip(cells[::-1], begun[::-1], strict=True)}
+    whole = {cell: cut for cell, cut in cuts.items() if not cut.gave_up}  # A busy disk may decline.
+    assert whole and not cached_bytes(site)
+    for cell, cut in whole.items():
+        expected = np.array([field.values[cell] for field in site.fields.values()])
+        assert cut.is_cold and kernel.values_of(cut.tile).tobytes() == expected.tobytes()
+
+
+def test_a_read_at_once_gives_up_if_the_disk_falls_short(site, bell):
+    site.file.truncate(site.volumes[NUMBER].offset + site.length // 2)
+    empty_cache(site)
+    cut = finished(at_once(site, 60_000, bell.fileno()), bell)
+    assert cut.gave_up and cut.others and not cut.spans
+
+
+def test_reads_that_were_not_waited_for_spoil_no_later_ones(site, bell):
     for cell in range(30_000, 60_000, 500):
         empty_cache(site)
-        at_once(site, cell, 1e-6)
+        at_once(site, cell, bell.fileno())
         site.check_values(list(site.fields), [cell - 30_000, cell - 29_990])
 
 

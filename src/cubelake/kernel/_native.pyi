@@ -132,7 +132,9 @@ def sealed_tile(
     how: tuple[int, bool, int, bool, int, bool, int, bool, bool],
     take: _Take,
     /,
-) -> _Outcome: ...
+) -> Any: ...  # an _Outcome, or with a bell perhaps a capsule
+def tile_is_read(begun: object, /) -> bool: ...
+def finish_tile(begun: object, /) -> _Outcome: ...
 def sealed_sums(
     volumes: _Volumes,
     slices: NDArray[np.int64],

@@ -173,27 +173,46 @@ class Cut(NamedTuple):
     gave_up: bool = False  # on fields that are here
 
 
+class BegunCut:
+    """One whose reads the disk has been given. It keeps its volumes open."""
+
+    __slots__ = ("_begun",)
+
+    def __init__(self, begun: object) -> None:
+        self._begun = begun
+
+    def is_read(self) -> bool:
+        return _native.tile_is_read(self._begun)
+
+    def finish(self) -> Cut:
+        """It gives up unless `is_read` has found all its reads done, and whole."""
+        begun, self._begun = self._begun, None
+        return Cut._make(_native.finish_tile(begun))
+
+
 def cut_at_once(
     volumes: Mapping[int, OpenBody],
     slices: bytes,
     ranges: bytes,
     skipped_shards: int,
     most: int,
-    patience: float = 0.0,
+    bell: int = 0,
     *,
     partly: bool = False,
     spares_cache: bool = False,
-) -> Cut:
+) -> Cut | BegunCut:
     """It reads nothing unless each of these volumes has all that is needed of it.
 
     Unless `most` is 0, the slices must name no others, and need only so many bytes. Those must be
-    in the page cache, or come past it within `patience` seconds, for which it takes no turn.
+    in the page cache, unless `bell` is an eventfd. It may then begin to read past the cache, with
+    no turn, and the system adds to `bell` as each read ends.
 
     With `partly` it goes on without the fields of other volumes, and those that need other shards.
     With `spares_cache`, not even a second read of a chunk fills the page cache.
     """
-    how = 0, False, skipped_shards, False, most, True, int(patience * 1e6), partly, spares_cache
-    return Cut._make(_native.sealed_tile(volumes, slices, b"", ranges, how, buffers.take))
+    how = 0, False, skipped_shards, False, most, True, bell, partly, spares_cache
+    outcome = _native.sealed_tile(volumes, slices, b"", ranges, how, buffers.take)
+    return Cut._make(outcome) if isinstance(outcome, tuple) else BegunCut(outcome)
 
 
 def sum_regions(

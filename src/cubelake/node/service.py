@@ -26,6 +26,7 @@ from cubelake.node.copies.memory import FieldMemory
 from cubelake.node.copies.repairing import CopyRepairer, restore, serve_fetch
 from cubelake.node.journal import CHECKPOINT, ENTRY, Journal
 from cubelake.node.reads.counting import CpuCounter
+from cubelake.node.reads.loop import ReadingLoop
 from cubelake.node.reads.serving import DiskReads, Pools
 from cubelake.node.shards.building import Builder
 from cubelake.node.shards.gathering import Gatherer, Peers
@@ -82,7 +83,7 @@ class Commons:
         self.credentials = Credentials.of(config, section.name)
         self.connections = Connections(self.credentials)
         self.deposit_memory, self.shared_work = DepositMemory(), SharedWork()
-        self.budgets = Budgets.of(config, section)
+        self.budgets, self.loop = Budgets.of(config, section), ReadingLoop()
         self.sealing_memory = SealingMemory(self.budgets.sealing)
         self.field_memory = FieldMemory(self.budgets.open_steps, config.settings.piece_scale)
 
@@ -142,7 +143,7 @@ class DiskService:
         )
         self.take_share()
         self._layers = LayerDecoder(self.disk, self._peers, self._reducers, threads)
-        pools = Pools(self._readers, self._bulk_readers, self._reducers)
+        pools = Pools(self._readers, self._bulk_readers, self._reducers, commons.loop)
         self._reads = DiskReads(self.disk, self.context, self._peers, pools, self._layers.collect)
         self.deposits = Deposits(commons.deposit_memory, self._peers, threads)
         put_own = threaded(self._put_shard, None)

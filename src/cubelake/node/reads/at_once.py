@@ -1,12 +1,14 @@
 """The short way to cut values, for a read that needs only this node's open shards and its copies.
 
-A small read needs no thread if the page cache has its bytes, or a quick disk gives them at once,
+A small read needs no thread if the page cache has its bytes, or they lie on a quick disk,
 since waking one costs more than cutting a point's series does. Each line here runs on cold caches,
 so there are few, and none runs for each stripe. What they cannot cut is left to `reading`.
 See journal/cold-calls.md and journal/cost-of-a-point.md.
 """
 
+import asyncio
 from array import array
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -17,6 +19,7 @@ from cubelake.kernel import sheets
 from cubelake.kernel.sheets import ABSENT, FATE
 from cubelake.model.slices import COUNT, ROW, VOLUME, WIDTH, table_of
 from cubelake.node.calls import Read, Tile, Tiles
+from cubelake.node.reads.loop import ReadingLoop
 from cubelake.node.reads.reading import VOLUMES_AT_ONCE, Reading
 from cubelake.node.storage.disk import Disk
 from cubelake.node.table import INDEX_LENGTH, LENGTH, OFFSET, SEAL
@@ -25,8 +28,7 @@ from cubelake.sealed.read.layers import is_large_area
 from cubelake.transport import Reply
 
 MOST_BYTES, MOST_VALUES = 6 << 20, 3 << 19  # which take the event loop about 3 ms
-PATIENCE = 5e-3  # seconds, for which the event loop may wait for a disk
-LONGEST_PAUSE = 30.0  # between such waits, which doubles with each that is in vain
+MOST_BEGUN = 4  # calls, whose reads one disk is given with no turn
 PAUSE = 20  # times as long as a vain try took. Even asking can wait on a disk that is busy.
 # Filling the page cache costs several direct reads. On a quick disk, a call that finds its bytes
 # there pays for another to fill it, and one that does not pays this share. So many can be saved up.
@@ -39,6 +41,11 @@ class Progress(msgspec.Struct):
     reply: Reply[Tiles]
     rest: bytes  # the slices that are yet to be cut
     is_stuck: bool = False  # They must go the long way.
+
+
+class Awaited(NamedTuple):
+    cut: sheets.BegunCut
+    read: asyncio.Future[None]
 
 
 def plain_cells(call: Read) -> int:
@@ -64,43 +71,51 @@ def _as_slices(parts: bytes) -> bytes:
 
 
 class AtOnce:
-    def __init__(self, disk: Disk, queue: DiskQueue) -> None:
-        self._disk, self._queue, self._now = disk, queue, runtime().monotonic
+    def __init__(self, disk: Disk, queue: DiskQueue, loop: ReadingLoop) -> None:
+        self._disk, self._queue, self._loop, self._now = disk, queue, loop, runtime().monotonic
         self._next_try = 0.0 if runtime().shows_cache else float("inf")
-        # Batches and waits for the disk get half of the loop's time, and threads take the rest.
-        self._rested = 0.0
-        self._next_wait, self._wait_pause = 0.0, PAUSE * PATIENCE
+        self._begun = 0  # calls, cancelled ones too, whose reads the disk has not done
         self._was_warm = True  # The last read needed only the page cache, so the next may too.
         self._fills = MOST_FILLS
 
-    def on_loop(self, call: Read, cells: int) -> Progress | None:
+    def on_loop(self, call: Read, cells: int) -> Progress | Awaited | None:
         """None if all of it needs a thread."""
-        began = self._now()
-        may_wait = (
-            not call.bulk
-            and began >= max(self._rested, self._next_wait)
-            and self._queue.seconds_a_read < SLOW_READ
+        began, loop = self._now(), self._loop
+        may_begin = (
+            not call.bulk and self._begun < MOST_BEGUN and self._queue.seconds_a_read < SLOW_READ
         )
-        must_rest = began < self._next_try or (call.bulk and began < self._rested)
-        if must_rest or not (may_wait or self._was_warm):
+        must_rest = began < self._next_try or (call.bulk and began < loop.rested)
+        if must_rest or not (may_begin or self._was_warm):
             return None
         values = sum(memoryview(call.slices).cast("q")[COUNT::WIDTH]) * cells
         if values > MOST_VALUES:
             return None
-        cut = self._cut_sealed(call, call.slices, MOST_BYTES, PATIENCE * may_wait)
+        cut = self._cut_sealed(call, call.slices, MOST_BYTES, loop.bell if may_begin else 0)
+        if not isinstance(cut, sheets.Cut):
+            self._begun += 1
+            return Awaited(cut, loop.when_read(cut, self._note_read))
         ended = self._now()
-        if cut.is_cold:
-            self._note_wait(ended, in_vain=cut.gave_up)
-        elif cut.gave_up and cut.read_bytes:
+        if cut.gave_up and cut.read_bytes:
             self._next_try = began + PAUSE * (ended - began)
+        if call.bulk:
+            loop.rested = ended + (ended - began)
+        return self._first_progress(call, cut)
+
+    def once_read(self, call: Read, begun: sheets.BegunCut) -> Progress | None:
+        """On the loop too."""
+        return self._first_progress(call, begun.finish())
+
+    def _note_read(self) -> None:
+        self._begun -= 1
+
+    def _first_progress(self, call: Read, cut: sheets.Cut) -> Progress | None:
         if cut.gave_up:
             return None
-        if call.bulk or cut.is_cold:
-            self._rested = ended + (ended - began)
         return self._with_sealed(Reply(Tiles([]), []), cut, call, call.slices)
 
     def on_thread(self, call: Read, before: Progress) -> Progress:
         cut = self._cut_sealed(call, before.rest, 0)
+        assert isinstance(cut, sheets.Cut)
         progress = self._with_sealed(before.reply, cut, call, before.rest)
         if not progress.rest:
             return progress
@@ -112,23 +127,16 @@ class AtOnce:
         copies = copies or Reading(self._disk, call).of_copies(parts[:, :FATE])
         return Progress(joined(progress.reply, copies), b"")
 
-    def _note_wait(self, now: float, *, in_vain: bool) -> None:
-        """The disk must do a vain wait's reads again, so one that is often late is soon spared."""
-        if in_vain:
-            self._next_wait = now + self._wait_pause
-        pause = self._wait_pause * (2 if in_vain else 0.8)
-        self._wait_pause = min(max(pause, PAUSE * PATIENCE), LONGEST_PAUSE)
-
     def _cut_sealed(
-        self, call: Read, slices: bytes, most_bytes: int, patience: float = 0.0
-    ) -> sheets.Cut:
+        self, call: Read, slices: bytes, most_bytes: int, bell: int = 0
+    ) -> sheets.Cut | sheets.BegunCut:
         return sheets.cut_at_once(
             self._disk.opened_shards if call.holders else {},
             slices,
             call.ranges,
             call.skipped_shards(),
             most_bytes,
-            patience,
+            bell,
             partly=not call.shards,
             spares_cache=self._fills < 1 and self._queue.seconds_a_read < SLOW_READ,
         )

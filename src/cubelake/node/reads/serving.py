@@ -11,8 +11,9 @@ from msgspec.structs import replace
 from cubelake.flow.threads import Threads
 from cubelake.model.slices import COUNT, table_of
 from cubelake.node.calls import Read, Tiles
-from cubelake.node.reads.at_once import AtOnce, Progress, joined, plain_cells
+from cubelake.node.reads.at_once import AtOnce, Awaited, Progress, joined, plain_cells
 from cubelake.node.reads.counting import CpuCounter
+from cubelake.node.reads.loop import ReadingLoop
 from cubelake.node.reads.reading import Reading
 from cubelake.node.reads.reducing import Reducing
 from cubelake.node.reads.screening import Screen
@@ -33,6 +34,7 @@ class Pools(NamedTuple):
     small: Threads
     bulk: Threads
     reducing: Threads
+    loop: ReadingLoop
 
 
 class DiskReads:
@@ -40,7 +42,7 @@ class DiskReads:
         self, disk: Disk, context: DiskContext, peers: Peers, pools: Pools, collect: Collect
     ) -> None:
         self._disk, self._peers, self._pools, self._collect = disk, peers, pools, collect
-        self._at_once, self._screen = AtOnce(disk, context.queue), Screen(disk)
+        self._at_once, self._screen = AtOnce(disk, context.queue, pools.loop), Screen(disk)
         self._context, self._cpu = context, CpuCounter(disk.counters)
         self.handle = Prompt(self._begin)
 
@@ -48,7 +50,7 @@ class DiskReads:
         if self._screen.is_needed(call):
             return self._in_a_task(call, self._screen_and_read)
         progress = self._cut_on_loop(call)
-        if progress.rest:
+        if isinstance(progress, Awaited) or progress.rest:
             return self._in_a_task(call, partial(self._finish, progress))
         return self._counted(progress.reply)
 
@@ -58,7 +60,7 @@ class DiskReads:
         handler = traced(lambda own, _: work(own), lambda own: own.request, SLOW_READ)
         return partial(self._context.around(handler), call, memoryview(b""))
 
-    def _cut_on_loop(self, call: Read) -> Progress:
+    def _cut_on_loop(self, call: Read) -> Progress | Awaited:
         cells = plain_cells(call)
         progress = self._cpu.count(self._at_once.on_loop, call, cells) if cells else None
         return progress or Progress(Reply(Tiles([]), []), call.slices, is_stuck=not cells)
@@ -70,7 +72,7 @@ class DiskReads:
         if passed:
             call = replace(call, slices=passed)
             progress = self._cut_on_loop(call)
-            if progress.rest:
+            if isinstance(progress, Awaited) or progress.rest:
                 reply = await self._finish(progress, call)
             else:
                 reply = self._counted(progress.reply)
@@ -79,7 +81,13 @@ class DiskReads:
             reply.value.unsure |= gatherer.unreached
         return reply
 
-    async def _finish(self, progress: Progress, call: Read) -> Reply[Tiles]:
+    async def _finish(self, progress: Progress | Awaited, call: Read) -> Reply[Tiles]:
+        if isinstance(progress, Awaited):
+            await progress.read
+            first = self._cpu.count(self._at_once.once_read, call, progress.cut)
+            progress = first or Progress(Reply(Tiles([]), []), call.slices)
+            if not progress.rest:
+                return self._counted(progress.reply)
         self._disk.counters["reads_on_threads"] += 1
         with contextlib.nullcontext() if call.bulk else self._peers.readers.taken():
             if not progress.is_stuck:

@@ -23,14 +23,16 @@ void forget_read(uint32_t key) { noted[key % NOTED_READS] = 0; }
 #include <time.h>
 #include <unistd.h>
 
-#define MOST_ROOMS 16
+#define MOST_ROOMS 96 /* for all of a node's disks */
 #define HUGE_PAGE (2 << 20) /* The kernel pins one as quickly as a small page. */
 
 /* Rooms are kept for good, since the kernel takes long to make and to end a queue. */
 struct DirectRoom {
     aio_context_t queue;
     uint8_t *bytes;
-    long unfinished; /* reads that nobody waits for, and that the disk may yet put here */
+    long unfinished; /* reads that the disk may yet put here, even if nobody waits for them */
+    size_t count;
+    int64_t lacking[MOST_DIRECT_READS]; /* the bytes that each read has yet to give */
     DirectRoom *next;
 };
 
@@ -49,12 +51,25 @@ static DirectRoom *make_room(void) {
     return rooms_made++, room;
 }
 
-static bool is_settled(DirectRoom *room) {
+/* Waits for all, if at all, since one at a time would wake this thread for each. */
+static bool collect(DirectRoom *room, bool waits) {
     struct io_event events[MOST_DIRECT_READS];
-    if (!room->unfinished) return true;
-    const long ended = syscall(SYS_io_getevents, room->queue, 0, room->unfinished, events,
-                               &(struct timespec){0});
-    return !(room->unfinished -= MAX(ended, 0));
+    const long ended = syscall(SYS_io_getevents, room->queue, waits ? room->unfinished : 0L,
+                               room->unfinished, events, waits ? NULL : &(struct timespec){0});
+    for (long i = 0; i < ended; i++, room->unfinished--)
+        if (events[i].res >= room->lacking[events[i].data]) room->lacking[events[i].data] = 0;
+    return ended >= 0 || errno == EINTR;
+}
+
+bool is_settled(DirectRoom *room) {
+    if (room->unfinished) collect(room, false);
+    return !room->unfinished;
+}
+
+bool has_failed(const DirectRoom *room) {
+    for (size_t i = 0; i < room->count; i++)
+        if (room->lacking[i]) return true;
+    return false;
 }
 
 static DirectRoom *take_room(void) {
@@ -102,57 +117,73 @@ INLINE FileRange in_blocks(FileRange range) {
                        divide_up(skipped + range.length, DIRECT_BLOCK) * DIRECT_BLOCK};
 }
 
-static void read_into(DirectRoom *room, const FileRange *ranges, size_t count, long patience,
-                      const uint8_t **found) {
+static size_t count_fitting(const FileRange *ranges, size_t count, size_t *bytes) {
+    size_t fitting = 0;
+    while (fitting < count && *bytes + in_blocks(ranges[fitting]).length <= DIRECT_BYTES)
+        *bytes += in_blocks(ranges[fitting++]).length;
+    return fitting;
+}
+
+static void submit(DirectRoom *room, const FileRange *ranges, size_t count, int bell,
+                   const uint8_t **found) {
     struct iocb orders[MOST_DIRECT_READS], *given[MOST_DIRECT_READS];
-    struct io_event events[MOST_DIRECT_READS];
     uint8_t *to = room->bytes;
     for (size_t i = 0; i < count; to += orders[i++].aio_nbytes) {
         const FileRange blocks = in_blocks(ranges[i]);
+        const size_t skipped = ranges[i].offset % DIRECT_BLOCK;
         *(given[i] = orders + i) = (struct iocb){
             .aio_data = i, .aio_lio_opcode = IOCB_CMD_PREAD, .aio_fildes = blocks.fd,
-            .aio_rw_flags = patience ? RWF_NOWAIT : 0,
+            .aio_rw_flags = bell ? RWF_NOWAIT : 0,
+            .aio_flags = bell ? IOCB_FLAG_RESFD : 0, .aio_resfd = bell,
             .aio_buf = (uintptr_t)to, .aio_nbytes = blocks.length, .aio_offset = blocks.offset};
+        found[i] = to + skipped, room->lacking[i] = skipped + ranges[i].length;
     }
     const long started = syscall(SYS_io_submit, room->queue, count, given);
-    struct timespec limit = {patience / 1000000, patience % 1000000 * 1000};
-    /* One at a time would wake this thread for each. */
-    for (room->unfinished = MAX(started, 0); room->unfinished;) {
-        const long now = syscall(SYS_io_getevents, room->queue, room->unfinished, room->unfinished,
-                                 events, patience ? &limit : NULL);
-        room->unfinished -= MAX(now, 0);
-        for (const struct io_event *event = events; event < events + MAX(now, 0); event++) {
-            const size_t i = event->data, skipped = ranges[i].offset % DIRECT_BLOCK;
-            if (event->res >= (int64_t)skipped + ranges[i].length)
-                found[i] = (const uint8_t *)(uintptr_t)orders[i].aio_buf + skipped;
-        }
-        if (patience || (now < 0 && errno != EINTR)) break;
-    }
+    room->count = count, room->unfinished = MAX(started, 0);
     for (long i = 0; i < started; i++)
         direct_counts.bytes += orders[i].aio_nbytes;
-    direct_counts.reads += MAX(started, 0);
+    direct_counts.reads += room->unfinished;
 }
 
-size_t read_past_cache(DirectRoom **room, const FileRange *ranges, size_t count, long patience,
+size_t read_past_cache(DirectRoom **room, const FileRange *ranges, size_t count,
                        const uint8_t **found) {
-    size_t fitting = 0, bytes = 0;
-    while (fitting < count && bytes + in_blocks(ranges[fitting]).length <= DIRECT_BYTES)
-        bytes += in_blocks(ranges[fitting++]).length;
+    size_t bytes = 0, fitting = count_fitting(ranges, count, &bytes);
     memset(found, 0, count * sizeof *found);
     if (!fitting) return 1;
     leave_room(room); /* for whoever has a turn meanwhile */
-    void *turn = patience ? NULL : take_turn(&fitting, bytes);
-    if ((*room = take_room())) read_into(*room, ranges, fitting, patience, found);
+    void *turn = take_turn(&fitting, bytes);
+    if ((*room = take_room())) {
+        submit(*room, ranges, fitting, 0, found);
+        while ((*room)->unfinished && collect(*room, true)) continue;
+        for (size_t i = 0; i < fitting; i++)
+            if ((*room)->lacking[i]) found[i] = NULL;
+    }
     end_turn(turn);
     return fitting;
+}
+
+bool begin_past_cache(DirectRoom **room, const FileRange *ranges, size_t count, int bell,
+                      const uint8_t **found) {
+    size_t bytes = 0;
+    if (!count || count_fitting(ranges, count, &bytes) < count || !(*room = take_room()))
+        return false;
+    submit(*room, ranges, count, bell, found);
+    return (size_t)(*room)->unfinished == count;
 }
 #else
 bool is_cached(int fd, int64_t offset) { return true; }
 int direct_fd(int fd, _Atomic int *kept) { return -1; }
 void leave_room(DirectRoom **room) {}
+bool is_settled(DirectRoom *room) { return true; }
+bool has_failed(const DirectRoom *room) { return true; }
 
-size_t read_past_cache(DirectRoom **room, const FileRange *ranges, size_t count, long patience,
+size_t read_past_cache(DirectRoom **room, const FileRange *ranges, size_t count,
                        const uint8_t **found) {
     return memset(found, 0, count * sizeof *found), count;
+}
+
+bool begin_past_cache(DirectRoom **room, const FileRange *ranges, size_t count, int bell,
+                      const uint8_t **found) {
+    return false;
 }
 #endif

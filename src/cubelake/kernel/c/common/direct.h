@@ -23,10 +23,18 @@ int direct_fd(int fd, _Atomic int *kept);
 
 /* Reads the first of these in one turn, and returns how many. Their files are open for direct
  * reads. `found` is then where each lies in `*room`, with SLACK, or NULL if it could not be read in
- * this way. `*room` starts as NULL. With `patience` it takes no turn, and waits for only so many
- * microseconds. */
-size_t read_past_cache(DirectRoom **room, const FileRange *ranges, size_t count, long patience,
+ * this way. `*room` starts as NULL. */
+size_t read_past_cache(DirectRoom **room, const FileRange *ranges, size_t count,
                        const uint8_t **found);
+
+/* Likewise, but with no turn and no wait. `found` is where each will lie. The system adds to the
+ * eventfd `bell` as they end. False unless all of them were begun. */
+bool begin_past_cache(DirectRoom **room, const FileRange *ranges, size_t count, int bell,
+                      const uint8_t **found);
+
+/* Whether all its reads have ended, and whether any of them fell short. Neither waits. */
+bool is_settled(DirectRoom *room);
+bool has_failed(const DirectRoom *room);
 
 void leave_room(DirectRoom **room);
 

@@ -85,20 +85,6 @@ static Way way_of(Reading *reading, Job *job) {
     return job->way = PAST_CACHE;
 }
 
-bool suits_at_once(Reading *reading) {
-    Job *first = reading->jobs.at, *end = first + COUNT_OF(reading->jobs, Job), *job = first;
-    while (job < end && (job->waiting || way_of(reading, job) != PAST_CACHE)) job++;
-    if (job == end) return true;
-    for (job = first; reading->patience && job < end; job++) {
-        const Extent *extent = extents_of(reading) + job->first_extent;
-        if (job->waiting) continue;
-        if (way_of(reading, job) == THROUGH_CACHE && job->first_extent < job->stop_extent &&
-            !is_cached(job->held->fd, offset_of(job->held, *extent) + extent->length / 2))
-            return false;
-    }
-    return reading->patience;
-}
-
 /* The next extents that this job, and the later ones of its way, will read of their own files. */
 static size_t list_next(Reading *reading, Job *own, size_t first, Extent **chosen,
                         FileRange *ranges) {
@@ -142,12 +128,32 @@ static void read_next_past_cache(Reading *reading, Job *job, size_t first) {
             break;
         stops[count - 1] = i + 1;
     }
-    count = read_past_cache(&reading->room, reads, count, reading->patience, found);
+    if (reading->at_once)
+        count *= reading->is_begun =
+            begin_past_cache(&reading->room, reads, count, reading->bell, found);
+    else
+        count = read_past_cache(&reading->room, reads, count, found);
     for (size_t n = 0, i = 0; n < count; n++)
         for (; i < stops[n]; i++) {
             chosen[i]->is_brought_in = true;
             if (found[n]) chosen[i]->bytes = found[n] + (ranges[i].offset - reads[n].offset);
         }
+}
+
+bool begin_at_once(Reading *reading) {
+    Job *first = reading->jobs.at, *end = first + COUNT_OF(reading->jobs, Job), *cold = first;
+    while (cold < end && (cold->waiting || way_of(reading, cold) != PAST_CACHE)) cold++;
+    if (cold == end) return true;
+    if (!reading->bell) return false;
+    for (Job *job = first; job < end; job++) {
+        const Extent *extent = extents_of(reading) + job->first_extent;
+        if (job->waiting) continue;
+        if (way_of(reading, job) == THROUGH_CACHE && job->first_extent < job->stop_extent &&
+            !is_cached(job->held->fd, offset_of(job->held, *extent) + extent->length / 2))
+            return false;
+    }
+    read_next_past_cache(reading, cold, cold->first_extent);
+    return reading->is_cold = reading->is_begun;
 }
 
 static const uint8_t *give_up(Reading *reading, Job *job) {
@@ -167,7 +173,7 @@ const uint8_t *load(Reading *reading, Job *job, Extent extent, size_t number, vo
         if ((!reading->is_cold || reading->at_once) && !is_direct &&
             read_cached(job->held->fd, offset, extent.length, to))
             return to;
-        if (reading->at_once && !is_direct) return give_up(reading, job);
+        if (reading->at_once) return give_up(reading, job);
         reading->is_cold = true, reading->has_filled |= !is_direct;
         (is_direct ? read_next_past_cache : bring_in_next)(reading, job, number);
     }

@@ -371,7 +371,7 @@ static void execute(Reading *reading, Job *job, const Taker *taker) {
     for (size_t i = 0; !job->waiting && i < job->part_count; i++) job->parts[i].fate = SERVED;
 }
 
-void run_jobs(Reading *reading, const Taker *of_records, const Taker *of_cubes) {
+static void plan_jobs(Reading *reading, const Taker *of_records, const Taker *of_cubes) {
     Job *jobs = reading->jobs.at;
     size_t count = COUNT_OF(reading->jobs, Job);
     reading->out_of_memory |= !(reading->decoder = malloc(sizeof(Decoder)));
@@ -391,7 +391,17 @@ void run_jobs(Reading *reading, const Taker *of_records, const Taker *of_cubes) 
         if (jobs[i].is_put_off)
             try_to_plan(reading, jobs + i, jobs[i].sheet->tile_order ? of_cubes : of_records);
     if (reading->at_once && !reading->out_of_memory && !reading->gave_up)
-        reading->gave_up = !suits_at_once(reading);
+        reading->gave_up = !begin_at_once(reading);
+}
+
+void run_jobs(Reading *reading, const Taker *of_records, const Taker *of_cubes) {
+    Job *jobs = reading->jobs.at;
+    size_t count = COUNT_OF(reading->jobs, Job);
+    if (reading->is_begun)
+        reading->is_begun = false, reading->gave_up = has_failed(reading->room);
+    else
+        plan_jobs(reading, of_records, of_cubes);
+    if (reading->is_begun) return;
     for (size_t i = 0; i < count && !reading->out_of_memory && !reading->gave_up; i++)
         if (!jobs[i].waiting)
             execute(reading, jobs + i, jobs[i].sheet->tile_order ? of_cubes : of_records);
