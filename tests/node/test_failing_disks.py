@@ -41,6 +41,18 @@ def test_a_field_whose_bytes_were_never_synced_is_not_held_after_a_restart(tmp_p
     assert not len(VolumeCopy(tmp_path, 1).entries())
 
 
+def test_a_volume_whose_files_were_made_as_the_disk_failed_is_listed(tmp_path, monkeypatch):
+    def fail(*_):
+        raise OSError(errno.EIO, "Input/output error")
+
+    disk = Disk(tmp_path, None)
+    with monkeypatch.context() as patch, pytest.raises(Unavailable):
+        patch.setattr(table, "decode_rows", fail)
+        disk.append(7, *field(0))
+    assert {int(path.stem) for path in disk.folder.iterdir()} == set(disk.numbers()) == {7}
+    assert disk.unsettled() == [7]
+
+
 def test_a_failed_sync_fails_every_append_that_it_may_have_covered(tmp_path, monkeypatch):
     """Linux reports a write-back error to one caller on a descriptor, and drops the pages."""
     volume, write = VolumeCopy(tmp_path, 1), os.pwrite

@@ -218,9 +218,11 @@ class Disk:
             raise StorageFull("the node's disk is full")
         with writing():
             with self._lock:
-                volume = self._load(number)
-                if number not in self._sizes:
-                    self._set_size(number, 0)
+                try:
+                    volume = self._load(number)
+                finally:  # If that failed it may yet have made files, which must be freed one day.
+                    if number not in self._sizes:
+                        self._set_size(number, 0)
             placed = volume.append(entries, records, index)
         self.recount(volume)
         self.counters["written_bytes"] += size
