@@ -1,6 +1,6 @@
 # A short cut makes a running request lose the steps that have since expired
 
-**Status.** Partly fixed. It stays open for a gateway that stops, or a cut of over 30 s.
+**Status.** Fixed.
 
 **Found by.** A model testing the storage core.
 
@@ -15,12 +15,22 @@ what came from that site, and opens it anew. The site then takes a new snapshot,
 have expired.
 
 **Fix.** A site tells a lost connection from a cancelled call, and keeps the snapshot for 30 s after
-the former. The entry gateway takes hold of it again, and goes on with the next batch. If the site's
-gateway has died, or the cut lasts longer, the snapshot is gone and its bytes may have been freed.
-The site is then read anew, and the expired steps are listed.
+the former. The entry gateway takes hold of it again, and goes on with the next batch.
 
-**Cost.** The bytes of a request whose entry gateway dies are freed up to 30 s later.
+That left a gateway that stops, and a longer cut. So a request that has run for a second, and whose
+streams have an expiry before its deadline, now notes its snapshot in the site's catalog. Upkeep
+frees nothing that such a snapshot may read. Any gateway can take it over and plan it again: an
+expired step keeps its extents until its bytes are freed, and the stream knows when it was live.
 
-**Since then.** Delaying the freeing of bytes is not enough. An expiry also takes the steps out of what a gateway can plan, at any mark, so the catalog would have to keep them for `request_deadline`. That was not built.
+| Not chosen | Why |
+| --- | --- |
+| Free all bytes 15 minutes late | Every full site would wait that long for its room |
+| Free nothing for 15 minutes after a gateway starts | Likewise, after every deploy |
+| Note every snapshot | Each large read would cost two entries of the log |
 
-**Tests.** `tests/cluster/reading/test_expiry_behind_a_cut.py`. The test after it, of a restart, is expected to fail.
+**Cost.** Two entries for such a request. If it never resumes, its site frees nothing newer for up to
+`request_deadline`. A gateway that stops in the request's first second has noted nothing. The request
+then begins anew at that site, as it does if another site has since heard of a higher attempt, and
+lists what has expired by then.
+
+**Tests.** `tests/cluster/reading/test_expiry_behind_a_cut.py` and `tests/simulation/expiry_scenes.py`.

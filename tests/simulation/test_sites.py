@@ -5,7 +5,9 @@ import pytest
 from tests.simulation.scenes import failures_of
 
 
-@pytest.mark.parametrize("module", ["site_scenes", "copy_scenes", "arrival_scenes"])
+@pytest.mark.parametrize(
+    "module", ["site_scenes", "copy_scenes", "arrival_scenes", "expiry_scenes"]
+)
 def test_each_scene(module):
     failures = failures_of(f"tests.simulation.{module}")
     assert failures

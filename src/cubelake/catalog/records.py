@@ -520,6 +520,24 @@ class Expire(Record):
     now: float
 
 
+class KeepSnapshot(Record):
+    """A running request may read what was live after `entry`. See reading/kept_snapshots.py.
+
+    `ticket` is `name` at first. Another one takes the snapshot over, and fails if that has gone.
+    """
+
+    name: str
+    ticket: str
+    entry: int = 0
+
+
+class DropSnapshot(Record):
+    """It does nothing if another ticket has taken the snapshot over."""
+
+    name: str
+    ticket: str
+
+
 class Forget(Record):
     """Forget those of these streams that have wholly expired, and have no volume left."""
 
@@ -651,6 +669,8 @@ AnyRecord = (
     | Relabel
     | Abandon
     | Expire
+    | KeepSnapshot
+    | DropSnapshot
     | Forget
     | MoveCursor
     | DropCursor

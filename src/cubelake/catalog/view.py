@@ -79,6 +79,11 @@ class View(ProjectView):
         return self._tables.found
 
     @property
+    def kept_snapshots(self) -> Mapping[str, tuple[str, int]]:
+        """By name, the ticket that reads each, and its entry."""
+        return self._tables.kept_snapshots
+
+    @property
     def editions(self) -> Mapping[str, Edition]:
         return self._tables.editions
 

@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from cubelake import CubelakeError
 from tests.client.test_grid_file_versions import outcome
 from tests.lake import Simulation
@@ -27,7 +25,6 @@ def test_a_running_download_outlasts_its_expiry_and_a_short_cut(make_cluster):
     assert not answer.missing and len(answer.messages()) == 16
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="only the gateway remembers the snapshot")
 def test_a_running_download_outlasts_its_expiry_and_a_gateway_s_restart(make_cluster):
     cluster, run, begun = (
         make_cluster(sites=("orca", "lynx"), gateways=1),

@@ -115,6 +115,11 @@ def apply(state: State, record: r.AnyRecord) -> int:
             scheduling.copy_spacing(state, record.variables, Schedule.unpack(record.original))
         case r.Expire():
             commits.expire(state, record.now)
+        case r.KeepSnapshot():
+            return _keep_snapshot(state, record)
+        case r.DropSnapshot():
+            if (kept := tables.kept_snapshots.get(record.name)) and kept[0] == record.ticket:
+                del tables.kept_snapshots[record.name]
         case r.Forget():
             forget(state, record.streams)
         case r.Close():
@@ -154,6 +159,15 @@ def apply(state: State, record: r.AnyRecord) -> int:
         case r.Upgrade():
             migration.upgrade(state, record.format)
     return True
+
+
+def _keep_snapshot(state: State, record: r.KeepSnapshot) -> bool:
+    kept = state.tables.kept_snapshots
+    if record.name in kept:
+        kept[record.name] = record.ticket, kept[record.name][1]
+    elif record.name == record.ticket:
+        kept[record.name] = record.ticket, record.entry
+    return record.name in kept
 
 
 def _define(state: State, record: r.Define) -> None:

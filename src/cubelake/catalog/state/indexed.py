@@ -270,6 +270,8 @@ class State:
         moment: Moment,
         as_of: int | None = None,
         orders: Container[OrderName | None] = (),
+        *,
+        kept: bool = False,
     ) -> Saved | None:
         """The readable copy of a key, now or after the entry `as_of` and those later orders."""
         latest = self.tables.variables[variable].latest
@@ -278,7 +280,7 @@ class State:
         for stream, sequence in self._steps(self.streams_of[variable], moment, as_of is None):
             then = stream
             if as_of is not None and stream.changed > as_of:
-                then = stream.as_of(as_of, orders)
+                then = stream.as_of(as_of, orders, kept=kept)
             readable = sequence <= then.last and then.expiry(sequence) != EXPIRED
             address = readable and stream.address(variable, sequence)
             if address and not (then.hidings and then.is_hidden(variable, sequence)):

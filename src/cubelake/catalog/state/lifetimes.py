@@ -25,6 +25,13 @@ class Lifetimes(msgspec.Struct, frozen=True, array_like=True, gc=False):
         earlier = int(rows["expired"][:-ROWS_KEPT].max(initial=self.earlier))
         return Lifetimes(rows[-ROWS_KEPT:].tobytes(), earlier)
 
+    def live_after(self, entry: int) -> Ints:
+        """Returns the expired steps that are known to have been live after that entry."""
+        rows = np.frombuffer(self.rows, ROW)
+        rows = rows[(rows["saved"] <= entry) & (entry < rows["expired"])]
+        each = (np.arange(first, last + 1) for first, last in rows[["first", "last"]].tolist())
+        return np.concatenate([np.zeros(0, np.int64), *each])
+
     def may_have_lived(self, steps: Ints, entry: int) -> Flags:
         """Whether each of these expired steps may have been live after that entry."""
         rows, has_row = self._rows_of(steps)

@@ -111,13 +111,15 @@ class Streams(Sequence[Stream]):
         both._slots = np.concatenate([self._slots, both._slots])
         return both
 
-    def as_of(self, entry: int, orders: Container[OrderName | None] = ()) -> "Streams":
+    def as_of(
+        self, entry: int, orders: Container[OrderName | None] = (), *, kept: bool = False
+    ) -> "Streams":
         """As they were after that entry. Only those that have changed since are visited.
 
         The result is only for reading steps, and its `sources` may include later simulations.
         """
         if self._spans is None or len(self) <= FEW:
-            each = (one.as_of(entry, orders) for one in self._streams)
+            each = (one.as_of(entry, orders, kept=kept) for one in self._streams)
             return Streams(one for one in each if one.last)
         spans, streams = self._spans.taken(self._slots), list(self._streams)
         is_unchanged, begun = spans.changed <= entry, np.ones(len(self), bool)
@@ -126,7 +128,7 @@ class Streams(Sequence[Stream]):
                 duplicates = (spans.begins == spans.begins[at]) & (spans.ends == spans.ends[at])
                 duplicates &= is_unchanged & (spans.shapes == spans.shapes[at])
                 spans.flags[np.flatnonzero(duplicates)[-1:]] &= ~np.uint8(BURIED)
-            streams[at] = then = streams[at].as_of(entry, orders)
+            streams[at] = then = streams[at].as_of(entry, orders, kept=kept)
             begun[at], spans.ends[at] = then.last > 0, complex(*then.ends)
             spans.flags[at] &= TERMINATED
         earlier = copy.copy(self)

@@ -155,10 +155,12 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
             return bool(self.address(variable, sequence))
         return variable in self.repeats.variables_of(upload, sequence)
 
-    def as_of(self, entry: int, orders: Container[OrderName | None] = ()) -> "Stream":
+    def as_of(
+        self, entry: int, orders: Container[OrderName | None] = (), *, kept: bool = False
+    ) -> "Stream":
         """A copy without the steps of later entries, or their hidings but for those `orders`.
 
-        What has expired stays so.
+        What has expired stays so, unless the snapshot is `kept`.
         """
         earlier = copy.copy(self)
         if self.hidings and self.hidings[-1].entry > entry:
@@ -171,6 +173,11 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         if (last := self.last_at(entry)) < self.last:
             earlier.last, earlier.ends = last, self.moment(max(last, 1))
             earlier.expiries = self.expiries[: 8 * max(last + 1 - self.first_kept, 0)]
+        if kept and self.lifetimes and len(since := self.lifetimes.live_after(entry)):
+            earlier.first_kept = first = min(self.first_kept, int(since.min()))
+            expiries = np.append(np.full(self.first_kept - first, EXPIRED), earlier.expiry_array())
+            expiries[since - first] = math.inf
+            earlier.expiries = expiries[: earlier.last + 1 - first].tobytes()
         return earlier
 
     def without_withdrawals(self) -> "Stream":

@@ -223,6 +223,7 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     kept_digests: dict[str, bytes] = {}  # by default name: see kept_digests.py
     # By a run that fields in doubt may turn out to be of, those that its claims must then not hide.
     spared_in_doubt: dict[RunName, tuple[FieldSelection, ...]] = {}
+    kept_snapshots: dict[str, tuple[str, int]] = {}  # by name, as in KeepSnapshot
     mirrors: dict[str, MirrorRow] = {}  # by id
     maintenance: Maintenance = Maintenance()
     accounts: dict[str, Account] = {}  # of other sites

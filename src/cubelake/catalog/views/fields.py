@@ -106,7 +106,9 @@ class FieldView(StreamView):
         return self._state.searchable.alternatives(request, hidden)
 
     def locate(self, variable: int, moment: Moment) -> Saved | None:
-        saved = self._state.locate(variable, moment, self.as_of, self.later_orders)
+        saved = self._state.locate(
+            variable, moment, self.as_of, self.later_orders, kept=self.is_kept
+        )
         return saved if saved and self.may_see(saved.stream.source) else None
 
     def saved_by(self, upload: int, variable: int, moment: Moment) -> tuple[str, int] | None:
@@ -167,7 +169,7 @@ class FieldView(StreamView):
         sees_all = len(streams) == len(group[0].streams)
         if self.as_of is None or streams.last_changed <= self.as_of:
             return group if sees_all else _held_by(streams, group)
-        streams = streams.as_of(self.as_of, self.later_orders)
+        streams = streams.as_of(self.as_of, self.later_orders, kept=self.is_kept)
         if not sees_all:
             return _held_by(streams, group)
         # Only a schedule that has changed since then must be worked out again.

@@ -18,6 +18,7 @@ class StreamView(StorageView):
         super().__init__(state)
         self.as_of: int | None = None  # the last entry that counts, for `match` and `locate`
         self.later_orders: frozenset[OrderName] = frozenset()  # that count all the same
+        self.is_kept = False  # whether steps that have expired since `as_of` can still be read
         self._projects: Projects = None
 
     def mark(self, index: int | None = None) -> Mark:

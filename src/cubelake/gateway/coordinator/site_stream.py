@@ -1,8 +1,9 @@
 """One site's part of an answer, as the entry gateway draws it in."""
 
 import asyncio
+import contextlib
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -171,6 +172,20 @@ class SiteStream:
     @property
     def reread(self) -> Reread | None:
         return self._order.reread
+
+    @property
+    def kept_as(self) -> str:
+        """The name under which its site may have noted its snapshot."""
+        return (self.reread and self.reread.kept_as) or self._ticket
+
+    @contextlib.contextmanager
+    def holding_on(self) -> Iterator[None]:
+        """The site keeps its snapshot during the block, even if the stream is closed."""
+        hold, self._hold = self._hold, []
+        try:
+            yield
+        finally:
+            abandon(hold)
 
     @property
     def is_spare(self) -> bool:

@@ -169,15 +169,19 @@ class SiteStreams:
     async def resume(self, name: str, *, last_try: bool) -> None:
         """Replaces a result. Others may be on their way, so it keeps to their orders.
 
-        If it has other news that they lack, they are replaced too.
+        If it has other news that they lack, they are replaced too. If the site has kept the
+        result's snapshot, that is read again, since a new one would lack what has expired.
         """
-        before = self._streams[name].opened.history
-        self.withdraw(name)
-        await self._open_stream(name, last_try=last_try)
-        if lacking_orders(self.histories()) or has_later_orders(self._then.get(name, "")):
+        old = self._streams[name]
+        with old.holding_on():
             self.withdraw(name)
-            reread = Reread(before.mark, before.orders)
-            await self._open_stream(name, last_try=last_try, reread=reread)
+            await self._open_stream(name, last_try=last_try)
+            before, now = old.opened.history, self.histories()
+            kept_as = old.kept_as if name in now and old.kept_as in now[name].kept else ""
+            if kept_as or lacking_orders(now) or has_later_orders(self._then.get(name, "")):
+                self.withdraw(name)
+                reread = Reread(before.mark, before.orders, kept_as)
+                await self._open_stream(name, last_try=last_try, reread=reread)
         await self.catch_up()
 
     async def read_skipped(self, name: str, variables: set[int]) -> None:

@@ -51,6 +51,7 @@ class Reread(msgspec.Struct, forbid_unknown_fields=True):
 
     mark: str
     orders: Orders
+    kept_as: str = ""  # a kept snapshot, so that it has the steps which have since expired
 
 
 class ResultHistory(msgspec.Struct):
@@ -68,6 +69,7 @@ class ResultHistory(msgspec.Struct):
     restarted: list[RunHistory] = []  # runs that the request may mean, and does not reach here
     orders: Orders = {}  # that it is the outcome of, for every run that it reaches
     mixed: list[Missing] = []  # what it delivers of steps that a higher attempt replaced in part
+    kept: list[str] = []  # the names of the site's kept snapshots
 
 
 TimeSpan = tuple[Moment, Moment]  # the first and the last

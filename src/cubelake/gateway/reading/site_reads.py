@@ -42,6 +42,7 @@ from cubelake.gateway.reading.calls import (
 )
 from cubelake.gateway.reading.copies import copied_in
 from cubelake.gateway.reading.fetching.reader import FieldReader
+from cubelake.gateway.reading.kept_snapshots import KeptSnapshots
 from cubelake.gateway.reading.packing import pack
 from cubelake.gateway.reading.planning.history import history_of, later_orders
 from cubelake.gateway.reading.planning.plan import Plan
@@ -70,6 +71,7 @@ class Snapshot:
     call: OpenResult
     batches: Batches
     deadline: float
+    entry: int = 0  # the catalog's last when it was planned
     holds: int = 0
     pin: contextlib.ExitStack = field(default_factory=contextlib.ExitStack)
     lapse: asyncio.TimerHandle | None = None
@@ -94,6 +96,7 @@ class SiteReads:
         self._site_name, self._catalog, self._reader = site_name, catalog, reader
         self._settings = settings
         self._held: dict[str, Snapshot] = {}
+        self._kept = KeptSnapshots(catalog)
         self.plans = Plans(site_name, settings.most_fields)
         self._batcher = Batcher(site_name, catalog, reader, settings, threads)
         self.grid_files = self._batcher.grid_files
@@ -120,14 +123,18 @@ class SiteReads:
             await self._turnstile.enter(call.analyst)
         with contextlib.ExitStack() as pin:
             pin.enter_context(self._catalog.pinned())
+            if call.reread and call.reread.kept_as:
+                await self._kept.take_over(call.reread.kept_as, call.ticket)
+                pin.push(lambda failed, *_: self._kept.end(call.ticket, may_resume=bool(failed)))
             view = await self._view_for(
                 (call.request.as_of or {}).get(self._site_name), call.reread
             )
             view = view.narrowed(call.projects, view.as_of)
-            mark, stamp = view.mark(), view.last_stamp
+            mark, stamp, entry = view.mark(), view.last_stamp, view.index
             plan = await self.plans.plan(view, call.request, listing=call.want == "keys")
             history = history_of(view, mark, call.request, plan.site_result, plan.past)
             history.stamp = stamp
+            history.kept = list(view.kept_snapshots)
             history.restarted = [
                 RunHistory(run, view.facts_applied(run, mark.entry), b"")
                 for run in view.restarted_runs(call.request)
@@ -144,7 +151,7 @@ class SiteReads:
                 for name in plan.site_result.rows:
                     plan.site_result.cells[name] = Cells(0, b"", b"", b"", grid=view.grids[name])
             deadline = runtime().monotonic() + self._settings.request_deadline
-            snapshot, cost = Snapshot(plan, call, batches, deadline), batches.cost
+            snapshot, cost = Snapshot(plan, call, batches, deadline, entry), batches.cost
             opened = partial(Opened, pack(plan.site_result), cost, history=history, copied=copied)
             count = len(batches.row_ranges)
             if call.request.reduce and batches.reads:
@@ -171,6 +178,7 @@ class SiteReads:
         view = await self._view(reread.mark if reread else as_of)
         if reread:
             view.later_orders = later_orders(view, self._site_name, reread.orders)
+            view.is_kept = reread.kept_as in view.kept_snapshots
         return view
 
     async def _view(self, as_of: str | None) -> View:
@@ -194,6 +202,9 @@ class SiteReads:
         snapshot.holds += 1  # The next may come before this site has noticed the cut.
         is_cut_off = False
         try:
+            await self._kept.keep_if_long(
+                call.ticket, snapshot.plan, snapshot.entry, snapshot.deadline
+            )
             await asyncio.sleep(snapshot.deadline - runtime().monotonic())
         except asyncio.CancelledError as cancelled:
             is_cut_off = CUT_OFF in cancelled.args
@@ -205,13 +216,14 @@ class SiteReads:
             elif not snapshot.holds:
                 wait = min(LONGEST_CUT, snapshot.deadline - runtime().monotonic())
                 snapshot.lapse = asyncio.get_running_loop().call_later(
-                    wait, self._drop, call.ticket
+                    wait, partial(self._drop, call.ticket, may_resume=True)
                 )
 
     async def _is_held(self, call: IsHeld, body: memoryview) -> bool:
         return call.ticket in self._held
 
-    def _drop(self, ticket: str) -> None:
+    def _drop(self, ticket: str, *, may_resume: bool = False) -> None:
+        self._kept.end(ticket, may_resume=may_resume)
         if snapshot := self._held.pop(ticket, None):
             snapshot.pin.close()
 

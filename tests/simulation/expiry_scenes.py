@@ -1,0 +1,66 @@
+"""A long request keeps the steps that expire while it runs. See scenes.py."""
+
+import functools
+import time
+
+from tests.lake import PARAMS, Simulation, volume_files
+from tests.simulation.scenes import scene_in
+from tests.simulation.site_scenes import start
+
+SCENES = {}
+scene = functools.partial(scene_in, SCENES)
+RUN, DAYS, DEADLINE = Simulation(nside=256), range(24), 200.0
+
+
+def download_around(cluster, fault, **shape):
+    """The client stalls. The fault comes before the steps expire, and it goes on long after."""
+    orca, lynx = start(cluster, ("orca", "lynx"), settings={"request_deadline": DEADLINE}, **shape)
+    expiry, stalls = orca.ingest(RUN.steps(DAYS), expires="20s").steps[-1].expires, []
+
+    def stall(done, total):
+        if done and not stalls:
+            stalls.append(done)
+            time.sleep(3)
+            fault()
+            time.sleep(max(0, expiry + 20 - time.time()))
+            later = orca.download(RUN.request(DAYS, site="orca"), partial=True)
+            assert {one.reason for one in later.missing} == {"expired"}
+            assert stored(cluster)
+
+    return lynx.download(RUN.request(DAYS), partial=True, progress=stall)
+
+
+def stored(cluster):
+    return volume_files(cluster, *cluster.names("orca", "node"))
+
+
+@scene("restart", "other gateway", "long cut")
+def it_outlasts_a_fault_and_then_frees_the_bytes(cluster, how):
+    def fault():
+        if how == "long cut":
+            cluster.links.cut("orca", "lynx")
+            time.sleep(70)
+            cluster.links.heal("orca", "lynx")
+        for name in cluster.names("orca", "gateway") if how != "long cut" else ():
+            cluster.kill(name)
+            time.sleep(20 if how == "other gateway" else 0)
+            cluster.start(name)
+        time.sleep(5)
+
+    answer = download_around(cluster, fault, gateways=1 + (how == "other gateway"))
+    assert not answer.missing, answer.missing
+    assert sorted(map(bytes, answer.messages())) == sorted(
+        RUN.field(day, param) for day in DAYS for param in PARAMS
+    )
+    time.sleep(15)
+    assert not stored(cluster)
+
+
+@scene()
+def the_bytes_of_a_request_that_never_resumes_are_freed(cluster):
+    def fault():
+        cluster.links.cut("orca", "lynx")
+
+    assert {one.reason for one in download_around(cluster, fault).missing} == {"unreachable"}
+    time.sleep(DEADLINE)
+    assert not stored(cluster)
