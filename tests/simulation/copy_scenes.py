@@ -74,6 +74,28 @@ def a_copied_run_is_read_once_at_the_nearest_site(cluster):
     assert "digests" not in work
 
 
+@scene()
+def a_slow_holder_costs_one_round_trip_unless_the_copy_is_named(cluster):
+    def fanout(*arguments, **options):
+        readers.add(current().process.site)
+        return real(*arguments, **options)
+
+    readers, real, FieldReader.fanout = set(), FieldReader.fanout, fanout
+    orca, lynx = start(cluster, ["orca", "lynx"])
+    orca.ingest(RUN.steps(DAYS))
+    lynx.copy({"expver": RUN.expver}, "lynx")
+    trouble(cluster, "orca", "slow")
+    time.sleep(20)
+    mean = functools.partial(lynx.extract, feature=BOX, reduce="area-mean")
+    for ask in functools.partial(lynx.extract, feature=POINT), mean, lynx.download:
+        for named, wait in ({}, 2.0), ({"site": "lynx"}, 0.0):
+            readers.clear()
+            began = time.monotonic()
+            ask(RUN.request(DAYS, **named))
+            assert time.monotonic() - began == pytest.approx(wait, abs=0.1)
+            assert readers == {"lynx"}
+
+
 @scene("days", "parameter")
 def a_far_site_sends_only_what_a_copy_lacks(cluster, how):
     work = count_work()

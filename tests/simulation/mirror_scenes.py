@@ -231,6 +231,36 @@ def it_says_that_a_source_is_in_maintenance(cluster):
     assert held(lynx) == fields(RUN, [0])
 
 
+@scene("on", "off")
+def a_source_in_maintenance_holds_up_only_what_it_alone_has(cluster, how):
+    kestrel, orca, lynx = start(cluster)
+    kestrel.ingest(RUN.steps(range(3)), expires="1y")
+    orca.copy(RUN.request([0, 1]), "orca", expires="1d")
+    orca.ingest(OTHER.steps([0]))
+    kestrel.maintenance("kestrel")
+    if how == "off":
+        cluster.kill(*cluster.names("kestrel"))
+    assert lynx.copy({"expver": OTHER.expver}, "lynx").fields == 2
+    assert lynx.copy(RUN.request([0]), "lynx").fields == 2
+    with pytest.raises(Unavailable, match="kestrel is in maintenance"):
+        lynx.copy(WHOLE, "lynx")
+    lynx.mirror(WHOLE, "lynx")
+    time.sleep(10)
+    assert trouble_of(lynx) == "kestrel is in maintenance" and held(lynx) == fields(RUN, [0, 1])
+    for _ in range(5):  # The account's entries run ahead of the site's own.
+        orca.withdraw(RUN.request([2]), "a slip")
+        catch_up(lynx)
+        assert not lynx.mirrors("lynx")[0].trouble
+        orca.reinstate(RUN.request([2]))
+        assert trouble_of(lynx) == "kestrel is in maintenance"
+    if how == "off":
+        cluster.start(*cluster.names("kestrel"))
+    kestrel.maintenance("kestrel", end=True)
+    kestrel.ingest(RUN.steps([3]), "kestrel")
+    catch_up(lynx)
+    assert held(lynx) == fields(RUN, range(4))
+
+
 @scene("all", "but a released field")
 def it_refills_what_the_target_loses(cluster, how):
     orca, lynx = start(cluster, TWO)

@@ -13,6 +13,8 @@ from cubelake.gateway.reading.arrival import arrival
 from cubelake.gateway.reading.calls import Opened, OpenResult
 from cubelake.gateway.reading.packing import unpack
 from cubelake.gateway.simulations.spreading import FetchNews, TakeNews
+from cubelake.gateway.transfer.calls import Listed, ListSteps
+from cubelake.gateway.transfer.source import list_steps
 from cubelake.gateway.versions.calls import FindHoldings, Holdings, SelectHoldings
 from cubelake.protocol.snapshot import NOT_HEARD, with_filling_in
 from cubelake.query.completeness.gaps import MAINTENANCE, Gap
@@ -32,6 +34,7 @@ class StandIn:
             CompareSteps: self._compare_steps,
             SelectHoldings: self._holdings,
             FindHoldings: self._holdings,
+            ListSteps: self._list_steps,
             TakeNews: self._exchange,
             FetchNews: self._exchange,
         }
@@ -83,6 +86,11 @@ class StandIn:
             call = replace(call, marks={})
         found: Holdings = await self._usual[type(call)](call, body)
         return replace(found, mark=str(self._account.closed_at))
+
+    async def _list_steps(self, call: ListSteps, body: memoryview) -> Listed:
+        """So a copy or a mirror is held up only by a field that no other site can send."""
+        listed = list_steps((await self._catalog.current()).narrowed(call.steps.projects), call)
+        return replace(listed, mark=str(self._account.closed_at))
 
     async def _exchange(self, call: TakeNews | FetchNews, body: memoryview) -> object:
         """What this site has logged while the account is in force, the other will fetch."""

@@ -53,8 +53,10 @@ class CopyPass(Pass):
         done.sources = sorted({*done.sources, *offers})
         done.left = sum(offer.left for offer in offers.values())
         name = min((offer.simulation for offer in offers.values()), default="")
-        lasting_first = sorted(offers.items(), key=lambda one: -(one[1].counts.first_expiry or 0))
-        return {site: offer for site, offer in lasting_first if offer.simulation == name}
+        closed = [site for site in offers if await self._routes.answering_for(site)]
+        lasting_first = sorted(offers, key=lambda site: -(offers[site].counts.first_expiry or 0))
+        best_first = sorted(lasting_first, key=closed.__contains__)
+        return {site: offers[site] for site in best_first if offers[site].simulation == name}
 
     async def _offer_of(self, site: str) -> Offer | None:
         try:

@@ -80,7 +80,8 @@ class Link:
             except NotFound as error:  # The next round lists what is left.
                 raise OriginalGone(str(error)) from error
             except Unavailable:
-                if self._gives_up(failed_at := failed_at or runtime().monotonic()):
+                failed_at = failed_at or runtime().monotonic()
+                if self._gives_up(failed_at) or await self._routes.answering_for(self._site):
                     raise
                 await asyncio.sleep(RETRY_PAUSE)
 
