@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -23,10 +24,12 @@ def simulate(*options, hash_seed="1"):
 
 
 def test_a_seed_keeps_the_promises_and_repeats_in_another_process():
-    status, alone = simulate("--seed", 2, "--seconds", 40)
-    assert status == 0, alone
-    status, together = simulate("--seed", 1, "--seeds", 2, "--seconds", 40, hash_seed="2")
+    with ThreadPoolExecutor() as pool:
+        meanwhile = pool.submit(simulate, "--seed", 2, "--seconds", 40)
+        status, together = simulate("--seed", 1, "--seeds", 2, "--seconds", 40, hash_seed="2")
     assert status == 0, together
+    status, alone = meanwhile.result()
+    assert status == 0, alone
     digest = alone.splitlines()[-1]
     assert f"seed 2: {digest} kept" in together
     assert together.count(digest) == 1
