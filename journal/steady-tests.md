@@ -77,3 +77,15 @@ to avoid the first. It has four again, and its servers count 3 s as slow.
 - A subscriber's refusal during an outage on its way counts as right, as a read's does.
 - Most cluster tests count a process that stalls for 2 s as down.
 - A gateway that restarts on two busy cores still holds its first uploads for 20 to 30 s. We took that for a hang at first.
+
+## A cut that came before the repairs had their disks
+
+`test_repair_goes_on_after_the_janitor_was_cut_off_from_nodes_and_catalog` failed once at a load of 180. It cut the janitor off at the first copy, and waited for all twelve repairs to end.
+Nine repairs start at once and the others 10 ms apart. Those three had not yet logged their new disk, and a proposal rightly waits 20 s, which is also the test's limit.
+That is read from the log, in which only nine volumes came to their copy. With slower starts the old test took up to 38 s for 13, but did not fail in three runs.
+The cut now waits until all twelve have come to their copy, which is the state that the test is about.
+
+## A digest with a process id in it
+
+Seed 2 had another digest in every run, and we blamed a cached clock in sealing. The two runs' records and logs were equal.
+The recorder keeps 1,000 characters of an error, and one error now ended in the middle of the run's folder, which was therefore not taken out. Comparing the records first would have saved a bisection.

@@ -88,11 +88,15 @@ def test_repair_goes_on_after_the_janitor_was_cut_off_from_nodes_and_catalog(
         async with gateway_here(cluster) as gateway:
             sync = gateway.catalog.sync
             cut, nodes_back, catalog_back = (asyncio.Event() for _ in range(3))
+            placed = set()  # A repair that has yet to log its new disk would outlast the cut.
 
             async def ask_until_the_first_fill(peer, call, timeout=None):
                 if isinstance(call, Fill) and not cut.is_set():
-                    await until(lambda: not gateway._janitor._asking)
-                    cut.set()
+                    placed.add(call.volume)
+                    if len(placed) == volumes:
+                        await until(lambda: not gateway._janitor._asking)
+                        cut.set()
+                    await cut.wait()
                 if not cut.is_set() or nodes_back.is_set():
                     return await ask(peer, call, timeout)
                 if isinstance(call, Fill):
