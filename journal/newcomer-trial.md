@@ -63,3 +63,24 @@ Another model read the tutorials and fifteen reference pages, and no source. It 
 - With a folder as `LAKE`, `CUBELAKE_TOKEN` was ignored, so a check "as an outsider" ran as admin.
 - `ls` with a selector listed every run of a silent site.
 - `cubelake subscribe` said nothing while it waited for a silent site.
+
+## A third trial, after the reference pages were rewritten
+
+A model that had not read the source used three sites with TLS, each of four nodes with three disks.
+
+| Task | Outcome |
+| --- | --- |
+| An analyst takes Cologne's series and the Danube's monthly rain as CSV | Both worked at the first try. A guess of `param=tp` was answered with the stored names |
+| A modeller writes `noleap` Datasets step by step, reruns January and restarts from 20 February, while a subscriber at another site keeps a point's values | The subscriber's 152 events left it with the model's last values, as did `extract`. The result opened in xarray. The old job got `Conflict` |
+| An operator pulls a disk and puts in an empty one, mirrors a run, closes its site, extends and withdraws through another, and reopens it | The same CSV came back with the disk pulled and with the site switched off. The returned site had both changes |
+| Different bytes, the same bytes and a new variable are sent behind a cut, and one attempt writes on both sides | As [attempts.md](../docs/attempts.md#uploads-behind-a-cut) says. Its two cases in which bytes cannot be compared were not tried |
+
+| Where the manual misled | What changed |
+| --- | --- |
+| It said that other bytes for a withdrawn field get `Conflict` without an `Idempotency-Key`. They were saved. The rewrite had garbled a sentence about a reused key | The sentence is about a reused key again |
+| The week of maintenance mirrors `expver=0001`, which was refused since several models have it | The page names `model=all` |
+| `cubelake extend FOLDER` waited 20 s for the closed site, and then said only that the connection was refused | The page says to give another site's URL |
+| The last sentence of attempts.md, and the limit of 1,024 expiries, could not be understood | The first has an example, which was tried. The second was rewritten from the source, and not tried |
+| Nothing showed how to switch off a whole local site | An example does |
+
+`ls` did not mark a closed site's rows, and `extract` said "48 fields" of 48 monthly totals from 1,461 fields. Both were passed on.
