@@ -93,7 +93,9 @@ def timed(way: Any, folder: Path, name: str, points: int) -> tuple[float, float,
 @click.option("--sites", default=1, help="Of a new lake. Each holds a part of the years.")
 @click.option("--repeats", default=3)
 @click.option("--only", default="", help="Words of the indices to time.")
-def main(folder: Path, points: int, sites: int, repeats: int, only: str) -> None:
+@click.option("--xclim/--no-xclim", default=True)
+def main(folder: Path, points: int, sites: int, repeats: int, only: str, xclim: bool) -> None:
+    ways = (at_the_data, with_xclim) if xclim else (at_the_data,)
     is_new, names = not folder.exists(), ["kestrel", "orca", "lynx"][:sites]
     fresh = multiprocessing.get_context("spawn")
     with LocalCluster(folder) as cluster:
@@ -103,15 +105,16 @@ def main(folder: Path, points: int, sites: int, repeats: int, only: str) -> None
         click.echo("| Index | At the data, s | MB | Extracting and xclim, s | MB | Times faster |")
         for name in (name for name in INDICES if only in name):
             runs = []
-            for way in (at_the_data, with_xclim) * repeats:
+            for way in ways * repeats:
                 with ProcessPoolExecutor(1, fresh) as client:
                     runs.append(client.submit(timed, way, folder, name, points).result())
                 np.testing.assert_allclose(runs[-1][2], runs[0][2], rtol=1e-9, atol=1e-9)
             cells, medians = [name], []
-            for seconds, peaks, _ in (zip(*runs[at::2], strict=True) for at in (0, 1)):
+            for at in range(len(ways)):
+                seconds, peaks, _ = zip(*runs[at :: len(ways)], strict=True)
                 cells += [", ".join(f"{own:.2f}" for own in seconds), f"{max(peaks):.0f}"]
                 medians.append(median(seconds))
-            click.echo(f"| {' | '.join(cells)} | {medians[1] / medians[0]:.1f} |")
+            click.echo(f"| {' | '.join(cells)} | {medians[-1] / medians[0]:.1f} |")
 
 
 if __name__ == "__main__":
