@@ -150,12 +150,14 @@ class Reducing:
         return {SLACK: steps[every.searchsorted(rows)].reshape(1, -1, 1, 1)}
 
     def _inputs_of(self, rows: Ints) -> tuple[Ints, Ints | slice]:
-        """And which of the rows each is. A running total is an input of two differences."""
+        """And which of the rows each is. One may be in two differences, or in several windows."""
         if self._each_once:
             return self._inputs[_places(self._rows, rows)], slice(None)
         first = self._rows.searchsorted(rows)
         uses = self._rows.searchsorted(rows, "right") - first
-        return self._inputs[aranges(first, uses)], np.arange(len(rows)).repeat(uses)
+        inputs = self._inputs[aranges(first, uses)]
+        order = inputs.argsort()  # The cascade would copy the values again to put them in order.
+        return inputs[order], np.arange(len(rows)).repeat(uses)[order]
 
 
 def _places(among: Ints, rows: Ints) -> Ints | slice:
