@@ -114,7 +114,8 @@ def main(folder: Path, points: int, sites: int, repeats: int, only: str, xclim: 
                 seconds, peaks, _ = zip(*runs[at :: len(ways)], strict=True)
                 cells += [", ".join(f"{own:.2f}" for own in seconds), f"{max(peaks):.0f}"]
                 medians.append(median(seconds))
-            click.echo(f"| {' | '.join(cells)} | {medians[-1] / medians[0]:.1f} |")
+            cells += [f"{medians[-1] / medians[0]:.1f}"] * xclim
+            click.echo(f"| {' | '.join(cells)} |")
 
 
 if __name__ == "__main__":

@@ -83,7 +83,9 @@ def _band(flow: Flow, columns: int) -> int:
         if step.stage.over == "area" and not step.stage.makes_boxes:
             return columns if step is flow.program.steps[0] else band
         if Aggregator((step.stage,), False).keeps_inputs:
-            band = min(band, max(1, MOST_HELD // int(np.diff(step.starts).max())))
+            # Each value of a series also gets a threshold, and is compared with it.
+            most = MOST_HELD // 4 if step.stage.percentiles else MOST_HELD
+            band = min(band, max(1, most // int(np.diff(step.starts).max())))
     return band
 
 
