@@ -9,7 +9,7 @@ from contextlib import ExitStack
 from typing import Any
 
 from checks.histories.calls import Call, parse, spell
-from checks.histories.drawing import draw
+from checks.histories.drawing import draw, with_maintenance, with_mirror
 from checks.histories.findings import Verdict
 from checks.histories.shrinking import shrink
 
@@ -25,16 +25,23 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=2, help="histories at a time")
     parser.add_argument("--real", action="store_true", help="on real processes, not simulated")
     parser.add_argument("--shrink", type=int, default=1, help="histories for each broken rule")
+    parser.add_argument("--mirrors", action="store_true", help="add a mirror to each history")
+    parser.add_argument("--maintenance", action="store_true", help="close a site in each history")
+    parser.add_argument("--bug", help="plant this one of checks/simulation/bugs.py")
     options = parser.parse_args()
     seeds = range(*map(int, options.seeds.split(":")))
     histories = [(seed, draw(seed, options.length)) for seed in seeds]
+    if options.mirrors:
+        histories = [(seed, with_mirror(seed, history)) for seed, history in histories]
+    if options.maintenance:
+        histories = [(seed, with_maintenance(seed, history)) for seed, history in histories]
     if options.calls:
         histories = [(seeds[0], parse(text)) for text in options.calls]
     with ExitStack() as stack:
         player = (
             stack.enter_context(_clusters(options.jobs))
             if options.real
-            else _simulator(options.jobs)
+            else _simulator(options.jobs, options.bug)
         )
         wrong = _report(player, histories)
         shrunk: Counter[str | None] = Counter()
@@ -45,12 +52,14 @@ def main() -> int:
     return int(bool(wrong))
 
 
-def _simulator(jobs: int) -> Any:
+def _simulator(jobs: int, bug: str | None = None) -> Any:
     if not ENVIRONMENT.items() <= os.environ.items():
         os.execve(sys.executable, sys.orig_argv, os.environ | ENVIRONMENT)
     for library in LIBRARIES:  # These keep real locks.
         importlib.import_module(library)
     importlib.import_module("checks.simulation.machine.install").install()
+    if bug:
+        importlib.import_module("checks.simulation.bugs").BUGS[bug]()
     return importlib.import_module("checks.histories.simulated").Simulator(jobs)
 
 

@@ -106,6 +106,7 @@ def release(run: Run, call: Call) -> None:
     named = _named(run, call)
     _need_a_field(run, named)
     others = [one for one in run.live(run.side_of(call.site)) if one.site != call.site]
+    others = [one for one in others if one.site != run.closed]
     going = [
         (one, [other for other in others if (other.key, other.version) == (one.key, one.version)])
         for one in named
@@ -148,7 +149,7 @@ def extend(run: Run, call: Call) -> None:
 def copy(run: Run, call: Call) -> None:
     assert call.site
     _need_every_site(run)
-    named = [one for one in run.live() if one.key in call.keys]
+    named = [one for one in run.live(run.serving) if one.key in call.keys]
     sources = {one.key: one for one in named if one.site != call.site}
     if not sources and run.either():
         raise Refused(NOTHING)
@@ -193,9 +194,7 @@ def wait(run: Run, call: Call) -> None:
         raise Unspecified("which fields a silent site has let expire")
     run.now += 1
     run.parts = []
-    for one in run.held:
-        if one.most <= run.now:
-            one.expire()
+    run.expire_what_is_due()
 
 
 def cut(run: Run, call: Call) -> None:
@@ -206,6 +205,11 @@ def cut(run: Run, call: Call) -> None:
     if uploads and all(one.site != call.site for one in run.held) and run.either():
         for claim in uploads:  # A site that has had none of the run need not have heard of them.
             claim.known_at = run.side_of(None)
+    fresh = {(one.key, one.version): one.site for one in run.held if one.batch == run.calls - 1}
+    spreading = [c for c in uploads if c.kind == "numbered" and (c.key, c.version) in fresh]
+    if spreading and run.either():  # Other sites hear of new steps within a few seconds.
+        for claim in spreading:
+            claim.known_at = run.side_of(next(iter(fresh.values())))
 
 
 def heal(run: Run, call: Call) -> None:

@@ -45,6 +45,7 @@ class Call:
     onwards: bool = False  # A restart leaves the end of its range open.
     free: bool = False
     irregular: bool = False  # Otherwise a declaration says daily.
+    off: bool = False  # A site that closes for maintenance is then switched off.
 
     @property
     def keys(self) -> list[Key]:

@@ -2,6 +2,7 @@
 
 import random
 from dataclasses import dataclass, replace
+from itertools import takewhile
 from typing import Any
 
 from checks.histories.calls import (
@@ -29,6 +30,36 @@ def draw(seed: int, length: int = 12) -> list[Call]:
     while len(author.history) < length:
         author.add()
     return [FORECAST] * (author.dice.random() < 0.2) + author.history
+
+
+def with_mirror(seed: int, history: list[Call]) -> list[Call]:
+    """Adds an order to its first half, and sometimes the order's end to the second."""
+    history, dice = history.copy(), random.Random(f"{seed}/mirror")
+    members, params = (dice.choice([each, each, each[:1], each[1:]]) for each in (MEMBERS, PARAMS))
+    order = Call("mirror", members, params, site=dice.choice(SITES))
+    half = len(history) // 2 + 1
+    if dice.random() < 0.3:
+        history.insert(dice.randint(half, len(history)), Call("unmirror", site=order.site))
+    order = replace(order, expires=dice.choice([2, LONG, LONG]))
+    history.insert(dice.randint(int(history[0] == FORECAST), half), order)
+    return history
+
+
+def with_maintenance(seed: int, history: list[Call]) -> list[Call]:
+    """Closes a site for some calls between two cuts. Most of its writers move to another."""
+    dice, uncut, is_cut = random.Random(f"{seed}/maintenance"), [], False
+    for at, call in enumerate(history, start=1):
+        is_cut = call.kind == "cut" or (is_cut and call.kind != "heal")
+        uncut += [at] * (not is_cut and call != FORECAST)
+    start = dice.choice(uncut[: len(uncut) * 2 // 3 + 1])
+    calls = [*takewhile(lambda call: call.kind != "cut", history[start:][: dice.randint(2, 7)])]
+    site = dice.choice([*SITES, *(call.site for call in history[:start] * 3 if call.site)])
+    spare = dice.choice([other for other in SITES if other != site])
+    for at, call in enumerate(calls):
+        if call.site == site and call.kind in (*UPLOADS, "restart") and dice.random() < 0.9:
+            calls[at] = replace(call, site=spare)
+    close = Call("close", site=site, off=dice.random() < 0.5)
+    return [*history[:start], close, *calls, Call("reopen"), *history[start + len(calls) :]]
 
 
 @dataclass

@@ -73,7 +73,7 @@ def never_missing(run: Run) -> set[Key]:
     variables = {one.key[:2] for one in run.held}
     members, params = {each[0] for each in variables}, {each[1] for each in variables}
     unknown = {key for key in EVERY_KEY if key[:2] not in {*product(members, params)}}
-    return (spared | outside | unknown if readable else set()) | readable.keys()
+    return ((spared | outside | unknown if readable else set()) | readable.keys()) - run.shut_in()
 
 
 def _is_last(run: Run, one: Held) -> bool:
@@ -86,6 +86,8 @@ def _is_restarted(run: Run, one: Held) -> bool:
 
 def reasons(run: Run, key: Key) -> set[str]:
     """What may be given for a field that cannot be read."""
+    if key in run.shut_in():
+        return {"maintenance"}
     versions = [one for one in run.held if one.key == key]
     allowed = {one.state.replace("released", "expired") for one in versions} or {"absent"}
     if any(one.least <= run.now for one in versions):

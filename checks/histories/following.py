@@ -6,12 +6,12 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
-from checks.histories.calls import EVERY_KEY, MEMBERS, PARAMS, SITES, Call
+from checks.histories.calls import EVERY_KEY, MEMBERS, PARAMS, Call
 from checks.histories.findings import Disagreement
 from checks.histories.hearing import Chronicle, Listener
 from checks.histories.model import Run
 from checks.histories.naming import Names
-from cubelake.errors import NotFound
+from cubelake.errors import NotFound, Unavailable
 
 
 @dataclass
@@ -59,26 +59,31 @@ class Subscribers:
 
     def _catch_up(self, subscriber: Subscriber, dice: random.Random) -> None:
         listener = subscriber.listener
-        events = list(self._events(subscriber, self._lakes[dice.choice(SITES)]))
+        events = list(
+            self._events(subscriber, self._lakes[dice.choice(self._chronicle.run.serving)])
+        )
         try:
             for event in events:
                 listener.hear(event, self._names.keys_in(event.key), self._chronicle)
                 subscriber.position = event.position
                 place = Subscriber(subscriber.followed, listener.fork(""), event.position)
                 self._places.append(place)
-            listener.finish(self._chronicle)
+            if not self._chronicle.may_wait:
+                listener.finish(self._chronicle)
         except Disagreement as found:
             subscriber.failed = True
             found.detail += f". It got: {', '.join(map(self._spelled, events)) or 'nothing'}"
             raise
 
-    @staticmethod
-    def _events(subscriber: Subscriber, lake: Any) -> Iterator[Any]:
+    def _events(self, subscriber: Subscriber, lake: Any) -> Iterator[Any]:
         with warnings.catch_warnings(action="ignore"):
             try:
                 yield from lake.subscribe(subscriber.followed, after=subscriber.position, timeout=0)
             except NotFound:  # Nothing matches yet.
                 return
+            except Unavailable:
+                if not self._chronicle.may_wait:
+                    raise
 
     def _spelled(self, event: Any) -> str:
         keys = " ".join(map(str, sorted(self._names.keys_in(event.key))))

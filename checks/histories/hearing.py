@@ -27,13 +27,18 @@ class Chronicle:
     most_told: Counter[Key] = field(default_factory=Counter)
     changed_at: dict[Key, tuple[str, ...]] = field(default_factory=dict)  # during this cut
     run: Run = field(default_factory=Run)
+    may_wait: bool = False  # for news of a version that only the closed site has
 
     def add(self, run: Run, *, expiry: bool) -> None:
         before, self.run = self.run, run
+        self.may_wait &= bool(run.closed)
         if expiry:
             return
         old, new = before.versions(), run.versions()
+        was_served, served = before.versions(before.serving), run.versions(run.serving)
         for key in EVERY_KEY:
+            self.may_wait |= bool(old[key] - new[key] - was_served[key])
+            self.may_wait |= bool(new[key] - old[key] - served[key])
             self.news[key] += [News(run.calls, True)] * len(old[key] - new[key])
             self.news[key] += [News(run.calls, False)] * len(new[key] - old[key])
         self.contested |= run.rivals()

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from checks.histories.calls import SITES, Call, Key
 
 Shown = dict[tuple[str, Key], int]  # the readable version of each field at each site
+UNREAD = 0  # in place of the version of a field that a site in maintenance is said to have
 Sites = Collection[str | None]
 Step = tuple[int, int]  # member and day
 
@@ -89,8 +90,11 @@ class Run:
     declared: dict[Key, str] = field(default_factory=dict)  # daily, dated, irregular or unknown
     afresh: list[tuple[int, int]] = field(default_factory=list)  # series that may have started so
     readings: dict[str, bool] = field(default_factory=dict)
+    mirror: Call | None = None  # the standing order
+    gone_before_mirror: list[int] = field(default_factory=list)  # places in `held`
     is_forecast: bool = False
     silent: str | None = None
+    closed: str | None = None  # the site in maintenance
     held_at_cut: int = 0  # how many of `held` both sides know of
     now: int = 0  # the waits so far
     calls: int = 0
@@ -140,6 +144,19 @@ class Run:
     def sides(self) -> set[tuple[str, ...]]:
         return {self.side_of(site) for site in SITES}
 
+    @property
+    def serving(self) -> tuple[str, ...]:
+        return tuple(site for site in SITES if site != self.closed)
+
+    def shut_in(self) -> set[Key]:
+        """What only the site in maintenance has."""
+        return self.readable().keys() - self.readable(self.serving).keys()
+
+    def expire_what_is_due(self) -> None:
+        for one in self.held:
+            if one.most <= self.now and one.site != self.closed:
+                one.expire()
+
     def claims_at(self, site: str | None) -> list[Claim]:
         return [claim for claim in self.claims if self.side_of(site)[0] in claim.known_at]
 
@@ -188,10 +205,13 @@ class Run:
     def settle(self, seen: Shown) -> None:
         """Learn from the lake's answers what the manual leaves open."""
         for one in self.live():
+            is_closed = one.site == self.closed
             elsewhere = any(seen.get((site, one.key)) == one.version for site in SITES)
             if seen.get((one.site, one.key)) == one.version:
-                one.least, one.doubtful = max(one.least, self.now + 1), False
-                one.may_have_expired = False
+                one.least = one.least if is_closed else max(one.least, self.now + 1)
+                one.doubtful = one.may_have_expired = False
+            elif is_closed and not one.doubtful:
+                continue  # It expires nothing.
             elif one.least <= self.now and (elsewhere or one.owed <= self.now):
                 one.expire()
             elif one.doubtful:

@@ -1,17 +1,18 @@
 """Plays one history on a lake, and compares it with the model after each call."""
 
 import random
+import time
 from collections.abc import Callable
 from contextlib import ExitStack
 from functools import partial
 from typing import Any
 
-from checks.histories import amending, receipts
+from checks.histories import amending, closing, mirroring, receipts
 from checks.histories.calls import FORECAST, LONG, PARAMS, SITES, UPLOADS, Call, Key
 from checks.histories.fields import message
 from checks.histories.findings import Disagreement, Verdict
 from checks.histories.following import Subscribers
-from checks.histories.model import Run, Shown, Unspecified
+from checks.histories.model import UNREAD, Run, Shown, Unspecified
 from checks.histories.naming import Names
 from checks.histories.reading import Reader
 from checks.histories.stage import Stage
@@ -20,6 +21,9 @@ from cubelake.errors import CubelakeError
 
 DRY = ("ingest", "restart", "withdraw", "reinstate", "release")  # These have dry runs.
 SHORT = 5  # A history of so few calls gets every comparison after each.
+CATCHES_UP_WITHIN = 40  # seconds
+RULES = amending.RULES | mirroring.RULES | closing.RULES
+EXPIRING = ("wait", "reopen")
 MOST_RUNS = 200  # that the model keeps in mind at once
 
 
@@ -31,6 +35,8 @@ def play(stage: Stage, history: list[Call], seed: int) -> Verdict:
                 player.make(call, last=at == len(history) - 1)
             if player.runs[0].silent:
                 player.make(Call("heal"), last=True)
+            if player.runs[0].closed:
+                player.make(Call("reopen"), last=True)
         except Disagreement as found:
             player.verdict.rule, player.verdict.detail = found.rule, found.detail
         except Unspecified as reason:
@@ -51,7 +57,9 @@ class Player(ExitStack):
         self.subscribers = Subscribers(self.lakes, names, random.Random(seed))
         self._last: dict[Key, int] = {}  # the version that was last saved
         self._silent: str | None = None
+        self._mirror = ""  # its id
         self.callback(self._heal)
+        self.callback(stage.reopen)
 
     def make(self, call: Call, *, last: bool) -> None:
         self.before = before = self.runs[0]
@@ -59,9 +67,7 @@ class Player(ExitStack):
         try:
             if call.expires <= before.now:
                 raise Unspecified("an expiry in the past")
-            rule: Callable[[Run], None] = partial(upload, call=call, versions=versions)
-            if call.kind not in UPLOADS:
-                rule = partial(amending.RULES[call.kind], call=call)
+            rule = partial(_obey, call=call, versions=versions)
             self.runs = [outcome for run in self.runs for outcome in run.outcomes(rule)]
         except Unspecified as reason:
             self.verdict.counts[f"calls left out: {reason}"] += 1
@@ -116,19 +122,25 @@ class Player(ExitStack):
         if not refused:
             self._last |= versions
 
-        seen = self.reader.shown(self.runs[0], dice)
-        self.require(partial(_check_shown, seen=seen))
+        order = self.runs[0].mirror
+        if not order:
+            self.require(partial(_check_shown, seen=self.reader.shown(self.runs[0], dice)))
         if not refused and answer is not None:
             terms: dict[str, Any] = {"names": self.names, "expiry": self.stage.expiry}
             self.require(partial(receipts.check, before=before, call=call, receipt=answer, **terms))
         if plan is not None:
             receipts.check_plan(call, plan, answer)
+        if order:  # A receipt tells of the time before the mirror has copied.
+            self.require(mirroring.catch_up)
+            self._await_mirror(order)
+            self.require(partial(_check_shown, seen=self.reader.shown(self.runs[0], dice)))
+            counts["calls under a mirror"] += 1
 
         run = self.runs[0]
         counts["calls that leave rival versions"] += bool(run.rivals())
-        self.subscribers.note(run, expiry=call.kind == "wait")
+        self.subscribers.note(run, expiry=call.kind in EXPIRING)
         checks = [partial(self.subscribers.check_live, run)]
-        if call.kind == "wait":
+        if call.kind in EXPIRING:
             checks.append(partial(_check_whole_steps, before, run))
         for check in (*self.reader.checks(), *self.subscribers.checks()):
             own = random.Random(dice.random())
@@ -136,6 +148,23 @@ class Player(ExitStack):
                 checks.append(partial(check, run, own))
         for each in checks:
             each()
+
+    def _await_mirror(self, order: Call) -> None:
+        """A source that is silent or closed may hold `caught_up` back, but not other sources."""
+        began, site = time.time(), str(order.site)
+        is_held_back = self._silent or self.runs[0].shut_in().intersection(order.keys)
+        while site != self.stage.closed:
+            listed = [one for one in self.lakes[site].mirrors(site) if one.id == self._mirror]
+            if not self.runs[0].mirror:
+                if not listed:
+                    return
+            elif not listed:
+                raise Disagreement("a mirror has ended by itself")
+            elif (listed[0].caught_up or 0) > began or (is_held_back and time.time() > began + 10):
+                return
+            if time.time() > began + CATCHES_UP_WITHIN:
+                raise Disagreement("a mirror neither catches up nor ends", str(listed))
+            time.sleep(0.5)
 
     def _versions(self, call: Call) -> dict[Key, int]:
         if call.kind not in UPLOADS:
@@ -147,7 +176,8 @@ class Player(ExitStack):
 
     def _send(self, call: Call, versions: dict[Key, int], **options: Any) -> Any:
         """Returns the receipt, or the refusal."""
-        lake = self.lakes[call.site or next(site for site in SITES if site != self._silent)]
+        entries = [call.site, *(site for site in SITES if site != self._silent)]
+        lake = self.lakes[next(site for site in entries if site and site != self.stage.closed)]
         named = self.names.selector(call)
         expires = self.stage.expiry(call.expires)
         try:
@@ -168,6 +198,12 @@ class Player(ExitStack):
                     return lake.extend(named, expires, site=call.site)
                 case "copy":
                     return lake.copy(named, call.site, expires)
+                case "mirror":
+                    self._mirror = lake.mirror(named, call.site, expires=expires).id
+                    return None
+                case "unmirror":
+                    lake.end_mirror(self._mirror)
+                    return None
                 case "declare":
                     return self._declare(lake, call, named)
                 case "wait":
@@ -177,6 +213,10 @@ class Player(ExitStack):
                 case "cut":
                     self._silent = call.site
                     return self.stage.cut(str(call.site))
+                case "close":
+                    return self.stage.close(str(call.site), off=call.off)
+                case "reopen":
+                    return self.stage.reopen()
                 case "heal":
                     return self._heal()
             return self._upload(call, versions, expires=expires, **options)
@@ -209,7 +249,15 @@ class Player(ExitStack):
         return step.receipt
 
 
+def _obey(run: Run, call: Call, versions: dict[Key, int]) -> None:
+    closing.admit(run, call, versions)
+    if call.kind in UPLOADS:
+        return upload(run, call, versions)
+    RULES[call.kind](run, call)
+
+
 def _check_shown(run: Run, seen: Shown) -> None:
+    seen = seen | {at: version for at, version in run.shown().items() if seen.get(at) == UNREAD}
     run.settle(seen)
     due = run.shown()
     if lost := sorted(due.items() - seen.items()):

@@ -13,7 +13,7 @@ from checks.histories import due
 from checks.histories.calls import DAYS, MEMBERS, PARAMS, SITES, Call, Key
 from checks.histories.fields import POINT, field_of, message
 from checks.histories.findings import Disagreement
-from checks.histories.model import Run, Shown
+from checks.histories.model import UNREAD, Run, Shown
 from checks.histories.naming import Names
 from cubelake.errors import Conflict, CubelakeError, Incomplete, NotFound
 
@@ -27,6 +27,10 @@ class Answer:
     snapshot: str | None = None
     mixed: frozenset[Key] = frozenset()  # These are delivered, and listed.
 
+    @property
+    def shut_in(self) -> set[Key]:
+        return {key for key, reason in self.missing.items() if reason == "maintenance"}
+
 
 class Reader:
     def __init__(
@@ -38,12 +42,15 @@ class Reader:
 
     def shown(self, run: Run, dice: random.Random) -> Shown:
         """What each site gives, through a gateway on its side of any cut."""
-        return {
-            (site, key): version
-            for site in SITES
-            for lake in [self._lakes[dice.choice(run.side_of(site))]]
-            for key, version in self._extract(lake, self._all | {"site": site}).fields.items()
-        }
+        shown: Shown = {}
+        for site in SITES:
+            entry = dice.choice([one for one in run.side_of(site) if one != run.closed])
+            answer = self._extract(self._lakes[entry], self._all | {"site": site})
+            if answer.fields if site == run.closed else answer.shut_in:
+                raise Disagreement("a site serves in maintenance, or is wrongly said to be in it")
+            shown |= {(site, key): UNREAD for key in answer.shut_in}
+            shown |= {(site, key): version for key, version in answer.fields.items()}
+        return shown
 
     def checks(self) -> list[Callable[[Run, random.Random], None]]:
         return [self.check_old, self.check_listed, self.check_all, self.check_listings]
@@ -55,7 +62,7 @@ class Reader:
             for each in (MEMBERS, PARAMS, DAYS)
         )
         call = Call("read", *map(tuple, axes))  # type: ignore[arg-type]
-        request, entry = self._names.listed(call), dice.choice(SITES)
+        request, entry = self._names.listed(call), dice.choice(run.serving)
         answer, lake = self._read(run, entry, request, call.keys), self._lakes[entry]
         if not answer or not run.held:
             return
@@ -78,7 +85,7 @@ class Reader:
 
     def check_all(self, run: Run, dice: random.Random) -> None:
         """One judge says what is missing, for `extract`, `keys` and the view."""
-        entry = dice.choice(SITES)
+        entry = dice.choice(run.serving)
         answer, lake = self._read(run, entry, self._all, run.readable()), self._lakes[entry]
         if not answer:
             return
@@ -105,7 +112,7 @@ class Reader:
             raise Disagreement("the view and `extract` lack other fields", detail)
 
     def check_listings(self, run: Run, dice: random.Random) -> None:
-        if run.silent:
+        if run.silent or run.closed:
             return
         lake, expver = self._lakes[dice.choice(SITES)], self._run["expver"]
         held = {site: len(run.live([site])) for site in SITES if run.live([site])}
@@ -123,7 +130,9 @@ class Reader:
 
     def check_old(self, run: Run, dice: random.Random) -> None:
         """A snapshot gives the same answer, until one of its fields may have expired."""
-        for each in [] if run.silent else dice.sample(self._old, min(2, len(self._old))):
+        if run.silent or run.closed:
+            return
+        for each in dice.sample(self._old, min(2, len(self._old))):
             self._check_snapshot(run, dice, *each)
 
     def _check_snapshot(
@@ -150,7 +159,7 @@ class Reader:
             raise Disagreement("a snapshot shrinks or changes with no mark", detail)
 
     def _remember(self, run: Run, request: dict[str, str], answer: Answer) -> None:
-        if answer.fields:
+        if answer.fields and not run.closed:
             places = [
                 at
                 for at, one in enumerate(run.held)
@@ -170,9 +179,16 @@ class Reader:
             if rivals:
                 return None
             raise
+        is_uncompared = rivals and not rivals & run.rivals(run.serving)
+        if is_uncompared and all(answer.missing.get(key) == "unreachable" for key in rivals):
+            return None  # as while either is silent
         if rivals and (not run.silent or rivals & answer.fields.keys()):
             raise Disagreement("a request for rival versions is answered", str(sorted(rivals)))
-        fields = {key: readable[key] for key in asked if key in readable}
+        shut_in = run.shut_in().intersection(asked)
+        if answer.shut_in != shut_in:
+            detail = f"{request}: {sorted(answer.shut_in)}, not {sorted(shut_in)}"
+            raise Disagreement("other fields are put down to maintenance", detail)
+        fields = {key: readable[key] for key in asked if key in readable.keys() - shut_in}
         if answer.fields.items() - fields.items() or (answer.fields != fields and not run.silent):
             raise Disagreement("an answer has other fields", f"{answer.fields}, not {fields}")
         self._require(partial(_check_mixed, answer=answer))

@@ -10,6 +10,7 @@ from checks.histories.calls import UPLOADS, Call
 from checks.histories.findings import Disagreement
 from checks.histories.model import Run
 from checks.histories.naming import Names
+from cubelake.errors import Unavailable
 
 REFUSALS = ("NotFound", "Conflict", "BadRequest", "Incomplete")
 LISTS = dict.fromkeys([*UPLOADS, "restart", "withdraw"], "hidden")
@@ -19,6 +20,8 @@ Expiry = Callable[[int], datetime]
 
 def check_outcome(run: Run, call: Call, answer: Any) -> None:
     error = _error(answer)
+    if run.closed and call.site == run.closed and isinstance(answer, Unavailable):
+        error = "Unavailable"  # A gateway that is switched off gives a subclass.
     idle = error in REFUSALS or (error == "Unavailable" and run.silent)
     if error != run.error and not (run.error == NOTHING and idle):
         got, due = error or "no refusal", run.error or "no refusal"

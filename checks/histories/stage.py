@@ -19,7 +19,9 @@ class Stage:
     def __init__(self, cluster: Any) -> None:
         self.cluster = cluster
         self.began = 0.0
+        self.closed: str | None = None
         self.runs = 0
+        self._stopped: list[str] = []
 
     @classmethod
     def shape(cls) -> dict[str, Any]:
@@ -50,12 +52,29 @@ class Stage:
     def heal(self, site: str) -> None:
         for other in sorted(set(SITES) - {site}):
             self.cluster.links.heal(site, other)
-        for entry in SITES:
+        for entry in (entry for entry in SITES if entry != self.closed):
             with self.connect(entry) as lake:
                 deadline = time.monotonic() + 60
                 while lake.simulations().partial and time.monotonic() < deadline:
                     time.sleep(0.25)
         time.sleep(self.catching_up)
+
+    def close(self, site: str, *, off: bool) -> None:
+        with self.cluster.connect(site) as lake:
+            lake.maintenance(site)
+        self.closed, self._stopped = site, self.cluster.names(site) if off else []
+        if off:
+            self.cluster.kill(*self._stopped)
+
+    def reopen(self) -> None:
+        if not (site := self.closed):
+            return
+        if self._stopped:
+            self.cluster.start(*self._stopped)
+        self.closed = None
+        with self.cluster.connect(site) as lake:
+            lake.maintenance(site, end=True)
+        time.sleep(self.margin)
 
     def _end_of(self, waits: int) -> float:
         return self.began + waits * (2 * self.period + self.margin)

@@ -44,7 +44,9 @@ def agree(run: Run) -> None:
         _obey(run, claim, tuple(set(SITES).difference(claim.known_at)))
     for claim in run.claims:
         if claim.kind == "numbered":
-            _mix(run, claim, [one for one in live if one.state != "live"])
+            hidden = [one for one in live if one.state != "live"]
+            _mix(run, claim, hidden)
+            _take_over(run, claim, hidden)
         claim.known_at = SITES
     for claim in (claim for claim in run.claims if claim.kind == "unnumbered"):
         for one in run.held:  # Rivals share the rank of their key.
@@ -62,8 +64,19 @@ def _obey(run: Run, claim: Claim, sites: tuple[str, ...]) -> None:
             one.rank, one.is_numbered = claim.rank, True
         elif claim.kind == "restart" or one.rank < int(claim.saved_as) == claim.saved_as:
             one.state = "superseded"
-        elif not one.saved_as == claim.saved_as > 0:
-            one.doubtful = True  # A replay leaves only one attempt's rivals for sure.
+        else:  # A replay leaves only one attempt's rivals for sure. They share its rank.
+            one.doubtful |= not one.saved_as == claim.saved_as > 0
+            one.rank, one.is_numbered = claim.rank, True
+
+
+def _take_over(run: Run, claim: Claim, hidden: list[Held]) -> None:
+    """A whole step with new bytes ends what lower attempts had withdrawn from it."""
+    lower = [o for o in run.held if o.key.step == claim.key.step and o.rank < claim.saved_as]
+    is_new = any(one.key == claim.key and one in hidden for one in lower)
+    if is_new and all(one.state != "live" for one in lower):
+        for one in lower:
+            if one.state == "withdrawn":
+                one.state = "superseded"
 
 
 def _mix(run: Run, claim: Claim, hidden: list[Held]) -> None:

@@ -2,8 +2,10 @@
 
 # mypy: disable-error-code="assignment, method-assign, attr-defined, misc"
 
+import asyncio
 import dataclasses
 import math
+import time
 from collections.abc import Callable
 from typing import Any
 
@@ -12,10 +14,12 @@ import xxhash
 from checks.promises import bugs
 from checks.simulation.machine.install import rebind
 from checks.simulation.machine.scheduler import current
+from cubelake.catalog.accounts import OpenAccount
 from cubelake.catalog.log import belief
 from cubelake.catalog.simulations import hiding, overtaking
 from cubelake.catalog.state.stream import Stream
 from cubelake.config import SiteConfig
+from cubelake.gateway.transfer.mirrors import Progress, Running
 from cubelake.gateway.upkeep.decisions import Stray, fate_of_stray
 from cubelake.gateway.upkeep.sealing.repair import StripeRepairer
 from cubelake.gateway.upkeep.strays import Strays
@@ -29,6 +33,7 @@ from cubelake.node.shards.store import ShardStore
 from cubelake.node.storage.files import write_at
 from cubelake.node.storage.label import DiskLabel
 from cubelake.node.storage.room import Reserves, Room
+from cubelake.query.completeness import gaps
 from cubelake.simulations import attempts
 
 
@@ -133,6 +138,27 @@ def mend_badly() -> None:
     Stream.restore_expiries = lambda stream, sequences: None
 
 
+def mirror_in_name_only() -> None:
+    """A mirror says that it has caught up, and copies nothing."""
+
+    async def idle(running: Running) -> None:
+        await asyncio.Event().wait()
+
+    Running.mirror = idle
+    Running.progress = lambda running: Progress(running.changed, time.time())
+
+
+def keep_quiet_about_maintenance() -> None:
+    """What only a site in maintenance has is not listed."""
+    spell = gaps._spell
+    gaps._spell = lambda *gap: [] if gap[-1] == gaps.MAINTENANCE else spell(*gap)
+
+
+def keep_an_account_as_it_was() -> None:
+    """Withdrawals and corrections do not count for the fields of a site in maintenance."""
+    OpenAccount.learn = lambda account, record: None
+
+
 _OLD = (
     dropped_repairs,
     overlapping_repairs,
@@ -148,5 +174,8 @@ _PLANTED = (
     keep_lower_attempts,
     reinstate_nothing,
     mend_badly,
+    mirror_in_name_only,
+    keep_quiet_about_maintenance,
+    keep_an_account_as_it_was,
 )
 BUGS: dict[str, Callable[[], None]] = {bug.__name__: bug for bug in (*_OLD, *_PLANTED)} | bugs.BUGS

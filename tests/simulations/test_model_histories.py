@@ -47,6 +47,15 @@ def test_subscribers_hear_in_order_of_steps_that_expired_and_came_again_elsewher
     assert_agree(*histories)
 
 
+def test_an_attempt_behind_a_cut_takes_over_a_step_and_lends_its_rank_to_a_rival():
+    assert_agree(
+        "ingest days=4 site=orca; withdraw; ingest params=167 days=4 site=orca; copy site=lynx;"
+        "cut site=lynx; step params=167 days=4 site=lynx attempt=2; heal; reinstate",
+        "cut site=orca; ingest days=1 site=lynx attempt=1; ingest days=1 site=orca attempt=1;"
+        "ingest days=1 site=lynx attempt=3 again; heal; restart site=orca attempt=2",
+    )
+
+
 def test_a_receipt_counts_a_hidden_rival_once():
     assert_agree(
         "ingest members=2 params=167 days=2 site=lynx;"
@@ -177,7 +186,8 @@ def test_seeded_histories_on_real_processes_agree_with_the_model(stage, seed):
 
 def test_the_model_imports_nothing_of_the_product():
     modules = ", ".join(
-        f"checks.histories.{name}" for name in ("amending", "due", "hearing", "uploading")
+        f"checks.histories.{name}"
+        for name in ("amending", "closing", "due", "hearing", "mirroring", "uploading")
     )
     done = python("-c", f"import sys, {modules}; print('cubelake' in sys.modules)")
     assert done.stdout == "False\n", done.stderr
