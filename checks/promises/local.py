@@ -12,7 +12,7 @@ from msgspec.structs import asdict
 
 from checks.promises import record
 from checks.promises.census import take_census
-from checks.promises.faults import KINDS, Schedule
+from checks.promises.faults import KINDS, Schedule, kinds_for
 from checks.promises.faults.kinds import SITE_FAULTS
 from checks.promises.faults.rig import Rig
 from checks.promises.health import RECOVERY
@@ -40,6 +40,7 @@ class Plan:
     environment: Mapping[str, str] = field(default_factory=dict)  # of the servers
     cleanup_wait: float = RECOVERY
     setup: Setup = field(default_factory=Setup)
+    workload: record.Workload = "plain"
 
 
 def check_locally(folder: Path, plan: Plan) -> Verdict:
@@ -56,6 +57,7 @@ def check_locally(folder: Path, plan: Plan) -> Verdict:
     workload = multiprocessing.get_context("spawn").Process(
         target=run_workload,
         args=(target, records, plan.seed, plan.seconds, plan.analysts),
+        kwargs={"workload": plan.workload},
         daemon=True,
     )
     shape = {**SHAPE, **plan.shape, "settings": {**plan.setup.settings(), **plan.settings}}
@@ -72,7 +74,7 @@ def check_locally(folder: Path, plan: Plan) -> Verdict:
         rig.up(**shape)
         workload.start()
         time.sleep(HEAD_START)
-        schedule = Schedule(rig, recorder, plan.seed, plan.faults)
+        schedule = Schedule(rig, recorder, plan.seed, kinds_for(plan.workload, plan.faults))
         schedule.run(plan.seconds - 2 * HEAD_START)
         workload.join()
         sweep(target, records)

@@ -22,6 +22,7 @@ FIRST_DATE = date(2000, 1, 1)
 LARGE_GENERATION = 254  # holds the fields of several megabytes, and no others
 DISK_DEADLINE = 15.0  # seconds that a hung or failing disk may cost a call, or go unmarked
 SECOND_RUN = -1  # in place of an attempt, for the run that another is joined with
+Workload = Literal["plain", "mirrored"]
 _LENGTH = struct.Struct("<I")
 
 
@@ -53,6 +54,7 @@ class Run(Entry):
     start: float
     seconds: float
     wall_offset: float  # added to a time of this record, gives seconds since 1970
+    workload: Workload = "plain"
 
 
 class Stream(Entry):
@@ -413,6 +415,56 @@ class EnsembleFollow(JobFollow, kw_only=True):
     subscriber: str
 
 
+MirroredKind = Literal["save", "correct", "withdraw", "release"]
+
+
+class MirroredChange(Call, kw_only=True):
+    """One try, at one step of a mirrored run."""
+
+    run: int
+    kind: MirroredKind
+    site: str
+    day: int
+    unasked: list[str] = []
+    messages: dict[int, bytes] = {}  # by parameter
+
+
+class MirroredRead(Call, kw_only=True):
+    """A download of such a run, which may be partial. None is `all`."""
+
+    run: int
+    entry: str
+    site: str | None
+    missing: list[Missing] = []
+    days: list[int] | None
+    digests: list[int] = []
+
+
+class MirroredFollow(Call, kw_only=True):
+    """One poll by a subscriber to such a run. The next resumes from its `position`."""
+
+    run: int
+    entry: str
+    subscriber: str
+    position: str
+    events: list[tuple[str, int, list[int]]] = []  # kind, day and parameters
+
+
+class MirrorOrder(Call, kw_only=True):
+    run: int
+    site: str  # the target
+
+
+class MirrorLook(MirrorOrder, kw_only=True):
+    lag: float | None = None  # None until it has first caught up
+    trouble: str | None = None
+
+
+class Maintenance(Call, kw_only=True):
+    site: str
+    ends: bool
+
+
 class Pry(Call, kw_only=True):
     """Someone outside a simulation's project asks about it."""
 
@@ -578,6 +630,12 @@ AnyEntry = (
     | EnsembleChange
     | EnsembleRead
     | EnsembleFollow
+    | MirroredChange
+    | MirroredRead
+    | MirroredFollow
+    | MirrorOrder
+    | MirrorLook
+    | Maintenance
     | Pry
     | Grant
     | Revoke

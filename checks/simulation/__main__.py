@@ -31,6 +31,7 @@ LIBRARIES = ("aiohttp.web", "eccodes", "numpy", "prometheus_client", "pyproj")  
 @click.option("--machines", help="`apart`, `shared` or `crowded`. By default the seed chooses.")
 @click.option("--timers", help="`short`, `unsealed`, `default-brakes` or `default`. Likewise.")
 @click.option("--disks", default=1, show_default=True, help="Of each node.")
+@click.option("--mirrored", is_flag=True, help="The workload of mirrors and maintenance instead.")
 @click.option("--bug", help="Take out a fix, by the name of a function in bugs.py.")
 @click.option("--waits", is_flag=True, help="Time points and steps beside silent machines instead.")
 @click.option("--restarts", is_flag=True, help="Start one larger site on harmed disks instead.")
@@ -44,6 +45,7 @@ def main(
     machines: Any,
     timers: Any,
     disks: int,
+    mirrored: bool,
     bug: str | None,
     waits: bool,
     restarts: bool,
@@ -79,7 +81,9 @@ def main(
     def simulate(seed: int, folder: Path) -> Outcome:
         with contextlib.redirect_stdout(io.StringIO() if seeds > 1 else sys.stdout):
             print(setup := Setup.draw(seed, machines, timers, disks))
-            return run.simulate(seed, seconds, faults, setup, folder)
+            return run.simulate(
+                seed, seconds, faults, setup, folder, "mirrored" if mirrored else "plain"
+            )
 
     for number in STOPS:
         signal.signal(number, _stop)

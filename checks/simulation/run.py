@@ -16,7 +16,7 @@ import msgspec
 import xxhash
 
 from checks.promises import record
-from checks.promises.faults import Schedule, disks
+from checks.promises.faults import Schedule, disks, kinds_for
 from checks.promises.health import RECOVERY
 from checks.promises.judge import History, Verdict, judge
 from checks.promises.local import ANOTHER_LAKE_SECONDS, HEAD_START, inspect_disks
@@ -49,7 +49,12 @@ FULL_EVERY = 50  # collections
 
 
 def simulate(
-    seed: int, seconds: float, kinds: Sequence[str], setup: Setup, folder: Path
+    seed: int,
+    seconds: float,
+    kinds: Sequence[str],
+    setup: Setup,
+    folder: Path,
+    workload: record.Workload = "plain",
 ) -> Outcome:
     """Once in a process. Leaves the record, the disks and the logs in `folder`."""
     world.dice.seed(seed)
@@ -67,7 +72,8 @@ def simulate(
     collect_garbage()
     seen: list[tuple[Watch, dict[str, float]]] = []
     operator = Thread(
-        Process("operator"), lambda: seen.append(_operate(rig, seed, seconds, kinds, setup))
+        Process("operator"),
+        lambda: seen.append(_operate(rig, seed, seconds, kinds, setup, workload)),
     )
     world.run(operator, until=began + seconds + OVERTIME)
     logs.save(folder / "logs")
@@ -83,17 +89,22 @@ def simulate(
 
 
 def _operate(
-    rig: SimulatedRig, seed: int, seconds: float, kinds: Sequence[str], setup: Setup
+    rig: SimulatedRig,
+    seed: int,
+    seconds: float,
+    kinds: Sequence[str],
+    setup: Setup,
+    workload: record.Workload,
 ) -> tuple[Watch, dict[str, float]]:
     dice = random.Random(f"{seed}/plan")
-    kinds = kinds or draw_kinds(dice)
+    kinds = kinds_for(workload, kinds or draw_kinds(dice))
     # A slow repair is still under way when the next fault comes.
     settings = setup.settings() | {"repair_rate": dice.choice([200e6, 1e6, 150e3])}
     shape = {"catalog": "embedded", "nodes": dice.choice([4, 4, 5]), "settings": settings}
     records, target = rig.cluster.folder.with_name("record"), Target(str(rig.cluster.folder))
 
     def load(target: Target, folder: Path, seed: int, seconds: float) -> None:
-        options: dict[str, Any] = {"large_fields": False, "formats": False}
+        options: dict[str, Any] = {"large_fields": False, "formats": False, "workload": workload}
         run_workload(target, folder, seed, seconds, ANALYSTS, slowness=SLOWNESS, **options)
 
     def fill(another: LocalCluster) -> None:
@@ -103,12 +114,12 @@ def _operate(
         rig.make_another_lake(fill, **shape)
     rig.up(**shape)
     watch = Watch(rig.cluster)
-    workload = threading.Thread(target=load, args=(target, records, seed, seconds))
-    workload.start()
+    clients = threading.Thread(target=load, args=(target, records, seed, seconds))
+    clients.start()
     time.sleep(HEAD_START)
     schedule = Schedule(rig, record.Recorder(records, "faults"), seed, kinds)
     schedule.run(seconds - 2 * HEAD_START)
-    workload.join()
+    clients.join()
     delays = outages.accept_clocks(rig)
     sweep(target, records)
     inspect_disks(rig, records, setup, RECOVERY)

@@ -15,13 +15,19 @@ from checks.promises.faults.blow import GATEWAYS, MACHINE, MEMBER, NODE, Aim, Bl
 from checks.promises.faults.kinds import LAST_FAULTS, LINK_FAULTS, SITE_FAULTS
 from checks.promises.faults.rig import Rig
 from checks.promises.health import RECOVERY, await_no_complaint
-from checks.promises.record import Fault, Recorder
+from checks.promises.record import Fault, Recorder, Workload
 from checks.promises.workload.clients import Clients, Target, expver_of
 
 KINDS = [kind.name for kind in SITE_FAULTS + LINK_FAULTS + LAST_FAULTS]
 SITE_REST = 1.0  # mean seconds between faults of a site, so that they meet its recoveries
 LINK_REST = 8.0  # mean seconds between faults of links, in which sites hear from each other
 FIRST_STREAM = 2400  # of those that faults write, past any of the workload's
+# These write at the site that they strike, which a maintenance would refuse.
+WRITING = ("hung-third-disk", "lose-fields", "fill-site", "old-site")
+
+
+def kinds_for(workload: Workload, kinds: Collection[str]) -> list[str]:
+    return [kind for kind in kinds if workload == "plain" or kind not in WRITING]
 
 
 class Schedule:

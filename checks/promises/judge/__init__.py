@@ -11,14 +11,24 @@ from checks.promises.judge.front_ends import judge_collections
 from checks.promises.judge.hardware import judge_hardware
 from checks.promises.judge.history import History
 from checks.promises.judge.losses import judge_losses
+from checks.promises.judge.mirrored import judge_mirrored
 from checks.promises.judge.periods import judge_periods
-from checks.promises.judge.progress import judge_progress, sort_of
+from checks.promises.judge.progress import judge_progress, judge_troubles, sort_of
 from checks.promises.judge.reads import judge_reads
 from checks.promises.judge.simulations import judge_simulations
 from checks.promises.judge.subscriptions import judge_subscriptions
 from checks.promises.judge.tokens import judge_tokens
 from checks.promises.judge.writes import judge_writes
-from checks.promises.record import Census, Change, Counters, Fault, Follow, Listen, Read
+from checks.promises.record import (
+    Census,
+    Change,
+    Counters,
+    Fault,
+    Follow,
+    Listen,
+    MirroredRead,
+    Read,
+)
 
 EXAMPLES = 3
 
@@ -38,12 +48,13 @@ class Verdict:
     def _coverage(self) -> list[str]:
         history = self.history
         reads, calls = history.all(Read), history.calls()
+        answers: list[Read | MirroredRead] = [*reads, *history.all(MirroredRead)]
         tallies: dict[str, Counter] = {
             "faults": Counter(fault.kind for fault in history.all(Fault)),
             "requests": Counter(sort_of(history, call) for call in calls),
             "changes": Counter(change.kind for change in history.all(Change)),
             "errors": Counter(call.error for call in calls if call.error),
-            "gaps": Counter(r for read in reads for r in {m.reason for m in read.missing}),
+            "gaps": Counter(r for read in answers for r in {m.reason for m in read.missing}),
         }
         lines = [
             f"{name}: {tally.total():,} ({', '.join(f'{k} {n:,}' for k, n in tally.most_common())})"
@@ -81,6 +92,9 @@ class Verdict:
 
 
 def judge(history: History) -> Verdict:
+    if history.run.workload == "mirrored":
+        disks = judge_disks(history, history.all(Census))
+        return Verdict(history, [*judge_mirrored(history), *disks, *judge_troubles(history)])
     findings = [
         *judge_reads(history),  # first, because it notes when steps were seen to expire
         *judge_periods(history),

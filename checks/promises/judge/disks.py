@@ -72,6 +72,8 @@ class _Owed:
         changed += [grib for call in history.all(Mend) for grib in call.messages.values()]
         changed += [grib for one in history.all(record.EnsembleChange) for _, grib in one.messages]
         self.room |= {record.digest(grib): len(grib) * BYTES_PER_LIVE_BYTE for grib in changed}
+        mirrored = (g for one in history.all(record.MirroredChange) for g in one.messages.values())
+        self.room |= {record.digest(g): 2 * len(g) * BYTES_PER_LIVE_BYTE for g in mirrored}
 
 
 def _bytes_per_byte(stream: Stream) -> float:
@@ -119,6 +121,7 @@ def _space(history: History, censuses: list[Census], room: int) -> Iterator[Find
     steps += len(history.all(Change)) + len(history.all(JobStep))
     steps += sum(bool(call.messages) for call in history.all(Mend))
     steps += sum(bool(one.messages) for one in history.all(record.EnsembleChange))
+    steps += 2 * len(history.all(record.MirroredChange))
     overhead = BYTES_PER_NODE + BYTES_PER_STEP * steps // len(history.run.sites)
     allowed = room + overhead * len(censuses)
     if used.total() > allowed:

@@ -36,12 +36,15 @@ LONGEST_WAIT = 120.0  # for one call, and for a step that is sent again and agai
 LEAST_SHARE = 0.5  # of each sort of call, that must be served, unless a fault forbids it
 
 
-def judge_progress(history: History) -> Iterator[Finding]:
+def judge_troubles(history: History) -> Iterator[Finding]:
     for trouble in history.all(Trouble):
         yield Finding(Promise.PROGRESS, "a hang or a crash", trouble.what, trouble.at)
     if not history.all(Healed):
         yield Finding(Promise.PROGRESS, "the record has no sweep", "")
 
+
+def judge_progress(history: History) -> Iterator[Finding]:
+    yield from judge_troubles(history)
     for call in history.calls():
         for rule in _breaches(history, call):
             yield Finding(Promise.PROGRESS, rule, str(call), call.start)

@@ -5,11 +5,10 @@ import sys
 import threading
 import time
 import traceback
-from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-from checks.promises.record import Recorder, Run
+from checks.promises.record import Recorder, Run, Workload
 from checks.promises.workload import (
     audience,
     changes,
@@ -17,6 +16,7 @@ from checks.promises.workload import (
     front_ends,
     jobs,
     large,
+    mirrored,
     mistakes,
     periods,
     readers,
@@ -26,13 +26,11 @@ from checks.promises.workload import (
     subscribers,
     tokens,
 )
-from checks.promises.workload.clients import Clients, Target, expver_of
+from checks.promises.workload.clients import Clients, Role, Target, expver_of
 
 HUNG_AFTER = 180.0
 WRITE_PACE = 0.4  # mean seconds between a client's calls
 READ_PACE = 0.1
-
-Role = Callable[[Clients, random.Random, float], None]
 
 
 def run_workload(
@@ -45,6 +43,7 @@ def run_workload(
     large_fields: bool = True,
     formats: bool = True,
     slowness: float = 1.0,
+    workload: Workload = "plain",
 ) -> None:
     """Runs that share a lake need different seeds, since the seed becomes their `expver`.
 
@@ -58,13 +57,38 @@ def run_workload(
         start=time.monotonic(),
         seconds=seconds,
         wall_offset=time.time() - time.monotonic(),
+        workload=workload,
     )
     clients.recorder.add(run)
 
+    if workload == "mirrored":
+        writing, reading = mirrored.roles(clients, analysts)
+    else:
+        writing, reading = _plain_roles(clients, analysts, large_fields, formats)
+
+    threads = [_start(clients, seed, *named, slowness * WRITE_PACE) for named in writing.items()]
+    deadline = run.start + seconds
+    # To name a key that no stored field has is an error, so readers wait for the first steps.
+    waits = workload == "plain"  # The other's readers wait by themselves.
+    while waits and time.monotonic() < deadline and not _each_site_holds_a_step(clients):
+        time.sleep(0.05)
+    if clients.streams or not waits:
+        threads += [
+            _start(clients, seed, *named, slowness * READ_PACE) for named in reading.items()
+        ]
+    time.sleep(max(0.0, deadline - time.monotonic()))
+    clients.stopping.set()
+    _join(threads, clients.recorder)
+
+
+def _plain_roles(
+    clients: Clients, analysts: int, large_fields: bool, formats: bool
+) -> tuple[dict[str, Role], dict[str, Role]]:
+    """Those that write, and those that read."""
     writing: dict[str, Role] = {"bulky": simulations.simulate_bulky, "twice": rivals.write_twice}
     writing["retrying"] = simulations.retry_late
     writing["layers"] = simulations.ingest_layers
-    for site in run.sites:
+    for site in clients.lakes:
         writing[f"{site}-whole"] = partial(simulations.simulate, site=site, parts=1)
         writing[f"{site}-parts"] = partial(simulations.simulate, site=site, parts=3)
         writing[f"{site}-files"] = partial(simulations.ingest_files, site=site)
@@ -98,19 +122,7 @@ def run_workload(
         reading[f"analyst-{number}"] = readers.analyse
     for number in range(analysts // 2):
         reading[f"consumer-{number}"] = partial(subscribers.consume, name=f"consumer-{number}")
-
-    threads = [_start(clients, seed, *named, slowness * WRITE_PACE) for named in writing.items()]
-    deadline = run.start + seconds
-    # To name a key that no stored field has is an error, so readers wait for the first steps.
-    while time.monotonic() < deadline and not _each_site_holds_a_step(clients):
-        time.sleep(0.05)
-    if clients.streams:
-        threads += [
-            _start(clients, seed, *named, slowness * READ_PACE) for named in reading.items()
-        ]
-    time.sleep(max(0.0, deadline - time.monotonic()))
-    clients.stopping.set()
-    _join(threads, clients.recorder)
+    return writing, reading
 
 
 def _each_site_holds_a_step(clients: Clients) -> bool:

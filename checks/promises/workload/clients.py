@@ -183,3 +183,6 @@ class Clients:
     def rest(self, dice: random.Random, mean: float) -> bool:
         """False once it is time to stop."""
         return not self.stopping.wait(dice.uniform(0, 2 * mean))
+
+
+Role = Callable[[Clients, random.Random, float], None]  # The last is its mean pause.

@@ -18,6 +18,7 @@ from checks.promises.workload.clients import Clients, Progress, Target
 from checks.promises.workload.ensembles import sweep_ensembles
 from checks.promises.workload.fields import PARAMS
 from checks.promises.workload.jobs import sweep_jobs
+from checks.promises.workload.mirrored import reopen_sites, sweep_mirrored
 from checks.promises.workload.mistakes import sweep_mistakes
 from checks.promises.workload.readers import read, whole_stream
 from checks.promises.workload.subscribers import poll
@@ -33,6 +34,8 @@ def sweep(target: Target, folder: Path) -> None:
     (run,) = (entry for entry in entries if isinstance(entry, record.Run))
     clients = Clients(target, record.Recorder(folder, "sweep"), run.expver, final=True)
     cursors = _recall(clients, entries)
+    if run.workload == "mirrored":
+        reopen_sites(clients)
     clients.recorder.add(record.Healed(at=time.monotonic()))
     expired = time.monotonic() + LONGEST_BRIEF + EXPIRY_LAG
 
@@ -46,6 +49,8 @@ def sweep(target: Target, folder: Path) -> None:
     time.sleep(max(0.0, expired - time.monotonic()))
 
     dice = random.Random(run.seed)
+    if run.workload == "mirrored":
+        return sweep_mirrored(clients, dice, entries)
     for site in run.sites:
         Writer(clients, clients.open_stream(site, list(PARAMS)), dice, KEPT).save(1)
 
