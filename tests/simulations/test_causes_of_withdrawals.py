@@ -15,13 +15,18 @@ def test_a_lower_attempts_restart_does_not_repeat_a_withdrawal():
     )
 
 
-def test_an_expired_rival_does_not_wait_for_a_later_attempts_withdrawal():
-    step = "members=1 days=3"
+def test_an_expired_rival_does_not_wait_for_a_later_withdrawal():
+    def history(members, last):
+        step = f"members={members} days=3"
+        return (
+            "ingest members=1 params=167 days=3 site=kestrel; wait; cut site=lynx;"
+            f"ingest {step} site=lynx expires=2; heal; wait;"
+            f"part {step} params=165 site=kestrel attempt=1 part=0;"
+            f"part {step} params=167 site=kestrel attempt=1 part=1 again; {last}"
+        )
+
     assert_agree(
-        f"ingest {step} params=167 site=kestrel; wait; cut site=lynx;"
-        f"ingest {step} site=lynx expires=2; heal; wait;"
-        f"part {step} params=165 site=kestrel attempt=1 part=0;"
-        f"part {step} params=167 site=kestrel attempt=1 part=1 again;"
-        "restart members=1 days=2 site=kestrel attempt=2 onwards",
+        history("1", "restart members=1 days=2 site=kestrel attempt=2 onwards"),
+        history("1/2", "ingest days=3 site=lynx replace"),
         seed=103042,
     )

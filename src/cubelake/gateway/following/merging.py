@@ -243,12 +243,25 @@ def _first_for(told: Told, log: Log, *, by_clocks: bool = True) -> tuple[Log, En
                 return None
             is_gone = told.is_gone(other, awaited) and not other.has_earlier_step(awaited)
             entry = awaited if is_gone or awaited.kind == "withdrawn" else entry
-        if (other, entry) in path and by_clocks:  # The clocks may contradict what the logs prove.
-            return _first_for(told, log, by_clocks=False)
-        if (other, entry) in path:  # Jobs side by side can each replace fields of the other.
-            return max(path[path.index((other, entry)) :], key=lambda change: _haste(change[1]))
+        if (other, entry) in path:
+            circle = path[path.index((other, entry)) :]
+            if not by_clocks:  # Jobs side by side can each replace fields of the other.
+                return max(circle, key=lambda change: _haste(change[1]))
+            # The clocks may contradict what the logs prove.
+            return _expired_first(told, circle) or _first_for(told, log, by_clocks=False)
         path.append((other, entry))
     return path[-1]
+
+
+def _expired_first(told: Told, circle: list[tuple[Log, Entry]]) -> tuple[Log, Entry] | None:
+    """Returns the earliest of changes that wait for each other, if it is a step that has expired.
+
+    Nobody can read that, so no withdrawal has to make way for it.
+    """
+    log, entry = min(circle, key=lambda change: change[1].saved_by or math.inf)
+    has_run_out = entry.expired and not (entry.undone_by or entry.copied)
+    is_first = has_run_out and entry.kind != "withdrawn" and told.is_gone(log, entry)
+    return (log, entry) if is_first else None
 
 
 def _haste(entry: Entry) -> tuple[bool, ...]:

@@ -41,11 +41,6 @@ class Effect(NamedTuple):
         """Whether an order for the whole lake made it."""
         return self.cause.real > 0
 
-    @property
-    def attempt(self) -> float:
-        """The one that hid the fields. It is negative if none did."""
-        return -1 - self.cause.real
-
 
 class Log:
     def __init__(self, site: str, source: SiteSource, mark: str, settled: int) -> None:

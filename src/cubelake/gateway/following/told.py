@@ -53,10 +53,7 @@ class Told:
 
     def in_the_way_of(self, log: Log, entry: Entry, *, by_clocks: bool) -> Log | None:
         """Returns a log that must go first. The change is the next of its step in its own."""
-        ahead = (
-            one.versions.ahead_of(log, entry.named, by_clocks=by_clocks)
-            for one in self._parts(log, entry)
-        )
+        ahead = (one.versions.ahead_of(log, by_clocks=by_clocks) for one in self._parts(log, entry))
         return next(filter(None, ahead), None)
 
     def awaited_by(self, log: Log, entry: Entry) -> Log | None:
@@ -136,8 +133,8 @@ class Told:
 def _pass_over(log: Log, outdated: list[Part]) -> list[Part]:
     """Passes over outdated versions with their withdrawals, unless those have other fields too."""
     passed = []
-    for end in {part.turn.then and part.turn.then.effect for part in outdated}:
-        own = [part for part in outdated if (part.turn.then and part.turn.then.effect) == end]
+    for end in {part.turn.withdrawal for part in outdated}:
+        own = [part for part in outdated if part.turn.withdrawal == end]
         if not end or end.variables <= _variables(own):
             passed += own
             if end and end.number <= log.source.last:

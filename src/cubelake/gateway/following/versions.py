@@ -34,6 +34,11 @@ class Turn:
         return self.effect.number > self.log.source.last
 
     @property
+    def withdrawal(self) -> Effect | None:
+        """The log's next change, if it hides the field. After an expiry, it is a new version."""
+        return self.then.effect if self.then and self.then.effect.hides else None
+
+    @property
     def last(self) -> "Turn":
         """The log's last change of this version."""
         turn = self
@@ -55,11 +60,8 @@ class Versions:
     def next_in(self, log: Log) -> Turn | None:
         return next((turn for turn in self._by_log.get(log, ()) if not turn.is_heard), None)
 
-    def ahead_of(self, log: Log, attempt: int, *, by_clocks: bool) -> Log | None:
-        """Returns a log whose next change of the field comes before this one's.
-
-        `attempt` is the highest that the log's site had heard of when it made its change.
-        """
+    def ahead_of(self, log: Log, *, by_clocks: bool) -> Log | None:
+        """Returns a log whose next change of the field comes before this one's."""
         if len(self._by_log) < 2 or not (own := self.next_in(log)):
             return None
         turns = {other: self.next_in(other) for other in self._by_log}
@@ -68,9 +70,6 @@ class Versions:
                 turns[other] = turn.then  # An order holds for copies, whenever those are heard.
         logged = (one for one in turns.values() if one and not one.is_to_come)
         ahead = [one for one in logged if self._precedes(one, own, by_clocks)]
-        if own.effect.version and not (own.then or self.readers(own)):
-            # It has expired, and no later attempt hid a version to make way for it.
-            ahead = [one for one in ahead if one.effect.attempt <= attempt]
         return min(ahead, key=self._place).log if ahead else None
 
     def awaited_by(self, turn: Turn) -> Log | None:
