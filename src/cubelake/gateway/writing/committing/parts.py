@@ -116,8 +116,9 @@ class Parts:
             or not taken.isdisjoint(own)
             or (not saved.isdisjoint(own) and is_there(view, own[0].stream, own[0].moment, own))
         ]
-        left = [step for step in there if step in view.staged and self._is_left_over(step)]
-        await abandon(self._catalog, [(step, view.staged[step].begun) for step in left])
+        left = [(step, view.staged[step]) for step in there if step in view.staged]
+        over = [(step, own.begun) for step, own in left if await self._is_left_over(step, own)]
+        await abandon(self._catalog, over)
         there += [
             step
             for step, (first, *_) in self._waiting.items()
@@ -132,12 +133,15 @@ class Parts:
             order = dataclasses.replace(self._order, fields=fields, is_part=True, may_wait=may_wait)
             self._settle(there, await self._committer.commit(order))
 
-    def _is_left_over(self, step: str) -> bool:
+    async def _is_left_over(self, step: str, staged: Staged) -> bool:
         """Whether the parts that wait were only sent again while their step was being saved."""
         view, attempt = self._catalog.view, self._terms.attempt or 0
-        parts = view.staged[step].parts.values()
-        return all(one.attempt <= attempt for one in parts) and all(
-            view.locate(*one.key) for one in fields_of(step, parts)
+        parts = list(staged.parts.values())
+        own = fields_of(step, [one for one in parts if one.attempt == attempt])
+        return (
+            all(one.attempt <= attempt for one in parts)
+            and all(view.locate(*one.key) for one in fields_of(step, parts))
+            and not (own and await self._is_refused(own))
         )
 
     async def _stage_or_complete(self) -> None:
