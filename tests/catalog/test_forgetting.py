@@ -129,18 +129,50 @@ def test_a_selectors_cursor_keeps_nothing_of_a_forgotten_simulation(version, kep
     assert View(state).streams_with_cursor("ana", "by name") == ["gone"]
 
 
+def forget_all(site):
+    site.apply(records.Expire(2e9))
+    for volume in list(site.state.tables.volumes):
+        site.apply(records.Drop(volume))
+    site.apply(records.Forget(list(site.state.tables.streams)))
+    assert not site.state.tables.streams
+
+
+def test_claims_go_once_all_the_sites_of_a_run_have_heard_of_them_and_forgotten_it():
+    orca, lynx = paper.Site("orca"), paper.Site("lynx")
+
+    def numbers():
+        for _ in range(3):
+            orca.hear(lynx), lynx.hear(orca)
+        assert orca.record == lynx.record
+        return set(claims_in(orca.record.claims)["number"].tolist())
+
+    for attempt, site in enumerate([orca, lynx, orca, lynx], 1):
+        site.save(1, attempt, attempt=attempt)
+        numbers()
+    forget_all(orca)
+    assert numbers() == {1, 2, 3, 4}
+    forget_all(lynx)
+    assert numbers() == {4} and not orca.record.scopes
+
+
+def test_claims_stay_if_a_site_forgot_the_run_before_it_heard_of_them():
+    orca, lynx = paper.Site("orca"), paper.Site("lynx")
+    orca.save(1, 1, attempt=1)
+    forget_all(orca)
+    lynx.hear(orca)
+    lynx.save(1, 2, attempt=2)
+    lynx.save(1, 3, attempt=3)
+    forget_all(lynx)
+    assert {2, 3} <= set(claims_in(lynx.record.claims)["number"].tolist())
+
+
 def test_a_forgotten_simulation_leaves_only_its_highest_attempt_at_every_site():
     site = paper.Site("orca")
     site.save(1, 1, attempt=1)
     site.save(1, 2, attempt=2)
     (other := paper.Site("lynx")).hear(site)
     before = other.record
-    site.apply(records.Expire(2e9))
-    for volume in list(site.state.tables.volumes):
-        site.apply(records.Drop(volume))
-    site.apply(records.Forget(list(site.state.tables.streams)))
-    if site.state.tables.streams:
-        pytest.fail("the simulation was not forgotten")
+    forget_all(site)
     other.hear(site)
     site.apply(records.Learn(before))
     assert site.record == other.record and not site.record.scopes

@@ -93,6 +93,7 @@ class RunRecord(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
     orders: dict[str, tuple[Order, ...]] = {}  # by the site that took each
     scopes: Scopes = {}  # of the claims
     dropped: Versions = {}  # the stamp up to which a site has given up its claims
+    forgotten: dict[str, Versions] = {}  # what each site had seen when it forgot its last step
 
     def lacks(self, versions: Versions) -> bool:
         return is_behind(self.seen, versions)
@@ -129,6 +130,10 @@ def merge(one: RunRecord, other: RunRecord, site_format: int = 4) -> RunRecord:
         _united(one.orders, other.orders),
         scopes,
         dropped,
+        {
+            site: latest(one.forgotten.get(site, {}), other.forgotten.get(site, {}))
+            for site in sorted({*one.forgotten, *other.forgotten})
+        },
     )
 
 
@@ -247,9 +252,19 @@ def with_uploaders(record: RunRecord, here: str) -> RunRecord:
     return replace(record, claims=claims.tobytes(), scopes=scopes)
 
 
-def without_own_claims(record: RunRecord, site: str) -> RunRecord:
-    """Returns the record of a run that has wholly gone. One claim keeps its highest attempt."""
-    highest = attempts.highest_of_run(claims_in(record.claims), None)
+def without_spent_claims(record: RunRecord, site: str) -> RunRecord:
+    """Drops the site's claims, if all of the run's sites have heard of them and then forgotten it.
+
+    They can then hide nothing more. One claim keeps the highest attempt.
+    """
+    if not (record.sites and record.sites <= record.forgotten.keys()):
+        return record
+    claims = claims_in(record.claims)
+    is_own = (claims["site"] == attempts.code_of(site)) & (claims["member"] != _NO_MEMBER)
+    heard = min(record.forgotten[one].get(site, 0.0) for one in record.sites)
+    if not is_own.any() or claims["stamp"][is_own].max() > heard:
+        return record
+    highest = attempts.highest_of_run(claims, None)
     kept = attempts.claim_steps(highest, _NO_MEMBER, Moments.of([(0, 0)]), attempts.CONTINUES)
     facts = RunRecord(record.run, claims=kept.tobytes(), dropped={site: record.seen[site]})
     return merge(record, stamped(replace(record, claims=b""), facts, site, 0.0, urgent=False), 5)

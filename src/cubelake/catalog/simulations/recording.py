@@ -34,6 +34,7 @@ from cubelake.simulations.record import (
     merge,
     stamped,
     with_uploaders,
+    without_spent_claims,
 )
 from cubelake.simulations.scopes import scopes_of
 
@@ -171,6 +172,8 @@ def _learn(
                 add_facts(state, AddFacts(facts, tables.site, obeyed.stamp))
     projects.publish(state, sorted(news.published - before.published), run.project)
     settle_doubts(state, run.name)
+    if after.forgotten and run.name not in state.by_default_name:
+        _store(state, without_spent_claims(record_of(tables, run), tables.site))
 
 
 def _hide_overtaken(
