@@ -1,11 +1,10 @@
-"""Answers and keys that are known to fall short of what users may expect."""
+"""Where keys cannot show what a writer meant, the lake refuses until it is told."""
 
 import pytest
 
 import cubelake
 from cubelake import grib
 from tests import gribs
-from tests.client.test_grid_file_versions import outcome
 
 
 @pytest.fixture(scope="module")
@@ -13,20 +12,23 @@ def lake(shared_cluster):
     return shared_cluster.connect()
 
 
-def known_to_fail(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+def test_the_same_keys_on_two_grids_are_read_by_their_gridspec(lake):
+    case = {"case": "two-grids"}
+    sent = {gribs.message(grid=grid) for grid in ("regular_ll", "global_ll")}
+    for message in sorted(sent):
+        lake.ingest(message, set=case)
+    with pytest.raises(cubelake.BadRequest, match="gridspec"):
+        lake.extract(case | {"area": "50/0/40/10"})
+    for message in sent:
+        grid = {"gridspec": grib.describe(message).grid.name}
+        assert list(map(bytes, lake.download(case | grid).messages())) == [message]
 
 
-@known_to_fail("the same keys on a second grid are saved, and the request then fits two fields")
-def test_a_request_goes_on_working_when_its_keys_come_on_another_grid(lake):
-    request = {"case": "two-grids", "area": "50/0/40/10"}
-    for grid in ("regular_ll", "global_ll"):
-        outcome(lambda grid=grid: lake.ingest(gribs.message(grid=grid), set={"case": "two-grids"}))
-    assert not isinstance(outcome(lambda: lake.extract(request)), cubelake.BadRequest)
-
-
-@known_to_fail("without MARS keys, an analysis and a forecast's step 0 get one key")
-def test_an_analysis_and_step_0_have_keys_of_their_own():
-    both = (gribs.message({"typeOfGeneratingProcess": kind}, mars=False) for kind in (0, 2))
-    analysis, forecast = (grib.describe(own).variable.key for own in both)
-    assert analysis != forecast
+def test_an_analysis_and_step_0_are_told_apart_by_a_key_that_the_writer_sets(lake):
+    analysis, forecast = (gribs.message({"typeOfGeneratingProcess": n}, mars=False) for n in (0, 2))
+    lake.ingest(analysis, set={"case": "analysis"})
+    with pytest.raises(cubelake.Conflict, match="different bytes"):
+        lake.ingest(forecast, set={"case": "analysis"})
+    lake.ingest(forecast, set={"case": "step-0"})
+    for case, message in ("analysis", analysis), ("step-0", forecast):
+        assert list(map(bytes, lake.download({"case": case}).messages())) == [message]
