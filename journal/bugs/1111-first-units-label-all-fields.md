@@ -10,6 +10,6 @@
 
 **Fix.** An upload with other units or another method gets `Conflict`. The judge refuses one series of two kinds, and the planner one statistic. A variable that was never saved, as after a dry run, is described anew under a new number.
 
-**Cost.** Units are compared as written, so `K` and `kelvin` differ. Wrong units cannot be corrected under the same keys until the run has expired and been forgotten.
+**Cost.** Units are compared as written, so `K` and `kelvin` differ. Wrong units are corrected [under a key that requests may leave out](1305-wrong-units-and-other-stamps.md).
 
 **Tests.** `tests/cf/test_meanings.py`.

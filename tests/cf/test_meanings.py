@@ -47,6 +47,40 @@ def test_an_upload_cannot_change_a_variables_units_or_method(lake):
     assert read(lake, "one") == [("K", 8)]
 
 
+def test_wrong_units_are_corrected_under_the_same_request(lake):
+    wrong, request = cmip(model="fix"), {"model": "fix", "param": "tas", "date": "all"}
+    lake.ingest(wrong)
+    before = lake.extract(request, feature=POINT).snapshot
+    with pytest.raises(Conflict, match="--set restated=1"):
+        lake.ingest(restated(wrong), replace=True)
+    with pytest.raises(Conflict, match="withdraw it first"):
+        lake.ingest(restated(wrong), set={"restated": "1"})
+    lake.withdraw({"model": "fix"}, "wrong units")
+    lake.ingest(restated(wrong), set={"restated": "1"})
+    assert read(lake, "fix") == [("degC", 4)]
+    assert read(lake, "fix", {"date": "20000101/to/20000104"}) == [("degC", 4)]
+    assert read(lake, "fix", reduce="overall-mean") == [("degC", 1)]
+    assert read(lake, "fix", as_of=before) == [("K", 4)]
+    assert lake.open_dataset({"model": "fix", "param": "tas"}).tas.units == "degC"
+    lake.copy({"model": "fix"}, to="orca")
+    assert read(lake, "fix", {"site": "orca"}) == [("degC", 4)]
+
+
+def test_the_same_periods_with_other_stamps_are_not_saved_twice(lake):
+    middles = cmip(model="stamps")
+    starts = middles.assign_coords(time=middles.time.copy(data=middles.time_bnds.values[:, 0]))
+    lake.ingest(middles)
+    with pytest.raises(Conflict, match="withdraw it first"):
+        lake.ingest(starts)
+    assert read(lake, "stamps") == [("K", 4)]
+    lake.withdraw({"model": "stamps"}, "wrong stamps")
+    lake.ingest(starts)
+    result = lake.extract({"model": "stamps", "param": "tas", "date": "all"}, feature=POINT)
+    assert np.array_equal(result.to_xarray().time, starts.time)
+    with pytest.raises(Conflict, match="withdraw it first"):
+        lake.ingest(middles)
+
+
 def test_two_sites_units_make_no_one_series(lake):
     lake.ingest(cmip(model="two"), "kestrel")
     lake.ingest(restated(cmip(model="two", start=LATER)), "orca")

@@ -11,7 +11,16 @@ from cubelake.model.moments import time_key
 
 # Keys that tell fields apart but may change along one series, so a request may
 # leave them out unless two of their values are stored for the same moment.
-SOFT_KEYS = ("gridspec", "timespan", "startoffset", "endoffset", "components", "timeoffset")
+SOFT_KEYS = (
+    "gridspec",
+    "timespan",
+    "startoffset",
+    "endoffset",
+    "components",
+    "timeoffset",
+    "restated",
+)
+RESTATED_KEY = "restated"  # set by a writer, to give a CF variable other units or methods
 TIME_OFFSET_KEY = "timeoffset"  # where in a period a CF file has its time
 # Fields with this key hold a grid file. Only a request that gives the key sees them.
 GRID_FILE_KEY = "gridfile"

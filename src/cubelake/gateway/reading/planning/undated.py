@@ -16,7 +16,8 @@ from cubelake.query import Request
 from cubelake.query.parse.spelling import DAY, EPOCH_DAY
 from cubelake.query.selection import KeyValues, day_column
 
-_FROM_TIMES = frozenset(SOFT_KEYS) - {"gridspec", "components"}  # which undated fields lack
+# Undated fields lack these.
+_FROM_TIMES = frozenset(SOFT_KEYS) - {"gridspec", "components", "restated"}
 
 
 def refuse_passing_over(view: View, request: Request) -> None:
