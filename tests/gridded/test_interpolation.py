@@ -6,7 +6,9 @@ import pytest
 from scipy.interpolate import RegularGridInterpolator
 
 from cubelake import BadRequest, TooLarge, grib
+from cubelake.client.results.reduced import ReducedAssembly
 from cubelake.frontends.polytope import regridding
+from cubelake.protocol.answer import Format4Basis, Format5Basis
 from cubelake.protocol.api import Query
 from tests import gribs
 from tests.client.test_netcdf import cdo
@@ -84,6 +86,23 @@ def test_statistics_through_time_come_before_interpolation(lake):
     [mean] = lake.extract(asked, feature=AT_POINTS, reduce="overall-mean").series()
     [each] = lake.extract(asked, feature=AT_POINTS).series()
     assert mean.values[0] == pytest.approx(each.values.mean(axis=0), abs=1e-9)
+
+
+@pytest.mark.parametrize("where", [{"feature": AT_POINTS}, {"grid": "30/30"}])
+def test_a_client_of_the_last_release_interpolates_its_own_statistics(lake, monkeypatch, where):
+    asked = request("healpix", interpolation="linear", reduce="overall-mean") | where
+    kinds, begin = [], ReducedAssembly.__init__
+
+    def noting(assembly, basis, *rest):
+        kinds.append(type(basis))
+        begin(assembly, basis, *rest)
+
+    monkeypatch.setattr(ReducedAssembly, "__init__", noting)
+    [by_sites] = lake.extract(asked).series()
+    monkeypatch.setattr("cubelake.client.net.exchange.MAPS_HEADER", "Unknown")
+    [by_client] = lake.extract(asked).series()
+    assert kinds == [Format5Basis, Format4Basis]
+    assert by_client.values.tobytes() == by_sites.values.tobytes()
 
 
 @pytest.mark.parametrize(

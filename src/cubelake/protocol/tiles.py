@@ -4,5 +4,6 @@ TILES_HEADER = "Cubelake-Tiles"  # its newest
 STRAYS_HEADER = "Cubelake-Strays"  # It reads the columns of points that are off a grid.
 FILLED_IN_HEADER = "Cubelake-Filled-In"  # It shows its user the keys that were.
 CALENDARS_HEADER = "Cubelake-Calendars"  # It reads the times of every calendar.
+MAPS_HEADER = "Cubelake-Maps"  # It reads statistics that the sites have interpolated.
 FIRST_TILES = 3  # Every client reads those up to this.
 NEWEST_TILES = 5  # which stands for encodings 10 and 11

@@ -11,7 +11,13 @@ from cubelake.client.net.connection import NETWORK_ERRORS, Endpoint
 from cubelake.client.net.lateness import Lateness, Overtaken
 from cubelake.errors import CubelakeError, Overloaded, Problem, Unauthorized, Unavailable
 from cubelake.model.arrays import Buffer
-from cubelake.protocol.tiles import CALENDARS_HEADER, NEWEST_TILES, STRAYS_HEADER, TILES_HEADER
+from cubelake.protocol.tiles import (
+    CALENDARS_HEADER,
+    MAPS_HEADER,
+    NEWEST_TILES,
+    STRAYS_HEADER,
+    TILES_HEADER,
+)
 
 T = TypeVar("T")
 CERTIFICATE_EXPIRED = 10  # OpenSSL's code
@@ -57,7 +63,8 @@ class Exchange:
             raise self._lost(error) from error
         http = self._connection.http
         http.putrequest(method, endpoint.prefix + target)
-        reads = {TILES_HEADER: str(NEWEST_TILES), STRAYS_HEADER: "1", CALENDARS_HEADER: "1"}
+        reads = {TILES_HEADER: str(NEWEST_TILES)}
+        reads |= dict.fromkeys((STRAYS_HEADER, CALENDARS_HEADER, MAPS_HEADER), "1")
         for name, value in {**headers, **reads}.items():
             http.putheader(name, value)
         if body is None:

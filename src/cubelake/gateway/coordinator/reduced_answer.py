@@ -64,7 +64,7 @@ class ReducedAnswer(Answer):
             for name in self._names:
                 if self._routes.reads_less_than(name, 5):
                     raise BadRequest(NEEDS_FORMAT_5.format(site=name))
-        if request.reduce.blended:
+        if request.reduce.blended and self._order.reads_maps:
             self._order = replace(self._order, request=_blending(request, at_sites=True))
         try:
             await self._open_with_guess()

@@ -77,6 +77,7 @@ class SiteOrder:
     reread: Reread | None = None
     nearer: Nearer | None = None
     may_fill_in: bool = False  # Its client shows which keys were, while a site is silent.
+    reads_maps: bool = False  # Its client reads statistics that the sites have interpolated.
 
     @property
     def is_plain(self) -> bool:

@@ -34,6 +34,7 @@ from cubelake.protocol.tiles import (
     CALENDARS_HEADER,
     FILLED_IN_HEADER,
     FIRST_TILES,
+    MAPS_HEADER,
     NEWEST_TILES,
     STRAYS_HEADER,
     TILES_HEADER,
@@ -130,7 +131,9 @@ async def _read_order(request: web.Request, reader: Identity, want: Want) -> Sit
     partial = partial or want == "cost"
     whole = want == "keys" and read_query(request, KeysQuery).whole
     terms = parsed, want, reader.subject, partial, reader.sees, _newest_tiles(request)
-    return SiteOrder(*terms, whole=whole, may_fill_in=FILLED_IN_HEADER in request.headers)
+    may_fill_in = FILLED_IN_HEADER in request.headers
+    reads_maps = MAPS_HEADER in request.headers or TILES_HEADER not in request.headers
+    return SiteOrder(*terms, whole=whole, may_fill_in=may_fill_in, reads_maps=reads_maps)
 
 
 def _refuse_strays(missing: list[Missing]) -> None:
