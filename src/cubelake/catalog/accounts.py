@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from cubelake.catalog import records as r
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.rules.apply import apply
+from cubelake.catalog.simulations.recording import foresee_news
 from cubelake.catalog.state import checkpoints
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.maintenance import Account, Maintenance
@@ -53,14 +54,19 @@ class OpenAccount:
                 site: tuple(replace(order, as_of=now) for order in given)
                 for site, given in news.orders.items()
             }
-            self.apply(r.Learn(replace(news, orders=orders)))
+            self._state.index += 1
+            foresee_news(self._state, replace(news, orders=orders))
+            self._note_changes()
             self.is_altered |= own.schedule != self.view.record(own.run).schedule and bool(
                 self.view.streams_of_run(own.run.name)
             )
 
-    def apply(self, record: r.Learn | r.Deferrable) -> None:
+    def apply(self, record: r.Deferrable) -> None:
         self._state.index += 1
         apply(self._state, record)
+        self._note_changes()
+
+    def _note_changes(self) -> None:
         self.is_altered |= any(
             self.view.last_change(stream.source) != self.last_changes.get(stream.source)
             for stream in self.view.streams_changed_since(self._state.index - 1)

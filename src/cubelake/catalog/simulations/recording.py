@@ -142,6 +142,11 @@ def take_news(state: State, told: Learn) -> None:
         half_steps.note_uncompared(state, one.attempt, left)
 
 
+def foresee_news(state: State, news: RunRecord) -> None:
+    """Takes news into a site's account. That compares no bytes, so it has no findings to state."""
+    _learn(state, news, (), RunRecord(news.run), 0.0)
+
+
 def _learn(
     state: State, news: RunRecord, spared: Sequence[FieldSelection], found: RunRecord, now: float
 ) -> None:

@@ -147,7 +147,9 @@ class RunUpload:
         if is_whole and all(self._outranks(ranks[one.key]) for one in changed):
             self.replaced.update(one.key for one in changed)
             taking = kind._replace(replaces_step=bool(there), changes=bool(changed))
-            self._claim(taking, member, fresh)
+            # Only a claim keeps a lower attempt's withdrawn fields from coming back.
+            is_due = any(one.rank and not one.is_sent and self._outranks(one.rank) for one in there)
+            self._claim(taking, member, fresh, again=is_due)
             for one in set(fields).difference(fresh):
                 if self._outranks(ranks[one.key]):
                     self._claim(kind._replace(repeats=last_changes[one.key]), member, [one])
@@ -211,9 +213,11 @@ class RunUpload:
         """Keeps the attempts below the run's highest from hiding them, even behind a cut."""
         self._claim(_Kind(attempts.just_below(self._highest)), member, fields)
 
-    def _claim(self, kind: _Kind, member: int, fields: list[UploadedField]) -> None:
+    def _claim(
+        self, kind: _Kind, member: int, fields: list[UploadedField], *, again: bool = False
+    ) -> None:
         rank = _rank(kind.attempt.rank)
-        if keys := [one.key for one in fields if self._ranks[one.key] < rank]:
+        if keys := [one.key for one in fields if again or self._ranks[one.key] < rank]:
             self._claimed[kind, member] += keys
 
     # The claims that follow from `judge`

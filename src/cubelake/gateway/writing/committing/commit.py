@@ -242,7 +242,7 @@ class Committer:
         may_return = any(one.is_sent and not one.is_readable for one in occupants)
         confirmed = confirmed and not ((mirrored or may_return) and lack_hidings(view, others))
         await require_owner(self._spreader, replacement.amended, terms.writer)
-        if saving and others.silent:
+        if saving and (others.silent or catalog.view.sites_in_maintenance):
             facts = replacement.facts
             replacement.facts = await with_digests(catalog.view, self._reader, facts, runs)
         return Decision(

@@ -1,0 +1,22 @@
+"""What a higher attempt has replaced stays hidden, wherever it lay and whatever comes later."""
+
+from tests.simulations.test_model_histories import assert_agree
+
+FIRST, SECOND = "ingest days=4 site=lynx attempt=1", "ingest days=4 site=orca attempt=2"
+
+
+def test_a_site_returns_from_maintenance_after_the_new_step_was_withdrawn():
+    assert_agree(f"{FIRST}; close site=lynx; {SECOND}; withdraw days=4; reopen")
+
+
+def test_subscribers_go_on_when_a_closed_sites_withdrawn_step_is_saved_again():
+    assert_agree(f"{FIRST}; withdraw days=4; close site=lynx; {SECOND}; reopen")
+
+
+def test_new_bytes_for_an_attempts_own_key_keep_a_lower_withdrawn_field_out():
+    step = "members=2 days=4"
+    assert_agree(
+        f"ingest {step} params=167 site=lynx; ingest {step} params=165 site=orca attempt=5;"
+        f"withdraw {step}; ingest {step} params=165 site=lynx attempt=5; reinstate {step}",
+        seed=105871,
+    )
