@@ -9,7 +9,7 @@ from cubelake.errors import BadRequest
 from cubelake.grib.synthetic import climate_field
 from tests.calendars.runs import texts
 from tests.reductions.definition import DEFINED
-from tests.reductions.test_meanings import POINT, field
+from tests.reductions.test_meanings import DAYS, POINT, field, load, total
 
 HOT = {"time": "count", "above": "p75", "baseline": "19900101/to/19900228", "period": "month"}
 
@@ -41,6 +41,12 @@ def test_running_totals_are_subtracted_first(lake):
         assert values(lake, request, reduce) == {"tp": expected}, reduce
     with pytest.raises(BadRequest, match="no degree days"):
         values(lake, request, {"time": "degree_days", "above": 2, "period": "day"})
+
+
+def test_the_wettest_day_long_window_of_forecasts_that_start_in_mid_day(lake):
+    hours = [total(run, step, step + 1) for run in range(6, 102, 12) for step in range(12)]
+    request = load(lake, "twice-a-day", hours) | {"date": DAYS}
+    assert values(lake, request, "running-24-total/overall-max") == {"tp": [96]}
 
 
 def test_a_winds_speed_has_its_own_statistic_and_windows_keep_local_time(lake):

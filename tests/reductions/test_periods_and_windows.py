@@ -77,6 +77,21 @@ def test_hours_of_the_day_and_days_of_the_year(lake, calendar):
     assert np.array_equal(series.values[:, 0], days - usual[days.time.dt.dayofyear - 1])
 
 
+@pytest.mark.parametrize(
+    ("over", "second"),
+    [
+        ("6h", ("20200220", "0600")),
+        ("2d", ("20200222", None)),
+        ("hour-of-day", ("20200220", "0300")),
+        ("day-of-year", ("20200221", None)),
+        ("running-3", ("20200220", "0900")),
+    ],
+)
+def test_each_result_has_its_own_key(lake, over, second):
+    key = list(series_of(lake, f"{over}-mean")[0].keys())[1]
+    assert (key["date"], key.get("time")) == second
+
+
 def test_degree_days_weigh_each_step_by_its_length(lake):
     [series] = series_of(lake, {"time": "degree_days", "above": 1.5, "period": "2d"})
     expected = [DEFINED.excess(v, 1.5, days=1 / 8) for v in at_point().values.reshape(-1, 16)]

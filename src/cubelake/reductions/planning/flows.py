@@ -260,7 +260,10 @@ class _Planner:
         if stage.window:
             is_last = all(own.over != "time" for own in later)
             return windows.by_window(times, stage, self._asked, is_last=is_last)
-        return periods.by_period(times, self._anchored(stage, times), self._asked)
+        asked = self._asked
+        if any(own.window for own in self._reduction.stages[:at]):
+            asked = asked._replace(spans=())  # Windows never reach both ends of the days asked.
+        return periods.by_period(times, self._anchored(stage, times), asked)
 
     def _anchored(self, stage: Stage, times: Times) -> Stage:
         """With the origin of its periods as a day of this series' calendar."""

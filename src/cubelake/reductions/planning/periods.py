@@ -69,7 +69,9 @@ class _Pieces(NamedTuple):
 
 def axes_of(stage: Stage) -> tuple[str, ...]:
     """The time keys of a stage's results."""
-    if stage.period in ("day", "all"):
+    if stage.window or stage.length % DAY or stage.period == "hour_of_day":
+        return ("date", "time")
+    if stage.period in ("day", "all", "fixed", "day_of_year"):
         return ("date",)
     return ("year",) if stage.period == "year" and stage.year_starts == 1 else ("year", "month")
 
