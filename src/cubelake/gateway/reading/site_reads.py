@@ -160,10 +160,11 @@ class SiteReads:
             if call.want == "cost" or not count:
                 return Reply(opened(0, 0, batches.gaps))
             # An entry gateway cannot see this, if it is one of many and has few requests.
-            if self._reader.is_behind(bulk=count > 1 or bool(snapshot.reducer)):
+            if self._reader.turns_away(call.request_id, bulk=count > 1 or bool(snapshot.reducer)):
                 raise Overloaded(f"the nodes of {self._site_name} are too busy", retry_after=2.0)
             if len(batches.row_ranges) == 1 and not batches.held_cells:
-                batch = await self._read(snapshot, 0)
+                with self._reader.ration.serving(call.analyst):
+                    batch = await self._read(snapshot, 0)
                 gaps = batches.gaps + batch.gaps
                 return Reply(opened(0, batch.read_bytes, gaps), batch.frames)
             snapshot.pin = pin.pop_all()

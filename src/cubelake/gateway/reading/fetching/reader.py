@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from cubelake.catalog.log.replica import Replica
 from cubelake.flow.gate import Gate
 from cubelake.flow.overload import Backlog
+from cubelake.flow.ration import Ration, lot_of
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.operations.metrics import Metrics
 from cubelake.gateway.reading.fetching.fanout import Fanout, Fetched
@@ -33,18 +34,25 @@ class FieldReader:
         self._catalog, self._nodes, self._locator = catalog, nodes, locator
         self._gateways, self._metrics = gateways, metrics
         self._backlogs = {bulk: Backlog() for bulk in (False, True)}  # of calls to nodes
-        self.gate = Gate()
+        self.gate, self.ration = Gate(), Ration(CROWDS[False])
 
     def overdue(self) -> Overdue:
         """For the site's other gateways, since each sees only some of the analysts."""
-        return Overdue(*(sorted(self._backlogs[k].overdue())[: CROWDS[k]] for k in (False, True)))
+        small, bulk = (self._backlogs[kind].overdue() for kind in (False, True))
+        small |= self.ration.waiting()
+        return Overdue(sorted(small)[: CROWDS[False]], sorted(bulk)[: CROWDS[True]])
 
-    def is_behind(self, *, bulk: bool) -> bool:
+    def turns_away(self, request: str, *, bulk: bool) -> bool:
         """Points are not refused for the sake of large answers."""
-        return any(
-            self._backlogs[kind].is_behind(CROWDS[kind], self._overdue_elsewhere(bulk=kind))
-            for kind in {False, bulk}
-        )
+        if self._is_behind(bulk=False):
+            self.ration.impose()
+        if bulk and self._is_behind(bulk=True):
+            return True
+        elsewhere = self._overdue_elsewhere(bulk=False)
+        return self.ration.turns_away(lot_of(request), elsewhere, bulk=bulk)
+
+    def _is_behind(self, *, bulk: bool) -> bool:
+        return self._backlogs[bulk].is_behind(CROWDS[bulk], self._overdue_elsewhere(bulk=bulk))
 
     def _overdue_elsewhere(self, *, bulk: bool) -> Iterator[str]:
         for link in self._gateways.siblings:
