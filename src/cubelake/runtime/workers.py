@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import threading
 import weakref
+from collections import deque
 from collections.abc import Callable
 from queue import SimpleQueue
 from typing import Any, Protocol
@@ -22,35 +23,60 @@ class Workers(Protocol):
 
 
 class ThreadWorkers:
+    """A job goes to the thread that fell idle last, whose memory is still in the caches.
+
+    Each has its own inbox. A shared one wakes a second thread for every job, only to take the GIL.
+    """
+
     def __init__(self, most: int, name: str) -> None:
-        self._most, self._name, self._unfinished = most, name, 0
-        self._jobs, self._threads = SimpleQueue[_Job | None](), list[threading.Thread]()
-        weakref.finalize(self, _stop, self._jobs, self._threads)
+        self._most, self._name, self._crew = most, name, _Crew()
+        weakref.finalize(self, self._crew.stop)
 
     def start(self, work: Callable[[], object], then: Then) -> None:
-        def finish(result: object, error: BaseException | None) -> None:
-            self._unfinished -= 1
-            then(result, error)
-
-        if len(self._threads) < min(self._unfinished + 1, self._most):
-            thread = threading.Thread(target=_work, args=[self._jobs], name=self._name, daemon=True)
-            thread.start()
-            self._threads.append(thread)
-        self._unfinished += 1
-        self._jobs.put((work, finish, asyncio.get_running_loop()))
+        job, crew = (work, then, asyncio.get_running_loop()), self._crew
+        with crew.lock:
+            inbox = crew.idle.pop() if crew.idle else None
+            if not inbox and len(crew.threads) >= self._most:
+                crew.waiting.append(job)
+                return
+        (inbox or crew.add_thread(self._name)).put(job)
 
 
-def _stop(jobs: SimpleQueue[_Job | None], threads: list[threading.Thread]) -> None:
-    """When nobody has the workers any more, or at exit, which waits for the work that was given."""
-    jobs.put(None)
-    for thread in () if threading.main_thread().is_alive() else threads:
-        thread.join()
+class _Crew:
+    """What the threads hold on to."""
 
+    def __init__(self) -> None:
+        self.lock, self.threads = threading.RLock(), list[threading.Thread]()
+        self.idle, self.waiting = list[SimpleQueue[_Job | None]](), deque[_Job]()
+        self._inboxes = list[SimpleQueue[_Job | None]]()
 
-def _work(jobs: SimpleQueue[_Job | None]) -> None:
-    while _do(jobs.get()):
-        pass
-    jobs.put(None)  # for the next thread
+    def add_thread(self, name: str) -> SimpleQueue[_Job | None]:
+        inbox = SimpleQueue[_Job | None]()
+        thread = threading.Thread(target=self._work, args=[inbox], name=name, daemon=True)
+        thread.start()
+        self.threads.append(thread)
+        self._inboxes.append(inbox)
+        return inbox
+
+    def stop(self) -> None:
+        """When nobody has the workers any more, or at exit, which waits for the work given."""
+        for inbox in self._inboxes:
+            inbox.put(None)
+        for thread in () if threading.main_thread().is_alive() else self.threads:
+            thread.join()
+
+    def _work(self, inbox: SimpleQueue[_Job | None]) -> None:
+        while _do(inbox.get()):
+            while _do(self._next(inbox)):
+                pass
+
+    def _next(self, inbox: SimpleQueue[_Job | None]) -> _Job | None:
+        """A job that is waiting. Without one, the thread is idle."""
+        with self.lock:
+            if self.waiting:
+                return self.waiting.popleft()
+            self.idle.append(inbox)
+            return None
 
 
 def _do(job: _Job | None) -> bool:
