@@ -28,7 +28,7 @@ from cubelake.sealed.read.layers import is_large_area
 from cubelake.transport import Reply
 
 MOST_BYTES, MOST_VALUES = 6 << 20, 3 << 19  # which take the event loop about 3 ms
-MOST_BEGUN = 4  # calls, whose reads one disk is given with no turn
+MOST_BEGUN = 8  # calls, whose reads one disk is given with no turn
 PAUSE = 20  # times as long as a vain try took. Even asking can wait on a disk that is busy.
 # Filling the page cache costs several direct reads. On a quick disk, a call that finds its bytes
 # there pays for another to fill it, and one that does not pays this share. So many can be saved up.

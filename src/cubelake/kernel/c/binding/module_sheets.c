@@ -273,9 +273,11 @@ static PyObject *run_cut(Cut *cut) {
     Py_buffer room;
     size_t length;
     if (PyObject_GetBuffer(cut->tile, &room, PyBUF_WRITABLE) < 0) return NULL;
-    Py_BEGIN_ALLOW_THREADS
+    /* On a busy node, the event loop cuts a point sooner than it would get the GIL back. */
+    const bool is_brief = cut->tiling.reading.at_once && cut->tiling.cells == 1;
+    PyThreadState *state = is_brief ? NULL : PyEval_SaveThread();
     length = make_tile(&cut->tiling, room.buf);
-    Py_END_ALLOW_THREADS
+    if (state) PyEval_RestoreThread(state);
     PyBuffer_Release(&room);
     if (cut->tiling.reading.is_begun) Py_RETURN_NONE;
     leave_room(&cut->tiling.reading.room);

@@ -23,7 +23,7 @@ void forget_read(uint32_t key) { noted[key % NOTED_READS] = 0; }
 #include <time.h>
 #include <unistd.h>
 
-#define MOST_ROOMS 96 /* for all of a node's disks */
+#define MOST_ROOMS 128 /* for all of a node's disks */
 #define HUGE_PAGE (2 << 20) /* The kernel pins one as quickly as a small page. */
 
 /* Rooms are kept for good, since the kernel takes long to make and to end a queue. */
