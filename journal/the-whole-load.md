@@ -93,3 +93,8 @@ The model had shown nothing like it. We suspect the seeks to open steps, whose s
 
 Nodes logged "fields of a read are absent or damaged here" 37 times, and once on the 180 nodes. No answer lacked a field, and no copy was missing. All 37 came during the overload, at many nodes and mostly for whole sealed stripes, so they may be rebuilds that ran out of time. We did not trace them.
 The planned rebuild on held disks was not run.
+
+## The second question again
+
+A node's loop no longer waits for its disks, and a site refuses only its excess. Do three sites of 13 machines with eight disks each now hold 500,000 requests an hour, and come through one machine's power loss?
+One machine has too few cores for that rate, and its disks and calls are too quick. The trial needs the same 39 VMs, since a series' placement depends on their number, but gives each six cores and not eight.
