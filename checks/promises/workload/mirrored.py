@@ -1,7 +1,8 @@
 """The second workload: runs that are mirrored and released, while sites go into maintenance.
 
-Each site is the home of one run, and the target of another's mirror. A run has one writer, which
-changes a saved step at most once, and moves to another site while its own is closed.
+Each site is the home of one run, and the target of another's mirror. A run has a writer, which
+goes on behind a cut, and moves to another site while its own is closed. A second client changes
+saved steps, each at most once.
 """
 
 import itertools
@@ -35,7 +36,7 @@ from checks.promises.workload.clients import Clients, Role
 from checks.promises.workload.subscribers import QUIET
 from checks.promises.workload.writers import KEPT, RETRY_PAUSE
 
-KINDS: dict[record.MirroredKind, int] = {"save": 6, "correct": 2, "withdraw": 1, "release": 1}
+AMENDMENTS: list[record.MirroredKind] = ["correct", "correct", "withdraw", "release"]
 BETWEEN_MAINTENANCES = 4.0  # mean seconds, and as many for each to last
 REFUSALS = ("unavailable", "overloaded", "storage_full")
 
@@ -58,7 +59,9 @@ def roles(clients: Clients, analysts: int) -> tuple[dict[str, Role], dict[str, R
         f"analyst-{number}": partial(_analyse, runs=runs) for number in range(analysts)
     }
     for run in runs:
-        writing[f"writer-{run.number}"] = partial(_write, run=run, closed=closed)
+        write = partial(_write, run=run, closed=closed)
+        writing[f"writer-{run.number}"] = partial(write, amends=False)
+        writing[f"amender-{run.number}"] = partial(write, amends=True)
         writing[f"mirror-{run.number}"] = partial(_order_and_watch, run=run)
         reading[f"subscriber-{run.number}"] = partial(_follow, run=run)
     return writing, reading
@@ -121,14 +124,16 @@ def _set_maintenance(clients: Clients, site: str, *, ends: bool) -> str | None:
     return call.error
 
 
-def _write(clients: Clients, dice: random.Random, pace: float, run: _Run, closed: set[str]) -> None:
+def _write(
+    clients: Clients, dice: random.Random, pace: float, run: _Run, closed: set[str], amends: bool
+) -> None:
     """A step that took several tries is never changed, since one of them may yet arrive."""
-    form = dice.choice(fields.SMALL_GRIDS), dice.choice(fields.PACKINGS)
+    form = fields.SMALL_GRIDS[run.number % len(fields.SMALL_GRIDS)], dice.choice(fields.PACKINGS)
     noise = np.random.default_rng(dice.getrandbits(64))
-    while clients.rest(dice, pace / 4):
-        (kind,) = dice.choices([*KINDS], [*KINDS.values()])
-        if not run.unchanged:
-            kind = "save"
+    while clients.rest(dice, pace / 2 if amends else pace / 4):
+        if amends and not run.unchanged:
+            continue
+        kind = dice.choice(AMENDMENTS) if amends else "save"
         day = run.days if kind == "save" else dice.choice([*run.unchanged][-6:])
         change = MirroredChange(run=run.number, kind=kind, day=day, site=run.unchanged.get(day, ""))
         if kind == "release":
