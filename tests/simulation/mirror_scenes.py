@@ -5,12 +5,15 @@ import functools
 import shutil
 import threading
 import time
+from collections import Counter
 from datetime import UTC, datetime
 
 import pytest
 
 import cubelake
+from checks.simulation.machine.scheduler import current
 from cubelake.errors import BadRequest, Forbidden, Incomplete, NotFound, Unavailable
+from cubelake.gateway.simulations import selecting
 from cubelake.gateway.transfer.link import Link
 from tests.lake import PARAMS, Simulation, eventually
 from tests.simulation.scenes import scene_in
@@ -91,6 +94,28 @@ def it_copies_what_exists_and_what_comes_at_any_site(cluster, how):
     orca.ingest(RUN.steps([4]), stream=stream)
     time.sleep(3)
     assert held(lynx) == fields(RUN, range(4))
+
+
+@scene()
+def a_pass_over_many_runs_looks_at_each_ones_steps_a_few_times(cluster):
+    def held_in(stream, *arguments):
+        looks[stream.name] += current().process.site == "orca"
+        return real(stream, *arguments)
+
+    looks, real, selecting.held_in = Counter(), selecting.held_in, held_in
+    orca, lynx = start(cluster, TWO)
+    runs = [Simulation(f"r{number:03}", nside=2) for number in range(20)]
+    for run in reversed(runs):
+        orca.ingest(run.steps([0]))
+    lynx.mirror({"expver": "all"}, "lynx")
+    catch_up(lynx, 60)
+    assert 0 < max(looks.values()) <= 4
+    looks.clear()
+    orca.ingest(runs[7].steps([1]) + runs[13].steps([1]))
+    catch_up(lynx)
+    assert len(+looks) == 2
+    for number, run in enumerate(runs):
+        assert held(lynx, run=run) == fields(run, range(1 + (number in (7, 13))))
 
 
 @scene("linked", "cut")

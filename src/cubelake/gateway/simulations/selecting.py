@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from functools import cache
 from typing import NamedTuple
 
@@ -26,6 +26,9 @@ from cubelake.query import Request, Timing
 from cubelake.query.match.choice import leads_of_part
 from cubelake.security.tokens import Projects, is_member
 from cubelake.simulations.record import FieldSelection
+
+# Variables by their stream's name, their timing and their `timespan`.
+_Held = dict[tuple[str, Timing, str | None], list[int]]
 
 
 class Chosen(NamedTuple):
@@ -56,11 +59,26 @@ class Chosen(NamedTuple):
 def select(view: View, steps: StepQuery, *, hidden: bool = False) -> list[Chosen]:
     """Without `hidden`, it may leave out streams in which nothing can be read."""
     if steps.request:
-        return _by_keys(view, steps.request, 0 if hidden else BURIED)
+        return _steps_of(steps.request, *_held_by(view, steps.request, 0 if hidden else BURIED))
     assert steps.name is not None
     if steps.first != 1 or steps.last is not None:
         return _by_sequence(view, steps.name, steps.first, steps.last)
     return _by_name(view, steps.name)
+
+
+def select_in_turn(
+    view: View, steps: StepQuery, is_wanted: Callable[[Stream], bool]
+) -> Iterator[list[Chosen]]:
+    """Yields each simulation's steps, in the order of their names, and finds them only then."""
+    if not (request := steps.request):
+        yield [one for one in select(view, steps) if is_wanted(one.stream)]
+        return
+    (streams, held), by_source = _held_by(view, request, BURIED), defaultdict[str, _Held](dict)
+    for kind, numbers in held.items():
+        if is_wanted(stream := streams[kind[0]]):
+            by_source[stream.source][kind] = numbers
+    for name in sorted(by_source):
+        yield _steps_of(request, streams, by_source[name])
 
 
 def count(view: View, chosen: list[Chosen]) -> StepCounts:
@@ -210,15 +228,17 @@ def _by_sequence(view: View, name: str, first: int, last: int | None) -> list[Ch
     return chosen
 
 
-def _by_keys(view: View, request: Request, left_out: int) -> list[Chosen]:
-    streams: dict[str, Stream] = {}
-    held: defaultdict[tuple[str, Timing, str | None], list[int]] = defaultdict(list)
-
+def _bounds_of(request: Request) -> Callable[[Calendar], tuple[Bound, Bound]]:
     @cache
     def bounds(calendar: Calendar) -> tuple[Bound, Bound]:
         low, high = request.in_calendar(calendar).base_bounds()
         return (low, -math.inf), (high, math.inf)
 
+    return bounds
+
+
+def _held_by(view: View, request: Request, left_out: int) -> tuple[dict[str, Stream], _Held]:
+    streams, held, bounds = {}, defaultdict(list), _bounds_of(request)
     for number, known, own in view.match(request):
         timing = request.timing(known.variable)
         if timing.calendar != request.calendar and not asked_of(request, own):
@@ -227,7 +247,11 @@ def _by_keys(view: View, request: Request, left_out: int) -> list[Chosen]:
             if is_asked(request, stream):
                 streams[stream.name] = stream
                 held[stream.name, timing, known.variable.key.get("timespan")].append(number)
-    chosen = []
+    return streams, held
+
+
+def _steps_of(request: Request, streams: dict[str, Stream], held: _Held) -> list[Chosen]:
+    chosen, bounds = [], _bounds_of(request)
     for (name, timing, timespan), numbers in held.items():
         stream = streams[name]
         steps = stream.steps_between(*bounds(timing.calendar))

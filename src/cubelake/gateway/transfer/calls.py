@@ -42,7 +42,7 @@ class Offer(msgspec.Struct):
     project: str
     steps: list[Offered]
     until: Moment | None  # None if the simulation has no later ones
-    left: int  # fields, with those of later steps and simulations
+    left: int  # fields, with those of later steps. A mirror's later offers count one simulation.
     field_bytes: int  # about the most that one has
     is_sealed: bool  # whether its first steps are
     variables: dict[int, Variable]

@@ -183,11 +183,12 @@ class FeedPass(Pass):
             self.mark, self.left_out = self.mark or listed.mark, listed.left_out or self.left_out
             if not (offer := listed.offer):
                 return {}
-            self.done.left = offer.left
+            self.done.left = max(self.done.left, offer.left)
             await self._means.catalog.current()
             if self._lacking(offer).steps:
                 self._round = offer.simulation, []
                 return {feed.site: offer}
+            self.done.left -= sum(len(one.variables) * len(one.sequences) for one in offer.steps)
             self._go_past(offer.simulation, offer.until)
 
     def choose(self, offers: Offers) -> tuple[Offers, MirrorBasis]:

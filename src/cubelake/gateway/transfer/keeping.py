@@ -16,12 +16,11 @@ from cubelake.model.arrays import Ints
 
 
 def keeping(view: View, row: MirrorRow, chosen: list[Chosen], expires: float) -> KeepMirrored:
-    """`chosen` has all the steps that its selector fits."""
+    """`chosen` has what its selector fits, in each stream that has changed since `row.kept`."""
     lengthen = [
         Lengthen(one.stream.name, first, last, expires)
         for one in chosen
-        if one.stream.changed > row.kept
-        and not selecting.is_foreign(view, [one], row.order.owner.sees)
+        if not selecting.is_foreign(view, [one], row.order.owner.sees)
         for first, last in ranges_of(_saved_by_others(one, row))
     ]
     return KeepMirrored(row.order.id, row.changed, view.index, lengthen)

@@ -172,10 +172,12 @@ class Mirrors:
             REVOKED if self._is_revoked(order.owner) else best.trouble,
         )
 
-    def _fitted_by(self, row: MirrorRow) -> list[Chosen]:
-        steps = steps_of(row.order)
+    def _fitted_by(self, row: MirrorRow, since: int = -1) -> list[Chosen]:
+        """Of the streams that have changed since that entry."""
+        view = self._catalog.view.narrowed((steps := steps_of(row.order)).projects)
         with contextlib.suppress(BadRequest):  # A later run's calendar may lack its dates.
-            return selecting.select(self._catalog.view.narrowed(steps.projects), steps)
+            found = selecting.select_in_turn(view, steps, lambda stream: stream.changed > since)
+            return [one for own in found for one in own]
         return []
 
     def _may_see(self, reader: Identity, row: MirrorRow, simulations: list[str]) -> bool:
@@ -229,7 +231,7 @@ class Mirrors:
                 continue
             if view.maintenance.stage == "over" and self._may_have_new_steps(row):
                 expires, mark = self._means.drawer.expiry(row.order.expires), view.mark()
-                record = keeping(view, row, self._fitted_by(row), expires)
+                record = keeping(view, row, self._fitted_by(row, row.kept), expires)
                 if record.lengthen or row.saved:
                     await self._catalog.propose(record)
                 self._looked[name] = mark

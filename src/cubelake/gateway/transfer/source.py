@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 
 import numpy as np
@@ -144,14 +144,23 @@ def _key_of(view: View, place: Place) -> str:
 
 
 def list_steps(view: View, call: ListSteps) -> Listed:
-    listed, by_simulation = Listed(None, str(view.mark())), defaultdict(list)
+    listed = Listed(None, str(view.mark()))
 
     def refuse(error: CubelakeError) -> None:
         if not call.is_mirror:
             raise error
         listed.left_out = str(error)
 
-    for one in (chosen := _chosen(view, call)):
+    offers = (_first_offer(view, call, chosen, refuse) for chosen in _chosen(view, call))
+    listed.offer = next(filter(None, offers), None)
+    return listed
+
+
+def _first_offer(
+    view: View, call: ListSteps, chosen: list[Chosen], refuse: Callable[[CubelakeError], None]
+) -> Offer | None:
+    by_simulation = defaultdict(list)
+    for one in chosen:
         for own in _readable_after(one, call.after):
             if _may_copy(view, call, own):
                 by_simulation[own.stream.source].append(own)
@@ -163,23 +172,29 @@ def list_steps(view: View, call: ListSteps) -> Listed:
         if is_unread or doubt.is_stand_in(_project_of(view, name)):
             refuse(Unavailable(f"the project or the keys of {name!r} are not settled yet"))
         elif groups := _without_mixed_steps(view, groups, refuse):
-            listed.offer = _offer_of(view, groups, left, chosen)
-            break
-    return listed
+            return _offer_of(view, groups, left, chosen)
+    return None
 
 
-def _chosen(view: View, call: ListSteps) -> list[Chosen]:
+def _chosen(view: View, call: ListSteps) -> Iterable[list[Chosen]]:
+    """Only the first offer of a mirror's pass counts all simulations, since there may be many."""
+    if not call.is_mirror:
+        return [selecting.select(view, call.steps)]
+    in_turn = _not_passed(view, call)
+    return in_turn if call.after else [[one for own in in_turn for one in own]]
+
+
+def _not_passed(view: View, call: ListSteps) -> Iterator[list[Chosen]]:
     """A mark from a history that the site has lost passes over nothing."""
-    if not (call.since and view.has_passed(mark := Mark.parse(call.since))):
-        return selecting.select(view, call.steps)
-    if not view.streams_changed_since(mark.entry):
-        return []
-    return [
+    mark, first = call.since and Mark.parse(call.since), call.after[0] if call.after else ""
+    entry = mark.entry if mark and view.has_passed(mark) else -1
+    if entry >= 0 and not view.streams_changed_since(entry):
+        return
+    for own in selecting.select_in_turn(
+        view, call.steps, lambda stream: stream.changed > entry and stream.source >= first
+    ):
         # The old steps of another project's run may only now have been published.
-        selecting.shown_since(one, mark.entry) if _may_copy(view, call, one) else one
-        for one in selecting.select(view, call.steps)
-        if one.stream.changed > mark.entry
-    ]
+        yield [selecting.shown_since(c, entry) if _may_copy(view, call, c) else c for c in own]
 
 
 def _may_copy(view: View, call: ListSteps, one: Chosen) -> bool:
