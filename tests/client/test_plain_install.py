@@ -120,3 +120,10 @@ def test_what_it_lacks_is_named(plain, asked, words, extra, tmp_path, monkeypatc
 def test_each_extra_that_is_named_brings_its_module():
     for module, extra in EXTRAS.items():
         assert module in modules_of(of_extra(extra))
+
+
+def test_a_full_install_writes_netcdf_without_loading_dask(run_cli, asked, tmp_path):
+    lake, request = asked
+    noting = os.environ | {"PYTHONPROFILEIMPORTTIME": "1"}
+    done = run_cli("extract", lake, f"{request},area=9/0/0/9", "-o", tmp_path / "a.nc", env=noting)
+    assert " xarray.core" in done.stderr and " dask." not in done.stderr

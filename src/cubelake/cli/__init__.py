@@ -2,6 +2,7 @@
 
 import importlib
 import os
+import sys
 
 import click
 
@@ -105,4 +106,6 @@ def cli() -> None:
 def main() -> None:
     for name in THREAD_POOLS:
         os.environ.setdefault(name, "1")
+    # No command uses Dask, but xarray would load it to write a file, and that is slow.
+    sys.modules.setdefault("dask", None)  # type: ignore[arg-type]
     cli(prog_name="cubelake")
