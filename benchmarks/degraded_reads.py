@@ -1,58 +1,108 @@
-"""What reads cost and how long they wait while a machine is away. Every answer is checked.
+"""How long the mix waits while a machine is away, at a share of the lake's capacity.
 
-    cubelake up DIR --detach --sites orca --nodes 6 --disks 4 && cubelake bench load DIR --nside 16
-    python benchmarks/degraded_reads.py DIR orca-node-1 --fault kill
+    cubelake up DIR --detach --sites orca --nodes 6 --disks 4 --gateways 4 --tls --catalog etcd
+    cubelake bench load DIR --nside 32
+    python benchmarks/degraded_reads.py DIR orca-node-1 --faults kill pause
 
-The same requests are sent three times: before the fault, from the moment that it strikes, and once
-the gateways know that the machine is down. Reads are warm. A lake may be of any version.
+Each node and gateway gets a processor of its own, so that a dead one leaves the others no more.
+Capacity is the best goodput as the rate rises. Each fault has three phases: before it, while the
+machine is away, and after its return. Reads are cold, and every answer is checked.
 """
 
 import argparse
-import itertools
+import contextlib
+import os
+import threading
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 
-from cubelake.bench.driving.asking import ask
+from cubelake.bench.driving import page_cache
 from cubelake.bench.driving.crew import sleep_until
 from cubelake.bench.driving.machine import Meter
-from cubelake.bench.workload.classes import CLASSES
+from cubelake.bench.driving.target import Target
+from cubelake.bench.figures.records import Measurement, Recording
+from cubelake.bench.mix import SideLoad, run_mix
+from cubelake.bench.workload.classes import SHARES
 from cubelake.bench.workload.oracle import read_oracles
-from cubelake.local import LocalCluster
+from cubelake.bench.workload.schedule import Traffic
+
+ANALYSTS = 500
+RATES_GROW, RATE_SECONDS = 1.3, 12
+READY_IN = 15.0  # seconds that the generators get to start
+REMEDIES = {"kill": "start", "pause": "resume"}
 
 
 class Trial:
-    def __init__(self, cluster: LocalCluster, kind: str, rate: float, seconds: float) -> None:
-        self._cluster, self._kind, self._rate = cluster, kind, rate
-        self._oracle = read_oracles(Path(cluster, "bench"))[0]
-        atlas, rng, lake = self._oracle.atlas(), np.random.default_rng(0), cluster.connect()
-        self._places = [
-            atlas.point_near(int(rng.integers(len(atlas))), rng)
-            if kind == "point"
-            else atlas.basin(CLASSES[kind].cells, rng)
-            for _ in range(round(rate * seconds))
-        ]
-        tokens = (lake.issue_token(f"degraded-{n}", "read", lifetime="1h") for n in range(32))
-        self._analysts = [lake.with_token(issued["token"]) for issued in tokens]
+    def __init__(self, lake: str, seed: int) -> None:
+        self._target, self._seed = Target(lake), seed
+        self._cluster = cluster = self._target.local_cluster("this benchmark")
+        self._oracles = read_oracles(Path(lake, "bench"))
+        servers = cluster.names(role="node") + cluster.names(role="gateway")
+        processors = sorted(os.sched_getaffinity(0))
+        if len(processors) < 2 * len(servers):
+            raise SystemExit(f"this lake and its clients need {2 * len(servers)} processors")
+        self._processors = dict(zip(servers, processors, strict=False))
+        os.sched_setaffinity(0, processors[len(servers) :])
+        self._pin()
 
-    def run(self) -> str:
-        sent, oracle = [], self._oracle
-        with Meter(self._cluster) as meter, ThreadPoolExecutor(128) as threads:
-            start = time.time()
-            for n, (place, lake) in enumerate(zip(self._places, itertools.cycle(self._analysts))):
-                sleep_until(due := start + n / self._rate)
-                dates = oracle.draw_dates(n, 0)
-                sent.append(threads.submit(ask, lake, oracle, self._kind, place, dates, due))
-        records, cpu = [one.result() for one in sent], meter.usage(0).cpu_seconds
-        waits = np.percentile([record.wait for record in records], [50, 90, 99])
-        return (
-            f"p50/90/99 {'/'.join(f'{wait:.3f}' for wait in waits)} s; CPU ms a request: "
-            + ", ".join(f"{role} {1e3 * cpu[role] / len(sent):.1f}" for role in ("gateway", "node"))
-            + f"; {dict(Counter(record.outcome for record in records))}"
-        )
+    def capacity(self, rate: float) -> float:
+        best = 0.0
+        while True:
+            run = self._offer(rate, RATE_SECONDS)
+            ends = [one.due + one.wait - run.start for one in run.records if one.outcome == "ok"]
+            goodput = sum(2 <= end < RATE_SECONDS for end in ends) / (RATE_SECONDS - 2)
+            print(f"{rate:.0f}/s: goodput {goodput:.0f}/s; {report(run.records)}", flush=True)
+            best, rate = max(best, goodput), rate * RATES_GROW
+            if len(ends) < len(run.records):  # From here on, it refuses basins to answer points.
+                return best
+
+    def strike(self, nodes: list[str], fault: str, rate: float, seconds: float) -> None:
+        start, costs = time.time() + READY_IN, []
+        phases = {"before": None, fault: fault, "after": REMEDIES[fault]}
+
+        def follow() -> None:
+            for number, action in enumerate(phases.values()):
+                sleep_until(start + number * seconds)
+                if action:
+                    getattr(self._cluster, action)(*nodes)
+                    self._pin()
+                with Meter(self._cluster) as meter:
+                    sleep_until(start + (number + 1) * seconds - 0.1)
+                costs.append(meter.usage(0).cpu_seconds)
+
+        (following := threading.Thread(target=follow)).start()
+        records = self._offer(rate, len(phases) * seconds, start).records
+        following.join()
+        for number, (phase, cpu) in enumerate(zip(phases, costs, strict=True)):
+            own = [one for one in records if (one.due - start) // seconds == number]
+            spent = (f"{role} {1e3 * cpu[role] / len(own):.1f}" for role in ("gateway", "node"))
+            print(f"{phase}: {report(own)}; CPU ms: {', '.join(spent)}", flush=True)
+
+    def _offer(self, rate: float, seconds: float, start: float | None = None) -> Recording:
+        traffic = Traffic(3600 * rate, seconds, self._seed, SHARES, ANALYSTS)
+        target, oracles = self._target, self._oracles
+        with page_cache.kept_cold(target.node_folders()):
+            return run_mix(
+                target, oracles, traffic, SideLoad(), patience=20, cache="warm", start_at=start
+            )
+
+    def _pin(self) -> None:
+        for name, processor in self._processors.items():
+            for thread in Path(f"/proc/{self._cluster.pid(name)}/task").glob("*"):
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(thread.name), [processor])
+
+
+def report(records: list[Measurement]) -> str:
+    parts = []
+    for kind in SHARES:
+        if waits := [one.wait for one in records if (one.kind, one.outcome) == (kind, "ok")]:
+            parts.append("{} {:.3f}/{:.3f}".format(kind, *np.percentile(waits, [50, 99])))
+    misses = Counter(f"{one.outcome}: {one.cause[:40]}" for one in records if one.outcome != "ok")
+    return f"p50/99 {', '.join(parts)} s; {dict(misses) or 'no miss'} of {len(records)}"
 
 
 def main() -> None:
@@ -61,21 +111,18 @@ def main() -> None:
     )
     parser.add_argument("lake")
     parser.add_argument("nodes", nargs="+", help="the machine's")
-    parser.add_argument("--fault", choices=["kill", "pause"], default="kill")
-    parser.add_argument("--kind", choices=CLASSES, default="point")
-    parser.add_argument("--rate", type=float, default=40, help="requests a second")
-    parser.add_argument("--seconds", type=float, default=8, help="of each phase")
+    parser.add_argument("--faults", nargs="*", choices=REMEDIES, default=list(REMEDIES))
+    parser.add_argument("--capacity", type=float, help="requests a second, if it is known")
+    parser.add_argument("--least", type=float, default=60, help="rate from which it is sought")
+    parser.add_argument("--share", type=float, default=0.7)
+    parser.add_argument("--seconds", type=float, default=60, help="of each phase")
+    parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
-    cluster = LocalCluster(options.lake)
-    trial = Trial(cluster, options.kind, options.rate, options.seconds)
-    trial.run()
-    print("healthy:", trial.run(), flush=True)
-    getattr(cluster, options.fault)(*options.nodes)
-    try:
-        print("struck: ", trial.run(), flush=True)
-        print("down:   ", trial.run(), flush=True)
-    finally:
-        (cluster.start if options.fault == "kill" else cluster.resume)(*options.nodes)
+    trial = Trial(options.lake, options.seed)
+    rate = options.share * (options.capacity or trial.capacity(options.least))
+    print(f"At {rate:.0f} requests a second:")
+    for fault in options.faults:
+        trial.strike(options.nodes, fault, rate, options.seconds)
 
 
 if __name__ == "__main__":
