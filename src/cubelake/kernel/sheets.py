@@ -1,6 +1,6 @@
 """Sheets of the sealed form, as the kernel writes and reads them for `cubelake.sealed`."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -200,6 +200,7 @@ def cut_at_once(
     *,
     partly: bool = False,
     spares_cache: bool = False,
+    patches: Ints | bytes = b"",
 ) -> Cut | BegunCut:
     """It reads nothing unless each of these volumes has all that is needed of it.
 
@@ -209,9 +210,10 @@ def cut_at_once(
 
     With `partly` it goes on without the fields of other volumes, and those that need other shards.
     With `spares_cache`, not even a second read of a chunk fills the page cache.
+    With `patches`, as in `cut_tile`, it begins no reads.
     """
     how = 0, False, skipped_shards, False, most, True, bell, partly, spares_cache
-    outcome = _native.sealed_tile(volumes, slices, b"", ranges, how, buffers.take)
+    outcome = _native.sealed_tile(volumes, slices, patches, ranges, how, buffers.take)
     return Cut._make(outcome) if isinstance(outcome, tuple) else BegunCut(outcome)
 
 
@@ -283,6 +285,31 @@ def read_ranges(
     if not _native.read_ranges(table, out, ahead):
         raise OSError("the file is cut short or cannot be read")
     return out
+
+
+class BegunRanges(NamedTuple):
+    """Those that the disk has been given."""
+
+    begun: object
+    out: memoryview
+
+    def is_read(self) -> bool:
+        return _native.ranges_are_read(self.begun)
+
+    def finish(self) -> memoryview | None:
+        return self.out if _native.finish_ranges(self.begun) else None
+
+
+def begin_ranges(
+    shards: Sequence[OpenBody], ranges: bytes, size: int, bell: int
+) -> BegunRanges | memoryview | None:
+    """Rows of stripe, offset and length, each in its own shard. It waits for no disk.
+
+    What the page cache lacks is read past it, as in `cut_at_once`. None if that cannot be done.
+    """
+    out = buffers.take(size)
+    begun = _native.begin_ranges([shard.handle for shard in shards], ranges, out, bell)
+    return out if begun is True else BegunRanges(begun, out) if begun else None
 
 
 def direct_counts() -> dict[str, int]:

@@ -32,6 +32,7 @@ from cubelake.node.shards.building import Builder
 from cubelake.node.shards.gathering import Gatherer, Peers
 from cubelake.node.shards.layers import LayerDecoder
 from cubelake.node.shards.memory import SealingMemory
+from cubelake.node.shards.lending import Lender
 from cubelake.node.shards.reading import drive, fetch_sealed
 from cubelake.node.shards.repairing import ShardRepairer
 from cubelake.node.shards.shared import SharedWork
@@ -134,10 +135,11 @@ class DiskService:
         self.addressee = calls.addressee(section.name, self.label.serial)
         self._cpu = CpuCounter(self.disk.counters)
         self.shards = ShardStore(self.disk)
+        self._lender = Lender(self.disk, self.context.queue, commons.loop, self._read_shards)
         self._peers = Peers(
             commons.connections,
             self.addressee,
-            self._read_shards,
+            self._lender.lend,
             lambda: self.disk.format,
             commons.shared_work,
         )
@@ -185,7 +187,7 @@ class DiskService:
             calls.BuildStripe: lambda call, _: self._builder.build(call),
             calls.PutShard: threaded(self._put_shard, None),
             calls.FinishShard: lambda call, head: self._shard_repairer.finish(call.info, head),
-            calls.ReadShards: lambda call, _: self._read_shards(call),
+            calls.ReadShards: lambda call, _: self._lender.lend(call),
             calls.DecodeWindow: lambda call, _: self._layers.serve(call),
             calls.FetchHead: threaded(self._fetch_head, None),
             calls.InspectShard: self._inspect_shard,

@@ -10,14 +10,17 @@ import contextlib
 import os
 from collections.abc import Callable
 from functools import cached_property
+from typing import Protocol
 
-from cubelake.kernel.sheets import BegunCut
+
+class Begun(Protocol):
+    def is_read(self) -> bool: ...
 
 
 class ReadingLoop:
     def __init__(self) -> None:
         self.rested = 0.0  # from when it cuts a batch again. Those get half of its time.
-        self._awaited: dict[asyncio.Future[None], tuple[BegunCut, Callable[[], None]]] = {}
+        self._awaited: dict[asyncio.Future[None], tuple[Begun, Callable[[], None]]] = {}
 
     @cached_property
     def bell(self) -> int:
@@ -28,7 +31,7 @@ class ReadingLoop:
         asyncio.get_running_loop().add_reader(bell, self._hear)
         return bell
 
-    def when_read(self, cut: BegunCut, then: Callable[[], None]) -> asyncio.Future[None]:
+    def when_read(self, cut: Begun, then: Callable[[], None]) -> asyncio.Future[None]:
         """`then` is called at that time too, even if this has been cancelled."""
         self._awaited[read := asyncio.get_running_loop().create_future()] = cut, then
         return read

@@ -25,6 +25,10 @@ class Got(NamedTuple):
     data: Buffer
     sound: Flags
 
+    @property
+    def is_whole(self) -> bool:
+        return False not in self.sound.tobytes()  # A tenth of the time of `all`.
+
 
 class Manner(NamedTuple):
     """As in ReadShards."""

@@ -3,9 +3,10 @@
 import asyncio
 import contextlib
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Mapping
 from functools import cache, cached_property
+from itertools import groupby
 from operator import itemgetter
 from typing import NamedTuple
 
@@ -20,7 +21,7 @@ from cubelake.flow.fair_queue import FairQueue, Turn
 from cubelake.flow.hedging import REBUILD_COST, HedgeBudget, Hedging, Pace, first_of, hedge_delay
 from cubelake.flow.right_of_way import RightOfWay
 from cubelake.flow.stragglers import LATE_CALLS, Stragglers
-from cubelake.flow.tasks import abandon, all_of
+from cubelake.flow.tasks import abandon, all_of, until_all_end
 from cubelake.host import buffers
 from cubelake.model.arrays import Buffer, Ints, aranges
 from cubelake.node.calls import (
@@ -46,8 +47,8 @@ from cubelake.transport import Bundling, Callee, Reply
 CALL_COST, RANGE_COST, BYTE_COST = 5e-3, 1e-4, 1e-8  # seconds, which a Pace corrects
 PATIENT_DELAY = 2.0  # before a call that can wait is made of another node too
 CALL_WAIT, RANGE_WAIT, LEAST_RATE = 10.0, 3e-3, 5e6
+SOON = 0.02  # seconds, within which most rebuilds have all their replies
 BULK_BYTES = 1 << 20  # from which a thread receives a reply
-MOST_SHARDS = 256
 # Gathering for bulk reads starts only while less is under way, and so does rebuilding for any read.
 MOST_BYTES, NODE_BYTES = 128 << 20, 1 << 30  # for one disk, and for all of a node's
 QUEUED_FROM = 16 << 20  # Less does not wait.
@@ -104,14 +105,14 @@ class Peers:
 
     def expect(self, ranges: Ints, times: int = 1) -> float:
         """The p90 of a call for so many times these."""
-        size = times * int(ranges[:, LENGTH].sum())
+        size = times * _size_of(ranges)
         estimate = CALL_COST + RANGE_COST * times * len(ranges) + BYTE_COST * size
         return self._paces[size >= BULK_BYTES].ratio * estimate
 
     async def read(self, source: SourceNode, call: ReadShards, ranges: Ints) -> Reply[bytes]:
         if source.name == self.own_name:
             return await self._read_own(call)
-        size, expected = int(ranges[:, LENGTH].sum()), self.expect(ranges)
+        size, expected = _size_of(ranges), self.expect(ranges)
         is_large = size >= BULK_BYTES
         timeout = CALL_WAIT + RANGE_WAIT * len(ranges) + _passed_over(ranges, size) / LEAST_RATE
         peer, began, reply = self.to(source, bulk=call.bulk), runtime().monotonic(), None
@@ -129,6 +130,11 @@ class Peers:
                 if reply:
                     self._paces[is_large].observe(late=now - began > expected)
         return reply
+
+
+def _size_of(ranges: Ints) -> int:
+    size: int = sum(ranges[:, LENGTH].tolist())  # They are mostly too few for NumPy to pay.
+    return size
 
 
 def _names(source: SourceNode) -> tuple[str, str]:
@@ -169,17 +175,17 @@ class StripeGroup:
 
         async def directly() -> Got:
             try:
-                got = await self._ask(index, ranges, int(ranges[:, LENGTH].sum()))
+                got = await self._ask(index, ranges, _size_of(ranges))
             except Unavailable:
                 self.unreached = True
                 raise
-            if got.sound.all():
+            if got.is_whole:
                 return got
             return _patched(got, ranges, await self.rebuild(index, ranges[~got.sound]))
 
         async def from_others() -> Got:
             partial.append(await self.rebuild(index, ranges))
-            if not partial[0].sound.all():
+            if not partial[0].is_whole:
                 raise Unavailable("too few shards answer")
             return partial[0]
 
@@ -205,7 +211,7 @@ class StripeGroup:
             self._misses[index] += bool(partial)
 
     async def rebuild(self, index: int, ranges: Ints) -> Got:
-        size = int(ranges[:, LENGTH].sum())
+        size = _size_of(ranges)
         async with self._turn_to_rebuild(size * self._needed):
             answers = await self._gather(index, ranges)
             if size < BULK_BYTES // 16:
@@ -229,29 +235,34 @@ class StripeGroup:
 
     async def _gather(self, index: int | None, ranges: Ints) -> dict[int, Got]:
         """Asks as few others as will do, and one more whenever one is slow or falls short."""
-        size = int(ranges[:, LENGTH].sum())
+        size = _size_of(ranges)
         if self._haste:
             await self._peers.readers.give_way(size, self._haste)
         waiting, answers = self._helpers(index, int(ranges[0, STRIPE])), dict[int, Got]()
         running: dict[asyncio.Future[Got], int] = {}
-        short, extra, asked, delay = self._needed, 0, list[int](), self._delay(ranges)
+        short, extra, asked, waits = self._needed, 0, list[int](), 0
         try:
             while short > 0 and (waiting or running):
                 while waiting and len(running) < short + extra:
                     helper = waiting.pop(0)
                     running[self._ask(helper, ranges, size)] = helper
                     asked.append(helper)
-                wait = delay if waiting else None
-                await asyncio.wait(running, timeout=wait, return_when=asyncio.FIRST_COMPLETED)
+                if (waits := waits + 1) == 1:
+                    await until_all_end(running, SOON)
+                else:
+                    wait = self._delay(ranges) - SOON * (waits == 2) if waiting else None
+                    await asyncio.wait(running, timeout=wait, return_when=asyncio.FIRST_COMPLETED)
                 done = [task for task in running if task.done()]
-                extra += not done
+                extra += waits > 1 and not done
                 for task in done:
                     helper = running.pop(task)
                     if isinstance(task.exception(), Unavailable):
                         self.unreached = True
                     else:
                         answers[helper] = task.result()
-                if done and answers:
+                if all(got.is_whole for got in answers.values()):
+                    short = self._needed - len(answers)
+                else:
                     short = self._needed - np.sum([a.sound for a in answers.values()], 0).min()
         finally:
             abandon(running)
@@ -260,9 +271,7 @@ class StripeGroup:
 
     def _delay(self, ranges: Ints) -> float:
         if self._haste:  # A merge's call may wait behind its others to the same disk.
-            return PATIENT_DELAY + (
-                0 if self._verify else int(ranges[:, LENGTH].sum()) / LEAST_RATE
-            )
+            return PATIENT_DELAY + (0 if self._verify else _size_of(ranges) / LEAST_RATE)
         return hedge_delay(self._peers.expect(ranges, self._asking.groups), longest_wait())
 
     def _slow(self) -> list[int]:
@@ -295,7 +304,7 @@ class StripeGroup:
         return self._asking.ask(source, index, ranges, size, self._manner)
 
     def _decode(self, index: int, ranges: Ints, answers: dict[int, Got]) -> Got:
-        whole = [helper for helper, got in answers.items() if got.sound.all()][: self._needed]
+        whole = [helper for helper, got in answers.items() if got.is_whole][: self._needed]
         if len(whole) == self._needed:
             data = self._code.rebuild({helper: answers[helper].data for helper in whole}, index)
             return Got(data, np.ones(len(ranges), bool))
@@ -307,6 +316,10 @@ class StripeGroup:
             parts.append(self._code.rebuild(own, index) if sound[row] else bytes(length))
             start += length
         return Got(b"".join(parts), sound)
+
+
+GroupShard = tuple[StripeGroup, int]
+Rows = list[tuple[int, int, int]]  # of stripe, offset and length
 
 
 class Wanted(NamedTuple):
@@ -357,7 +370,7 @@ class Gatherer:
 
     async def get(self, wanted: Wanted) -> Buffer | list[memoryview]:
         """Upkeep gets each range in a buffer of its own, since those are long and few."""
-        await self.take_turn(int(wanted.ranges[:, LENGTH].sum()))
+        await self.take_turn(_size_of(wanted.ranges))
         if wanted.ranges[:, FAILURES].any():
             return await self._gather_again(wanted)
         if self._upkeep:
@@ -380,7 +393,7 @@ class Gatherer:
         nodes that are late already, so a user's read leaves them to its gateway.
         """
         if not self._upkeep and self._unanswered.issuperset(wanted.ranges[:, STRIPE].tolist()):
-            return bytes(int(wanted.ranges[:, LENGTH].sum()))
+            return bytes(_size_of(wanted.ranges))
         key = wanted.ranges[:, :FAILURES].tobytes()
         if key in self._in_vain:
             return self._in_vain[key]
@@ -396,26 +409,18 @@ class Gatherer:
 
     async def _gather_parts(self, wanted: Wanted) -> tuple[list[memoryview], bool]:
         """One call for each shard, however many stripes. Says whether all the ranges were had."""
-        ranges, keys = self._by_shard(wanted)
-        edges = [0, *(np.flatnonzero(np.diff(keys)) + 1).tolist(), len(keys)]
-        order, sizes = keys[edges[:-1]].tolist(), np.add.reduceat(ranges[:, LENGTH], edges[:-1])
-        asked = {key: divmod(key, MOST_SHARDS) for key in order}
-        groups = list(self._groups.values())
-        self._asking.groups = len({group for group, _ in asked.values()})
-        got = await all_of(
-            [groups[g].get(at, ranges[keys == key]) for key, (g, at) in asked.items()]
-        )
-        is_whole = all(one.sound.all() for one in got)
-        for (key, (group, _)), one in () if is_whole else zip(asked.items(), got, strict=True):
-            if groups[group].unreached:
-                self._unanswered.update(ranges[keys == key][~one.sound, STRIPE].tolist())
-        if len(got) == 1:
-            return [memoryview(got[0].data)], is_whole
-        left = {key: memoryview(one.data) for key, one in zip(asked, got, strict=True)}
+        by_shard, order = self._by_shard(wanted)
+        self._asking.groups = len({id(group) for group, _ in by_shard})
+        got = await all_of([group.get(at, np.array(own)) for (group, at), own in by_shard.items()])
+        is_whole = all(one.is_whole for one in got)
+        for ((group, _), own), one in () if is_whole else zip(by_shard.items(), got, strict=True):
+            if group.unreached:
+                self._unanswered.update(np.array(own)[~one.sound, STRIPE].tolist())
+        left = {shard: memoryview(one.data) for shard, one in zip(by_shard, got, strict=True)}
         parts = []
-        for key, size in zip(order, sizes.tolist(), strict=True):
-            parts.append(left[key][:size])
-            left[key] = left[key][size:]
+        for shard, size in order:
+            parts.append(left[shard][:size])
+            left[shard] = left[shard][size:]
         return parts, is_whole
 
     def close(self) -> None:
@@ -426,27 +431,29 @@ class Gatherer:
     def _holders(self) -> dict[int, Holders]:
         return {n: one for one in _decode_holders(self._packed) for n in one.stripes}
 
-    def _by_shard(self, wanted: Wanted) -> tuple[Ints, Ints]:
-        """The same bytes in the same order as ranges of shards, and a key of group and shard."""
-        wants = wanted.ranges
-        kinds, which = np.unique(
-            2 * wants[:, STRIPE] + (wants[:, FAILURES] > 0), return_inverse=True
-        )
-        facts = [self._facts(wanted.stripes[kind // 2], bool(kind % 2)) for kind in kinds.tolist()]
-        first_keys, lengths = np.array(facts)[which].T
-        ranges, shards, whose = _cut(wants[:, :FAILURES], lengths)
-        ranges[:, OFFSET] -= shards * lengths[whose]
-        keys = first_keys[whose] + shards
-        if wants[:, FAILURES].any():  # One damaged block must spoil no more than itself.
-            ranges, _, whose = _cut(ranges, np.full(len(ranges), BLOCK))
-            keys = keys[whose]
-        return ranges, keys
+    def _by_shard(
+        self, wanted: Wanted
+    ) -> tuple[dict[GroupShard, Rows], list[tuple[GroupShard, int]]]:
+        """The same bytes as ranges of shards, and how many come from which shard in turn."""
+        by_shard, order = defaultdict[GroupShard, Rows](list), list[tuple[GroupShard, int]]()
+        alike = groupby(wanted.ranges.tolist(), itemgetter(STRIPE, FAILURES))
+        for (stripe, failures), rows in alike:
+            info = wanted.stripes[stripe]
+            group = self._group_of(info, verify=bool(failures))
+            first = info.index if info.data_shards == 1 else 0  # Any whole copy will do.
+            unit = BLOCK if failures else info.length  # A damaged block must spoil only itself.
+            for _, start, left, _ in rows:
+                while left > 0:
+                    index, offset = divmod(start, info.length)
+                    size = min(left, info.length - offset, unit - offset % unit)
+                    by_shard[shard := (group, first + index)].append((stripe, offset, size))
+                    before = order.pop()[1] if order and order[-1][0] == shard else 0
+                    order.append((shard, before + size))
+                    start, left = start + size, left - size
+        return by_shard, order
 
-    def _facts(self, info: ShardInfo, verify: bool) -> tuple[int, int]:
-        """The key of the stripe's first data shard, and the length of each.
-
-        Bytes that were bad are asked for again, checked, so that their node learns of it.
-        """
+    def _group_of(self, info: ShardInfo, *, verify: bool) -> StripeGroup:
+        """Bytes that were bad are asked for again, checked, so that their node learns of it."""
         holders = self._holders[info.stripe]
         key = holders.stripes[0], info.data_shards, verify
         if key not in self._groups:
@@ -459,8 +466,7 @@ class Gatherer:
                 upkeep=self._upkeep,
                 asking=self._asking,
             )
-        first = info.index if info.data_shards == 1 else 0  # Any whole copy will do.
-        return list(self._groups).index(key) * MOST_SHARDS + first, info.length
+        return self._groups[key]
 
 
 def _regrouped(parts: list[memoryview], lengths: Ints) -> list[memoryview]:
@@ -481,18 +487,6 @@ def _passed_over(ranges: Ints, size: int) -> int:
     if len(ranges) <= FEWEST_RANGES:
         return size
     return max(size, int(np.diff(ranges[:, OFFSET]).clip(0, WIDEST_GAP).sum()))
-
-
-def _cut(ranges: Ints, units: Ints) -> tuple[Ints, Ints, Ints]:
-    """At each multiple of its unit. For each part also the unit that it is in, and its range."""
-    stops = ranges[:, OFFSET] + ranges[:, LENGTH]
-    first = ranges[:, OFFSET] // units
-    counts = (stops - 1) // units + 1 - first
-    numbers, whose = aranges(first, counts), np.arange(len(ranges)).repeat(counts)
-    parts, units = ranges[whose], units[whose]
-    parts[:, OFFSET] = np.maximum(parts[:, OFFSET], numbers * units)
-    parts[:, LENGTH] = np.minimum(stops[whose], (numbers + 1) * units) - parts[:, OFFSET]
-    return parts, numbers, whose
 
 
 def _patched(got: Got, ranges: Ints, rest: Got) -> Got:

@@ -7,7 +7,7 @@
 #include "fields/extract.h"
 
 extern PyMethodDef coder_methods[], sheet_methods[], tls_methods[];
-extern PyMethodDef layer_methods[], disk_methods[], slice_methods[];
+extern PyMethodDef layer_methods[], disk_methods[], slice_methods[], range_methods[];
 
 /* For "O&": the emptied memory of a capsule from new_workspace(). */
 int workspace_in(PyObject *capsule, Growing **records);

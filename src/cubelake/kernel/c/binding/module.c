@@ -208,6 +208,7 @@ PyMODINIT_FUNC PyInit__native(void) {
     if (module && PyModule_AddFunctions(module, coder_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, layer_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, disk_methods) < 0) Py_CLEAR(module);
+    if (module && PyModule_AddFunctions(module, range_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, tls_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, slice_methods) < 0) Py_CLEAR(module);
     return module;
