@@ -71,9 +71,9 @@ class Session:
         return certificate.not_valid_after_utc.timestamp() if certificate else None
 
     def outgoing(self) -> bytes:
-        with contextlib.suppress(SSL.WantReadError):
-            return self._connection.bio_read(HANDSHAKE_BYTES)
-        return b""
+        """Mostly there is nothing, which pyOpenSSL would say with a costly exception."""
+        is_empty = _lib.BIO_get_mem_data(self._connection._from_ssl, _ffi.NULL) <= 0
+        return b"" if is_empty else self._connection.bio_read(HANDSHAKE_BYTES)
 
     def farewell(self) -> bytes:
         with contextlib.suppress(SSL.Error):
