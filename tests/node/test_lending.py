@@ -32,7 +32,9 @@ def test_the_loop_gives_what_a_thread_gives_or_leaves_it_to_one(make_cluster):
         return store.serve(call)
 
     def call_for(*ranges, index=info.index, verify=False):
-        return ReadShards(index, np.array([(info.stripe, *one) for one in ranges]).tobytes(), verify)
+        return ReadShards(
+            index, np.array([(info.stripe, *one) for one in ranges]).tobytes(), verify
+        )
 
     def empty_cache():
         os.posix_fadvise(shard.fd, 0, 0, os.POSIX_FADV_DONTNEED)

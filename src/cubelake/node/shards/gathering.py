@@ -369,7 +369,13 @@ class Gatherer:
             await self._turn.wait()
 
     async def get(self, wanted: Wanted) -> Buffer | list[memoryview]:
-        """Upkeep gets each range in a buffer of its own, since those are long and few."""
+        """Upkeep gets each range in a buffer of its own, since those are long and few.
+
+        Bytes that never came are not in doubt. Asking for them again would only add to the work of
+        nodes that are late already, so a user's read leaves them to its gateway.
+        """
+        if not self._upkeep and self._unanswered.issuperset(wanted.ranges[:, STRIPE].tolist()):
+            return bytes(_size_of(wanted.ranges))
         await self.take_turn(_size_of(wanted.ranges))
         if wanted.ranges[:, FAILURES].any():
             return await self._gather_again(wanted)
@@ -388,12 +394,7 @@ class Gatherer:
     async def _gather_again(self, wanted: Wanted) -> Buffer:
         """If every node that is up has checked its shard, and they fall short, they are not asked
         a third time. That would only delay the refusal.
-
-        Bytes that never came are not in doubt. Having them checked would only add to the work of
-        nodes that are late already, so a user's read leaves them to its gateway.
         """
-        if not self._upkeep and self._unanswered.issuperset(wanted.ranges[:, STRIPE].tolist()):
-            return bytes(_size_of(wanted.ranges))
         key = wanted.ranges[:, :FAILURES].tobytes()
         if key in self._in_vain:
             return self._in_vain[key]
