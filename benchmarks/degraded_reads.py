@@ -1,10 +1,10 @@
 """How long the mix waits while a machine is away, at a share of the lake's capacity.
 
-    cubelake up DIR --detach --sites orca --nodes 6 --disks 4 --gateways 4 --tls --catalog etcd
+    cubelake up DIR --detach --sites orca --nodes 6 --disks 4 --tls --catalog etcd
     cubelake bench load DIR --nside 32
     python benchmarks/degraded_reads.py DIR orca-node-1 --faults kill pause
 
-Each node and gateway gets a processor of its own, so that a dead one leaves the others no more.
+Each node and gateway gets two processors of its own, so that a dead one leaves the others no more.
 Capacity is the best goodput as the rate rises. Each fault has three phases: before it, while the
 machine is away, and after its return. Reads are cold, and every answer is checked.
 """
@@ -31,7 +31,7 @@ from cubelake.bench.workload.schedule import Traffic
 
 ANALYSTS = 500
 RATES_GROW, RATE_SECONDS = 1.3, 12
-READY_IN = 15.0  # seconds that the generators get to start
+READY_IN = 12.0  # seconds that the generators get to start
 REMEDIES = {"kill": "start", "pause": "resume"}
 
 
@@ -42,10 +42,10 @@ class Trial:
         self._oracles = read_oracles(Path(lake, "bench"))
         servers = cluster.names(role="node") + cluster.names(role="gateway")
         processors = sorted(os.sched_getaffinity(0))
-        if len(processors) < 2 * len(servers):
-            raise SystemExit(f"this lake and its clients need {2 * len(servers)} processors")
-        self._processors = dict(zip(servers, processors, strict=False))
-        os.sched_setaffinity(0, processors[len(servers) :])
+        if len(processors) < 4 * len(servers):
+            raise SystemExit(f"this lake and its clients need {4 * len(servers)} processors")
+        self._processors = {name: processors[2 * n : 2 * n + 2] for n, name in enumerate(servers)}
+        os.sched_setaffinity(0, processors[2 * len(servers) :])
         self._pin()
 
     def capacity(self, rate: float) -> float:
@@ -90,10 +90,10 @@ class Trial:
             )
 
     def _pin(self) -> None:
-        for name, processor in self._processors.items():
+        for name, processors in self._processors.items():
             for thread in Path(f"/proc/{self._cluster.pid(name)}/task").glob("*"):
                 with contextlib.suppress(ProcessLookupError):
-                    os.sched_setaffinity(int(thread.name), [processor])
+                    os.sched_setaffinity(int(thread.name), processors)
 
 
 def report(records: list[Measurement]) -> str:

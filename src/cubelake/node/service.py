@@ -31,8 +31,8 @@ from cubelake.node.reads.serving import DiskReads, Pools
 from cubelake.node.shards.building import Builder
 from cubelake.node.shards.gathering import Gatherer, Peers
 from cubelake.node.shards.layers import LayerDecoder
-from cubelake.node.shards.memory import SealingMemory
 from cubelake.node.shards.lending import Lender
+from cubelake.node.shards.memory import SealingMemory
 from cubelake.node.shards.reading import drive, fetch_sealed
 from cubelake.node.shards.repairing import ShardRepairer
 from cubelake.node.shards.shared import SharedWork
