@@ -13,7 +13,7 @@ from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.maintenance import Account, Maintenance
 from cubelake.catalog.state.tables import Tables
 from cubelake.catalog.view import View
-from cubelake.simulations.record import RunRecord, is_news, news_since
+from cubelake.simulations.record import RunRecord, in_turns, is_news, news_since
 
 
 async def pack_account(catalog: Replica) -> bytes:
@@ -54,9 +54,10 @@ class OpenAccount:
                 site: tuple(replace(order, as_of=now) for order in given)
                 for site, given in news.orders.items()
             }
-            self._state.index += 1
-            foresee_news(self._state, replace(news, orders=orders))
-            self._note_changes()
+            for piece in in_turns(replace(news, orders=orders), own.seen):
+                self._state.index += 1
+                foresee_news(self._state, piece)
+                self._note_changes()
             self.is_altered |= own.schedule != self.view.record(own.run).schedule and bool(
                 self.view.streams_of_run(own.run.name)
             )

@@ -8,8 +8,10 @@ that a copy holds, so one site sends another only what is newer.
 """
 
 import bisect
+import itertools
 import math
-from operator import attrgetter
+from collections.abc import Iterator
+from operator import attrgetter, itemgetter
 from typing import Literal, NamedTuple, TypeVar
 
 import msgspec
@@ -170,6 +172,10 @@ def news_since(record: RunRecord, seen: Versions, most: int | None = None) -> Ru
         stamps = np.sort(np.append(claims["stamp"][newer], ordered))
         reached[site] = float(stamps[most - 1]) if most and len(stamps) >= most else last
         parts.append(attempts.chosen(claims, newer & (claims["stamp"] <= reached[site])))
+    # No fact may overtake an earlier one of another site.
+    cut = min((at for site, at in reached.items() if at < record.seen[site]), default=math.inf)
+    if cut < max(reached.values(), default=0.0):
+        return _until(record, seen, cut)
     new = attempts.merged(claims[:0], attempts.joined(parts))
     return replace(
         record,
@@ -179,6 +185,29 @@ def news_since(record: RunRecord, seen: Versions, most: int | None = None) -> Ru
         orders=given_between(record.orders, seen, reached),
         seen=reached,
     )
+
+
+def in_turns(news: RunRecord, seen: Versions) -> Iterator[RunRecord]:
+    """Parts news into the pieces that a site would have taken, had it heard each fact at once.
+
+    A fact's stamp is above all that its site had heard. A piece has orders or an attempt's claims.
+    """
+    claims, facts = claims_in(news.claims), list[tuple[float, str, complex | None]]()
+    for site in news.seen:
+        is_new = (claims["site"] == attempts.code_of(site)) & (claims["stamp"] > seen.get(site, 0))
+        facts += [(at, site, rank) for at, rank in claims[is_new][["stamp", "rank"]].tolist()]
+    for site, given in given_between(news.orders, seen, news.seen).items():
+        facts += [(order.stamp, site, None) for order in given]
+    for (stamp, *kind), (_, *following) in itertools.pairwise(sorted(facts, key=itemgetter(0))):
+        if kind != following:
+            yield (piece := _until(news, seen, stamp))
+            seen = seen | piece.seen
+    yield news_since(news, seen)
+
+
+def _until(record: RunRecord, seen: Versions, stamp: float) -> RunRecord:
+    reached = {site: min(last, stamp) for site, last in record.seen.items()}
+    return news_since(replace(record, seen=reached), seen)
 
 
 def given_between(orders: BySite[Stamped], after: Versions, until: Versions) -> BySite[Stamped]:

@@ -29,7 +29,7 @@ from cubelake.model.moments import Moments
 from cubelake.runtime import runtime
 from cubelake.simulations import kept_digests
 from cubelake.simulations.attempts import Attempt
-from cubelake.simulations.record import RunName, RunRecord
+from cubelake.simulations.record import RunName, RunRecord, in_turns
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 
@@ -67,7 +67,20 @@ class Learner:
         self.handlers: Handlers = {Brought: self._answer}
 
     async def learn(self, news: RunRecord) -> None:
-        """Leaves the record as it is if the news cannot be taken yet."""
+        """Leaves the record as it is if the news cannot be taken yet.
+
+        Subscribers have gone on during a maintenance, so the site must log its changes in the order
+        in which they were made.
+        """
+        view = self._catalog.view
+        if view.maintenance.serves or not view.streams_of_run(news.run.name):
+            return await self._learn(news)
+        for piece in in_turns(news, view.record(news.run).seen):
+            await self._learn(piece)
+            if self._catalog.view.record(news.run).lacks(piece.seen):
+                return
+
+    async def _learn(self, news: RunRecord) -> None:
         silent = set[str]()
         while earlier := self._comparing.get(news.run):
             await asyncio.wait([earlier.task])
