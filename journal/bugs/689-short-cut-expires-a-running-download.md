@@ -22,6 +22,9 @@ streams have an expiry before its deadline, now notes its snapshot in the site's
 frees nothing that such a snapshot may read. Any gateway can take it over and plan it again: an
 expired step keeps its extents until its bytes are freed, and the stream knows when it was live.
 
+The first version gave a short answer with nothing listed, which an independent tester found: a
+stream remembered only its last 1,024 expiries. It now forgets none since a kept snapshot.
+
 | Not chosen | Why |
 | --- | --- |
 | Free all bytes 15 minutes late | Every full site would wait that long for its room |
@@ -33,4 +36,4 @@ expired step keeps its extents until its bytes are freed, and the stream knows w
 then begins anew at that site, as it does if another site has since heard of a higher attempt, and
 lists what has expired by then.
 
-**Tests.** `tests/cluster/reading/test_expiry_behind_a_cut.py` and `tests/simulation/expiry_scenes.py`.
+**Tests.** `tests/cluster/reading/test_expiry_behind_a_cut.py`, `tests/catalog/test_kept_snapshots.py` and `tests/simulation/expiry_scenes.py`.

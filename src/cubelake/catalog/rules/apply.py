@@ -166,7 +166,9 @@ def _keep_snapshot(state: State, record: r.KeepSnapshot) -> bool:
     if record.name in kept:
         kept[record.name] = record.ticket, kept[record.name][1]
     elif record.name == record.ticket:
-        kept[record.name] = record.ticket, record.entry
+        changed = (state.tables.streams[name] for _, name in state.by_change.above(record.entry))
+        if not any(one.lifetimes and one.lifetimes.earlier > record.entry for one in changed):
+            kept[record.name] = record.ticket, record.entry
     return record.name in kept
 
 

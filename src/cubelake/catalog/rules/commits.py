@@ -56,10 +56,13 @@ def lengthen(state: State, *records: r.Lengthen) -> bool:
 
 def expire(state: State, now: float) -> None:
     resaved.keep_due_steps(state, now)
+    kept_since = min(
+        (entry for _, entry in state.tables.kept_snapshots.values()), default=state.index
+    )
     for _, name in state.live_streams.up_to(now):
         stream = state.tables.streams[name]
         if state.tables.format >= 5:
-            stream.note_lifetimes(now, state.index)
+            stream.note_lifetimes(now, state.index, kept_since)
         state.note_shrunk(stream.expire(now))
         if state.tables.format >= 2:
             stream.expired_at = state.index

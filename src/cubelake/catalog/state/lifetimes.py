@@ -13,8 +13,11 @@ class Lifetimes(msgspec.Struct, frozen=True, array_like=True, gc=False):
     rows: bytes = b""  # in the order in which they expired
     earlier: int = 0  # No step without a row has expired after this entry.
 
-    def plus(self, steps: Ints, saved: Ints, expired: int) -> "Lifetimes":
-        """Adds ascending steps, each with the entry that saved it."""
+    def plus(self, steps: Ints, saved: Ints, expired: int, kept_since: float) -> "Lifetimes":
+        """Adds ascending steps, each with the entry that saved it.
+
+        It forgets no step that expired after the entry `kept_since`.
+        """
         starts = np.flatnonzero(
             (np.diff(steps, prepend=-1) != 1) | (np.diff(saved, prepend=-1) != 0)
         )
@@ -22,8 +25,9 @@ class Lifetimes(msgspec.Struct, frozen=True, array_like=True, gc=False):
         new["first"], new["last"] = steps[starts], steps[np.append(starts[1:], 0) - 1]
         new["saved"], new["expired"] = saved[starts], expired
         rows = np.concatenate([np.frombuffer(self.rows, ROW), new])
-        earlier = int(rows["expired"][:-ROWS_KEPT].max(initial=self.earlier))
-        return Lifetimes(rows[-ROWS_KEPT:].tobytes(), earlier)
+        kept = max(ROWS_KEPT, int((rows["expired"] > kept_since).sum()))
+        earlier = int(rows["expired"][:-kept].max(initial=self.earlier))
+        return Lifetimes(rows[-kept:].tobytes(), earlier)
 
     def live_after(self, entry: int) -> Ints:
         """Returns the expired steps that are known to have been live after that entry."""

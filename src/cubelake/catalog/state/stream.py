@@ -451,13 +451,13 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
             self.freed = dict(self.freed)
             self.lengthen(np.array(own), np.array([self.freed.pop(sequence) for sequence in own]))
 
-    def note_lifetimes(self, now: float, entry: int) -> None:
+    def note_lifetimes(self, now: float, entry: int, kept_since: float = math.inf) -> None:
         """Call it before that entry expires the steps that are due."""
         expiries, savings = self.expiry_array(), np.frombuffer(self.savings, SAVING)
         due = np.flatnonzero((expiries != EXPIRED) & (expiries <= now)) + self.first_kept
         saved = np.append(0, savings["entry"])[np.searchsorted(savings["first"], due, "right")]
         known = self.lifetimes or Lifetimes(earlier=self.expired_at)
-        self.lifetimes = known.plus(due, saved, entry)
+        self.lifetimes = known.plus(due, saved, entry, kept_since)
 
     def has_lost_since(self, entry: int, expired: Ints) -> bool:
         """Whether any of these expired steps may have been live after that entry."""
