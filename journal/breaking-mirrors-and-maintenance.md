@@ -15,7 +15,7 @@ Both runs had the default kinds of fault for 240 s, with six analysts, and witho
 
 ## Found
 
-The first two were still there on d4fd3a35. In both, `caught_up` advances.
+All four were fixed in 0191311b. In the first two, `caught_up` advanced.
 
 1. [A mirror keeps a shorter expiry](bugs/1221-mirror-keeps-a-shorter-expiry.md). Two owners mirror one run, for 12 s and for a year. The year's mirror ended with 10 of 24 fields, and with none in a second run. A short-lived upload at the target does the same.
 2. [A mirror passes over a published run](bugs/1222-mirror-passes-over-a-published-run.md), if its owner is not in that project. It copied none of eight fields.

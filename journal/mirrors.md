@@ -14,24 +14,57 @@ The options were weighed on paper, and only the chosen ones were built.
 | What stays away after a release? | The key, in any version | Only that version, after which a correction would bring back part of a step |
 | Fields on their way when an order ends, or a release comes? | The commit names the order and the entry that it chose by, and is turned down | Cancelling the task, which a second janitor would not hear of |
 | Is `copy` an order too? | No. Both go through `Drawer.run`, but a copy still ends with its caller and its token | A one-off order, which would change what `copy` promises |
+| Who keeps a step that something else saved first? | The order extends it once. That comes before each expiry, so no outage or backlog can lose it | Extending what a source offers, which is too late for a mirror that lags. Or matching selectors in each commit, which would put the parser into the catalog's rules |
+| A relative date in an order? | It is refused | Fixing it at the first day, after which the same words would be one order with two meanings |
+| A source in maintenance? | Its account lists the steps, so only a field that it alone has holds anything up | Taking it for silent, which refused copies and raised the alert for the whole week |
 
 ## Measured
 
-`NSIDE=512 benchmarks/long_links/trial.sh DIR mirror:25`: real TCP with 60 ms and 0.1% loss at 10 Gb/s, with TLS, on a shared machine. Every field was read back and checked. **This is one short run, from unsealed fields.**
+All figures are from a shared machine of 32 cores.
 
-| | Result | Target |
+### Lag and catching up
+
+`NSIDE=512 benchmarks/long_links/trial.sh DIR mirror:SECONDS` uses real TCP with 60 ms and 0.1% loss at 10 Gb/s, with TLS and unsealed fields. It catches up on 605 MB, and then follows a step of 50 MB each second.
+The targets are half of plain TCP's rate, which we take on eight connections, and a lag of 10 s. One connection got 27 to 31 MB/s.
+
+| Commit | The machine's load | Catching up, MB/s | Share of plain TCP | Steps followed | Median and longest lag |
+| --- | --- | --- | --- | --- | --- |
+| The first version | Not noted | 125 | 65% | 25 | 2.3 s, 3.0 s |
+| 8e5d401a, with logging | 33 to 52 | 103 | 55% | 15 | 3.2 s, 5.9 s |
+| eda2cb8a | 22 to 53 | 80 | **40%** | 60 | 6.3 s, **11.2 s** |
+| eda2cb8a | 53 to 115 | 34 | **24%** | 60 | **It fell 56 s behind** |
+| eda2cb8a | 70 to 98 | 34 | **26%** | 60 | **One step was never seen** |
+
+The trial keeps a step for 15 s at the source and 7 s at the target. So the step that was never seen probably expired at one of them, but that was not checked.
+Each round begins with four chunks on their way, and takes about 0.7 s to widen. Keeping the width between rounds was not tried.
+
+### Many runs
+
+The source selected all runs again for each one's offer. It now finds a run's steps only when the pass comes to it. `python -m benchmarks.mirror_of_many_runs` gives its gateway's CPU for 300 runs of two steps.
+The first pair of trials ran side by side, and the others in turns.
+
+| | Copying | Comparing all again, as after a restart |
 | --- | --- | --- |
-| Lag behind 25 steps of 50 MB, one a second | median 2.3 s, longest 3.0 s | 10 s |
-| Catching up on 605 MB, from the order on | 125 MB/s | half of plain TCP, which got 31 on one connection and 192 on eight |
+| Before | 33.5, 32.1 and 33.5 s | 27.0, 24.0 and 26.2 s |
+| After | 9.0, 9.6 and 8.7 s | 1.6, 1.0 and 1.6 s |
 
-A selector that fits many runs is dear, since the source selects them all again for each run's offer. With 300 runs of two steps, the first pass took 27 s of the source gateway's CPU, and comparing them again 24 s.
-Idle, that mirror cost the target's gateway about 5% of a core. One call should offer several runs.
+Each offer still matches the selector against all variables, and `copy` still selects everything for each run.
+
+### Reading
+
+| Trial | Result | Target |
+| --- | --- | --- |
+| `benchmarks.copied_run` on 8e5d401a, three side by side | A point of a copied run took 1.13 to 1.18 times the CPU at its source, and 1.05 to 1.09 times at the copy. No values crossed | 1.2 times |
+| `benchmarks.site_trouble` on eda2cb8a, once | None of 14,400 requests missed. The p99 went from 119 to 121 ms with a site killed, 190 to 215 paused, 312 to 216 emptied, and 149 to 155 at 2 s | At most doubled |
+
+A holder that is 2 s away costs a point, a mean or a download 2.0 s in the simulator, and reads nothing if a nearer site has a copy. That round trip is the least that lets a request see all that was acknowledged before it.
+To spare it, each write at the source would have to wait for the mirror's site, or safety would rest on leases and so on clocks. Neither was built.
 
 ## Wrong guesses
 
 - I took a call over a cut link to fail. It hangs, so the mirror named no trouble, and a read would have kept its turn.
 - An id that hashes the selector made orders safe to repeat, but [gave the selector away](bugs/1220-mirror-shown-to-a-namesake.md).
-- I let a mirror leave the expiry of present steps alone, so that a restart would not renew them all. That [loses steps early](bugs/1221-mirror-keeps-a-shorter-expiry.md).
+- I let a mirror leave the expiry of present steps alone, so that a restart would not renew them all. That [lost steps early](bugs/1221-mirror-keeps-a-shorter-expiry.md).
 
 ## Usage
 
@@ -39,3 +72,4 @@ Each gateway counts its own answers in a file for each day, so a read writes not
 
 The first version kept 90 days in memory, and dropped the oldest beyond 300,000 rows. But a row can have thousands of runs, and one analyst could have pushed out every day in silence.
 Memory now has only the last 30 s. A day's room is counted in runs, and a full day says so.
+Counting, timed by itself, takes 18 µs for an answer with one series, 39 µs for three runs of four, and 20 ms for 2,000 runs.
