@@ -22,7 +22,7 @@ class Site:
         self.armed = tmp_path / "hooks" / "armed"
         self.armed.mkdir(parents=True)
         shutil.copy(Path(__file__).with_name("flipping.py"), tmp_path / "hooks/sitecustomize.py")
-        monkeypatch.setenv("PYTHONPATH", str(self.armed.parent))
+        monkeypatch.setenv("PYTHONPATH", str(self.armed.parent), prepend=":")
         self.cluster = make_cluster(nodes=4, settings=SETTINGS | settings)
         self.lake, self.run, self.days = self.cluster.connect(), Simulation(nside=16), 0
 
