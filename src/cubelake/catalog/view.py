@@ -17,8 +17,9 @@ from cubelake.catalog.simulations.bookmarks import CursorPart
 from cubelake.catalog.simulations.publications import SingleRun, runs_in
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.maintenance import Account, Maintenance
+from cubelake.catalog.state.simulation_rows import MirrorRow
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Known, MirrorRow
+from cubelake.catalog.state.variable_rows import VARIABLES_A_PAGE, Known
 from cubelake.catalog.views.fields import is_asked
 from cubelake.catalog.views.projects import ProjectView
 from cubelake.membership.editions import Edition

@@ -12,7 +12,7 @@ from cubelake.bench.driving.target import Target
 from cubelake.bench.layout import true_size_settings
 from cubelake.bench.load import numbered_archives
 from cubelake.bench.workload.oracle import Oracle
-from cubelake.catalog.state.tables import Volume
+from cubelake.catalog.state.volume_rows import Volume
 from cubelake.catalog.state.whereabouts import Whereabouts
 from cubelake.config import Settings, SiteConfig
 from cubelake.gateway.reading.batches import (

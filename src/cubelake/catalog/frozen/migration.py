@@ -26,8 +26,9 @@ from cubelake.catalog.simulations import epochs, hiding, numbering
 from cubelake.catalog.simulations.stamps import Stamps
 from cubelake.catalog.state.hiding_codes import ranges_of
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.simulation_rows import Restarted, SimulationRow
 from cubelake.catalog.state.spans import NO_STREAMS
-from cubelake.catalog.state.tables import Restarted, SimulationRow, Tables
+from cubelake.catalog.state.tables import Tables
 from cubelake.model.calendars import CALENDAR_KEY
 from cubelake.model.field import GRID_FILE_KEY, Variable, key_text
 from cubelake.model.moments import Moment, Moments, time_key

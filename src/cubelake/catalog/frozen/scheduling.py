@@ -12,7 +12,7 @@ from cubelake.catalog.frozen.old_schedule import OldSchedule
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import ALL_TIME, SUPERSEDED
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.tables import Known, Redeclared, Rescheduled
+from cubelake.catalog.state.variable_rows import Known, Redeclared, Rescheduled
 from cubelake.model.arrays import Ints, without
 from cubelake.model.dating import Dating, dating_of
 from cubelake.model.moments import DAY, Moment

@@ -19,7 +19,7 @@ from cubelake.catalog.rules import (
 from cubelake.catalog.rules.forgetting import forget, forget_if_misdescribed
 from cubelake.catalog.simulations import cursors, elsewhere, projects, recording, same_bytes
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.tables import Known
+from cubelake.catalog.state.variable_rows import Known
 from cubelake.errors import CubelakeError
 from cubelake.query import Schedule
 from cubelake.query.schedules.declared import Declarations

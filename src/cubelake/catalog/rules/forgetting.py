@@ -20,8 +20,10 @@ from cubelake.catalog.simulations.numbering import LOG_ROW
 from cubelake.catalog.simulations.publications import open_names
 from cubelake.catalog.state.extents import IN_VOLUME
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.simulation_rows import Lapsed, SimulationRow
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.tables import Known, Lapsed, SimulationRow, Tables
+from cubelake.catalog.state.tables import Tables
+from cubelake.catalog.state.variable_rows import Known
 from cubelake.model.arrays import Ints
 from cubelake.model.calendars import calendars_among
 from cubelake.model.field import SOFT_KEYS, Variable

@@ -9,7 +9,8 @@ from cubelake.catalog.rules.relabelling import relabel
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import Streams
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.tables import Known, Tables
+from cubelake.catalog.state.tables import Tables
+from cubelake.catalog.state.variable_rows import Known
 from cubelake.model.field import Variable
 
 

@@ -13,7 +13,8 @@ from cubelake.catalog.frozen.old_schedule import OldSchedule
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import ALL_TIME, SUPERSEDED, Streams
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.tables import Known, Redeclared, Rescheduled, Tables
+from cubelake.catalog.state.tables import Tables
+from cubelake.catalog.state.variable_rows import Known, Redeclared, Rescheduled
 from cubelake.model.arrays import Ints
 from cubelake.model.moments import DAY
 from cubelake.model.run_names import simulation_name

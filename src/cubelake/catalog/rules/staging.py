@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from cubelake.catalog import records as r
 from cubelake.catalog.rules.volumes import close
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.tables import Staged
+from cubelake.catalog.state.upload_rows import Staged
 from cubelake.model.slices import Address
 
 

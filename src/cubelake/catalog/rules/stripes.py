@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from cubelake.catalog import records as r
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.tables import Stripe, Volume
+from cubelake.catalog.state.volume_rows import Stripe, Volume
 
 
 def begin(state: State, record: r.BeginStripe) -> int:

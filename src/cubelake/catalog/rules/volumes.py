@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from cubelake.catalog import records as r
 from cubelake.catalog.rules import stripes
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.tables import Volume
+from cubelake.catalog.state.volume_rows import Volume
 from cubelake.membership.register import Enrolled
 
 

@@ -16,9 +16,9 @@ from cubelake.catalog.simulations.epochs import EPOCH
 from cubelake.catalog.simulations.numbering import LOG_ROW, ChangeKind
 from cubelake.catalog.state.hiding_codes import Hiding
 from cubelake.catalog.state.schema import Schema
+from cubelake.catalog.state.simulation_rows import SimulationRow
 from cubelake.catalog.state.spans import Streams
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.tables import SimulationRow
 from cubelake.model.arrays import Ints
 
 Numbers = frozenset[int]  # of variables

@@ -10,9 +10,10 @@ from cubelake.catalog.simulations import epochs
 from cubelake.catalog.simulations.altered import Alterations, Numbers
 from cubelake.catalog.simulations.numbering import ChangeKind, log_rows
 from cubelake.catalog.state.hiding_codes import Hiding, ranges_of
+from cubelake.catalog.state.simulation_rows import SimulationRow
 from cubelake.catalog.state.spans import Streams
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.tables import SimulationRow, Tables
+from cubelake.catalog.state.tables import Tables
 from cubelake.model.arrays import Ints
 from cubelake.model.field import SOFT_KEYS
 from cubelake.model.moments import Moment, time_key

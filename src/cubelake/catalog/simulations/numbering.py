@@ -17,9 +17,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.simulation_rows import SimulationRow
 from cubelake.catalog.state.spans import ALL_TIME, HIDDEN, NO_STREAMS, Bound, Streams
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.tables import SimulationRow
 from cubelake.model.arrays import Ints
 from cubelake.model.field import GRID_FILE_KEY, Variable
 from cubelake.model.moments import Moment

@@ -13,8 +13,8 @@ from msgspec.structs import replace
 from cubelake.catalog.simulations import numbering
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.schema import Schema
+from cubelake.catalog.state.simulation_rows import SimulationRow
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.tables import SimulationRow
 from cubelake.model.arrays import distinct
 from cubelake.model.run_names import is_operational_forecast, run_name, simulation_name
 from cubelake.simulations.record import RunRecord

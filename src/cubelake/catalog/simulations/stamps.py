@@ -12,7 +12,8 @@ from numpy.typing import NDArray
 
 from cubelake.catalog.simulations.numbering import ONE_ROW
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.tables import SimulationRow, Tables
+from cubelake.catalog.state.simulation_rows import SimulationRow
+from cubelake.catalog.state.tables import Tables
 from cubelake.model.arrays import Ints
 
 # The first and last changes of one entry, the site's time, and whether it was behind another site.

@@ -14,8 +14,8 @@ from cubelake.catalog.simulations.altered import WITHDRAWALS, Alterations, Numbe
 from cubelake.catalog.simulations.numbering import ChangeKind, log_rows, streams_of
 from cubelake.catalog.state.hiding_codes import SHOWN, Hiding, sequences_in
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.simulation_rows import SimulationRow
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.tables import SimulationRow
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.moments import Moments
 

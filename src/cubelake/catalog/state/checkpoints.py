@@ -12,7 +12,9 @@ from cubelake.catalog.entries import compress, decompress
 from cubelake.catalog.older_formats import as_written_in
 from cubelake.catalog.state.schema import Schema
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.tables import Known, Span, Tables, Volume
+from cubelake.catalog.state.tables import Tables
+from cubelake.catalog.state.variable_rows import Known
+from cubelake.catalog.state.volume_rows import Span, Volume
 
 T = TypeVar("T")
 

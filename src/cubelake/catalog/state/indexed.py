@@ -16,16 +16,12 @@ from cubelake.catalog.state.order_spans import OrderSpans
 from cubelake.catalog.state.ranking import Ranking
 from cubelake.catalog.state.restarted_runs import RestartedRuns
 from cubelake.catalog.state.schema import Schema
+from cubelake.catalog.state.simulation_rows import Restarted, SimulationRow
 from cubelake.catalog.state.spans import HIDDEN, NO_STREAMS, Spans, Streams
 from cubelake.catalog.state.stream import EXPIRED, Stream
-from cubelake.catalog.state.tables import (
-    VARIABLES_A_PAGE,
-    Restarted,
-    SimulationRow,
-    Tables,
-    Volume,
-    Writer,
-)
+from cubelake.catalog.state.tables import Tables
+from cubelake.catalog.state.variable_rows import VARIABLES_A_PAGE
+from cubelake.catalog.state.volume_rows import Volume, Writer
 from cubelake.catalog.state.whereabouts import Whereabouts
 from cubelake.model.arrays import Ints, aranges
 from cubelake.model.field import Identity, Variable

@@ -4,152 +4,31 @@ The numerous things are frozen, and replaced when they change, so that a snapsho
 """
 
 import copy
-from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
 from cubelake.catalog.eras import Era
-from cubelake.catalog.records import (
-    NoteInquiry,
-    NoteRepeat,
-    OrderMirror,
-    Restart,
-    SameBytes,
-    StagePart,
-)
-from cubelake.catalog.simulations.bookmarks import CursorPart
+from cubelake.catalog.records import NoteInquiry, NoteRepeat
 from cubelake.catalog.state.maintenance import Account, Maintenance
+from cubelake.catalog.state.simulation_rows import (
+    Cursors,
+    Lapsed,
+    MirrorRow,
+    Restarted,
+    SimulationRow,
+)
 from cubelake.catalog.state.stream import Stream
+from cubelake.catalog.state.upload_rows import JobSeen, Staged
+from cubelake.catalog.state.variable_rows import Known, Redeclared, Rescheduled
+from cubelake.catalog.state.volume_rows import Span, Volume
 from cubelake.membership.clocks import ClockNote
 from cubelake.membership.editions import Edition
 from cubelake.membership.register import Enrolled
-from cubelake.model.field import GridSpec, Variable
-from cubelake.model.moments import Moment
+from cubelake.model.field import GridSpec
 from cubelake.protocol.formats import FIRST_FORMAT
 from cubelake.security.tokens import Identity
 from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Versions
-
-Writer = tuple[str, int]  # gateway and incarnation
-Span = tuple[str, int, int]  # a stream, and the first and last of its steps
-Cursors = dict[tuple[str, str], int | CursorPart]  # by stream and name
-VARIABLES_A_PAGE = 256
-
-
-class Stripe(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
-    """What makes a volume a stripe: see stripes.py."""
-
-    data_shards: int
-    family: int  # the lowest variable of its volumes. Those of one family merge, and share disks.
-    volumes: tuple[int, ...] = ()  # by slot; 0 for one that has left
-    cuts: tuple[int, ...] = ()  # where on a grid each data shard but the first begins
-    shard_bytes: int = 0  # 0 until it is sealed
-    mark: int = 0  # in the header of each of its shards
-    successors: tuple[int, ...] = ()  # the stripes that volumes have left it for
-    cubes: bool = False  # These two are as in its shards' ShardInfo.
-    depth: int = 0
-
-
-class Volume(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
-    """Fields that one gateway appended to the same few disks. Any of them may lack some."""
-
-    disks: tuple[str, ...]
-    placed: int  # the index of the entry that last changed `disks`
-    writer: Writer | None  # None once closed
-    spans: tuple[Span, ...] = ()  # the steps that have fields in it
-    fields: int = 0
-    bytes: int = 0
-    sealed_in: int = 0  # a stripe. It then has disks only after a lost field was restored.
-    slot: int = 0  # in that stripe
-    stripe: Stripe | None = None  # if it is one
-    replaced: tuple[str, ...] = ()  # the disks of its copies when sealed, or of a moved shard
-
-
-class Known(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
-    """A variable, with a summary of every moment at which the site has held it."""
-
-    variable: Variable
-    latest: Moment | None = None
-    cadence: bytes = b""
-    rescheduled: int = 0  # the last entry that changed what was due until then; from format 3 on
-
-
-class Redeclared(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
-    """What was declared for some variables until an entry, which earlier snapshots still need."""
-
-    entry: int
-    variables: bytes  # a packed set
-    before: bytes  # the packed Declarations that it ended
-    added: bytes = b""  # and those that it began. Without them, `before` is all that there were.
-
-
-class Rescheduled(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
-    """The schedule that some variables had between two entries, which snapshots still need."""
-
-    since: int
-    until: int
-    variables: bytes  # a packed set
-    cadence: bytes
-
-
-class Staged(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
-    begun: float
-    parts: dict[int, StagePart]
-
-
-class SimulationRow(
-    msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True
-):
-    """All that the site has saved under one name. See simulations/numbering.py."""
-
-    name: str
-    streams: tuple[str, ...] = ()  # a forgotten one leaves an empty name
-    last: int = 0  # the number of its last change
-    head: Moment | None = None  # its latest step that is not hidden
-    log: bytes = b""
-    project: str = ""  # whose members alone may change it; empty if it is open
-    published: bool = False  # Until then, only they may see it.
-    stamps: bytes = b""  # see stamps.py
-    epochs: bytes = b""  # see epochs.py, from format 3 on
-    late: bytes = b""  # likewise
-    same_bytes: tuple[SameBytes, ...] = ()  # see same_bytes.py, from format 5 on
-
-
-class Restarted(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
-    """A restart of format 2, as this site applied it."""
-
-    restart: Restart
-    entry: int
-    replaced: Moment | None  # the latest step that it superseded here
-    logged: dict[str, int] = {}  # by simulation: its last change before, unless it had none
-
-
-class JobSeen(NamedTuple):
-    """The entries that staged a job's first and last parts, and that saved its first step."""
-
-    first: int
-    last: int
-    first_step: int = 0
-
-
-class Lapsed(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
-    """What is kept of a simulation's forgotten streams, to tell which snapshots had them."""
-
-    key: dict[str, str]  # what all their variables shared
-    other_keys: frozenset[str]  # the names of the rest
-    axes: tuple[str, ...]
-    bases: tuple[int, int]  # the first and the last
-    entries: tuple[int, int]  # that began the first, and that expired the last step
-
-
-class MirrorRow(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
-    order: OrderMirror
-    began: int  # the entry that first gave the order
-    changed: int  # the entry that last gave it
-    ordered_at: float
-    caught_up: float | None = None  # as last noted
-    kept: int = -1  # It has extended the steps that were there after this entry.
-    saved: tuple[int, ...] = ()  # the later entries in which it saved steps itself
 
 
 class Tables(msgspec.Struct, forbid_unknown_fields=True):

@@ -16,7 +16,7 @@ from cubelake.catalog.simulations import (
 from cubelake.catalog.state.indexed import Saved
 from cubelake.catalog.state.spans import Streams
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.tables import Known
+from cubelake.catalog.state.variable_rows import Known
 from cubelake.catalog.views.streams import StreamView
 from cubelake.model.field import GridSpec, Identity, Variable
 from cubelake.model.moments import Moment

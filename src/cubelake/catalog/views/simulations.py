@@ -23,9 +23,9 @@ from cubelake.catalog.simulations.findings import Contest, contests
 from cubelake.catalog.simulations.stamps import Stamps
 from cubelake.catalog.simulations.whole_log import WholeLog
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.simulation_rows import SimulationRow
 from cubelake.catalog.state.spans import NO_STREAMS, Streams
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.tables import SimulationRow
 from cubelake.catalog.views.fields import FieldView, asked_of
 from cubelake.model.arrays import Ints
 from cubelake.model.field import Variable

@@ -10,8 +10,8 @@ from cubelake.catalog.simulations.altered import Alterations, Numbers, all_varia
 from cubelake.catalog.simulations.bookmarks import Bookmark
 from cubelake.catalog.simulations.changes import Change
 from cubelake.catalog.simulations.whole_log import Act, WholeLog
+from cubelake.catalog.state.simulation_rows import SimulationRow
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.tables import SimulationRow
 from cubelake.catalog.view import View
 from cubelake.gateway.following.calls import Acts, Entry, Followed, SiteSource, epoch_of
 from cubelake.gateway.following.naming import Key, narrowed, variable_set

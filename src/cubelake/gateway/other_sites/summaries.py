@@ -11,7 +11,7 @@ import numpy as np
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import OPEN, Owner
-from cubelake.catalog.state.tables import VARIABLES_A_PAGE
+from cubelake.catalog.state.variable_rows import VARIABLES_A_PAGE
 from cubelake.catalog.summaries.times import TimeExtent, unpack_members
 from cubelake.config import Settings
 from cubelake.errors import Unavailable

@@ -7,7 +7,7 @@ import math
 
 import numpy as np
 
-from cubelake.catalog.state.tables import Volume
+from cubelake.catalog.state.volume_rows import Volume
 from cubelake.catalog.view import View
 from cubelake.flow.disk_queue import BYTES_A_READ, SLOW_READ, TRANSFER_BYTES
 from cubelake.kernel.layers import LAYER_ROWS

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import MirrorBasis
-from cubelake.catalog.state.tables import MirrorRow
+from cubelake.catalog.state.simulation_rows import MirrorRow
 from cubelake.errors import BadRequest, Conflict, CubelakeError, Incomplete, Unavailable
 from cubelake.flow.fair_queue import FairQueue
 from cubelake.flow.tasks import all_of

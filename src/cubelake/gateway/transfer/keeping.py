@@ -8,7 +8,7 @@ import numpy as np
 
 from cubelake.catalog.records import KeepMirrored, Lengthen
 from cubelake.catalog.state.hiding_codes import ranges_of, sequences_in
-from cubelake.catalog.state.tables import MirrorRow
+from cubelake.catalog.state.simulation_rows import MirrorRow
 from cubelake.catalog.view import View
 from cubelake.gateway.simulations import selecting
 from cubelake.gateway.simulations.selecting import Chosen

@@ -12,7 +12,7 @@ import msgspec
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.records import EndMirror, NoteMirrored, OrderMirror
 from cubelake.catalog.rules.mirroring import MOST_MIRRORS, given_before
-from cubelake.catalog.state.tables import MirrorRow
+from cubelake.catalog.state.simulation_rows import MirrorRow
 from cubelake.errors import BadRequest, Forbidden, NotFound, TooLarge, Unavailable
 from cubelake.flow.fair_queue import FairQueue
 from cubelake.flow.tasks import all_of, answers_from

@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.state.tables import Volume
+from cubelake.catalog.state.volume_rows import Volume
 from cubelake.errors import PeerBug, Unavailable
 from cubelake.flow.hedging import LEAST_DELAY, Attempt, HedgeBudget, Hedging, first_of, hedge_delay
 from cubelake.flow.overload import Backlog

@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 import xxhash
 
-from cubelake.catalog.state.tables import Volume
+from cubelake.catalog.state.volume_rows import Volume
 from cubelake.errors import Unavailable
 from cubelake.gateway.locator import Located
 from cubelake.kernel.slices import deal

@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 
 from cubelake import kernel
-from cubelake.catalog.state.tables import Volume
+from cubelake.catalog.state.volume_rows import Volume
 from cubelake.flow.tasks import all_of
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.reading.fetching.fanout import Fanout, Fetched

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import BeginStripe, Seal
-from cubelake.catalog.state.tables import Volume
+from cubelake.catalog.state.volume_rows import Volume
 from cubelake.errors import Unavailable
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.upkeep.readers import RunningRequests
