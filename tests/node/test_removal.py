@@ -36,6 +36,7 @@ MAY_DESTROY = {
     "node/storage/history.py": "an empty file, which it renames",
     "catalog/log/creating.py": "the empty file that orders a site to be created",
     "frontends/polytope/regridding.py": "an answer's scratch file",
+    "gateway/usage/counting.py": "a gateway's own counts of days that are no longer reported",
 }
 
 
