@@ -185,3 +185,4 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [The whole load](the-whole-load.md) | 4 GB/s, power cuts at 300 disks, and disks held to a hard disk's rate, on separate machines |
 | [Maps that the sites make](maps.md) | Bands of places go through all stages at the site, and box means have exact overlaps |
 | [Breaking mirrors and maintenance](breaking-mirrors-and-maintenance.md) | Trials on real processes, two promise checks, and one result that is not explained |
+| [Version 0.4](fourth-release.md) | Installs, upgrades and old clients, each run behind the manual's figures, and where small float fields' bytes go |

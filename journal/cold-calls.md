@@ -108,7 +108,7 @@ Reading through gaps of 256 kB in shallow stripes gave no result that stood out 
 
 ## Where it stands
 
-[Performance](../docs/performance.md#cold-reads-at-true-size) has the tables. A point meets its 10 ms with AVX-512. **Basins take 1.1 to 1.5 times their targets.** I blamed their calls,
+[Performance](earlier-figures.md#cold-reads-at-true-size) has the tables. A point meets its 10 ms with AVX-512. **Basins take 1.1 to 1.5 times their targets.** I blamed their calls,
 but on three nodes a site, where nothing spans and a small basin makes 12 calls, they still took 44 and 212 to 228 ms, beside the kernel's 26 and 126 alone. There the client and the gateways
 keep all eight cores busy meanwhile, and we think that shared cores and caches are the difference. That was not tested on a larger machine.
 

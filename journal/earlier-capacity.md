@@ -370,3 +370,45 @@ A point seeks to each of a running simulation's newest steps, unless nodes have 
 a point in about 20 such steps takes 2.4 to 3.1 seeks. At 50,000 an hour that is 18 to 26% of the busiest disk's time, by counts on small fields that are scaled to 100 MB ([method](../journal/open-steps-in-memory.md)).
 
 On three sites of 13 machines with 8 modelled hard disks each, a point makes 7 or 8 calls to nodes, or 11 while one of its simulations is running ([method](../journal/shard-placement.md#calls-on-real-nodes)).
+
+### One variable at its real size
+
+```sh
+python -m benchmarks.deep_stripe write URL --jobs 11 --job K      # then `merge URL` and `read URL`
+```
+
+Eleven jobs side by side wrote 1,024 steps of 101 MB to one site of 24 nodes with 24 GB of flash each, in 14 minutes. Sealing kept up. The 34 shallow stripes
+then merged into one, with shards of 10.6 GB, in 525 s. That is 200 MB/s through one node, which its network allows. No process took over 1.5 GB, and a shard's tables take 21 MB a TB.
+
+| Cold, median and worst wait | Point | 125 cells | 1,000 cells | Europe in one step | One field | Eight fields |
+| --- | --- | --- | --- | --- | --- | --- |
+| All nodes up | 0.020, 0.11 | 0.041, 0.055 | 0.085, 0.12 | 1.3, 1.5 | 7.4, 8.9 | 30 |
+| Three data shards' nodes killed, during repair | 0.016, 0.074 | 0.028, 0.13 | 0.097, 0.26 | 1.8, 1.9 | 22, 23 | 65 |
+
+Series are 30 and 15 requests over all 1,024 steps, and maps and fields three.
+
+| Saving, sealing and merging (aims: 15 and 6.5) | CPU seconds a GB | Writes of each byte |
+| --- | --- | --- |
+| [`benchmarks.write_path cost`](write-cpu.md): 14 nodes of one busy Zen 5 machine, with TLS, two runs | 13.9, 14.3 | 5.5 |
+| The trial above, with TLS, before sealing was done in memory. It also moved 124 GB of shards to even out its small disks | **50** | **7.9** |
+
+### The catalog at 100 million fields
+
+`python -m benchmarks.catalog FOLDER --seconds 60`, on one VM of eight cores. The entries have no data: 320,000 volumes on 100 empty nodes, as version 0.2 made them.
+Volumes of 32 steps are 780,000 for runs of 256 variables, and take [1.7 times the memory](merging-by-copying.md#the-catalog-paid-for-shallow-volumes).
+
+| | Aim | 1,000 climate streams | `--shape forecast`: 1,000 runs |
+| --- | --- | --- | --- |
+| Planning 80,000 fields, and in a catalog of 100,000 | At most twice | 1.8 and 1.8 ms | 115 and 106 ms |
+| A gateway's start, twice | 10 s | **10.3**, 8.9 | 7.5, 5.8 |
+| Its peak memory | 1 GB | 710 MB | 550 MB |
+| An etcd member on disk, and in memory | 1 GB | 28 MB, 210 MB | 20 MB, 130 MB |
+| A commit's p99, at 4 and 50 steps a second | | 50 and 170 ms | |
+
+### Power cuts on nine machines
+
+The [promise check](../docs/promises.md) ran for 220 s with `--seed 3251`, TLS and its short timers. Each of three sites had six nodes, two gateways and three etcd members on three VMs.
+A cut kills a VM's processes and drops its unsynced writes, though not direct ones. Eleven struck one or two VMs, a site, or all nine.
+
+The check passed. In 27,843 calls and 6,521 steps, no answer was wrong. On the 18 disks no saved field was lost or short of copies, and dead ones were freed.
+[The journal](separate-machines.md#power-loss) has every run.

@@ -553,3 +553,147 @@ One site of four nodes held 100,800 hourly fields of 5 kB in memory. The machine
 
 A point through the [lazy view](../docs/xarray.md#a-lazy-view) takes 1.3 times as long as `extract`, or **2.4** times through Dask's `compute` (target 2),
 by `benchmarks/analysts_tools.py`.
+
+## Version 0.3
+
+These were that release's performance page. Unless stated, they are medians of three runs on an idle 32-vCPU AMD EPYC VM (Zen 3), and **bold** misses a target.
+
+### The mix at true size
+
+```sh
+cubelake up lake --detach --nodes 4 --tls --catalog etcd && cubelake bench load lake --nside 32
+cubelake bench mix lake --rate 200000 --seconds 15 --ingest 40
+```
+
+Reads are cold, each request has new dates, and one simulation is still running. [The journal](final-timings.md#the-third-release) has each run.
+
+| | Reached | Version 0.2 | Target |
+| --- | --- | --- | --- |
+| The lake's CPU for a request, ingest and upkeep included | **136 ms**: gateways 51, nodes 76, etcd 9 | 416, overloaded | 30 |
+| Of which ingest, upkeep and heartbeats (1.9 cores, [timed earlier](planning.md)) | 35 ms | | |
+| A point's p50 and p99 | 0.04 and 0.14 s | 11 and 16 | p99 0.25 |
+| The highest rate on four cores with p99 within 1, 2 and 10 s, one earlier run | 100,000 an hour | Under 50,000 | |
+
+### Cold reads at true size
+
+```sh
+cubelake up lake --detach --nodes 6 --gateways 1
+cubelake bench load lake --packing smooth-16        # or another packing, and --order rows
+cubelake bench once lake --runs 25 --running 0      # and --running 2
+python benchmarks/every_nth.py lake
+```
+
+A request has about 86,000 fields. Each row is one run on a VM of eight Zen 5 cores with a flash disk.
+Rows with a star were measured with `--series 4` on a busy machine, and doubled. Those with a dagger are from before the nodes' [latest changes](cold-calls.md).
+
+| Disk reads; MB | Point | Small basin | Full basin |
+| --- | --- | --- | --- |
+| Target, to which running series may add 500 reads | 100; 7 | 400; 55 | 1,000; 280 |
+| Smooth 16-bit fields of 61 MB, nested, the worse of two runs | 96; 3.9 | 363; 30 | 943; 149 |
+| With all eight series running | 380; 8.1 | 826; 41 | **1,435**; 170 |
+| The same fields, where runs end in four or five steps* | **102**; 4.0 | 332; 32 | **1,058**; 151 |
+| Noisy fields of 100 MB* | **102**; 6.2 | 396; 53 | 852; 268 |
+| The same on a grid in rows* | 96; 5.8 | 246; 51 | 584; 250 |
+| Smooth 24-bit fields*† | 100; 6.2 | **416**; 54 | 864; 278 |
+| The default mix, with 24 bits, rain and a bitmap* | 97; 4.8 | 332; 37 | 852; 170 |
+| A daily series out of hourly output, smooth, scaled from 3,650 fields† | 2,300; 93 | 9,000; 700 | 22,500; 3,900 |
+| Version 0.2's records, noisy | **333; 92** | **723; 250** | **1,060; 530** |
+
+A point reads one chunk from each of 96 deep stripes. The rest are for a chunk at a shard's edge, and for steps that were sealed in a volume of fewer than eight.
+
+| Nodes' CPU ms for the smooth 16-bit fields: without calls; with them | Point | Small basin | Full basin |
+| --- | --- | --- | --- |
+| Target | 10 | 35 | 150 |
+| The worse of two runs | 9.7; 20 | **54**; 98 | **231**; 476 |
+| With AVX2 alone | **14**; 28 | **75**; 124 | **308**; 551 |
+| With all eight series running | 35; 66 | 118; 257 | 288; 648 |
+| A daily series out of hourly output, scaled† | 330 | 940 | 4,600 |
+
+The median waits were at most 13, 41 and 185 ms. The clients and gateways shared the VM's cores, and the same work varies by half.
+On the small grid a basin also spans several shards, which multiplies its calls. The kernel alone takes 4, 26 and 126 ms, and [the journal](cold-calls.md) has the rest.
+
+### Beside other stores
+
+```sh
+cubelake up lake --detach --nodes 6 --gateways 1 && cubelake bench load lake --nside 32 --keep gribs --packing smooth-16
+cubelake bench once lake --cache warm --cache cold --runs 9 --running 0 --class point --class full
+python benchmarks/peers/array_peers.py load gribs stores --peers icechunk omfiles omfiles-by-cell     # and then `time`
+```
+
+These are the same fields on one idle 32-vCPU VM with a flash disk, as medians of three alternating runs. The lake has cubes in the true-size layout, at three sites, and its
+requests have 2% fewer fields. The others run in the reader's own process, with their files open. The targets are a point as fast as omfiles, and a full basin twice as fast.
+
+| Milliseconds | Point, warm | Cold | Full basin, warm | Cold |
+| --- | --- | --- | --- | --- |
+| cubelake | **21** | 23 | **162** | 163 |
+| omfiles | 5.4 | 499 | 189 | 638 |
+| omfiles by cell, which cannot be appended to | 5.3 | 40 | 157 | 266 |
+| Icechunk | 362 | 403 | 2,430 | 2,350 |
+| FDB and GribJump, in one separate run on four cores of a busy machine | 12,100 | 13,700 | 14,500 | 17,300 |
+
+That table is from before the nodes' [latest changes](cold-calls.md). With them, on eight Zen 5 cores, warm and in three alternating runs, a point took **12 to 15 ms** beside omfiles' 5.7 to 6.6.
+A full basin took **216 to 255 ms** beside its 303 to 428.
+
+### Whole fields and maps
+
+`benchmarks/whole_fields.py`, cold, from stripes of 1,024 steps beside those of version 0.2. The target is three times its wait, and no more than its wait for consecutive fields.
+[The journal](layers.md) has the method, and why flash misses.
+
+| Seconds: version 0.2; now | One field | Europe | 16 fields |
+| --- | --- | --- | --- |
+| One node at nside 512, on a model of a hard disk | 14; 31 | 1.4; 2.6 | 110; 49 |
+| The same on flash | 0.12; **1.1** | 0.03; 0.08 | 0.70; **1.9** |
+| 14 nodes at nside 1024, all on one flash disk | 0.36; **3.5** | 0.08; 0.23 | 1.2; **5.8** |
+
+### Copies between sites
+
+Over real TCP with 60 ms and 0.1% loss, three runs each. The target is half of plain TCP's rate, of which one connection gets 30 MB/s. [The journal](copy.md#measured) has the method.
+
+| MB/s | Plain TCP, 8 connections | Copy, unsealed | Copy, sealed |
+| --- | --- | --- | --- |
+| 1 Gb/s, fields of 99 MB | 106 to 114 | 75 to 81 | 74 to 77 |
+| 10 Gb/s, fields of 15 MB | 189 to 220 | 160 to 232 | 110 to 155 |
+| 10 Gb/s, only eight fields of 99 MB | 182 to 207 | 126 to 135 | **51 to 72** |
+
+### How true the layout is
+
+`benchmarks/stand_in.sh` sends 40 cold requests of each class to 48 real 100 MB fields, and to the benchmark's small ones. In nested order at 16 and 24 bits,
+and in rows, the bytes read agree within 5% and the disk reads within 10%. [The journal](true-size-benchmark.md#how-true-it-is) has the figures, and what the small fields do not show.
+
+### Disk
+
+`python benchmarks/sealed_form.py size [--true-size] FILE:PARAM...` seals 1,024 steps of real fields, and counts all 13 shards of 10+3 with their block sums, notes, heads and checksums.
+A field of which there is only one step is turned to a random longitude at each step, so time predicts nothing. Other packings are first turned into CCSDS. The target is 1.3 over all.
+
+Over [these real series](cubes.md#disk-for-each-real-field), a byte of CCSDS takes 1.07 bytes of disk, where version 0.2 took 1.41. The worst, cloud cover, takes 1.31.
+As 4+2 that is 1.23, and as 1+2 it is 2.46. `benchmarks/sealing.py disk` counts every file of a running site instead.
+[Capacity](earlier-capacity.md#one-variable-at-its-real-size) has the cost of saving and sealing.
+
+### Beside the worst requests
+
+`benchmarks/neighbours.py` times 400 points over three sites, 60 ms apart, on eight busy cores. One analyst keeps eight requests
+near the [limits](../docs/limits.md#sizes-of-work) in flight. These are single runs. The target is twice the p99 alone, and 2 GB.
+
+| Beside | A point's p99, ms | The gateway, GB | With its child processes |
+| --- | --- | --- | --- |
+| Nothing | 74-143 | 0.10 | 0.35 |
+| Any of [eleven kinds](sizes-of-work.md) of grid, area, outline and list | 89-144 | 0.86 at most | 1.7 at most, but **2.35** for a tangled outline that is then refused |
+| Fractions of 99,000 regions | 136-146 | 0.93 at most | 1.9 and **2.02**, in two runs |
+| 2,000 subscribers to one simulation, once they have arrived, in three runs of 45 s | 113-116 | 0.16 | 0.42 |
+
+### A portfolio
+
+`python -m benchmarks.portfolio FOLDER` asks for 50,000 random points in one daily series of 30 years. It is at nside 64, sealed and in memory, on one site of three nodes over loopback.
+Each time includes reading the portfolio, and the last point's values are checked. The machine was busy, so the range of three runs follows each median.
+
+| Seconds | Yearly maxima: 1.5 million values | Every day: 548 million values, or 4.4 GB |
+| --- | --- | --- |
+| Python, from a list | 0.9 (0.9 to 1.6) | 5.2 (4.5 to 7.9) |
+| From a DataFrame; CSV; Parquet | 1.8; 2.0; 2.2 (1.6 to 2.5) | |
+| From Excel | 5.1 (5.0 to 5.7) | |
+| With `nearest: valid`, where [no point has to move](portfolios.md) | 1.7 (1.5 to 1.8) | |
+| The lazy view, which reads every day for `resample` | 9.4 (8.7 to 10.1) | 6.2 (5.0 to 10.1), and up to 19 in other runs |
+| The shell, to CSV; Parquet | 4.2; 4.3 (4.1 to 4.4) | |
+| The shell, to NetCDF | 5.3 (5.1 to 5.4) | 30 (14 to 37) |
+| HTTP, as CSV | 5.0 (4.4 to 7.4) | Refused: [over 268 million values](../docs/http-api.md#formats) |
+| HTTP, as NetCDF | 2.2 (2.1 to 4.4) | Likewise |

@@ -244,7 +244,7 @@ A round sends nine single cold requests of each class with no simulation running
 - **The gain of 3.1 flatters us.** The release did not keep up with this rate, so its waits measure a queue, and the host held back two of its rounds.
   In the earlier runs it took 213 to 254 ms, against whose median the gain is 1.9. We did not find out why it cost more here.
 - **A single full basin is no faster than on the release,** though it reads a third of the bytes. It also takes 2.7 times the 163 ms of
-  [the comparison with other stores](../docs/performance.md#beside-other-stores), whose lake has six nodes a site, no TLS and only smooth 16-bit fields. We did not separate those causes.
+  [the comparison with other stores](earlier-figures.md#beside-other-stores), whose lake has six nodes a site, no TLS and only smooth 16-bit fields. We did not separate those causes.
 - **Stripes were probably not turned,** as is intended on flash. A point made 12 calls, a small basin 20 to 27 and a full basin 184 to 189.
   [With turned stripes](calls-of-a-read.md#each-change) a small basin made 36. We did not look at the placement itself.
 - Loading 1.5 GB took 24 s on the release and 33 s now, once each. Sealing then took another 4 and 18 s.

@@ -42,7 +42,7 @@ before its end. The grace now grows with the stripe's size.
 
 Alone, on one machine with 64 steps of 110 MB, sealing a layer takes 3.6 CPU seconds a GB in the builder, and merging two layers took 16 to 19 s for 7.1 GB where sealing one took 35 s for half that.
 
-The [trial with 1,024 real steps](../docs/capacity.md#one-variable-at-its-real-size) ran twice. The first run showed the short layers below, and was stopped at 750 steps. In the second, with 34 layers,
+The [trial with 1,024 real steps](earlier-capacity.md#one-variable-at-its-real-size) ran twice. The first run showed the short layers below, and was stopped at 750 steps. In the second, with 34 layers,
 the merge did not start. Disks of 24 GB kept half for sealing, so a half-empty site counted as nearly full, and I had forbidden deepening there. The rule was needless, since a deep shard
 fits into that reserve, and it is gone. The gateway was restarted with that one change.
 

@@ -44,7 +44,7 @@ and a last station that is called "Total".
 
 ## 50,000 points over 30 years
 
-[The figures](../docs/performance.md#a-portfolio) are from `benchmarks/portfolio.py`. We expected reading the file or sending the names to be the worst part. Both were small.
+[The figures](earlier-figures.md#a-portfolio) are from `benchmarks/portfolio.py`. We expected reading the file or sending the names to be the worst part. Both were small.
 
 | Gap | Change | Before | After |
 | --- | --- | --- | --- |

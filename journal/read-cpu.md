@@ -81,7 +81,7 @@ stripe. On one series in rows, that took a full basin from 569 reads and 96 call
 
 ## Where it stands
 
-[Performance](../docs/performance.md#cold-reads-at-true-size) has the table. With smooth 16-bit fields the nodes take 16 to 17, 75 to 84 and 276 to 296 ms without calls,
+[Performance](earlier-figures.md#cold-reads-at-true-size) has the table. With smooth 16-bit fields the nodes take 16 to 17, 75 to 84 and 276 to 296 ms without calls,
 which is about twice the targets. With calls a full basin takes 560 to 600 ms, where noisy fields had taken over 1,000.
 The kernel alone takes 9, 31 and 175 ms for noisy fields on the same VM, and took 9, 26 and 133 in its quietest run. Half of its time on smooth fields is the decoder's.
 

@@ -1,0 +1,76 @@
+# Checking and timing version 0.4
+
+## The problem
+
+Mirrors, maintenance, new heartbeats and a new read path had landed since the upgrade was last tried. Most figures in the manual were still those of 238e1e2e, which is version 0.3.
+
+## Installs and upgrades
+
+| Tried at 8021997c | Result |
+| --- | --- |
+| The README's command in a fresh clone, on Python 3.11. A little later also on 3.14 and 3.15 | The demo passed |
+| `scripts/check-installs`: both wheels, a git URL, no compiler, and the lowest versions | Passed |
+| `checks.upgrade` from format 4: shuffled, nodes first, and gateways first with etcd | No call failed. The longest took 30, 28 and 100 s, which we take for the changes that wait for the upgrade |
+| `checks.upgrade` from formats 1, 2 and 3 | The lakes were whole |
+| The five examples of 0.3, with its own client | Passed |
+| 108 requests by both clients, over places, interpolations and statistics | **The old client could not read a statistic with `linear`** |
+
+[Sites now interpolate](maps.md) before a statistic, and say so in a frame that the old client refuses. Its error said to upgrade, but such programs had followed the released manual.
+The gateway still had the old way, for finer grids and running totals. So a client now says in a header that it reads the new one, and others get the old (e3ff2559).
+The 26 of those requests that the old client can have answered then gave the same bits in both.
+
+## Method
+
+Unless stated, runs were on a 32-vCPU AMD EPYC VM (family 25) that ran nothing else. [Performance](../docs/performance.md) has the commands. Each cell has the runs in order.
+
+## Over real TCP
+
+Commit 0753f817, with `LEAD=32`. In the first run the host kept the vCPUs waiting for 44 s in all, and then for 8 and 3.
+
+| 50,000 an hour for 50 s | Requests | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| Points | 624, 628, 633 | 88, 91, 87 | 131, **164**, 143 |
+| Small basins | 56, 54, 61 | 193, 205, 197 | 348, 282, 373 |
+| Full basins | 6, 6, 8 | 503, 518, 488 | 541, 647, 625 |
+
+At 500,000 an hour for 30 s, the first run **refused 996 of 3,894 points, 107 of 356 small basins and 13 of 51 full ones**. Ingest fell 17 s behind.
+Gateways took 43 ms for each request that was sent, nodes 53 and etcd 5. In the other two runs a generator was not ready in time, so they gave no figures.
+
+## Beside other stores
+
+Commit 8310ac74, in turn with the peers. Each figure is the median of nine requests to the lake, or three to a peer.
+
+| ms | Point, cold | Point, warm | Full basin, cold | Full basin, warm |
+| --- | --- | --- | --- | --- |
+| cubelake | 15.0, 12.3, 13.9 | 13.0, 11.8, 13.5 | 139, 150, 139 | 143, 142, 141 |
+| omfiles | 527, 530, 519 | 6.2, 6.2, 6.0 | 672, 805, 719 | 197, 204, 187 |
+| omfiles by cell | 34, 46, 34 | 5.3, 5.4, 5.1 | 288, 350, 244 | 154, 171, 149 |
+| Icechunk | 437, 471, 381 | 396, 436, 409 | 2,848, 2,775, 2,617 | 2,861, 3,207, 2,598 |
+
+Both cold aims are met. **Both warm ones are missed:** a point takes 2.1 times omfiles' time, where 2 is allowed, and a full basin is 1.4 times as fast, and not twice.
+A cold point made 104, 98 and 99 disk reads, a small basin 380, 355 and 306, and a full one 1,017, 879 and 1,014. FDB and GribJump were not timed again.
+
+## NetCDF and Zarr
+
+The same runs timed `benchmarks.netcdf --series 2`. Each was stopped after its first point, since `open_mfdataset` takes so long.
+
+| | NetCDF | GRIB |
+| --- | --- | --- |
+| Ingest, MB of files a second | 19.4, 16.6, 17.1 | 28.0, 24.1, 26.5 |
+| A cold point, ms | 10, 10, 12 | 12, 13, 12 |
+| The same by `open_mfdataset`, s | 26.9, 29.8, 27.4 | |
+
+Once each on a busy machine, 35 MB of files took 3.9 s and 344 MiB, and 353 MB took 18.4 s and **601 MiB**. So at these sizes memory still grows with the input.
+Nineteen of the twenty real samples gave xarray's values and times, both by `cubelake verify` and after sealing. The other has no grid, and is refused.
+
+**Where the sealed bytes go.** Each sample was sealed on one node, and zlib at level 4 compressed each shuffled field. Two single fields are left out, since their shards also held large grid files.
+
+| Float32 samples | Fields | Sealed, MB | Of which the fields' digests | zlib, MB |
+| --- | --- | --- | --- | --- |
+| Six with 2 to 6 cells a field | 82,074 | 2.61 | 1.31 | 1.77 |
+| The other nine | 7,865 | 2.53 | 0.13 | 2.51 |
+
+The 16-byte digests are more than the whole gap. They prove a field's bytes and tell a replay from a conflict, so they stay. On a real grid they do not count.
+
+Integers with a scale cost far more, since they are stored as the floats that xarray decodes. ERA5-Land's 96 kB sealed to 337, and MUR's 486 kB to 4,030.
+Storing the integers would need xarray's arithmetic in the kernel and in the tiles. That was not built.
