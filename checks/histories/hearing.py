@@ -28,6 +28,7 @@ class Chronicle:
     changed_at: dict[Key, tuple[str, ...]] = field(default_factory=dict)  # during this cut
     run: Run = field(default_factory=Run)
     may_wait: bool = False  # for news of a version that only the closed site has
+    delayed: set[tuple[Key, News]] = field(default_factory=set)  # until that site's return
 
     def add(self, run: Run, *, expiry: bool) -> None:
         before, self.run = self.run, run
@@ -38,7 +39,9 @@ class Chronicle:
         was_served, served = before.versions(before.serving), run.versions(run.serving)
         for key in EVERY_KEY:
             self.may_wait |= bool(old[key] - new[key] - was_served[key])
-            self.may_wait |= bool(new[key] - old[key] - served[key])
+            if new[key] - old[key] - served[key]:
+                self.may_wait = True
+                self.delayed.add((key, News(run.calls, False)))
             self.news[key] += [News(run.calls, True)] * len(old[key] - new[key])
             self.news[key] += [News(run.calls, False)] * len(new[key] - old[key])
         self.contested |= run.rivals()
@@ -132,7 +135,8 @@ class Listener:
         sure = [key for key in named if chronicle.has_one_source(key)]
         told = {chronicle.news[key][len(self.heard[key]) - 1] for key in sure}
         for other in sorted(self.keys - chronicle.contested):
-            if other.day < day and self._next(other, chronicle) in told:
+            due = self._next(other, chronicle)
+            if other.day < day and due in told and (other, due) not in chronicle.delayed:
                 raise self._wrong("steps come out of order", f"{said} before {other}")
 
     def _check_lookups(self, event: Any, named: set[Key], said: str, chronicle: Chronicle) -> None:

@@ -21,6 +21,9 @@ def unmirror(run: Run, call: Call) -> None:
 
 def catch_up(run: Run) -> None:
     """The target copies all that the sites within its reach serve."""
+    for one in run.held:  # It extends a step some seconds later, unless that is hidden by then.
+        if one.unextended and one.state != "live":
+            one.least = min(one.least, one.unextended)
     if not (order := run.mirror) or order.site == run.closed:
         return
     if order.expires <= run.now:
@@ -28,6 +31,7 @@ def catch_up(run: Run) -> None:
         return
     for one in run.live([order.site]):
         if one.key in order.keys:
+            one.unextended = one.unextended or one.least
             run.keep(one, order.expires)
     side = run.side_of(order.site)
     if run.rivals(side) or run.mixed()[1]:

@@ -52,6 +52,7 @@ class Held:
     is_saved_again: bool = False  # behind a cut, since it was withdrawn
     withdrawn_by: int = 0  # the call
     owed: int = 0  # After a release, this copy or another must last until then.
+    unextended: int | None = None  # `least`, before a mirror raised it
     was: str = ""  # its state when it expired
     ran_out: bool = False  # whether it could be read until it expired
 
@@ -202,8 +203,12 @@ class Run:
         for other in step:
             other.most = longest
 
+    def with_versions(self, seen: Shown) -> Shown:
+        return seen | {at: one for at, one in self.shown().items() if seen.get(at) == UNREAD}
+
     def settle(self, seen: Shown) -> None:
         """Learn from the lake's answers what the manual leaves open."""
+        seen = self.with_versions(seen)
         for one in self.live():
             is_closed = one.site == self.closed
             elsewhere = any(seen.get((site, one.key)) == one.version for site in SITES)

@@ -12,7 +12,7 @@ from checks.histories.calls import FORECAST, LONG, PARAMS, SITES, UPLOADS, Call,
 from checks.histories.fields import message
 from checks.histories.findings import Disagreement, Verdict
 from checks.histories.following import Subscribers
-from checks.histories.model import UNREAD, Run, Shown, Unspecified
+from checks.histories.model import Run, Shown, Unspecified
 from checks.histories.naming import Names
 from checks.histories.reading import Reader
 from checks.histories.stage import Stage
@@ -125,6 +125,8 @@ class Player(ExitStack):
         order = self.runs[0].mirror
         if not order:
             self.require(partial(_check_shown, seen=self.reader.shown(self.runs[0], dice)))
+        elif call.kind in ("reinstate", "reopen"):  # What has expired is neither shown nor copied.
+            self.require(partial(Run.settle, seen=self.reader.shown(self.runs[0], dice)))
         if not refused and answer is not None:
             terms: dict[str, Any] = {"names": self.names, "expiry": self.stage.expiry}
             self.require(partial(receipts.check, before=before, call=call, receipt=answer, **terms))
@@ -257,8 +259,7 @@ def _obey(run: Run, call: Call, versions: dict[Key, int]) -> None:
 
 
 def _check_shown(run: Run, seen: Shown) -> None:
-    seen = seen | {at: version for at, version in run.shown().items() if seen.get(at) == UNREAD}
-    run.settle(seen)
+    run.settle(seen := run.with_versions(seen))
     due = run.shown()
     if lost := sorted(due.items() - seen.items()):
         raise Disagreement("a field is not readable", f"site, key and version: {lost}")
