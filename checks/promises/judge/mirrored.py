@@ -4,6 +4,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from functools import cached_property
 
 from checks.promises.judge.findings import Breach, Finding, Promise
 from checks.promises.judge.gaps import Gap
@@ -188,20 +189,34 @@ class _Run:
         return change.done < read.start and (read.final or not any(unaware))
 
     def _is_mirrored(self, one: _Change, read: MirroredRead, site: str | None = None) -> bool:
-        """A silent site adds to the lag only if the target knows that it has had the run."""
         target = site or read.site
-        uploads = (
-            each for each in (*self._saves.values(), *self._changes.values()) if each.digests
-        )
-        told = (
-            each.done for each in uploads if each.site == one.site and target not in each.unasked
-        )
-        since = one.done if read.final else max(one.done, min(told, default=math.inf))
+        is_known = read.final or one.site == target
+        since = one.done if is_known else max(one.done, self._known.get(one.site, math.inf))
         return any(
             look.lag is not None and since < look.start - look.lag and look.end <= read.start
             for look in self._looks
             if look.site == target
         )
+
+    @cached_property
+    def _known(self) -> dict[str, float]:
+        """Since when the target knows that each site has had the run, and counts it in its lag.
+
+        It does once that site has saved a step within its reach, or it has served such a step.
+        """
+        if not self._looks:
+            return {}
+        history, target = self._history, self._looks[0].site
+        signs, sent_to = list[tuple[float, str]](), defaultdict[int, set[str]](set)
+        for call in history.all(MirroredChange):
+            for grib in call.messages.values() if call.run == self._number else ():
+                sent_to[digest(grib)].add(call.site)
+                if not call.error and not history.may_be_parted(call, call.site, [target]):
+                    signs.append((call.end, call.site))
+        for read in (read for read in history.all(MirroredRead) if read.site == target):
+            sources = (sent_to[each] for each in read.digests if len(sent_to[each]) == 1)
+            signs += [(read.end, site) for site in set().union(*sources)]
+        return {site: at for at, site in sorted(signs, reverse=True)}
 
     def _is_at_open_target(self, day: int, read: MirroredRead) -> bool:
         if not self._looks or self._changes[day].sent < read.end:
