@@ -141,6 +141,22 @@ def it_follows_corrections_withdrawals_and_restarts(cluster, how):
     assert held(lynx) == corrected | fields(RUN, [2, 3]) | fields(RIVAL, [4])
 
 
+@scene()
+def it_copies_again_what_a_restart_hid_only_at_the_target(cluster):
+    kestrel, orca, lynx = start(cluster)
+    orca.ingest(RUN.steps([0, 3]))
+    lynx.mirror(WHOLE, "lynx")
+    catch_up(lynx)
+    trouble(cluster, "orca", "cut")
+    RUN.rerun(kestrel, [1], attempt=3)
+    orca.ingest(RUN.steps([2, 3]), attempt=4)
+    assert held(lynx).isdisjoint(fields(RUN, [3]))
+    for site in "kestrel", "lynx":
+        cluster.links.heal(site, "orca")
+    catch_up(lynx, 30)
+    assert held(lynx) == fields(RUN, range(4))
+
+
 @scene("expiry", "release", "loss")
 def it_keeps_what_leaves_the_source(cluster, how):
     orca, lynx = start(cluster, TWO)

@@ -64,6 +64,7 @@ class ListSteps(Call[Listed]):
     after: tuple[str, Moment] | None  # a simulation, and its last step that is done
     since: str | None = None  # a mark. Steps that were there by then may be passed over.
     is_mirror: bool = False  # It is offered what can be copied, where a copy would be refused.
+    again: dict[str, Moment] = {}  # By default name: from that step on, none is passed over.
 
     def needs_format(self) -> int:
         return 5

@@ -1,7 +1,7 @@
 """What one mirror draws from one other site. Each site has its own feed, so none holds up another.
 
 A feed keeps nothing that must last. It begins by comparing all that the site offers with this
-site's catalog, and from then on asks only for what is new.
+site's catalog, and from then on asks only for what is new there, or has been hidden here.
 """
 
 import asyncio
@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 import numpy as np
 from msgspec.structs import replace
 
+from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import MirrorBasis
 from cubelake.catalog.state.simulation_rows import MirrorRow
@@ -23,7 +24,7 @@ from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.simulations import selecting
 from cubelake.gateway.simulations.calls import StepQuery
 from cubelake.gateway.transfer.calls import ListSteps, Offer
-from cubelake.gateway.transfer.lacking import lacking
+from cubelake.gateway.transfer.lacking import hidden_since, lacking
 from cubelake.gateway.transfer.rounds import END_OF_TIME
 from cubelake.gateway.transfer.target import Drawer, Offers, Pass
 from cubelake.gateway.writing.committing.originals import OriginalGone
@@ -65,6 +66,7 @@ class Feed:
     left_out: str | None = None  # why its passes have gone on without some steps
     passes: list["FeedPass"] = field(default_factory=list)  # that are running
     _mark: str | None = None  # of the site's catalog, up to which the passes have come
+    _own_mark: Mark | None = None  # of this site's, as the last of them began
     _caught_up: float | None = None
     _omissions: int = 0  # passes that have left out any step
 
@@ -107,7 +109,7 @@ class Feed:
             elif (work := await self._pass(self._mark)).trouble:
                 self.trouble, pause = work.trouble, work.retry_pause()
             else:
-                self.trouble, self._mark = None, work.mark
+                self.trouble, self._mark, self._own_mark = None, work.mark, work.own_mark
                 if work.left_out:
                     self.left_out, self._omissions = work.left_out, self._omissions + 1
                 elif not self.left_out:
@@ -145,7 +147,12 @@ class Feed:
         }
 
     async def _pass(self, since: str | None) -> "FeedPass":
-        self.passes.append(work := FeedPass(self, since))
+        view, then = self.means.catalog.view, self._own_mark
+        if since and then and view.has_passed(then):
+            work = FeedPass(self, since, hidden_since(view, then.entry))
+        else:
+            work = FeedPass(self, None, {})
+        self.passes.append(work)
         try:
             await self.means.drawer.run(work)
         except CubelakeError as error:
@@ -158,16 +165,17 @@ class Feed:
 class FeedPass(Pass):
     """It goes on past a step that cannot be copied, once a round of that step alone has failed."""
 
-    def __init__(self, feed: Feed, since: str | None) -> None:
+    def __init__(self, feed: Feed, since: str | None, again: dict[str, Moment]) -> None:
         order, means = feed.mirror.order, feed.means
         super().__init__(order.expires, order.owner.subject, Copied(means.routes.here))
         self.queues = [feed.turns]
         self.asked_at, self._began = means.now(), runtime().monotonic()
         self.mark: str | None = None  # of the site's first answer
+        self.own_mark = means.catalog.view.mark()
         self.trouble: str | None = None
         self.left_out: str | None = None
         self.is_cut_off = False
-        self._feed, self._means, self._since = feed, means, since
+        self._feed, self._means, self._since, self._again = feed, means, since, again
         self._most_steps: int | None = None  # of the next round
         self._round = "", list[Moment]()  # the simulation and the steps of the last one
 
@@ -178,7 +186,9 @@ class FeedPass(Pass):
     async def next_offers(self) -> Offers:
         feed = self._feed
         while True:
-            call = ListSteps(feed.steps, self.position, self._since, is_mirror=True)
+            call = ListSteps(
+                feed.steps, self.position, self._since, is_mirror=True, again=self._again
+            )
             listed = await self._means.routes.ask(feed.site, call, expected=2.0)
             self.mark, self.left_out = self.mark or listed.mark, listed.left_out or self.left_out
             if not (offer := listed.offer):

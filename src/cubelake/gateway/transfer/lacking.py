@@ -11,7 +11,7 @@ from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
 from cubelake.gateway.transfer.calls import Offer, Offered
 from cubelake.model.arrays import Flags, Ints
-from cubelake.model.moments import Moments
+from cubelake.model.moments import Moment, Moments
 from cubelake.model.slices import VOLUME
 
 
@@ -23,6 +23,20 @@ def lacking(view: View, offer: Offer, began: int, damaged: Set[int]) -> Offer:
     """
     steps = [part for one in offer.steps for part in _lacking(view, offer, one, began, damaged)]
     return replace(offer, steps=steps)
+
+
+def hidden_since(view: View, entry: int) -> dict[str, Moment]:
+    """Returns the first step that later entries have hidden or shown, by default name.
+
+    A source may still serve such a version, as when a higher attempt has replayed it there.
+    """
+    firsts: dict[str, Moment] = {}
+    for stream in view.streams_changed_since(entry):
+        later = stream.hidings[stream.count_hidings_by(entry) :]
+        if steps := [hiding.steps[0][0] for hiding in later if hiding.steps]:
+            first = stream.moment(min(steps))
+            firsts |= {name: min(first, firsts.get(name, first)) for name in stream.default_names}
+    return firsts
 
 
 def _lacking(

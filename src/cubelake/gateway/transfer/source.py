@@ -12,6 +12,7 @@ from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import OPEN
 from cubelake.catalog.state.leftovers import why_mixed
+from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, CubelakeError, Forbidden, Incomplete, NotFound, Unavailable
 from cubelake.gateway.reading.batches import A_MESSAGE_BYTE
@@ -188,13 +189,24 @@ def _not_passed(view: View, call: ListSteps) -> Iterator[list[Chosen]]:
     """A mark from a history that the site has lost passes over nothing."""
     mark, first = call.since and Mark.parse(call.since), call.after[0] if call.after else ""
     entry = mark.entry if mark and view.has_passed(mark) else -1
-    if entry >= 0 and not view.streams_changed_since(entry):
+    if entry >= 0 and not (call.again or view.streams_changed_since(entry)):
         return
-    for own in selecting.select_in_turn(
-        view, call.steps, lambda stream: stream.changed > entry and stream.source >= first
-    ):
+
+    def is_wanted(stream: Stream) -> bool:
+        has_news = stream.changed > entry or not call.again.keys().isdisjoint(stream.default_names)
+        return has_news and stream.source >= first
+
+    for own in selecting.select_in_turn(view, call.steps, is_wanted):
         # The old steps of another project's run may only now have been published.
-        yield [selecting.shown_since(c, entry) if _may_copy(view, call, c) else c for c in own]
+        yield [_news(c, entry, call.again) if _may_copy(view, call, c) else c for c in own]
+
+
+def _news(one: Chosen, entry: int, again: dict[str, Moment]) -> Chosen:
+    stream, news = one.stream, selecting.shown_since(one, entry)
+    if not (firsts := [again[name] for name in stream.default_names if name in again]):
+        return news
+    later = one.steps[one.steps >= stream.first_from(min(firsts))]
+    return one._replace(steps=np.union1d(news.steps, later))
 
 
 def _may_copy(view: View, call: ListSteps, one: Chosen) -> bool:
