@@ -27,7 +27,7 @@ class GatewayConfig(Section):
     host: str
     port: int  # HTTP, for clients
     peer_port: int  # calls from other gateways
-    data: str  # scratch space only
+    data: str  # scratch space, and what it can do without, such as its counts of requests
     bind: str | None = None  # where to listen, if not `host`
 
 

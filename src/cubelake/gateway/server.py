@@ -1,6 +1,7 @@
 """The gateway process."""
 
 import asyncio
+import contextlib
 import gc
 import logging
 import sys
@@ -57,6 +58,8 @@ async def serve(
     config = gateway.gateways.config
     section = config.locate(name).section
     assert isinstance(section, GatewayConfig)
+    with contextlib.suppress(OSError):  # It can serve without what it keeps there.
+        Path(section.data).mkdir(mode=0o700, parents=True, exist_ok=True)
     address = tls.listen_address(config, section)
     eccodes_started = [gateway.threads.run(start) for start in (start_reader, start_decoder)]
     await _load_undisturbed(gateway.catalog)

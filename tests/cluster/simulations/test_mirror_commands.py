@@ -1,6 +1,9 @@
 """`cubelake mirror` and `cubelake usage`, as an operator types them."""
 
 import json
+import shutil
+import subprocess
+import sys
 
 import requests
 from click.testing import CliRunner
@@ -35,3 +38,22 @@ def test_a_mirrored_run_is_read_and_counted_while_its_site_is_down(make_cluster)
     assert json.loads(shell("usage", "--json"))["runs"][0]["asked_at"] == {"lynx": 1}
     assert "Ended" in shell("mirror", "--end", mirror.id)
     assert json.loads(shell("mirror", "--to", "lynx", "--json")) == []
+
+
+def test_a_gateway_that_is_started_by_hand_makes_a_folder_for_its_counts(make_cluster):
+    cluster, run = make_cluster(sites=("orca",), gateways=1, nodes=1, copies=1), Simulation()
+    lake, (name,) = cluster.connect(), cluster.names("orca", "gateway")
+    lake.ingest(run.steps([0]))
+    cluster.kill(name)
+    shutil.rmtree(cluster.data(name))
+    serve = [sys.executable, "-m", "cubelake", "serve", cluster.folder / "lake.yaml", name]
+    with subprocess.Popen(serve) as gateway:
+        try:
+            health = ["health", str(cluster.folder / "lake.yaml"), name, "--wait", "120"]
+            assert CliRunner().invoke(cli, health).exit_code == 0
+            lake.download(run.request([0]))
+            (counted,) = lake.usage().runs
+        finally:
+            gateway.terminate()
+    cluster.start(name)
+    assert lake.usage().runs == [counted]
