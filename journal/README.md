@@ -184,5 +184,6 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [The write path's cost](write-cpu.md) | CPU, bytes and disk operations beside the release, and why CPU was not halved |
 | [The whole load](the-whole-load.md) | 4 GB/s, power cuts at 300 disks, and disks held to a hard disk's rate, on separate machines |
 | [Maps that the sites make](maps.md) | Bands of places go through all stages at the site, and box means have exact overlaps |
+| [Climate indices at the data](indices.md) | Windows, spells and base periods are stages of the one aggregator. Only spells are five times faster than xclim |
 | [Breaking mirrors and maintenance](breaking-mirrors-and-maintenance.md) | Trials on real processes, two promise checks, and one result that is not explained |
 | [Version 0.4](fourth-release.md) | Installs, upgrades and old clients, each run behind the manual's figures, and where small float fields' bytes go |

@@ -38,7 +38,7 @@ Each is a single run on a busy machine, so the seconds are rough. The old path w
 | | Boxes, HN32 | 0.9 | 36 | 24 | 1.33 | 1.18 |
 | | Zonal | 0.7 | 471 | 372 | 0.10 | 0.10 |
 | | Zonal, 1° | 0.9 | 470 | 372 | 0.02 | 0.02 |
-| 1024, 476 MB | Linear, 1° | 2.4 | 435 | **128** | 1.31 | 0.52 |
+| 1024, 476 MB | Linear, 1° | 2.4 | 435 | 486 | 1.31 | 0.52 |
 | | Boxes, 1° | 7.8 | 526 | 486 | 1.31 | 0.52 |
 | | Boxes, 5° | 3.9 | 290 | 503 | 0.06 | 0.02 |
 | | Boxes, HN32 | 3.5 | 43 | 32 | 0.25 | 0.10 |
@@ -49,10 +49,19 @@ Each is a single run on a busy machine, so the seconds are rough. The old path w
 
 - A step that does not divide 360 was first given a narrower last column. The Dataset's `cell_area` then made the integral 1.1% too large, so such a step is refused.
 - `cost` first priced a block sum as a cell, and said a sixth of the truth for HN32.
+- `cost` took the scattered corners of a `linear` map for a compact area, and said 128 MB for 435 at Nside 1024. It now prices them as points.
+
+## From 500 to 5,000 places
+
+`python -m benchmarks.many_places FOLDER` gives the client's CPU for 30 years, here in three runs on a busy machine. Both grow about as the places do.
+
+| Seconds | 500 | 5,000 |
+| --- | --- | --- |
+| `to_xarray` of points | 0.026, 0.017, and 3.0 in the first run, which imports xarray | 0.24, 0.21, 0.24 |
+| Monthly means of basins, saved as NetCDF | 0.16, 0.14, 0.16 | 1.55, 1.95, 1.86 |
 
 ## What is left
 
-- `cost` is 3.4 times too low for `linear` from Nside 1024. It probably takes the scattered corners for a compact area.
 - Zonal bands of 1° from Nside 1024 read 1.6 times their fields.
 - Overlaps are worked out anew for each request.
 - With `linear`, running totals and finer grids are still interpolated by the client, with the old waste.
