@@ -44,4 +44,26 @@ Of ten commits to the fault checks, five are weaker and five are stricter.
 ## What the checks do not demand
 
 - The histories in `test_equal_bytes_behind_a_cut.py` were expected failures at 898c9602, and not strict ones.
-- The promise check and the simulator's random faults have no mirror, maintenance or `never_restored`. Only written scenes and tests try those.
+- The promise check and the simulator's random faults have no `never_restored`. Only written scenes and tests try that. They have since [gained mirrors and maintenance](checking-mirrors-and-maintenance.md).
+
+## From 898c9602 to the release of 0.4
+
+Another reader, who wrote none of these commits, sorted them by the same rule. The list has every commit since e4f42982 in `checks`, `tests/promises`, `tests/simulation`, `tests/cluster/failures` and `tests/compatibility`, and four others.
+
+| Commit | Verdict | Reason |
+| --- | --- | --- |
+| 9b038f6c | **Weaker** | A reread field had to have exactly a stored variable. One with no standard name may now have any, even a wrong one. Its two other changes follow a signature and a message |
+| 28eec09b | **Weaker**, as a change of timing | The janitor used to be cut off at the first repair's fill, and now only once every repair has logged its disk. The assertions are the same, but the test no longer meets a repair whose proposal is under way at the cut |
+| 5fa1ebd0 | As strict | A run's digest leaves out the end of a folder's name where an error was cut short. It already left out the whole name, and no rule of the judge changes |
+| 09afa414, 87526c88 | As strict | Only names and comments change |
+| 77a66bc9 | As strict | Two simulations on virtual time run side by side, with the same seeds and assertions |
+| df06bce2 | As strict | It mends the arguments of a call that 8658ad98 had added |
+| 80a243f5 | As strict | A new statistic must still be refused before format 5, with the same words. The error is now `BadRequest`, and was `Unavailable` |
+| 9fc0b256 | Stricter | The histories of equal bytes were expected to fail, and must now pass |
+| 5500b6e2 | Stricter | It takes back the excuse of d2172720, so status must again count no lost field. It adds the scenes of usage |
+| 0191311b, eda2cb8a, 8e5d401a | Stricter | They only add scenes of mirrors and copies |
+| b3be2e30 | Stricter | It only adds scenes of stopped, restarted and rescued sites around a maintenance |
+| 4b73d688 | Stricter | It only adds scenes of a long request across an expiry |
+| e4a05f97 | Stricter | It only adds a test that a released field is no loss |
+| cb8497d2 | Stricter | It only adds a test. That does not assert that any field went missing, nor the reason `lost` of the commit's subject |
+| 8658ad98, 36bb9fa3 | Stricter | They only add refusals of new statistics beside an older site |
