@@ -48,6 +48,7 @@ The first seeded tests agreed with xclim, and the benchmark then did not, twice.
 
 - *xclim cuts all spells at New Year.* Its WSDI does, but `hot_spell_frequency` measures a spell across it and counts it in both years. That changed 5% of the results. The lake cuts, as it always did for the longest spell, and the manual gives two windows that do the other.
 - *xclim's Rx5day belongs to a window's last day.* Version 1.0 centres it, which changed 1% of the results. So there is a word for each.
+- *A selection of months narrows a base period, as it narrows any other.* With `month=7`, the first and last two days had thresholds from too few neighbours. An independent trial found 19 of 192 counts wrong, and marked as whole. Such a result is now not whole.
 
 xclim also stretches the thresholds of 365 days over 366 in calendars with leap days. The lake does the same, so that the counts are equal.
 

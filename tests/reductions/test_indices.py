@@ -152,13 +152,15 @@ def test_a_base_period_is_whole_or_refused(lake):
     np.testing.assert_array_equal(whole.values, every.values[1:-1])
     with pytest.raises(Incomplete, match="the baseline lacks days"):
         lake.extract(request, reduce=hot | YEARLY | {"baseline": "2018/to/2020"})
+    with pytest.raises(Incomplete, match="select no `month`"):
+        lake.extract(request | {"month": "6/7/8"}, reduce=hot)
     with pytest.raises(BadRequest, match="must be among the dates"):
         lake.extract(request, reduce=hot | {"baseline": 2022})
 
 
 def test_stages_before_and_after_a_base_period(lake):
     hot = {"time": "count", "above": "p90", "baseline": "2019/to/2020"} | YEARLY
-    request = ask("noleap/360_day", "tas/pr", year="2019/2020/2023", month="6/7/8")
+    request = ask("noleap/360_day", "tas/pr", year="2019/2020/2023")
     box = {"feature": {"type": "boundingbox", "points": [[47, -1], [51, 5]]}}
     cells = lake.extract(request, reduce=hot).series()
     most = lake.extract(request | box, reduce=["daily-max", hot, "area-max"]).series()

@@ -44,7 +44,7 @@ from cubelake.reductions.planning.tracks import Grouping, Times
 
 OTHER_GRID = "the series changes its grid within the dates asked: choose dates on one of them"
 UNEVEN_STEPS = "a period is no whole number of the series' steps: choose a length that is"
-SHORT_BASELINE = "the baseline lacks days: all its dates must be among those of the request"
+SHORT_BASELINE = "the baseline lacks days: ask for all its dates, and select no `month`"
 _BY_LENGTH = {"total", "degree_days"}  # statistics that multiply by each step's length
 
 
@@ -147,6 +147,7 @@ def _has_base_period(times: Times, period: tuple[int, int], shift: int, asked: R
     if not Samples(days, period).have_thresholds.all():
         raise _outside_the_dates(start * DAY, stop * DAY)
     inside = times[(start <= days) & (days < stop)]
+    asked = asked._replace(months=())  # A month's first and last days need their neighbours.
     return bool(inside.whole.all()) and _spans(inside, start * DAY, stop * DAY, asked, shift)
 
 
