@@ -50,6 +50,28 @@ Commit 8310ac74, in turn with the peers. Each figure is the median of nine reque
 Both cold aims are met. **Both warm ones are missed:** a point takes 2.1 times omfiles' time, where 2 is allowed, and a full basin is 1.4 times as fast, and not twice.
 A cold point made 104, 98 and 99 disk reads, a small basin 380, 355 and 306, and a full one 1,017, 879 and 1,014. FDB and GribJump were not timed again.
 
+## Each interface, and maps
+
+Commit 617777de, on a shared machine with a load of 50 to 79. Each cell is the least, median and most of three requests.
+
+| Seconds | Point | Small basin | Full basin |
+| --- | --- | --- | --- |
+| Python | 0.013, 0.014, 0.029 | 0.027, 0.039, 0.061 | 0.12, 0.15, 0.17 |
+| The lazy view, opened anew for a basin | 0.044, 0.046, 0.048 | 0.19, 0.20, 0.21 | 0.34, 0.35, 0.36 |
+| EDR, NetCDF | 0.058, 0.066, 0.072 | 0.26, 0.35, 2.1 | 1.4, 1.4, 1.5 |
+| EDR, CoverageJSON | 0.025, 0.025, 0.029 | 0.87, 1.1, 1.2 | Not run |
+| The shell, NetCDF | 1.3, 1.3, 1.4 | 1.2, 1.3, 1.4 | 1.9, 2.1, 2.4 |
+| The shell, CSV | 0.47, 0.51, 0.61 | 4.0, 4.3, 4.5 | Not run |
+| Polytope | 0.072, 0.082, 0.082 | 8.3, 11.3, 12.0 | Not run |
+
+**The worst gap, Polytope's basin, is not mended.** In one profile `retrieve` took 6.2 s, of which polytope-client spent 4.0 on parsing the answer before it saved it. The caller's own parsing took another 3.7.
+That client skips its parsing only for GRIB's content type, which would be a false label. The dialect also repeats every cell's coordinates at each step.
+
+**The shell's point to NetCDF came next.** xarray loads `dask.array` to write any file, and with it SciPy, and Numba if that is installed. No command uses Dask, so the commands now hide it (038f1aa1).
+In five alternating runs with all those installed, one series took 1.97, 1.76, 2.15, 1.68 and 1.81 s before, and 0.93, 1.19, 1.12, 1.06 and 1.12 after.
+
+The three rounds of `benchmarks/maps.py` took 3.6, 2.1 and 2.2 s for linear 1°, and 3.3, 2.7 and 3.0 for its box means. Those of 5° took 1.3 to 1.6, HN32 1.1, and zonal means 0.6 to 1.3.
+
 ## NetCDF and Zarr
 
 The same runs timed `benchmarks.netcdf --series 2`. Each was stopped after its first point, since `open_mfdataset` takes so long.
