@@ -20,3 +20,13 @@ def test_new_bytes_for_an_attempts_own_key_keep_a_lower_withdrawn_field_out():
         f"withdraw {step}; ingest {step} params=165 site=lynx attempt=5; reinstate {step}",
         seed=105871,
     )
+
+
+def test_a_snapshot_can_be_read_once_a_closed_sites_withdrawn_step_is_superseded():
+    own = "members=2 params=167"
+    assert_agree(
+        f"ingest {own} days=4 site=orca; mirror {own} days=1/4 site=kestrel; withdraw {own} days=4;"
+        f"ingest {own} days=1 site=orca; close {own} days=1/4 site=orca off;"
+        f"ingest {own} days=4 site=kestrel attempt=4",
+        seed=200871,
+    )

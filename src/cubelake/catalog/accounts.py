@@ -70,5 +70,6 @@ class OpenAccount:
     def _note_changes(self) -> None:
         self.is_altered |= any(
             self.view.last_change(stream.source) != self.last_changes.get(stream.source)
+            or stream.hidings_made_by(self._state.index)
             for stream in self.view.streams_changed_since(self._state.index - 1)
         )
