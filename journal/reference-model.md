@@ -95,3 +95,30 @@ On d3b03801, four of the 2,000 of `--seeds 75001:77001` disagreed. These and the
 | 85321 | Equal bytes from behind a cut kept a late subscriber from hearing an earlier withdrawal and reinstatement | [The lake](bugs/1155-equal-bytes-confuse-a-subscriber.md) |
 
 For bug 1150 we weighed never resetting a schedule. That is the simplest rule, but a job that restarts with other output would be refused until it declared that.
+
+## Longer histories, and maintenance
+
+| Run | Commit | Disagreed |
+| --- | --- | --- |
+| `--seeds 100000:100800 --length 20` | e4f42982 | 3 of 800 |
+| `--seeds 103000:106000 --length 20` | 99c3f1fc | 9 of 3,000 |
+| `--seeds 110000:113000`, stopped when the model changed | Just before e8ae6766 | 2 of the first 600 or more |
+| `--seeds 130000:130600 --mirrors --maintenance` | Just before 4c484d8c, with its change | 4 of 600 |
+| `--seeds 140000:142000` | 617777de | 0 of 2,000 |
+
+| Seeds | What happened | What changed |
+| --- | --- | --- |
+| 90782, 91070, 100167, 100470 | A lower attempt's restart repeated a withdrawal | [The lake](bugs/1300-lower-restart-repeats-a-withdrawal.md) |
+| 100219 | Withdrawn rivals stopped a choice between others | [The lake](bugs/1301-withdrawn-rivals-stop-a-choice.md) |
+| 103042 | An expired rival was told last | The lake, [twice](bugs/1303-passing-over-skips-a-new-version.md) |
+| 105282 | A refused part dropped one that waited | [The lake](bugs/1304-refused-part-drops-a-waiting-one.md) |
+| 105871 | A withdrawn field returned beside an attempt's new bytes | [The lake](bugs/1306-withdrawn-field-returns-beside-new-bytes.md) |
+| 130186 | A mirror did not copy again what a restart had hidden only there | The lake (bug 1320) |
+| 103036 | An attempt superseded a silent site's withdrawn field | The model, by the manual |
+| 103791, 104674, 105669 | A replay raised the rank of both rivals | The model, by the manual |
+| 103649, 105123, 110233, 110618 | They agree since the model lets a cut come before other sites hear of a new step | The manual and the model |
+| 130005, 130028, 130427 | The model asked more of a site in maintenance than the manual does | The model |
+
+The model's author judged each of its changes from the manual.
+Two causes had the same form: what a subscriber has heard was read from something that could still change, an epoch or [an account's forecast](bugs/1343-returning-site-reorders-changes.md).
+Histories of 20 calls found a new fault of the lake about once in 800, so more probably remain among them.

@@ -15,4 +15,4 @@ A key for analyses would split every series of them that is still growing, and e
 
 **Cost.** Files with such ends need `--set endoffset=`.
 
-**Tests.** `tests/grib/test_times.py`. The open two are expected failures in `tests/client/test_open_doubts.py`.
+**Tests.** `tests/grib/test_times.py`. `tests/client/test_open_doubts.py` tests the two refusals and their cures.
