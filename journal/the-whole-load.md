@@ -98,3 +98,24 @@ The planned rebuild on held disks was not run.
 
 A node's loop no longer waits for its disks, and a site refuses only its excess. Do three sites of 13 machines with eight disks each now hold 500,000 requests an hour, and come through one machine's power loss?
 One machine has too few cores for that rate, and its disks and calls are too quick. The trial needs the same 39 VMs, since a series' placement depends on their number, but gives each six cores and not eight.
+
+**It does not hold that rate: half is refused, where 82% was.** No answer was wrong. The steps are in `benchmarks/machines/three_sites.sh`, and the links had MTU 9000.
+Each row is one run or a part of one, on the same lake and VMs. Waits are those of answered points, as the range over spans of 10 s. They leave out each run's first span, whose p99 was 5 to 21 s.
+
+| Source | Seconds | Points refused | p50 | p99 | MB/s between the busiest site's nodes |
+| --- | --- | --- | --- | --- | --- |
+| 186f68c6 | 60 | 49% | 0.20 to 0.33 | 1.6 to 3.2 | |
+| 617777de, with no hedge that rebuilds, and no disk gone round | 30 | 81% | 0.18 to 0.21 | 2.8 to 2.9 | 19 to 144 |
+| Then with hedges within their budget | 20 | 32% | 0.20 to 0.22 | 2.0 to 3.2 | 200 to 262 |
+| Then as it is | 30 | 25% | 0.18 to 0.20 | 1.8 to 3.6 | 381 to 437 |
+| [A slow machine is gone round whole](the-whole-load/slow-machine.patch) | 60 | 50% | 0.37 to 0.43 | 1.5 to 2.3 | 596 to 908 |
+| No hedge that rebuilds, and nothing gone round, again | 50 | 42% | 0.18 to 0.21 | 1.6 to 3.7 | 95 to 213 |
+| Then with hedges within their budget | 30 | 32% | 0.18 to 0.32 | 1.8 to 4.5 | 280 to 359 |
+| Then with the patch, but only while the median machine answers in 40 ms | 40 | 49% | 0.29 to 0.93 | 1.9 to 5.1 | 455 to 603 |
+
+- **The hosts starved some VMs.** In each sample of 5 s, four or more of the 39 lost 1 to 3.6 cores to their host, often more than they used, and which ones kept changing. That hides all but large differences between the rows. In the second row, one such VM held up its whole site.
+- Nearly all refusals came from the running simulation's site. A request made about 25 calls to disks there, and 11 and 15 at the others. Its busy nodes used 0.6 to 1 core, and most of their calls went to threads.
+- **Going round a slow machine lost.** We had guessed that a gateway calls each disk too seldom to notice one. But a rebuild reads nine shards, and we think that each of 13 gateways chose its own machine. Rebuilds then made all the others slow. A first run of that patch failed on a bug of ours, and is not shown.
+- So it is not shown that a slow machine at most doubles the waits. Gateways would have to agree on which to go round, and the rest would need the room to rebuild it.
+
+Two further runs never began, because a script was missing from what we had copied, and we gave the VMs back before looking. This trial took 138 core-hours, and 30 of them went on those two.
