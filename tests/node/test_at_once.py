@@ -112,7 +112,7 @@ def test_the_page_cache_is_filled_only_as_far_as_that_pays(monkeypatch, is_kept)
     node.loop.bell = 0
     places = iter(np.arange(500).repeat(2))
 
-    def cut(*_, partly, patches, spares_cache):
+    def cut(*_, partly, spares_cache):
         is_cold = (place := next(places)) not in cached
         fills.append(is_cold and not spares_cache)
         cached.update([place] * (fills[-1] and is_kept))

@@ -200,7 +200,6 @@ def cut_at_once(
     *,
     partly: bool = False,
     spares_cache: bool = False,
-    patches: Ints | bytes = b"",
 ) -> Cut | BegunCut:
     """It reads nothing unless each of these volumes has all that is needed of it.
 
@@ -210,10 +209,9 @@ def cut_at_once(
 
     With `partly` it goes on without the fields of other volumes, and those that need other shards.
     With `spares_cache`, not even a second read of a chunk fills the page cache.
-    With `patches`, as in `cut_tile`, it begins no reads.
     """
     how = 0, False, skipped_shards, False, most, True, bell, partly, spares_cache
-    outcome = _native.sealed_tile(volumes, slices, patches, ranges, how, buffers.take)
+    outcome = _native.sealed_tile(volumes, slices, b"", ranges, how, buffers.take)
     return Cut._make(outcome) if isinstance(outcome, tuple) else BegunCut(outcome)
 
 

@@ -17,7 +17,6 @@ from cubelake import kernel
 from cubelake.flow.disk_queue import SLOW_READ, DiskQueue
 from cubelake.kernel import sheets
 from cubelake.kernel.sheets import ABSENT, FATE
-from cubelake.model.arrays import Ints
 from cubelake.model.slices import COUNT, ROW, VOLUME, WIDTH, table_of
 from cubelake.node.calls import Read, Tile, Tiles
 from cubelake.node.reads.loop import ReadingLoop
@@ -25,7 +24,6 @@ from cubelake.node.reads.reading import VOLUMES_AT_ONCE, Reading
 from cubelake.node.storage.disk import Disk
 from cubelake.node.table import INDEX_LENGTH, LENGTH, OFFSET, SEAL
 from cubelake.runtime import runtime
-from cubelake.sealed.read.fetching import NO_PATCHES
 from cubelake.sealed.read.layers import is_large_area
 from cubelake.transport import Reply
 
@@ -42,8 +40,7 @@ class Progress(msgspec.Struct):
 
     reply: Reply[Tiles]
     rest: bytes  # the slices that are yet to be cut
-    is_stuck: bool = False  # This disk's bytes will not do.
-    wanted: bytes = b""  # of other shards, as in a Cut, if all that they need is known
+    is_stuck: bool = False  # They must go the long way.
 
 
 class Awaited(NamedTuple):
@@ -112,22 +109,12 @@ class AtOnce:
         self._begun -= 1
 
     def _first_progress(self, call: Read, cut: sheets.Cut) -> Progress | None:
-        if cut.gave_up:  # A thread would only find that it wants the same.
-            is_stuck = bool(call.shards and cut.wanted)
-            return Progress(Reply(Tiles([]), []), call.slices, is_stuck) if is_stuck else None
+        if cut.gave_up:
+            return None
         return self._with_sealed(Reply(Tiles([]), []), cut, call, call.slices)
 
-    def with_patches(self, call: Read, before: Progress, patches: Ints) -> Progress | None:
-        """On the loop, once what was wanted has come. None if it needs a thread."""
-        values = sum(memoryview(before.rest).cast("q")[COUNT::WIDTH]) * plain_cells(call)
-        if call.bulk or values > MOST_VALUES or self._now() < self._next_try:
-            return None
-        cut = self._cut_sealed(call, before.rest, MOST_BYTES, patches=patches)
-        assert isinstance(cut, sheets.Cut)
-        return None if cut.gave_up else self._with_sealed(before.reply, cut, call, before.rest)
-
-    def on_thread(self, call: Read, before: Progress, patches: Ints = NO_PATCHES) -> Progress:
-        cut = self._cut_sealed(call, before.rest, 0, patches=patches)
+    def on_thread(self, call: Read, before: Progress) -> Progress:
+        cut = self._cut_sealed(call, before.rest, 0)
         assert isinstance(cut, sheets.Cut)
         progress = self._with_sealed(before.reply, cut, call, before.rest)
         if not progress.rest:
@@ -141,7 +128,7 @@ class AtOnce:
         return Progress(joined(progress.reply, copies), b"")
 
     def _cut_sealed(
-        self, call: Read, slices: bytes, most_bytes: int, bell: int = 0, patches: Ints = NO_PATCHES
+        self, call: Read, slices: bytes, most_bytes: int, bell: int = 0
     ) -> sheets.Cut | sheets.BegunCut:
         return sheets.cut_at_once(
             self._disk.opened_shards if call.holders else {},
@@ -151,16 +138,14 @@ class AtOnce:
             most_bytes,
             bell,
             partly=not call.shards,
-            patches=patches,
             spares_cache=self._fills < 1 and self._queue.seconds_a_read < SLOW_READ,
         )
 
     def _with_sealed(
         self, reply: Reply[Tiles], cut: sheets.Cut, call: Read, slices: bytes
     ) -> Progress:
-        wanted = b"" if cut.gave_up else cut.wanted
         if not cut.spans:
-            return Progress(reply, slices if cut.others else b"", bool(cut.wanted), wanted)
+            return Progress(reply, slices if cut.others else b"", bool(cut.wanted))
         self._was_warm = not cut.is_cold
         earned = -1 if cut.has_filled and self._fills >= 1 else FILL_SHARE if cut.is_cold else 1
         self._fills = min(self._fills + earned, MOST_FILLS)
@@ -171,7 +156,7 @@ class AtOnce:
         answer.tiles.append(Tile(cut.spans, len(tile)))
         answer.read_bytes += cut.read_bytes
         reply.buffers = [*reply.buffers, tile]
-        return Progress(reply, cut.others and _as_slices(cut.others), bool(cut.wanted), wanted)
+        return Progress(reply, cut.others and _as_slices(cut.others), bool(cut.wanted))
 
     def _cut_copies(self, parts: list[list[int]], call: Read) -> Reply[Tiles] | None:
         """None unless they are few, and every field is here, is sound and has a byte index."""

@@ -76,26 +76,12 @@ def _sized(sent: Buffer, length: int) -> memoryview:
     return answer
 
 
-class Patches:
-    """The ranges that have been fetched, for the kernel."""
-
-    def __init__(self) -> None:
-        self.table = NO_PATCHES
-        self._answers: list[Buffer] = []  # The table points into these.
-
-    def add(self, wants: Ints, answer: Buffer) -> None:
-        """`wants` are as `each_once` gives them, and the answer has them end to end."""
-        new, ends = wants.copy(), wants[:, LENGTH].cumsum()
-        self._answers.append(_sized(answer, ends[-1] if len(ends) else 0))
-        new[:, FAILURES] = ends - wants[:, LENGTH] + address_of(answer)
-        self.table = each_once(np.vstack([self.table, new])) if len(self.table) else new
-
-
 def until_served(call: Callable[[Ints, Ints], Outcome], slices: Ints, served: Served) -> Task[Ints]:
     """Repeats a kernel call on slices and patches. Returns the parts that only ecCodes decodes."""
-    patches, failures, only_whole = Patches(), 0, NO_SLICES
+    patches, failures, only_whole = NO_PATCHES, 0, NO_SLICES
+    answers = []  # The patches point into these.
     while True:
-        tile, spans, others, wanted, read_bytes = call(slices, patches.table)
+        tile, spans, others, wanted, read_bytes = call(slices, patches)
         served.read_bytes += read_bytes
         if spans and tile is not None:
             served.parts.append(Part(spans, [tile]))
@@ -109,12 +95,14 @@ def until_served(call: Callable[[Ints, Ints], Outcome], slices: Ints, served: Se
         if not len(slices) or failures > MOST_FAILURES:
             served.lack(damaged=slices)
             return only_whole
-        wants = each_once(wanted[wanted[:, FAILURES].argsort(kind="stable")])
+        wants = _latest(wanted[wanted[:, FAILURES].argsort(kind="stable")])
         wants[:, FAILURES] *= failures
-        patches.add(wants, (yield from ask(wants)))
+        answers.append((yield from ask(wants)))
+        addresses = address_of(answers[-1]) + wants[:, LENGTH].cumsum() - wants[:, LENGTH]
+        patches = _latest(np.vstack([patches, np.column_stack([wants[:, :FAILURES], addresses])]))
 
 
-def each_once(ranges: Ints) -> Ints:
+def _latest(ranges: Ints) -> Ints:
     """In order, and only the last row for each range."""
     ranges = ranges[np.lexsort(ranges.T[LENGTH::-1])]
     return ranges[np.append(changes(*ranges.T[:FAILURES])[1:], len(ranges)) - 1]
