@@ -116,3 +116,32 @@ None of these is built. The gains are estimates from the profile.
 | Framing, TLS and dispatch in C | 4 |
 
 All of them together would leave about 20 ms, or 0.4.
+
+## Why so little of the mix was prepared
+
+The 57% and 41% above come from runs of 120 requests, over 45 selections and six gateways that had just started. So many were a gateway's first sight of a selection.
+In four rounds of 500 (`--cases mix --seconds 25 --rounds 4`), 84, 98, 100 and 100% of the plans were prepared, and 66, 90, 96 and 97% of the verdicts. A plan that is worked out again after a new step counts as prepared.
+
+The sampler gave that working out, with first sights, 0.4 ms of a point's 21 in the gateways, and the routes 0.6. **So tails and kept routes were not built.** Together they could save about 3% of a point.
+
+## A small basin
+
+The lake was as above, at a load of about 70. The figures are ms of the event loops beyond their idling, from 40 basins, and include the sampler's own cost.
+
+| Gateways | 83 |
+| --- | --- |
+| The loop itself, with its reads from sockets | 19 |
+| Decrypting and framing | 19 |
+| Encrypting and writing | 19 |
+| Calls to nodes: routes, batches and joining shards | 15 |
+| Opening at three sites | 7 |
+| HTTP, parsing and the proof | 5 |
+
+Two thirds go to moving about 30 MB in and 30 MB out. By `perf`, the cipher itself takes only 4 ms, and copying 7. The nodes take about 80 ms, of which their kernel's decoding and coding is 22.
+The client's decoding takes 12 ms, its cipher 7 and its new pages 6. Nothing that could be prepared is worth 3 ms, so **two thirds of 238e1e2e's CPU stay out of reach** while every byte passes through one or two gateways' loops.
+
+| Tried | Result |
+| --- | --- |
+| Asking TLS for its pending answers without an exception, after each slice | Kept. The sampler had given it 1.5 ms, which is too little to time |
+| Splitting a read by shard only for the stripes in which it spans two | Dropped. On one site of 24 disks it made 49.8 calls for 49.4 |
+| [Cold batches begin their reads on the loop](cost-of-a-point/batches-on-the-loop.patch), as points do | Dropped. Nodes took 82, 77 and 74 ms, in turn with 93, 83 and 79. But batches would go round the disk's fair queue, and the median wait was longer each time: 54, 65 and 705 ms, for 53, 58 and 116 |

@@ -52,3 +52,45 @@ Most of these runs began their clock about 0.2 s early, which set the healthy p9
 - **On 24 disks, joining saved only 6% of the calls.** Few stripes shared disks, so about four disks each rebuilt part of a point. One node should rebuild for all its disks together.
 - The profile is flat, and much of it is hand-offs. A rebuild tries the short way twice in vain, and then takes three turns on threads, beside one at each helper.
 - On this small grid even a healthy point made two calls between nodes. We did not find why. Its cell may lie in a neighbouring shard for some sheets.
+
+## At 70% of capacity: the aim is missed
+
+The aim is at most twice the p99, and no refusal. `benchmarks/degraded_reads.py` now sends the cold mix at a share of capacity, and checks every answer. None was wrong.
+
+One site had six nodes of four disks, 4+2 shards, two gateways, TLS and etcd, at nside 32. Each node and gateway had two vCPUs of a quiet machine of 32. The two commits took turns on the same lake.
+
+```sh
+python benchmarks/degraded_reads.py lake orca-node-1 --least 110 --faults
+python benchmarks/degraded_reads.py lake orca-node-1 --capacity 179 --seconds 10
+```
+
+| 125 requests a second, three runs | Killed, 186f68c6 | Killed, 147e50f9 | Paused, 147e50f9 |
+| --- | --- | --- | --- |
+| Points' p99 before, s | 0.10, 0.15, 0.19 | 0.31, 0.16, 0.34 | 0.12, 0.14, 0.11 |
+| While it is away | 1.27, 1.83, 2.13 | **0.93, 1.24, 1.32** | **1.11, 1.11, 1.21** |
+| Refused then, of 1,265 | 301, 347, 516 | **185, 156, 177** | **150, 147, 117** |
+| Refused in the 10 s after its return, of 1,292 | 74, 17, 43 | 25, 0, 43 | 11, 29, 0 |
+| Nodes' ms a request, before | 25, 26, 25 | 24, 25, 24 | 24, 25, 25 |
+| While it is away, refused requests included | 45, 45, 46 | 41, 41, 43 | 42, 44, 42 |
+
+The phases had 10 s and not a minute. A cut and a rolling restart were not tried, and no simulation was running.
+Capacity was the best goodput over 12 s, which flatters, since basins were piling up by then. At 125 a second, small basins' p99 was 1.4 to 3.4 s with no fault.
+
+The five nodes that were left used about a core each, which is what one interpreter can. So we think that they were the limit. At 70% of their capacity, losing one of six leaves room for reads to cost a fifth more, and they cost about twice as much.
+
+### Where a rebuild's time went
+
+With one node dead, a point rebuilt under a fifth of its bytes, but took the nodes 51 ms in place of 16. A trace showed about 20 calls for shards, since its stripes lie on many sets of disks. Each took a thread, and filled the page cache.
+
+These are the nodes' ms with one of six dead, at 25 points or 5 small basins a second. The versions took turns, at a load of about 55.
+
+| Each row adds to the last | A point | A small basin |
+| --- | --- | --- |
+| Before, with a loop that no longer waits for its disks | 36.5, 36.2, 39.6 | 166, 159, 167 |
+| A quick disk lends its ranges on the loop, past the cache (`lending.py`) | 28.5, 25.0, 27.3 | 133, 133, 159 |
+| The gatherer waits once for all replies, and does without NumPy. **This is what is kept** | 24.0, 22.4, 27.3 | 134, 128, 141 |
+| The first cut says what it wants, and the loop [cuts that when it comes](reads-round-a-machine/cut-on-the-loop.patch) | 25.6, 26.1, 26.6 | 127, 135, 134 |
+
+Only the second row stands clear of the noise. We expected 7 ms of the last, which saves two turns on threads. It gained nothing and gave the loop more to do, so it was taken out again. 147e50f9 still had it, and the trial at 70% was not repeated without it.
+
+A healthy point takes 11 to 12 ms. What is left to try is one call to each node, and one node that rebuilds for all its disks, which would make 3 calls of the 20.
