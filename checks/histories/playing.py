@@ -218,7 +218,7 @@ class Player(ExitStack):
                 case "close":
                     return self.stage.close(str(call.site), off=call.off)
                 case "reopen":
-                    return self.stage.reopen()
+                    return self._reopen()
                 case "heal":
                     return self._heal()
             return self._upload(call, versions, expires=expires, **options)
@@ -231,6 +231,12 @@ class Player(ExitStack):
         if self.names.is_forecast:
             return lake.declare(named, "irregular" if call.irregular else f"step={span}/by/24")
         return lake.declare(named, dates + ("irregular" if call.irregular else "every=1d"))
+
+    def _reopen(self) -> None:
+        """A client that has found the site's gateway off would go on entering by another site."""
+        site = str(self.stage.closed)
+        self.stage.reopen()
+        self.lakes[site] = self.enter_context(self.stage.connect(site))
 
     def _heal(self) -> None:
         if self._silent:
