@@ -34,14 +34,18 @@ def test_a_week_of_maintenance_agrees_with_the_model():
 
 
 @pytest.mark.parametrize(
-    ("bug", "rule"),
+    ("bug", "calls", "rule"),
     [
-        ("mirror_in_name_only", "a field is not readable"),
-        ("keep_an_account_as_it_was", "a field is readable that should not be"),
+        ("mirror_in_name_only", "ingest site=orca; mirror site=lynx", "a field is not readable"),
+        (
+            "keep_an_account_as_it_was",
+            "ingest site=orca; close site=orca; withdraw days=1",
+            "a field is readable that should not be",
+        ),
     ],
 )
-def test_the_model_finds_a_planted_bug(bug, rule):
-    done = python("-m", "checks.histories", "--shrink=0", f"--bug={bug}", f"--calls={A_WEEK}")
+def test_the_model_finds_a_planted_bug(bug, calls, rule):
+    done = python("-m", "checks.histories", "--shrink=0", f"--bug={bug}", f"--calls={calls}")
     assert f"1 broke a rule: {rule}\n" in done.stdout, done.stdout + done.stderr
 
 
