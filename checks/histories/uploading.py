@@ -274,6 +274,7 @@ def _add_part(run: Run, call: Call, versions: Versions) -> None:
         raise Refused("Conflict")
     if mates:  # 2
         (mate,) = mates
+        run.parts = [part for part in run.parts if part is mate or part not in alike]  # 1
         expires = max(call.expires, mate.call.expires)
         whole = Call("part", days=call.days, site=call.site, attempt=call.attempt, expires=expires)
         _save(run, whole, mate.versions | versions)
