@@ -187,4 +187,5 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Maps that the sites make](maps.md) | Bands of places go through all stages at the site, and box means have exact overlaps |
 | [Climate indices at the data](indices.md) | Windows, spells and base periods are stages of the one aggregator. Only spells are five times faster than xclim |
 | [Breaking mirrors and maintenance](breaking-mirrors-and-maintenance.md) | Trials on real processes, two promise checks, and one result that is not explained |
+| [Breaking version 0.4](breaking-the-release.md) | Two wrong answers, the trials that found none, and which changes to the checks were weaker |
 | [Version 0.4](fourth-release.md) | Installs, upgrades and old clients, each run behind the manual's figures, and where small float fields' bytes go |
