@@ -119,3 +119,23 @@ Each row is one run or a part of one, on the same lake and VMs. Waits are those 
 - So it is not shown that a slow machine at most doubles the waits. Gateways would have to agree on which to go round, and the rest would need the room to rebuild it.
 
 Two further runs never began, because a script was missing from what we had copied, and we gave the VMs back before looking. This trial took 138 core-hours, and 30 of them went on those two.
+
+### Other VMs, and a node for each disk
+
+Commit 743b0600 then ran on 39 new VMs of the same size, whose hosts were busier. Each row is one run, in this order, on one lake. Waits are again of answered points, after the first 10 s.
+
+| Nodes | An hour | Seconds | Requests refused | p50 | p99 | A VM's cores at the busiest site: used; stolen; most stolen |
+| --- | --- | --- | --- | --- | --- | --- |
+| One for each machine | 250,000 | 130 | 58% | 0.28 to 0.67 | 2.9 to 5.4 | 1.3; 0.9; 3.7 |
+| One for each machine | 500,000 | 60 | 82% | 0.41 to 0.72 | 3.3 to 4.8 | 1.3; 1.1; 3.5 |
+| One for each disk | 500,000 | 60 | 31% | 0.30 to 0.43 | 1.9 to 3.9 | 2.1; 1.3; 2.6 |
+
+**Here the lake refused as much as before the changes, and a node for each disk answered nearly four times as many.** So the VMs are not the whole cause, and the first set's lower share may be luck.
+We think that a thread whose processor is stolen while it holds the GIL stops all eight disks, and that one process cannot use the cores that are left. The worst VM was also less starved in the last row, which may explain a part.
+A run that was to go back to one node for each machine was refused, rightly, because we reused its older config. No run had the old source on these VMs.
+
+- At 61 s of the first row, a VM of the busiest site lost power for 8 s. Of the points, 55% were refused before and 59% after. No request failed or went unanswered, and after the last row no copy was missing. The lake was overloaded throughout, so the fault's target is still untested.
+- Writers fell up to 70 s behind. No value was wrong. In the last row one receipt said `replayed`, which the benchmark counts as wrong. That step took 1.8 s, so it was probably sent twice, but we did not trace it.
+- This took 97 core-hours more.
+
+Next: let a node serve its disks from several processes, or take a call's whole way out of Python. Compare on machines whose cores are their own.
