@@ -52,6 +52,8 @@ Threads in C, with no GIL at all, would save about 20 more Python calls. But the
 
 ## The event loop waits for a quick disk
 
+**Replaced** by [a loop that never waits](a-loop-that-never-waits.md).
+
 A cold point woke a thread, which slept for the disk, and then woke the loop: four cold starts. Now the loop gives the disk all of a call's reads at once,
 with `RWF_NOWAIT`, and waits for up to 5 ms. If they are late it leaves their memory to the disk, and a thread reads them again.
 

@@ -110,7 +110,7 @@ None of these is built. The gains are estimates from the profile.
 | Idea | ms |
 | --- | --- |
 | A chunk in the neighbouring shard is fetched without the general gatherer. Sending the gateway to the neighbour would not do, since some chunk often lies across both | 3 |
-| One submission, and one wait, for all the disks of a bundle | 3, with several disks |
+| One submission, and one wait, for all the disks of a bundle. Their reads [overlap by now](a-loop-that-never-waits.md) | 3, with several disks |
 | Unsealed fields are read past the cache, on the loop | 2 |
 | Plans and routes are kept for the widest dates and only clipped, and a new step adds to their tail | 2 |
 | Framing, TLS and dispatch in C | 4 |

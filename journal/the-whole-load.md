@@ -99,7 +99,7 @@ The planned rebuild on held disks was not run.
 A node's loop no longer waits for its disks, and a site refuses only its excess. Do three sites of 13 machines with eight disks each now hold 500,000 requests an hour, and come through one machine's power loss?
 One machine has too few cores for that rate, and its disks and calls are too quick. The trial needs the same 39 VMs, since a series' placement depends on their number, but gives each six cores and not eight.
 
-**It does not hold that rate: half is refused, where 82% was.** No answer was wrong. The steps are in `benchmarks/machines/three_sites.sh`, and the links had MTU 9000.
+**It does not hold that rate: one set of VMs refused half, and [another](#other-vms-and-a-node-for-each-disk) 82% again.** No answer was wrong. The steps are in `benchmarks/machines/three_sites.sh`, and the links had MTU 9000.
 Each row is one run or a part of one, on the same lake and VMs. Waits are those of answered points, as the range over spans of 10 s. They leave out each run's first span, whose p99 was 5 to 21 s.
 
 | Source | Seconds | Points refused | p50 | p99 | MB/s between the busiest site's nodes |

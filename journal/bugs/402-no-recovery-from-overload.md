@@ -11,7 +11,7 @@ On one machine it takes many gateways. With two, the site refused and recovered.
 **Cause.** A gateway judged an overload only by its own queue. Each of 13 gets a few requests a second, whose turns lapse after 0.5 s, so no queue formed and all the work piled up at the nodes.
 Each gateway also ran 48 large answers, and those that began first kept all the reading ahead, so later ones read one batch at a time.
 
-**Fix.** A gateway notes the calls to its site's nodes that are a second past their first hedge. While those of a crowd of analysts stay so, it refuses new requests for the site's fields.
+**Fix.** A gateway notes the calls to its site's nodes that are a second past their first hedge. While those of a crowd of analysts stay so, it refuses new requests for the site's fields, and now [only the excess](../refusing-only-the-excess.md).
 The crowd is 12 for small reads and 32 for bulk ones, [counted over the site's gateways](720-four-analysts-make-a-site-refuse-points.md). Bulk reads refuse only large answers. Reading ahead is shared equally.
 
 We did not refuse by the wait for a batch's turn, since a few long downloads would then shut out every basin. Rebuilds were [priced later](../reads-round-a-machine.md).
