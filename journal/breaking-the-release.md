@@ -49,5 +49,6 @@ These are the commits by the author of the [checks of mirrors and maintenance](c
 | a9e84292 | Weaker | After seed 123 failed, the judge stopped expecting a site's first step behind a cut in a mirror that has caught up. It is as strict as the manual, which already left that out of the lag |
 | 0e9a9f9b | As strict | After seed 9005 failed, the player connects anew to a site that returns. No rule changed, and that seed now passes |
 | 627fc012 | As strict | Each planted bug must break the same rule as before, in a shorter history. The long history must still pass without a bug |
+| edf7247a | As strict | After seed 151362 failed, the model lets a last part discard the waiting parts of lower attempts, as the first rule for parts in the manual says. One required outcome replaces another, and none is added |
 
 On 627fc012, these checks still found all five of their planted bugs.
