@@ -1,6 +1,8 @@
 """What a subscriber has heard keeps its meaning, whatever attempts come later."""
 
-from tests.simulations.test_model_histories import assert_agree
+import pytest
+
+from tests.simulations.test_model_histories import assert_agree, python
 
 
 def test_a_lower_attempts_restart_does_not_repeat_a_withdrawal():
@@ -30,3 +32,13 @@ def test_an_expired_rival_does_not_wait_for_a_later_withdrawal():
         history("1/2", "ingest days=3 site=lynx replace"),
         seed=103042,
     )
+
+
+@pytest.mark.parametrize(
+    "options",
+    [["--seeds=160155:160156"], ["--seeds=162766:162767", "--mirrors", "--maintenance"]],
+    ids=["two restarts in one entry", "a hidden rival at a closed site"],
+)
+def test_no_event_comes_twice(options):
+    done = python("-m", "checks.histories", "--shrink=0", *options)
+    assert done.stdout.endswith("\n0 of 1 histories disagree\n"), done.stdout + done.stderr

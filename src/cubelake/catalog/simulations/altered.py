@@ -83,6 +83,8 @@ class Alterations:
             for other in self._streams.reaching(moment, moment, 0):
                 if other.hidings_made_by(hiding.entry) and other is not stream:
                     made = self._history(other, other.find(moment) or 0, hiding.entry)
+                    if _is_named(hiding):
+                        made = [one for one in made if _is_one_order(one.hiding, hiding)]
                     own += [one for one in made if not _shows(one)]
         return Altered(self._union([one.variables for one in own]), hiding)
 
@@ -167,7 +169,7 @@ def _share_of(history: list[Altered], changes: dict[int, bool], number: int) -> 
     """Deals a step's hidings out to its changes, in order. Returns those of one change.
 
     A change takes those of one order, or of several that cannot be told apart. The last of its kind
-    in a row takes any that are left.
+    in a row takes any unnamed ones that are left. Named ones were logged under another stream.
     """
     if not changes:
         return history
@@ -179,7 +181,8 @@ def _share_of(history: list[Altered], changes: dict[int, bool], number: int) -> 
         share, is_last = list[Altered](), kinds[at + 1 : at + 2] != [shows]
         while left and _shows(left[0]) == shows:
             first, hiding = (share or left)[0].hiding, left[0].hiding
-            if hiding.entry != first.entry or not (is_last or _is_one_order(hiding, first)):
+            takes_rest = is_last and not _is_named(hiding)
+            if hiding.entry != first.entry or not (takes_rest or _is_one_order(hiding, first)):
                 break
             share.append(left.popleft())
         if own == number:
@@ -189,6 +192,10 @@ def _share_of(history: list[Altered], changes: dict[int, bool], number: int) -> 
 
 def _times_hidden(shows: Iterable[bool]) -> int:
     return sum(not kind for kind, _ in itertools.groupby(shows))
+
+
+def _is_named(hiding: Hiding) -> bool:
+    return bool(hiding.order) or hiding.attempt is not None
 
 
 def _is_one_order(one: Hiding, other: Hiding) -> bool:

@@ -77,9 +77,9 @@ class Versions:
         to_come = [one for one in self._turns if one.is_to_come and one.log is not turn.log]
         if not to_come or turn.effect.version in {one.version for one in to_come}:
             return None
-        logged = {(one.alike, one.effect.cause) for one in self._turns if not one.is_to_come}
+        logged = {_as_told(one, turn) for one in self._turns if not one.is_to_come}
         for one in to_come:
-            if not one.effect.cause or (one.alike, one.effect.cause) not in logged:
+            if not one.effect.cause or _as_told(one, turn) not in logged:
                 return one.log
         return None
 
@@ -267,6 +267,15 @@ def _turns_in(log: Log, moment: Moment, field: int) -> list[Turn]:
         if last:
             last.then = turns[-1]
     return turns
+
+
+def _as_told(turn: Turn, asking: Turn) -> tuple[VersionName, complex]:
+    """It is equal for changes of which one stands for the other. See `Versions._held`.
+
+    A withdrawal need not wait for that of its rival.
+    """
+    with_rivals = turn.effect.is_ordered or asking.effect.hides
+    return turn.alike if with_rivals else turn.version, turn.effect.cause
 
 
 def _makes_way(turn: Turn, other: Turn) -> bool:

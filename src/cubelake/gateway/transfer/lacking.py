@@ -90,6 +90,7 @@ def _are_settled(
         settled[at] = not (address and address[VOLUME] in damaged)
     if stream.lifetimes and not live.all():
         settled[~live] = stream.lifetimes.may_have_expired_since(steps[~live], began)
+        settled &= _releases(stream, variable, steps) == 0  # Its step expires a moment later.
     return settled
 
 
