@@ -23,7 +23,46 @@ The 26 of those requests that the old client can have answered then gave the sam
 
 Unless stated, runs were on a 32-vCPU AMD EPYC VM (family 25) that ran nothing else. [Performance](../docs/performance.md) has the commands. Each cell has the runs in order.
 
+## Beside 238e1e2e
+
+Commit 627fc012 alternated with it three times. One `read_cpu.py` and its client drove both lakes, and each version ran its own `bench once`. No answer was wrong, and the host held no run back.
+
+| ms | 238e1e2e | 627fc012 | Ratio of medians | Aim |
+| --- | --- | --- | --- | --- |
+| CPU of reading: a point | 48.6, 52.8, 51.8 | 41.1, 37.1, 43.6 | **0.79** | 0.33 |
+| A small basin | 296, 242, 268 | 219, 218, 243 | **0.82** | 0.67 |
+| A full basin, of only three a run | 1,360, 1,300, 1,360 | 1,182, 1,260, 1,280 | **0.93** | 0.67 |
+| The mix, with half of its plans and a third of its verdicts prepared | 67.6, 66.3, 71.8 | 47.1, 47.1, 52.6 | **0.70** | 0.5 |
+| Its ingest and upkeep, apart | 17.2, 16.0, 19.6 | 14.8, 18.1, 17.3 | 1.01 | |
+| Its total | 84.7, 82.3, 91.4 | 61.9, 65.2, 69.9 | 0.77 | |
+| The median wait in those runs: a point | 22.2, 22.0, 23.9 | 19.2, 17.8, 21.1 | 0.86 | |
+| A small basin | 101, 93, 98 | 81, 89, 85 | 0.87 | |
+| A full basin | 463, 411, 430 | 355, 470, 408 | 0.95 | |
+| The wait for a single request, with no simulation running: a point | 19.2, 24.3, 20.8 | 19.2, 18.1, 20.0 | 0.92 | |
+| A small basin | 90, 87, 88 | 84, 93, 88 | 1.00 | |
+| A full basin | 389, 407, 391 | 430, 398, 432 | **1.10** | |
+
+**Every aim for CPU is missed.** Without a long link, single requests are no faster, and a full basin was slower in two runs of three. We did not find out why.
+A point [had taken 0.70](cost-of-a-point.md#beside-238e1e2e) at b4f88464. Since then [a node's loop waits for no disk](a-loop-that-never-waits.md), which may cost the difference, but the two were not alternated.
+Requests that never repeat a selection were not timed again.
+
 ## Over real TCP
+
+Commit 6dd13115, two small changes before 627fc012. The host kept the vCPUs waiting for 2,456 s in all during the first run, which includes loading the lake, and then for 25 and 48.
+
+| | Requests | p50, ms | p99 in ms, or the number refused |
+| --- | --- | --- | --- |
+| 50,000 an hour for 45 s: points | 592, 575, 598 | 99, 86, 85 | **210**, 124, 144 |
+| Small basins | 65, 43, 51 | 213, 192, 193 | 342, 231, 273 |
+| Full basins | 10, 8, 8 | 599, 464, 499 | 678, 635, 546 |
+| 500,000 an hour for 30 s: points | 3,737, 3,812, 3,578 | 243, 484, 389 | **130, 477 and 372 refused** |
+| Small basins | 353, 361, 354 | 863, 5,120, 4,160 | **36, 134 and 78 refused** |
+| Full basins | 49, 51, 42 | 3,960, 10,780, 6,040 | **6, 16 and 5 refused** |
+
+At the higher rate the servers used only about 13 of the 32 vCPUs, and ingest fell 8 to 19 s behind. By arithmetic, the requests ask 1.5 GB/s of the one disk that all nodes and etcd share.
+So we suspected that disk, and ran 20 s with `--cache warm`. Nothing was refused then, but the p99s of 403, 850 and 2,540 ms still miss the table. The disk's own rate was not measured.
+
+### Earlier that day
 
 Commit 0753f817, with `LEAD=32`. In the first run the host kept the vCPUs waiting for 44 s in all, and then for 8 and 3.
 
