@@ -67,3 +67,14 @@ Another reader, who wrote none of these commits, sorted them by the same rule. T
 | e4a05f97 | Stricter | It only adds a test that a released field is no loss |
 | cb8497d2 | Stricter | It only adds a test. That does not assert that any field went missing, nor the reason `lost` of the commit's subject |
 | 8658ad98, 36bb9fa3 | Stricter | They only add refusals of new statistics beside an older site |
+| 7c6a948a | Stricter | It only adds the scene of bug 1320 |
+
+That reader's own commits were [sorted by a third](breaking-the-release.md).
+
+| Commit | Verdict | Reason |
+| --- | --- | --- |
+| b13a7fa9 | **Weaker** in one way, and otherwise stricter | Also in plain histories, a cut may now come before the other sites have heard of the last upload |
+| 6542eab8 | **Weaker** | It allows three more outcomes with mirrors or maintenance. For one of them, the manual was changed to fit the lake |
+| a9e84292 | **Weaker** | After seed 123 had failed, the judge excused a source's first steps near a fault that parts it from the target. The manual already did |
+| 0e9a9f9b, 627fc012, edf7247a | As strict | The player connects anew, each planted bug has its own history, and a last part follows the manual |
+| 5202f9c6, 21cb07b3 | Stricter | They add the second workload |

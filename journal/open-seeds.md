@@ -9,6 +9,7 @@ None of these is a loss or a wrong value.
 
 | Seeds | Rule | What we know |
 | --- | --- | --- |
+| 4900408 on 0e9a9f9b, of 60 s with `--mirrored` and link faults alone | A mirror lacks a step from before `caught_up` | [Bug 1349](bugs/1349-caught-up-before-a-first-step.md). That time was 85 ms ahead of a run's first step |
 | 1101105, 1101409, 1101610 | A hung disk costs more than seconds | Not traced. Five like them were the judge's mistake |
 | 1101901 | A site is called unreachable with no fault near | Not traced. It may be [1020](bugs/1020-sound-site-listed-as-unreachable.md) |
 | 1102901 | The lake removes a copy that a live field needs | Spare shards were put aside, not deleted, 4 s after two other disks were emptied. Not played again since bug 110 was fixed |
@@ -37,6 +38,7 @@ The three expected failures in `tests/promises/test_judge_open.py` stay for that
 | 1102113; 1302622; 1303210; 1301800 and 1303616 | 120; 110; 121; 215 |
 | 2200010; 3100009; 99502; 9711 | 738; 1020; 1041; 970 |
 | 71031 on 60a39929 | 1142 |
+| 123 with `--mirrored`, just before 21cb07b3 | [The judge's](checking-mirrors-and-maintenance.md#wrong-guesses). Its mend, a9e84292, is a new excuse |
 | 1303103; 98001 on 9cf5783f | The judge's: 507; 1140 |
 | 7101 and 71031: "one of two fields that fit is chosen" | The judge did not yet know filled-in keys. Both histories pass that rule with the judge of 39f10cf6. 7401 is put down to the same, but its commit was not recorded |
 
@@ -54,6 +56,15 @@ The three expected failures in `tests/promises/test_judge_open.py` stay for that
 | d3b03801 | 8201 to 8220, of 60 s, with link faults alone | 0 |
 | ebd8ad45 | 4800101 to 4800106, of 100 s, with `--disks 3` | 0 |
 | e403c7fd | 4800201 to 4800205, of 100 s, with link faults alone | 0 |
+| Just before 5202f9c6 | 1 to 16, of 60 s, with `--mirrored` | 0 |
+| Just before 21cb07b3 | 101 to 124, of 60 s, with `--mirrored` | 1 |
+| 0e9a9f9b | 4900001 to 4900040 | 0 |
+| 0e9a9f9b | 4900101 to 4900110, with `--disks 3` | 0 |
+| 0e9a9f9b | 4900201 to 4900220, with link faults alone | 0 |
+| 0e9a9f9b | 4900301 to 4900328, with `--mirrored` | 0 |
+| 0e9a9f9b | 4900401 to 4900410, with `--mirrored` and link faults alone | 1 |
+
+The 108 seeds of 0e9a9f9b were short, with 723 faults and 115,973 calls in all. The first eight of each batch had 40 s, or 60 s with `--mirrored`. The rest had 25 s or 30 s, since the machine was full.
 
 ## Three excuses that were taken back
 

@@ -769,3 +769,19 @@ The workload sends the correction at Lynx again and again, until Kestrel, which 
 Those 2 s began as Kestrel's gateways were started again. The correction was heard 1.1 s after the last cut ended.
 
 This too is a gap in the check, and is still there. `_wait` in `judge/progress.py` discounts prompt refusals during an outage for a `Send` that needs every site, but not for a `Mend`.
+
+## The last runs of version 0.4
+
+[A list](promise-check/promises-of-0.4.md) has this version's promises, and says which of them no independent check judges. Every run on real processes is below, and no seed ran twice.
+They had three or four analysts and no `--isolate`, on a machine whose load was mostly 50 to 90. The first two kept to kills and the faults of disks. [Open seeds](open-seeds.md#batches) has the simulator's batches.
+
+| Seed | Commit | Lake | Seconds | Faults | Calls | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3401 | e4f42982 | etcd, three disks a node, short timers | 300 | 65 | 30,653 | **Failed** on two empty files: [1340](bugs/1340-empty-volume-stays-after-a-disk-error.md), since fixed |
+| 3402 | e4f42982 | Embedded, three disks, short | 300 | 58 | 19,591 | Passed |
+| 3403 | Just before 5202f9c6 | `--mirrored`, etcd, crowded, default | 200 | 21 | 5,873 | Passed |
+| 3404 | The same | `--mirrored`, embedded, apart, default brakes | 200 | 47 | 5,368 | Passed |
+| 3411 | 0e9a9f9b | etcd, three disks, short | 240 | 57 | 11,497 | Passed |
+| 3412 | 0e9a9f9b | Embedded, TLS, shared, short | 240 | 68 | 11,740 | Passed |
+| 3413 | 0e9a9f9b | `--mirrored`, etcd, shared, short | 180 | 58 | 3,790 | **Failed** on a mirror's `caught_up`: [1349](bugs/1349-caught-up-before-a-first-step.md), which is open |
+| 3414 | 0e9a9f9b | `--mirrored`, embedded, three disks, short | 180 | 51 | 4,739 | Passed |
