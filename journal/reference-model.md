@@ -105,6 +105,14 @@ For bug 1150 we weighed never resetting a schedule. That is the simplest rule, b
 | `--seeds 110000:113000`, stopped when the model changed | Just before e8ae6766 | 2 of the first 600 or more |
 | `--seeds 130000:130600 --mirrors --maintenance` | Just before 4c484d8c, with its change | 4 of 600 |
 | `--seeds 140000:142000` | 617777de | 0 of 2,000 |
+| `--seeds 150000:152000` | e72337fa | 1 of 2,000 |
+| `--seeds 152000:153200` | 6dd13115 | 0 of 1,200 |
+| `--seeds 160000:161000` | 4b6baeb0 | 1 of 1,000 |
+| `--mirrors --maintenance`, as far as seed 163984 | Before bd0aa7cf | 7, and the run had not ended |
+| `--seeds 170000:170400 --mirrors --maintenance` | The source of bd0aa7cf | 1 of 400 |
+| `--seeds 180000:180800` | bd0aa7cf | 0 of 800 |
+
+The goal of 5,000 that agree on the last commit **was missed**.
 
 | Seeds | What happened | What changed |
 | --- | --- | --- |
@@ -118,6 +126,13 @@ For bug 1150 we weighed never resetting a schedule. That is the simplest rule, b
 | 103791, 104674, 105669 | A replay raised the rank of both rivals | The model, by the manual |
 | 103649, 105123, 110233, 110618 | They agree since the model lets a cut come before other sites hear of a new step | The manual and the model |
 | 130005, 130028, 130427 | The model asked more of a site in maintenance than the manual does | The model |
+| 160155 | Two restarts in one entry repeated a withdrawal | [The lake](bugs/1307-two-restarts-in-one-entry.md) |
+| 162766 | A closed site's hidden rival was told again | [The lake](bugs/1308-closed-sites-rival-is-told-again.md) |
+| 162680 | A mirror skipped what had just been released | [The lake](bugs/1309-mirror-skips-what-was-just-released.md) |
+| 162693, 163709 | A delivered step is also listed as unreachable | Nothing. [Open](bugs/1310-delivered-step-is-called-unreachable.md) |
+| 163188, 163984, 170073 | A closed site holds back events | Nothing. [Open](bugs/1311-closed-site-holds-back-events.md) |
+| 163925, 200137 | A closed site's equal bytes count as a rival | Nothing. [Open](bugs/1345-closed-sites-bytes-count-as-a-rival.md) |
+| 151362 | A higher attempt's last part discards a waiting part, and is then refused | Nothing. We read the manual as the lake does, but the model's author has not judged it |
 
 The model's author judged each of its changes from the manual.
 Two causes had the same form: what a subscriber has heard was read from something that could still change, an epoch or [an account's forecast](bugs/1343-returning-site-reorders-changes.md).
