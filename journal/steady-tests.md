@@ -89,3 +89,8 @@ The cut now waits until all twelve have come to their copy, which is the state t
 
 Seed 2 had another digest in every run, and we blamed a cached clock in sealing. The two runs' records and logs were equal.
 The recorder keeps 1,000 characters of an error, and one error now ended in the middle of the run's folder, which was therefore not taken out. Comparing the records first would have saved a bisection.
+
+## A child that inherited earthkit's geometry
+
+Two tests of `test_rereading.py` failed in one of four full runs, since the test's own process named a grid otherwise than the lake did. That name is the one that ecCodes gives with `ECCODES_ECKIT_GEO=1`, which importing earthkit-data sets.
+The suite removed it before each test, but a child that started within such a test kept it for good. Each child now removes it itself.

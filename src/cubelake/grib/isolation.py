@@ -7,7 +7,7 @@ from collections.abc import Callable
 from typing import Any, TypeVar
 
 from cubelake.errors import BadGrib, Unavailable
-from cubelake.grib.codes import library
+from cubelake.grib.codes import keep_eccodes_geometry, library
 from cubelake.host.pool import ChildEnded, Invocation, ProcessPool
 
 Result = TypeVar("Result")
@@ -64,6 +64,7 @@ def _is_installed() -> bool:
 
 
 def _load(*keys: str) -> None:
+    keep_eccodes_geometry()
     codes = library()
     handle = codes.codes_grib_new_from_samples("GRIB2")
     for key in keys:
