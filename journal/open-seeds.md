@@ -10,6 +10,7 @@ None of these is a loss or a wrong value.
 | Seeds | Rule | What we know |
 | --- | --- | --- |
 | 4900408 on 0e9a9f9b, of 60 s with `--mirrored` and link faults alone | A mirror lacks a step from before `caught_up` | [Bug 1349](bugs/1349-caught-up-before-a-first-step.md). That time was 85 ms ahead of a run's first step |
+| 4900611 on 28d253f8, of 30 s with `--mirrored` | The same | Likewise at a run's start, before any fault |
 | 1101105, 1101409, 1101610 | A hung disk costs more than seconds | Not traced. Five like them were the judge's mistake |
 | 1101901 | A site is called unreachable with no fault near | Not traced. It may be [1020](bugs/1020-sound-site-listed-as-unreachable.md) |
 | 1102901 | The lake removes a copy that a live field needs | Spare shards were put aside, not deleted, 4 s after two other disks were emptied. Not played again since bug 110 was fixed |
@@ -63,6 +64,8 @@ The three expected failures in `tests/promises/test_judge_open.py` stay for that
 | 0e9a9f9b | 4900201 to 4900220, with link faults alone | 0 |
 | 0e9a9f9b | 4900301 to 4900328, with `--mirrored` | 0 |
 | 0e9a9f9b | 4900401 to 4900410, with `--mirrored` and link faults alone | 1 |
+| 28d253f8 | 4900501 to 4900513, of 25 s | 0 |
+| 28d253f8 | 4900601 to 4900613, of 30 s, with `--mirrored` | 1 |
 
 The 108 seeds of 0e9a9f9b were short, with 723 faults and 115,973 calls in all. The first eight of each batch had 40 s, or 60 s with `--mirrored`. The rest had 25 s or 30 s, since the machine was full.
 

@@ -785,3 +785,8 @@ They had three or four analysts and no `--isolate`, on a machine whose load was 
 | 3412 | 0e9a9f9b | Embedded, TLS, shared, short | 240 | 68 | 11,740 | Passed |
 | 3413 | 0e9a9f9b | `--mirrored`, etcd, shared, short | 180 | 58 | 3,790 | **Failed** on a mirror's `caught_up`: [1349](bugs/1349-caught-up-before-a-first-step.md), which is open |
 | 3414 | 0e9a9f9b | `--mirrored`, embedded, three disks, short | 180 | 51 | 4,739 | Passed |
+| 3415 | 28d253f8 | etcd, apart, short | 90 | 34 | 5,994 | Passed |
+| 3416 | 28d253f8 | `--mirrored`, embedded, apart, short | 90 | 40 | 2,160 | Passed |
+
+Only the last two runs, and 26 simulated seeds, came after the three small fixes of bd0aa7cf. Those two had seven kinds of fault: kills of processes and of sites, pauses, empty and old disks, and both kinds of cut link.
+No run in this table, and no batch of seeds, has the later c06a1974.

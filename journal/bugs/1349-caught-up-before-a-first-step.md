@@ -13,4 +13,6 @@ python -m checks.simulation --seed 4900408 --seconds 60 --mirrored --fault cut-l
 **Cause.** `Feed.caught_up` gives the present time while its gateway does not know that the source holds the run. So it is wrong for as long as that gateway learns this after the receipt.
 We have not traced why it did here. The site's other gateway may have been told in its place. We first suspected a timeout, since the upload took 2.2 s, but the simulated one took 0.44 s.
 
+About one short simulated run in 25 meets it. So a change to the servers can make `test_the_workload_keeps_the_promises_under_faults` fail on it.
+
 **A possible fix.** Give the time at which the source's summary was last heard, as for an order by name. A silent site that never had the run must still add nothing to the lag.
