@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from cubelake import grib
 from cubelake.grib.messages.skimming import header_of, skim
 from cubelake.grib.naming.revision import revised
+from cubelake.model.standard_names import standard_name_of
 from tests import gribs
 from tests.compatibility.store_a_cluster import SITE
 from tests.compatibility.store_misread_fields import ARCHIVE, EARLIER_ARCHIVE, cases, overrides
@@ -51,9 +52,7 @@ def check(lake):
         assert [got[canonical(key)] for key in keys] == [grib.decode(m).tobytes() for m in messages]
         for each in result.series():  # The client adds the standard names that ecCodes lacks.
             stored = [header.variable for header in headers]
-            name, lacking = each.variable.standard_name, ("", "unknown", None)
-            named = [replace(v, standard_name=name) for v in stored if v.standard_name in lacking]
-            assert each.variable in stored + named
+            assert each.variable in [replace(v, standard_name=standard_name_of(v)) for v in stored]
         receipt = lake.ingest(messages, stream=case, set=given)
         assert {step.status for step in receipt.steps} == {"replayed"}
 

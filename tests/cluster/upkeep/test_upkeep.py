@@ -3,6 +3,8 @@
 import asyncio
 import shutil
 
+import pytest
+
 from cubelake.catalog.records import Abandon, Close, Expire
 from cubelake.errors import Unavailable
 from cubelake.gateway.writing.fields import Terms
@@ -78,8 +80,9 @@ def test_a_disk_that_went_back_while_no_gateway_watched_is_filled(make_cluster, 
     RUN.check_readable(lake, [0, 1])
 
 
+@pytest.mark.parametrize("placed_before_the_cut", [1, 12])
 def test_repair_goes_on_after_the_janitor_was_cut_off_from_nodes_and_catalog(
-    make_cluster, monkeypatch
+    make_cluster, monkeypatch, placed_before_the_cut
 ):
     """It cannot look around meanwhile, so it finds each node just as it last saw it."""
     cluster, ask, volumes = make_cluster(settings=QUICK), Peer.ask, 12
@@ -88,12 +91,12 @@ def test_repair_goes_on_after_the_janitor_was_cut_off_from_nodes_and_catalog(
         async with gateway_here(cluster) as gateway:
             sync = gateway.catalog.sync
             cut, nodes_back, catalog_back = (asyncio.Event() for _ in range(3))
-            placed = set()  # A repair that has yet to log its new disk would outlast the cut.
+            placed, repairs = set(), gateway._janitor.scheduler.repairs
 
             async def ask_until_the_first_fill(peer, call, timeout=None):
                 if isinstance(call, Fill) and not cut.is_set():
                     placed.add(call.volume)
-                    if len(placed) == volumes:
+                    if len(placed) >= placed_before_the_cut:
                         await until(lambda: not gateway._janitor._asking)
                         cut.set()
                     await cut.wait()
@@ -118,7 +121,9 @@ def test_repair_goes_on_after_the_janitor_was_cut_off_from_nodes_and_catalog(
             shutil.rmtree(cluster.data(ONE))
             await asyncio.to_thread(cluster.start, ONE)
             await until(lambda: cut.is_set() and not gateway.nodes.up())
-            await until(lambda: not len(gateway._janitor.scheduler.repairs))
+            await until(lambda: not any(repairs._waiting))
+            if len(placed) == volumes:  # A repair that has yet to log its new disk keeps trying.
+                await until(lambda: not len(repairs))
             nodes_back.set()
             await until(lambda: len(gateway.nodes.up()) == 3)
             catalog_back.set()
