@@ -54,6 +54,7 @@ Another reader, who wrote none of these commits, sorted them by the same rule. T
 | --- | --- | --- |
 | 9b038f6c | **Weaker** | A reread field had to have exactly a stored variable. One with no standard name may now have any, even a wrong one. Its two other changes follow a signature and a message |
 | 28eec09b | **Weaker**, as a change of timing | The janitor used to be cut off at the first repair's fill, and now only once every repair has logged its disk. The assertions are the same, but the test no longer meets a repair whose proposal is under way at the cut |
+| 622271ba | Stricter than the two above, but each test is still **weaker** in one way than before them and than at 238e1e2e | The janitor is again cut off at the first fill, and also at the twelfth. But the test waits for every repair to end during the cut only if all twelve had come to their fill. So a repair that has yet to log its disk no longer has to end during the cut and be found anew after it. A reread field must again have exactly one standard name, which the test takes from the product's own `standard_name_of`. The client puts that name over the stored one for `2t` and `tp`, so a wrong stored standard name for those two would now pass. Since 238e1e2e the stored periods are also sent again with `endoffset=stated`, which was [already judged](checks-under-the-explicit-rules.md) as 35e80bf1 |
 | 5fa1ebd0 | As strict | A run's digest leaves out the end of a folder's name where an error was cut short. It already left out the whole name, and no rule of the judge changes |
 | 09afa414, 87526c88 | As strict | Only names and comments change |
 | 77a66bc9 | As strict | Two simulations on virtual time run side by side, with the same seeds and assertions |
