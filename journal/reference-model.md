@@ -108,9 +108,11 @@ For bug 1150 we weighed never resetting a schedule. That is the simplest rule, b
 | `--seeds 150000:152000` | e72337fa | 1 of 2,000 |
 | `--seeds 152000:153200` | 6dd13115 | 0 of 1,200 |
 | `--seeds 160000:161000` | 4b6baeb0 | 1 of 1,000 |
-| `--mirrors --maintenance`, as far as seed 163984 | Before bd0aa7cf | 7, and the run had not ended |
+| `--seeds 162500:165000 --mirrors --maintenance` | 11cd3067 | 7 of 2,500 |
+| `--seeds 170000:170100 --real` | 11cd3067 | 0 of 100 |
 | `--seeds 170000:170400 --mirrors --maintenance` | The source of bd0aa7cf | 1 of 400 |
 | `--seeds 180000:180800` | bd0aa7cf | 0 of 800 |
+| `--seeds 180000:185000`, with those 800 | cb1e0f80 | [3 of 5,000](bugs/1450-three-histories-disagree.md) |
 
 The goal of 5,000 that agree on the last commit **was missed**.
 
