@@ -94,3 +94,9 @@ The recorder keeps 1,000 characters of an error, and one error now ended in the 
 
 Two tests of `test_rereading.py` failed in one of four full runs, since the test's own process named a grid otherwise than the lake did. That name is the one that ecCodes gives with `ECCODES_ECKIT_GEO=1`, which importing earthkit-data sets.
 The suite removed it before each test, but a child that started within such a test kept it for good. Each child now removes it itself.
+
+## Holes that were counted as room
+
+`test_identical_reruns_in_parts_are_not_kept_aside` failed once. While it ran, the node put aside four volumes of the test before it, whose refused parts had been freed already.
+Their files had no blocks, but the test added up the lengths of files that are kept aside. It now counts their blocks, as it does for volumes.
+We did not trace why those empty files were kept and not deleted. Nobody independent has read this change.

@@ -17,7 +17,7 @@ def cluster(make_module_cluster):
 
 def used(cluster):
     aside = cluster.data(NODE).glob("v1/aside/*/*.data")
-    return stored_bytes(cluster, NODE) + sum(file.stat().st_size for file in aside)
+    return stored_bytes(cluster, NODE) + sum(file.stat().st_blocks * 512 for file in aside)
 
 
 def falls_below(cluster, size):
