@@ -139,3 +139,8 @@ A run that was to go back to one node for each machine was refused, rightly, bec
 - This took 97 core-hours more.
 
 Next: let a node serve its disks from several processes, or take a call's whole way out of Python. Compare on machines whose cores are their own.
+
+## The first question again
+
+Was the site the limit at 38 fields a second, or were its writers? Some of their VMs got less from plain TCP than they were to send. One machine cannot tell, for the reasons above.
+The trial keeps the 180 nodes, which space asks for, and has 180 writers on 60 VMs, so that each has 4.4 s for a step and each VM sends 67 MB/s. The steps are in `benchmarks/machines/one_site.sh`, and were rehearsed on one machine.
