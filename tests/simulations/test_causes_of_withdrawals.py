@@ -42,3 +42,19 @@ def test_an_expired_rival_does_not_wait_for_a_later_withdrawal():
 def test_no_event_comes_twice(options):
     done = python("-m", "checks.histories", "--shrink=0", *options)
     assert done.stdout.endswith("\n0 of 1 histories disagree\n"), done.stdout + done.stderr
+
+
+def test_each_side_of_a_cut_replaces_a_field_of_the_other():
+    step = "members=2 days=3"
+    assert_agree(
+        f"part {step} params=167 site=orca attempt=1 part=1;"
+        f"ingest {step} params=167 site=lynx again; ingest {step} params=165 site=orca attempt=1;"
+        f"cut site=orca; restart {step} site=orca attempt=1;"
+        f"ingest {step} params=165 site=lynx attempt=2;"
+        "part members=1 params=167 days=3 site=orca attempt=1 part=0; heal",
+        f"ingest {step} params=167 site=lynx; ingest {step} params=165 site=orca attempt=1;"
+        f"cut site=orca; restart {step} site=orca attempt=1;"
+        f"ingest {step} params=165 site=lynx attempt=2;"
+        f"ingest {step} params=167 site=orca attempt=1; heal",
+        seed=181053,
+    )

@@ -19,6 +19,7 @@ from cubelake.gateway.following.naming import Key, listing, narrowed, split
 from cubelake.gateway.following.position import Position
 from cubelake.gateway.following.site_log import AT_ONCE, Log, Variables
 from cubelake.gateway.following.told import News, Told
+from cubelake.gateway.following.versions import Turn
 from cubelake.model.moments import Moment
 from cubelake.protocol.api import Event, EventKind
 from cubelake.simulations.record import RunName, Versions, is_behind
@@ -232,17 +233,26 @@ def _first_for(told: Told, log: Log, *, by_clocks: bool = True) -> tuple[Log, En
 
     A log that is waited for goes on in its own order. If that would let a later step go first, or
     if it waits itself, a withdrawal or a version that is gone is brought forward instead.
+    If logs wait for each other, a withdrawal also passes its own step's changes of other fields.
     """
-    path = [(log, log.entries[0])]
-    while other := told.in_the_way_of(*path[-1], by_clocks=by_clocks):
-        entry, moment = other.entries[0], path[-1][1].moment
+    path, causes = [(log, log.entries[0])], list[Turn]()
+    while cause := told.in_the_way_of(*path[-1], by_clocks=by_clocks):
+        other, entry, moment = cause.log, cause.log.entries[0], path[-1][1].moment
         assert moment
+        causes.append(cause)
         is_later = entry.kind != "withdrawn" and (entry.moment or moment) > moment
         if is_later or (other, entry) in path:
             if not (awaited := other.next_of(moment)):
                 return None
             is_gone = told.is_gone(other, awaited) and not other.has_earlier_step(awaited)
             entry = awaited if is_gone or awaited.kind == "withdrawn" else entry
+        if (other, entry) in path:
+            for turn in (one for one in causes[path.index((other, entry)) :] if one.effect.hides):
+                if not (withdrawal := turn.log.entry(turn.effect.number)):
+                    return None
+                if (turn.log, withdrawal) not in path and told.is_next(turn.log, withdrawal):
+                    other, entry = turn.log, withdrawal
+                    break
         if (other, entry) in path:
             circle = path[path.index((other, entry)) :]
             if not by_clocks:  # Jobs side by side can each replace fields of the other.

@@ -51,10 +51,16 @@ class Told:
         """Returns those that it has been told of, and not of their withdrawal."""
         return NONE.union(*(own for own, versions in self._grouped(moment) if versions.is_had()))
 
-    def in_the_way_of(self, log: Log, entry: Entry, *, by_clocks: bool) -> Log | None:
-        """Returns a log that must go first. The change is the next of its step in its own."""
+    def in_the_way_of(self, log: Log, entry: Entry, *, by_clocks: bool) -> Turn | None:
+        """Returns another log's change that must go first. This one `is_next`."""
         ahead = (one.versions.ahead_of(log, by_clocks=by_clocks) for one in self._parts(log, entry))
         return next(filter(None, ahead), None)
+
+    def is_next(self, log: Log, entry: Entry) -> bool:
+        """Whether its log has no earlier change of any of its fields that is unheard."""
+        effects = log.effects.get(entry.moment, ()) if entry.moment else ()
+        own = NONE.union(*(one.variables for one in effects if one.number == entry.number))
+        return own == _variables(list(self._parts(log, entry)))
 
     def awaited_by(self, log: Log, entry: Entry) -> Log | None:
         awaited = (one.versions.awaited_by(one.turn) for one in self._parts(log, entry))

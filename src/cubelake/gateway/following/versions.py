@@ -60,8 +60,8 @@ class Versions:
     def next_in(self, log: Log) -> Turn | None:
         return next((turn for turn in self._by_log.get(log, ()) if not turn.is_heard), None)
 
-    def ahead_of(self, log: Log, *, by_clocks: bool) -> Log | None:
-        """Returns a log whose next change of the field comes before this one's."""
+    def ahead_of(self, log: Log, *, by_clocks: bool) -> Turn | None:
+        """Returns another log's change of the field that comes before this log's next."""
         if len(self._by_log) < 2 or not (own := self.next_in(log)):
             return None
         turns = {other: self.next_in(other) for other in self._by_log}
@@ -70,7 +70,7 @@ class Versions:
                 turns[other] = turn.then  # An order holds for copies, whenever those are heard.
         logged = (one for one in turns.values() if one and not one.is_to_come)
         ahead = [one for one in logged if self._precedes(one, own, by_clocks)]
-        return min(ahead, key=self._place).log if ahead else None
+        return min(ahead, key=self._place, default=None)
 
     def awaited_by(self, turn: Turn) -> Log | None:
         """Returns a log in maintenance that alone can tell of a change which precedes this one."""
