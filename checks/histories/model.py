@@ -75,6 +75,7 @@ class Claim:
     known_at: tuple[str, ...]
     version: int | None = None
     saved_as: float = 0
+    renews_step: bool = False  # whether its upload took the step over, with some new bytes
 
 
 @dataclass

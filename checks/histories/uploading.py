@@ -73,6 +73,10 @@ def _take_over(run: Run, claim: Claim, hidden: list[Held]) -> None:
     """A whole step with new bytes ends what lower attempts had withdrawn from it."""
     lower = [o for o in run.held if o.key.step == claim.key.step and o.rank < claim.saved_as]
     is_new = any(one.key == claim.key and one in hidden for one in lower)
+    if claim.renews_step:  # The sites that answered have done so already.
+        for one in lower:
+            if one.state == "withdrawn" and one.site not in claim.known_at:
+                one.state = "superseded"
     if is_new and all(one.state != "live" for one in lower):
         for one in lower:
             if one.state == "withdrawn":
@@ -198,8 +202,9 @@ class _Step:
             one.is_surely_mixed = False
         if self.number is not None and (self.is_taken or not same):
             mine.saved_as = mine.saved_as if same else self.number
+            renews = self.is_taken and not same
             run.claims.append(
-                Claim(key, self.number, "numbered", self.side, version, mine.saved_as)
+                Claim(key, self.number, "numbered", self.side, version, mine.saved_as, renews)
             )
             for one in (mine, *same):
                 if one.rank <= self.number:

@@ -30,3 +30,17 @@ def test_a_snapshot_can_be_read_once_a_closed_sites_withdrawn_step_is_superseded
         f"ingest {own} days=4 site=kestrel attempt=4",
         seed=200871,
     )
+
+
+def test_a_cut_does_not_change_which_withdrawn_fields_a_takeover_ends():
+    step = "members=2 days=3"
+    assert_agree(
+        *(
+            f"ingest {step} params=165 site=orca attempt=1;"
+            f"ingest {step} params=167 site=lynx {number}; withdraw {step} params=167;"
+            f"{cut} ingest {step} params=165 site=orca attempt=2; {heal} reinstate {step}"
+            for number in ("attempt=1", "")
+            for cut, heal in (("", ""), ("cut site=lynx;", "heal;"))
+        ),
+        seed=181866,
+    )
