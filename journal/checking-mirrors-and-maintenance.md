@@ -26,7 +26,7 @@ It leaves out the four kinds of fault that write at the site they strike. A seed
 | [1341](bugs/1341-replaced-version-returns-after-maintenance.md) | **A wrong answer.** A version that was replaced during a maintenance was served again after it |
 | [1342](bugs/1342-account-states-findings.md) | Reads were refused, or empty and partial, once a higher attempt had saved a step that the closed site had withdrawn |
 | [1343](bugs/1343-returning-site-reorders-changes.md), with 1344 and 1346 | After the return, subscribers missed events or heard one twice |
-| [1345](bugs/1345-closed-sites-version-counts-as-a-rival.md) | **Open.** `withdraw(site=)` acts during a maintenance where it would be refused |
+| [1345](bugs/1345-closed-sites-version-counts-as-a-rival.md) | `withdraw(site=)` acted during a maintenance where it would be refused |
 | 1347, which is [1320](bugs/1320-mirror-lacks-a-replayed-step.md) | A mirror that had caught up lacked a step which only its own site had hidden |
 | [1348](bugs/1348-snapshot-of-an-altered-account.md) | A fresh read during a maintenance got `Conflict` |
 

@@ -133,7 +133,7 @@ The goal of 5,000 that agree on the last commit **was missed**.
 | 162680 | A mirror skipped what had just been released | [The lake](bugs/1309-mirror-skips-what-was-just-released.md) |
 | 162693, 163709 | A delivered step is also listed as unreachable | Nothing. [Open](bugs/1310-delivered-step-is-called-unreachable.md) |
 | 163188, 163984, 170073 | A closed site holds back events | Nothing. [Open](bugs/1311-closed-site-holds-back-events.md) |
-| 163925, 200137 | A closed site's equal bytes count as a rival | Nothing. [Open](bugs/1345-closed-sites-version-counts-as-a-rival.md) |
+| 163925, 200137 | A closed site's equal bytes count as a rival | [The call is refused](bugs/1345-closed-sites-version-counts-as-a-rival.md) |
 | 151362 | A higher attempt's last part discards a waiting part, and is then refused | Nothing. We read the manual as the lake does, but the model's author has not judged it |
 
 The model's author judged each of its changes from the manual.

@@ -27,6 +27,8 @@ def withdraw(run: Run, call: Call) -> None:
 def _choose_rivals(run: Run, named: list[Held]) -> list[Held]:
     """One site's versions with their copies, but not those on which several sites agree."""
     rivals, live = run.rivals(), [one for one in named if one.state == "live"]
+    if any(_needs_closed_bytes(run, one) for one in named) and run.either():
+        raise Refused("Unavailable")  # unless a step's checksum tells
     chosen = {(one.key, one.version) for one in live if one.key in rivals}
     plain = {one.key.step for one in live} - {key.step for key, _ in chosen}
     alone = {day for _, day in plain} - {key.day for key, _ in chosen}
@@ -38,6 +40,15 @@ def _choose_rivals(run: Run, named: list[Held]) -> list[Held]:
         if one.state != "live":  # A repeat may free these.
             one.least = min(one.least, run.now + 1)
     return [one for one in run.live() if (one.key, one.version) in chosen]
+
+
+def _needs_closed_bytes(run: Run, own: Held) -> bool:
+    """Whether its only possible rival is at the closed site. One upload makes no rival."""
+    if run.versions(run.serving)[own.key] - {own.version}:
+        return False
+    kept = [one for one in run.held if one.key == own.key and one.state in ("live", "withdrawn")]
+    uploads = sum(one.key == own.key and one.version is not None for one in run.claims)
+    return uploads > 1 and own in kept and any(one.site == run.closed for one in kept)
 
 
 def _free(run: Run, step: list[Held], named: list[Held]) -> None:

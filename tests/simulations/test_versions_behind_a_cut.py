@@ -6,7 +6,7 @@ import pytest
 
 from cubelake.catalog.records import Drop, Expire, Forget, Upgrade
 from cubelake.catalog.rules import forgetting
-from cubelake.errors import Conflict
+from cubelake.errors import Conflict, Unavailable
 from tests.simulations.paper import NAME, Site
 from tests.simulations.paper_lake import Lake
 
@@ -59,12 +59,22 @@ def test_a_lost_rival_keeps_it_out_and_a_lost_copy_comes_back_with_it():
         orca.save(day, day, members=[0])
     lynx.save(1, 1, members=[0])
     lake.copy(orca, lynx, 2)
+    lake.withdraw([1], site="orca")
     for day in 1, 2:
         lake.lose(lynx, day)
-    lake.withdraw([1], site="orca")
     lake.withdraw([2])
     lake.reinstate([1, 2])
     assert (lake.holders(1), lake.holders(2)) == (["lynx"], ["lynx", "orca"])
+
+
+def test_the_only_sound_version_is_not_withdrawn_in_favour_of_one_that_cannot_be_compared():
+    lake = Lake(orca := Site("orca"), lynx := Site("lynx"))
+    for site in orca, lynx:
+        site.save(1, 1, members=[0])
+    lake.lose(lynx, 1)
+    with pytest.raises(Unavailable, match="cannot tell whether lynx has other bytes"):
+        lake.withdraw([1], site="orca")
+    assert lake.holders(1) == ["lynx", "orca"]
 
 
 def test_a_version_that_its_site_has_yet_to_hide_keeps_nothing_out():

@@ -33,13 +33,14 @@ def _rivals_among(rows: list[Row], sites: Collection[str]) -> list[Row]:
         others = [one for one in live(row.copies, "shown") if one.site not in sites]
         for own in live(row.named, "shown") or live(row.named, "withdrawn")[:1]:
             steps[own.step] = own
-            if row.is_grid_file or not all(row.are_same(own, other) for other in others):
+            if row.is_grid_file or _has_rival(row, own, others):
                 rivalled.add(own.step)
             elif others:
                 continue
             elif own.holding.state == "withdrawn":  # Its rival may have been withdrawn with it.
-                theirs = (one for one in live(row.copies, "withdrawn") if one.site not in sites)
-                rivalled.update(own.step for other in theirs if not row.are_same(own, other))
+                theirs = [one for one in live(row.copies, "withdrawn") if one.site not in sites]
+                if _has_rival(row, own, theirs):
+                    rivalled.add(own.step)
             kept.append(row)
     if plain := [own for step, own in steps.items() if step not in rivalled]:
         raise BadRequest(
@@ -48,6 +49,21 @@ def _rivals_among(rows: list[Row], sites: Collection[str]) -> list[Row]:
             " withdraw it from the whole lake, leave out `site`"
         )
     return kept
+
+
+def _has_rival(row: Row, own: Copy, others: list[Copy]) -> bool:
+    """Raises if that depends on bytes which cannot be read."""
+    if any(row.is_rival(own, other) for other in others):
+        return True
+    if unread := [other for other in others if not row.are_same(own, other)]:
+        site = unread[0].site
+        raise Unavailable(
+            f"nothing was withdrawn, since the lake cannot tell whether {site} has other bytes for"
+            f" {own}: that site is in maintenance, or cannot read them. Try again once it can."
+            " Or upload the right bytes with `replace`, or leave out `site` to withdraw every"
+            " version"
+        )
+    return False
 
 
 def to_reinstate(rows: list[Row], sites: Collection[str]) -> Chosen:

@@ -1,6 +1,6 @@
 """Asks the sites which fields a selector names, and then for every version of those keys."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from typing import TypeVar
@@ -123,11 +123,19 @@ class Gatherer:
                     row.digests[one.version] = digest
         lost = [(row, one) for row, one in pairs if row.digests and one.version not in row.digests]
         for site, own in _batches(lost):
-            tried = {one.places[0]: next(iter(row.digests.values())) for row, one in own}
+            tried = {one.places[0]: _likeliest_digest(row) for row, one in own}
             are_same = dict(await self.ask(site, CompareLost([*tried.items()])))
+            in_step = Counter((place.stream, place.sequence) for place in tried)
             for row, one in own:
                 if are_same.get(place := one.places[0]):
                     row.digests[one.version] = tried[place]
+                elif place in are_same and in_step[place.stream, place.sequence] == 1:
+                    row.ruled_out[one.version] = tried[place]  # Of several, any one may differ.
+
+
+def _likeliest_digest(row: Row) -> bytes:
+    named = (row.digests.get(one.version) for one in live(row.named, "shown"))
+    return next(filter(None, (*named, *row.digests.values())))
 
 
 def _rows(named: list[Holding], found: list[Holding]) -> list[Row]:

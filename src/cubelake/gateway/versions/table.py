@@ -53,6 +53,8 @@ class Row:
     named: list[Copy] = field(default_factory=list)  # by the caller's selector and snapshot
     copies: list[Copy] = field(default_factory=list)  # all that the sites have with those keys
     digests: dict[Version, bytes] = field(default_factory=dict)  # if it has several versions
+    # For a version that cannot be read, a digest that it is known not to have.
+    ruled_out: dict[Version, bytes] = field(default_factory=dict)
 
     @property
     def is_grid_file(self) -> bool:
@@ -68,6 +70,13 @@ class Row:
         return one.version == other.version or bool(
             digest and digest == self.digests.get(other.version)
         )
+
+    def is_rival(self, own: Copy, other: Copy) -> bool:
+        """Whether the other is known to have other bytes, or has the only ones that can be read."""
+        digest, theirs = self.digests.get(own.version), self.digests.get(other.version)
+        if theirs:
+            return digest != theirs
+        return bool(digest) and digest == self.ruled_out.get(other.version)
 
     def by_variable(self) -> Iterator["Row"]:
         for code in sorted(self.named[0].codes):
