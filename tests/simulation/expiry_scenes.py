@@ -1,4 +1,4 @@
-"""A long request keeps the steps that expire while it runs. See scenes.py."""
+"""When steps expire, and what a long request keeps of them. See scenes.py."""
 
 import functools
 import time
@@ -64,3 +64,19 @@ def the_bytes_of_a_request_that_never_resumes_are_freed(cluster):
     assert {one.reason for one in download_around(cluster, fault).missing} == {"unreachable"}
     time.sleep(DEADLINE)
     assert not stored(cluster)
+
+
+@scene("restart", "withdrawal")
+def a_field_that_replaces_nothing_keeps_its_own_expiry(cluster, how):
+    kestrel, orca, lynx = start(cluster)
+    first, corrected, last = (Simulation(seed=seed) for seed in range(3))
+    kestrel.ingest(first.steps([0]), expires="1y")
+    lynx.ingest(corrected.steps([0]), replace=True)
+    if how == "restart":
+        first.restart(kestrel, 0, 3)
+    else:
+        kestrel.withdraw(first.request([0]), reason="a wrong input")
+    orca.ingest(last.steps([0]), expires="20s", replace=True)
+    last.check_readable(kestrel, [0])
+    time.sleep(60)
+    assert not [*kestrel.download(last.request([0]), partial=True).messages()]

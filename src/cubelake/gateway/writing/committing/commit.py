@@ -139,6 +139,12 @@ class Decision:
     began: float  # when it began to ask
     mirrored: set[Key]  # whose bytes another site serves, and goes on serving
 
+    @property
+    def vacant(self) -> set[Key]:
+        """The upload's keys that had no readable field at any site, so that it corrects nothing."""
+        new = {one.key for one in self.sorting.new}
+        return new - self.replacement.keys - self.others.digests.keys()
+
 
 class Committer:
     def __init__(
@@ -383,10 +389,8 @@ class Committer:
         asked = sorted(
             {*known_writers(view, runs, self._comparer.others), *decision.others.holders}
         )
-        keys, expires = (
-            correcting.keys_of(view, runs),
-            order.expires if order.terms.expires else 0.0,
-        )
+        keys = correcting.keys_of(view, runs, decision.vacant)
+        expires = order.expires if order.terms.expires else 0.0
         silent = await self._outlaster.outlast(keys, expires, asked)
         if unconfirmed := sorted({*silent, *untold}.intersection(asked)):
             raise Unavailable(

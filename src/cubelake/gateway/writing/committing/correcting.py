@@ -25,11 +25,11 @@ def check_answered(view: View, runs: Collection[Run], others: Elsewhere) -> None
         )
 
 
-def keys_of(view: View, runs: dict[Run, list[UploadedField]]) -> list[Keys]:
+def keys_of(view: View, runs: dict[Run, list[UploadedField]], left_out: set[Key]) -> list[Keys]:
     return [
         Keys(run.project, variables, moments.pack())
         for run, fields in runs.items()
-        for variables, moments in by_moments(view, {one.key for one in fields})
+        for variables, moments in by_moments(view, {one.key for one in fields} - left_out)
     ]
 
 
