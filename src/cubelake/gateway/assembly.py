@@ -200,6 +200,7 @@ class Gateway:
         self.accounts = Accounts(catalog, gateways, routes, asker, self._answering_for)
         routes.answering_for = self.accounts.answering_for
         routes.accounts_in_doubt = self.accounts.in_doubt
+        reads.accounts = self.accounts.views
 
         routes.handlers = {
             Greet: self._greet,

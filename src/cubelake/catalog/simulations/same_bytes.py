@@ -3,6 +3,7 @@
 Subscribers hear of only one of them. The note outlasts both, which can then no longer be compared.
 """
 
+import functools
 from collections import defaultdict
 from collections.abc import Iterable
 
@@ -40,6 +41,23 @@ def joined(*groups: Iterable[SameBytes]) -> tuple[SameBytes, ...]:
     return tuple(
         replace(one, numbers=Moments.of(sorted(own)).pack()) for one, own in numbers.items()
     )
+
+
+class Notes:
+    """Looks versions up, and unpacks each note only once."""
+
+    def __init__(self) -> None:
+        self._pairs = functools.cache(lambda packed: set(Moments.unpack(packed).pairs()))
+
+    def are_equal(self, known: Iterable[SameBytes], variable: int, *versions: Version) -> bool:
+        """Whether two versions of a field are one, or are noted to have the same bytes."""
+        return versions[0] == versions[1] or any(
+            (own.number, other.number) in self._pairs(one.numbers)
+            for one in known
+            for own, other in (versions, versions[::-1])
+            if (one.own, one.other) == (own.origin[:2], other.origin[:2])
+            if variable in one.variables
+        )
 
 
 def note(state: State, record: NoteSameBytes) -> None:

@@ -12,6 +12,7 @@ from cubelake.catalog.accounts import OpenAccount
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Deferrable, EndAccount, RelyOnAccount
 from cubelake.catalog.state.maintenance import Account
+from cubelake.catalog.view import View
 from cubelake.errors import BadRequest, Unavailable
 from cubelake.flow.tasks import answers_from, note_seen
 from cubelake.gateway.maintenance.absent_catalog import AbsentCatalog
@@ -55,15 +56,27 @@ class Accounts:
 
     async def answering_for(self, site: str) -> Handlers:
         """Returns the handlers that answer in the site's place, if any do."""
+        stand_in = await self._stand_in_for(site)
+        return stand_in.handlers if stand_in else {}
+
+    async def views(self) -> dict[str, View]:
+        """Returns the accounts that it answers from, by site."""
+        found = {}
+        for site in self._catalog.view.sites_in_maintenance:
+            with contextlib.suppress(Unavailable):
+                if stand_in := await self._stand_in_for(site):
+                    found[site] = await stand_in.view()
+        return found
+
+    async def _stand_in_for(self, site: str) -> StandIn | None:
         account = self._catalog.view.accounts.get(site)
         if not (account and account.in_force):
-            return {}
+            return None
         task = self._stand_ins.get(key := (site, account.period))
         if not task:
             task = self._stand_ins[key] = asyncio.create_task(self._open(site, account))
             task.add_done_callback(note_seen)
-        stand_in = await asyncio.shield(task)
-        return stand_in.handlers if stand_in else {}
+        return await asyncio.shield(task)
 
     def in_doubt(self) -> list[str]:
         """Returns the sites whose accounts it has, but may not use."""

@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog.eras import Mark
+from cubelake.catalog.view import View
 from cubelake.gateway.following.calls import AwaitChange, CompareSteps, Look, Looked
 from cubelake.gateway.maintenance.absent_catalog import AbsentCatalog
 from cubelake.gateway.reading.arrival import arrival
@@ -38,6 +39,9 @@ class StandIn:
             TakeNews: self._exchange,
             FetchNews: self._exchange,
         }
+
+    async def view(self) -> View:
+        return await self._catalog.current()
 
     async def _open(self, call: OpenResult, body: memoryview) -> Reply[Opened]:
         """Names the fields, and reads none. Other sites' copies then take their places."""

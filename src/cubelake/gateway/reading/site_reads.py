@@ -7,6 +7,7 @@ pinned while the asking gateway holds it, and is read only as fast as that asks.
 import asyncio
 import bisect
 import contextlib
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -95,6 +96,7 @@ class SiteReads:
     ) -> None:
         self._site_name, self._catalog, self._reader = site_name, catalog, reader
         self._settings = settings
+        self.accounts: Callable[[], Awaitable[dict[str, View]]] | None = None  # of closed sites
         self._held: dict[str, Snapshot] = {}
         self._kept = KeptSnapshots(catalog)
         self.plans = Plans(site_name, settings.most_fields)
@@ -126,13 +128,14 @@ class SiteReads:
             if call.reread and call.reread.kept_as:
                 await self._kept.take_over(call.reread.kept_as, call.ticket)
                 pin.push(lambda failed, *_: self._kept.end(call.ticket, may_resume=bool(failed)))
+            accounts = await self.accounts() if self.accounts and self._catalog.view.rivals else {}
             view = await self._view_for(
                 (call.request.as_of or {}).get(self._site_name), call.reread
             )
             view = view.narrowed(call.projects, view.as_of)
             mark, stamp, entry = view.mark(), view.last_stamp, view.index
             plan = await self.plans.plan(view, call.request, listing=call.want == "keys")
-            history = history_of(view, mark, call.request, plan.site_result, plan.past)
+            history = history_of(view, mark, call.request, plan.site_result, plan.past, accounts)
             history.stamp = stamp
             history.kept = list(view.kept_snapshots)
             history.restarted = [

@@ -2,14 +2,17 @@
 
 import copy
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from itertools import islice
 
 import numpy as np
+from msgspec.structs import replace
 
 from cubelake.catalog.eras import Mark
+from cubelake.catalog.records import SameBytes
 from cubelake.catalog.simulations.obeying import record_for
+from cubelake.catalog.simulations.same_bytes import Notes, hash_for
 from cubelake.catalog.state.hiding_codes import KINDS, SHOWN, Hiding, sequences_in
 from cubelake.catalog.state.leftovers import why_mixed
 from cubelake.catalog.state.stream import EXPIRED, Stream
@@ -19,11 +22,11 @@ from cubelake.gateway.reading.calls import ClosedRun, Orders, ResultHistory, Run
 from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.model.moments import Moment, Moments, time_key
 from cubelake.model.run_names import simulation_keys, simulation_name
-from cubelake.protocol.answer import SiteResult
+from cubelake.protocol.answer import SeriesRows, SiteResult
 from cubelake.query import Request
 from cubelake.query.completeness.reasons import MOST_NOTES, Gone
 from cubelake.simulations import attempts
-from cubelake.simulations.orders import Order, OrderName
+from cubelake.simulations.orders import Order, OrderName, code_of
 from cubelake.simulations.record import RunName, given_between
 from cubelake.simulations.scopes import scopes_of
 
@@ -44,9 +47,14 @@ class PlannedHistory:
 
 
 def history_of(
-    view: View, mark: Mark, request: Request, result: SiteResult, past: PlannedHistory
+    view: View,
+    mark: Mark,
+    request: Request,
+    result: SiteResult,
+    past: PlannedHistory,
+    accounts: Mapping[str, View] = {},
 ) -> ResultHistory:
-    """`mark` is where the view stood when the result was planned."""
+    """`mark` is where the view stood when the result was planned. `accounts` are by site."""
     history = ResultHistory(str(mark), past.gone, last_gone=past.last_gone, mixed=past.mixed)
     history.closed = [
         ClosedRun(ClosedRun.code_of(RunName(run.name, project)), run.base)
@@ -68,7 +76,7 @@ def history_of(
         gone = [Missing(key, "expired", note=SINCE_THE_SNAPSHOT) for key in forgotten]
         history.lapsed = past.lapsed + gone
     elif view.rivals:
-        history.rivals = list(islice(_rivals(view, result, past.names), MOST_LISTED))
+        history.rivals = list(islice(_rivals(view, result, past.names, accounts), MOST_LISTED))
     return history
 
 
@@ -114,21 +122,40 @@ def _follows_an_upload(view: View, name: str, order: Order) -> bool:
     return False
 
 
-def _rivals(view: View, result: SiteResult, names: list[str]) -> Iterator[Missing]:
+def _rivals(
+    view: View, result: SiteResult, names: list[str], accounts: Mapping[str, View]
+) -> Iterator[Missing]:
+    """A note names a whole step, and may be out of date. So it is checked against an account."""
     noted = {place: packed for place, packed in view.rivals.items() if place[0] in names}
-    series = result.series if noted else ()
-    held = {(simulation_name(one.variable), one.timeline): one.variable for one in series}
+    held = defaultdict[tuple[str, int], list[SeriesRows]](list)
+    for one in result.series if noted else ():
+        held[simulation_name(one.variable), one.timeline].append(one)
     for (name, site), packed in noted.items():
         rival, shown = Moments.unpack(packed), dict[Moment, Variable]()
-        for (own, timeline), variable in held.items():
-            if own == name:
-                delivered = Moments.unpack(result.timelines[timeline]).sortable()
-                shown |= dict.fromkeys(
-                    rival[np.isin(rival.sortable(), delivered)].pairs(), variable
-                )
+        account, notes = accounts.get(site), Notes()
+        for timeline in (timeline for own, timeline in held if own == name):
+            delivered = Moments.unpack(result.timelines[timeline]).sortable()
+            for moment in rival[np.isin(rival.sortable(), delivered)].pairs():
+                for one in held[name, timeline]:
+                    if not account or _may_differ(view, account, one, moment, notes):
+                        shown[moment] = one.variable
+                        break
         for moment in sorted(shown):
             key = simulation_keys(shown[moment]) | time_key(shown[moment].axes, *moment)
             yield Missing(key, "unreachable", None, site, "it holds other bytes for this step")
+
+
+def _may_differ(own: View, account: View, series: SeriesRows, moment: Moment, notes: Notes) -> bool:
+    """Whether the account has another version of the field, which nobody has found to be equal."""
+    variable = replace(series.variable, key=series.variable.key | (series.own_keys or {}))
+    versions, known = [], list[SameBytes]()
+    for view in own, account:
+        number = view.numbers.get(variable.identity)
+        if number is None or not (saved := view.locate(number, moment)):
+            return view is own  # This site's has changed since the result was planned.
+        versions.append(saved.stream.version(number, saved.sequence))
+        known += row.same_bytes if (row := view.simulation(saved.stream.source)) else ()
+    return not notes.are_equal(known, hash_for(code_of(variable)), *versions)
 
 
 class Historian:
