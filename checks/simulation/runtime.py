@@ -105,10 +105,9 @@ class SimulatedRuntime(Runtime):
     def file_identity(self, path: Path) -> FileIdentity:
         return identity_of(path)
 
-    def open_database(self, path: Path, timeout: float = 5.0) -> sqlite3.Connection:
-        database = sqlite3.connect(
-            path, 0, isolation_level=None, check_same_thread=False, factory=_Database
-        )
+    def open_database(self, path: Path, timeout: float = 5.0, **options: Any) -> sqlite3.Connection:
+        database = super().open_database(path, 0, factory=_Database, **options)
+        assert isinstance(database, _Database)
         database.path = path.resolve()
         self._process.at_death[database] = lambda _: database.close()
         return database

@@ -1,6 +1,6 @@
 # 1098. A gateway dies as its SQLite catalog is replaced under it
 
-**Status:** fixed for gateways. A node maps its journals' `-shm` files too, and has no such guard.
+**Status:** fixed. A node's journals [map no file](1362-one-disks-journal-kills-its-node.md).
 
 **Found by** the last promise check while [breaking the full site](../breaking-the-full-site.md), at 65174663:
 

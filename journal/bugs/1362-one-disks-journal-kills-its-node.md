@@ -1,6 +1,6 @@
 # 1362. One disk's journal can kill its whole node
 
-**Status:** open. Nothing is lost.
+**Status:** fixed. Nothing was lost.
 
 **Found by** an independent trial of the manual.
 
@@ -8,5 +8,8 @@
 
 **Cause.** SQLite maps that file into memory.
 
-**Fix.** [A patch](1362-private-journal.patch) keeps that index in the process's own memory. The trial passes with it, and so do the tests of restores, rescue and several disks.
-It was not applied, since it changes what a journal sees when its files are set back in place, and the promise check has not run with it. It would also make `Journal._went_alone` needless.
+**Fix.** A journal keeps that index in the process's own memory, so there is no such file. No other process can open the journal meanwhile. A full disk needs no special case any more.
+
+This changes what a journal sees when its files are set back in place. The promise check ran with it for 70 s, on nodes of two disks, and kept every promise (`--seed 1550`, with 11 swaps, rollbacks, copies, flips and kills).
+
+**Test.** `test_a_journal_maps_no_file_whose_loss_would_kill_the_node` in `tests/node/test_failing_disks.py`.

@@ -53,6 +53,13 @@ def test_a_volume_whose_files_were_made_as_the_disk_failed_is_listed(tmp_path, m
     assert disk.unsettled() == [7]
 
 
+def test_a_journal_maps_no_file_whose_loss_would_kill_the_node(tmp_path):
+    with contextlib.closing(Journal(tmp_path)) as journal:
+        journal.take(1, 1, ENTRY, b"first")
+        assert not list(tmp_path.glob("*-shm"))
+        assert journal.dump(0).entries == [(1, 1, b"first")]
+
+
 def test_a_failed_sync_fails_every_append_that_it_may_have_covered(tmp_path, monkeypatch):
     """Linux reports a write-back error to one caller on a descriptor, and drops the pages."""
     volume, write = VolumeCopy(tmp_path, 1), os.pwrite

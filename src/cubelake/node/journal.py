@@ -70,7 +70,6 @@ class Journal:
         self.claim: StoreClaim | None = None
         self._moved_at = -math.inf  # when that replaced another store's
         self.resets = 0
-        self._is_exclusive = False
         self._opened_as = self._path.resolve(), folder.stat().st_dev
         self.restored = True  # from a copy, and so perhaps older, until the next checkpoint
         found = self._files()  # Opening the database makes a write-ahead log, if it has none.
@@ -199,7 +198,7 @@ class Journal:
                 highest, floor, era = _reach(rows)
                 intact &= highest >= self.highest and floor >= self.floor and era >= self.era
             except (sqlite3.DatabaseError, TypeError, ValueError) as error:
-                if self._made_room(error) or self._went_alone(error) or self._reconnected(error):
+                if self._made_room(error) or self._reconnected(error):
                     return self.verify()
                 if _code(error) in NO_DAMAGE:
                     raise Unavailable(f"{JOURNAL_FAILED}: {error}") from error
@@ -263,13 +262,6 @@ class Journal:
             self._ballast.unlink()
         return helps
 
-    def _went_alone(self, error: Exception) -> bool:
-        """On a full disk, does without the file by which SQLite shares a database."""
-        if helps := _code(error) in FULL and not (self._is_exclusive or self.highest):
-            self._database.close()
-            self._is_exclusive = True
-        return helps
-
     def _reconnected(self, error: Exception) -> bool:
         """A failed reset may have left the connection closed."""
         if not isinstance(error, sqlite3.ProgrammingError) or "closed" not in str(error):
@@ -282,10 +274,7 @@ class Journal:
 
     def _connect(self) -> sqlite3.Connection:
         self._is_stamped = False
-        database = runtime().open_database(self._path)
-        if self._is_exclusive:
-            database.execute("PRAGMA locking_mode = EXCLUSIVE")
-        return database
+        return runtime().open_database(self._path, private=True)
 
     def _reset(self) -> None:
         """SQLite reports a read that the disk fails as damage, though the disk may recover."""

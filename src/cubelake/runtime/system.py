@@ -156,9 +156,24 @@ class Runtime:
         status = path.stat()
         return FileIdentity(status.st_ino, status.st_ctime_ns)
 
-    def open_database(self, path: Path, timeout: float = 5.0) -> sqlite3.Connection:
-        """For any thread, with transactions left to the caller."""
-        return sqlite3.connect(path, timeout=timeout, isolation_level=None, check_same_thread=False)
+    def open_database(
+        self, path: Path, timeout: float = 5.0, *, private: bool = False, **options: Any
+    ) -> sqlite3.Connection:
+        """For any thread, with transactions left to the caller.
+
+        No other process can open a `private` one meanwhile. It maps no file into memory, where a
+        page that the disk cannot give would kill this process.
+        """
+        name = f"{path.absolute().as_uri()}?vfs=unix-excl" if private else path
+        database: sqlite3.Connection = sqlite3.connect(
+            name,
+            timeout=timeout,
+            isolation_level=None,
+            check_same_thread=False,
+            uri=private,
+            **options,
+        )
+        return database
 
 
 _current = ContextVar("runtime", default=Runtime())  # noqa: B039
