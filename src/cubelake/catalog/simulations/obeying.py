@@ -15,6 +15,7 @@ from cubelake.catalog.state.spans import NO_STREAMS, Streams
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Tables
 from cubelake.model.arrays import without
+from cubelake.model.moments import Moment
 from cubelake.simulations import doubt, orders
 from cubelake.simulations.orders import Fields, Order, code_of
 from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Versions, given_between
@@ -36,6 +37,17 @@ def applied(tables: Tables, run: RunName, entry: int) -> Versions:
     steps = tables.orders_applied.get(run, ())
     count = bisect.bisect_right(steps, entry, key=itemgetter(0))
     return steps[count - 1][1] if count else {}
+
+
+def given_here(
+    state: State, record: RunRecord, first: Moment, last: Moment
+) -> Iterator[tuple[int, Order]]:
+    """Yields this site's own orders about those times, each with the entry that gave it."""
+    site, steps = state.tables.site, state.tables.orders_applied.get(record.run, ())
+    for order in state.order_spans.reaching(record, first, last):
+        if order.site == site:
+            at = bisect.bisect_left(steps, order.stamp, key=lambda step: step[1].get(site, 0.0))
+            yield steps[at][0] if at < len(steps) else state.index, order
 
 
 def obey(state: State, before: RunRecord, news: RunRecord, epoch: complex) -> list[Order]:

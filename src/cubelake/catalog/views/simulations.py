@@ -81,6 +81,11 @@ class SimulationView(FieldView):
         """Those about a run, whichever project it was taken to be of."""
         return obeying.orders_in(self._tables.runs.get(default_name, {}).values())
 
+    def orders_given(
+        self, run: RunName, first: Moment, last: Moment
+    ) -> Iterator[tuple[int, Order]]:
+        return obeying.given_here(self._state, self.record(run), first, last)
+
     def orders_applied(self, run: RunName, entry: int) -> Versions:
         return obeying.applied(self._tables, run, entry)
 

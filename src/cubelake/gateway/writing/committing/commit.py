@@ -139,12 +139,6 @@ class Decision:
     began: float  # when it began to ask
     mirrored: set[Key]  # whose bytes another site serves, and goes on serving
 
-    @property
-    def vacant(self) -> set[Key]:
-        """The upload's keys that had no readable field at any site, so that it corrects nothing."""
-        new = {one.key for one in self.sorting.new}
-        return new - self.replacement.keys - self.others.digests.keys()
-
 
 class Committer:
     def __init__(
@@ -389,13 +383,14 @@ class Committer:
         asked = sorted(
             {*known_writers(view, runs, self._comparer.others), *decision.others.holders}
         )
-        keys = correcting.keys_of(view, runs, decision.vacant)
+        retried = correcting.corrected_before(view, runs, dict(decision.sorting.replayed))
+        keys = correcting.keys_of(view, runs, {*decision.replacement.expiries, *retried})
         expires = order.expires if order.terms.expires else 0.0
         silent = await self._outlaster.outlast(keys, expires, asked)
         if unconfirmed := sorted({*silent, *untold}.intersection(asked)):
             raise Unavailable(
                 f"the correction is saved, but {', '.join(unconfirmed)} did not confirm it, and may"
-                " keep the old fields for longer: send it again"
+                " keep the old fields for longer: send it to this site again"
             )
 
     def _orders_given(self, run: RunName) -> int:

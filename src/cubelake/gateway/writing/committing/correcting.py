@@ -2,17 +2,19 @@
 
 import itertools
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 
+from cubelake.catalog.state.indexed import Saved
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.gateway.simulations.answering import known_writers
 from cubelake.gateway.simulations.calls import Key, Run
 from cubelake.gateway.simulations.comparing import Elsewhere
-from cubelake.gateway.simulations.outlasting import Keys
+from cubelake.gateway.simulations.outlasting import REPLACED, Keys
 from cubelake.gateway.writing.fields import UploadedField
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moments
+from cubelake.simulations.orders import code_of
 
 
 def check_answered(view: View, runs: Collection[Run], others: Elsewhere) -> None:
@@ -25,11 +27,28 @@ def check_answered(view: View, runs: Collection[Run], others: Elsewhere) -> None
         )
 
 
-def keys_of(view: View, runs: dict[Run, list[UploadedField]], left_out: set[Key]) -> list[Keys]:
+def corrected_before(
+    view: View, runs: dict[Run, list[UploadedField]], replayed: dict[UploadedField, Saved]
+) -> Iterator[Key]:
+    """Yields the keys of the repeated fields that have replaced other bytes through this site."""
+    for run, fields in runs.items():
+        by_moment = defaultdict(list)
+        for one in filter(replayed.__contains__, fields):
+            by_moment[one.moment].append(one)
+        ends = min(by_moment, default=(0, 0)), max(by_moment, default=(0, 0))
+        for entry, order in view.orders_given(run.of_record, *ends):
+            for named in order.fields if order.reason == REPLACED else ():
+                for one in (one for at in named.moments.pairs() for one in by_moment.get(at, ())):
+                    was_saved = replayed[one].sequence <= replayed[one].stream.last_at(entry)
+                    if was_saved and code_of(view.variable(one.variable)) in named.variables:
+                        yield one.key
+
+
+def keys_of(view: View, runs: dict[Run, list[UploadedField]], corrected: set[Key]) -> list[Keys]:
     return [
         Keys(run.project, variables, moments.pack())
         for run, fields in runs.items()
-        for variables, moments in by_moments(view, {one.key for one in fields} - left_out)
+        for variables, moments in by_moments(view, {one.key for one in fields} & corrected)
     ]
 
 

@@ -1,0 +1,39 @@
+"""How long the fields of an upload with `replace` last. See scenes.py."""
+
+import functools
+import time
+
+from tests.lake import PARAMS, Simulation
+from tests.simulation.scenes import scene_in
+from tests.simulation.site_scenes import start
+
+SCENES = {}
+scene = functools.partial(scene_in, SCENES)
+FIRST, CORRECTED, THIRD = (Simulation(seed=seed) for seed in range(3))
+
+
+@scene("restart", "withdrawal", "copy")
+def a_field_that_replaces_nothing_keeps_its_own_expiry(cluster, how):
+    kestrel, orca, lynx = start(cluster)
+    kestrel.ingest(FIRST.steps([0]), expires="1y")
+    lynx.ingest(CORRECTED.steps([0]), replace=True)
+    if how == "restart":
+        FIRST.restart(kestrel, 0, 3)
+    elif how == "withdrawal":
+        kestrel.withdraw(FIRST.request([0]), reason="a wrong input")
+    last = CORRECTED if how == "copy" else THIRD
+    for _ in range(2):
+        orca.ingest(last.steps([0]), expires="20s", replace=True)
+    last.check_readable(kestrel, [0])
+    time.sleep(60)
+    assert not [*kestrel.download(last.request([0], site="orca"), partial=True).messages()]
+
+
+@scene()
+def a_correction_that_is_sent_again_still_lengthens_its_whole_step(cluster):
+    orca, lynx = start(cluster, ("orca", "lynx"))
+    orca.ingest(FIRST.steps([0]), expires="20s")
+    for expires in ("20s", "1y"):
+        lynx.ingest(CORRECTED.steps([0], PARAMS[:1]), expires=expires, replace=True)
+    time.sleep(60)
+    FIRST.check_readable(lynx, [0], PARAMS[1:])
