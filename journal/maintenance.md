@@ -35,7 +35,14 @@ Nothing expires in the account. One site could extend a field behind a cut, whil
 ## Subscribers
 
 Each gateway numbers the account's later changes in its own way, and the site will number them in yet another. So a position never counts them: the log ends where it did when the site closed, and the later changes are only in its history.
-A change that a copy's site logs too is told from there. An order already held for all sites once it was heard at one. A restart was told only once it had been heard at every site, which would have held it back for the whole week. It now holds for copies of the same version as well.
+A change that a copy's site logs too is told from there. An order already held for all sites once it was heard at one. A restart was told only once it had been heard at every site, which would have held it back for the whole week. It now holds for the same bytes at every site.
+
+For versions that both sides of a cut had saved ([bug 1311](bugs/1311-closed-site-holds-back-events.md)), we built two rules.
+
+| An attempt's withdrawal stands for | Result |
+| --- | --- |
+| [Every version that it hides](maintenance-every-version.patch) | The patch applies to e5f002f5, and removes 22 lines. But in 10 of 70 seeded scenes a withdrawal named another site than its step had. By reading, a subscriber could also miss the attempt's own step, if the returning site finds that it had those bytes |
+| **Versions that are known to have the same bytes** | Chosen. The returning site is sure to hide those too |
 
 ## Wrong guesses
 

@@ -1,5 +1,9 @@
 """Steps that both a site in maintenance and another site have saved."""
 
+from cubelake.catalog.records import NoteSameBytes, SameBytes
+from cubelake.gateway.following.naming import hash_of
+from cubelake.model.moments import Moments
+from tests.simulations.paper import NAME, VARIABLES, Site
 from tests.simulations.test_model_histories import assert_agree
 
 RIVALS = (
@@ -28,3 +32,29 @@ def test_a_mirror_that_was_a_moment_behind_is_no_rival():
         "release days=1 site=orca; close site=orca off",
         seed=162693,
     )
+
+
+def test_subscribers_hear_what_an_attempt_does_to_bytes_that_the_closed_site_saved_too():
+    twice = "ingest days=3 site=lynx; cut site=orca; ingest days=3 site=orca again; heal"
+    assert_agree(
+        *(
+            f"{twice}; close site={site} off; {change} days=3 site=kestrel attempt=2; reopen"
+            for site in ("orca", "lynx")
+            for change in ("restart", "ingest")
+        )
+    )
+
+
+def test_a_comparison_that_an_attempt_has_overtaken_is_not_noted():
+    orca = Site("orca")
+    orca.save(1, 10)
+    orca.save(2, 11)
+    orca.restart(2, 12, attempt=1, members=(0,))
+
+    def equal(member, *numbers):
+        pairs = Moments.of([(number, number) for number in numbers]).pack()
+        variables = frozenset([hash_of(VARIABLES[member])])
+        return SameBytes(variables, ("orca", NAME), ("lynx", NAME), pairs)
+
+    orca.apply(NoteSameBytes(NAME, (equal(0, 1, 2), equal(1, 1, 2))))
+    assert orca.view.simulation(NAME).same_bytes == (equal(0, 1), equal(1, 1, 2))

@@ -10,8 +10,11 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from cubelake.catalog.records import NoteSameBytes, SameBytes
+from cubelake.catalog.simulations.numbering import streams_of
+from cubelake.catalog.state.hiding_codes import sequences_in
 from cubelake.catalog.state.indexed import State
 from cubelake.model.moments import Moments
+from cubelake.simulations.orders import code_of
 from cubelake.simulations.versions import Version
 
 Pair = tuple[int, Version, Version]  # a variable's hash, the version here, and the other
@@ -61,6 +64,20 @@ class Notes:
 
 
 def note(state: State, record: NoteSameBytes) -> None:
+    """Leaves out what an attempt has hidden meanwhile: subscribers have taken that for a rival."""
     if row := state.tables.simulations.get(record.name):
-        known = joined(row.same_bytes, record.found)
+        known = joined(row.same_bytes, *(_unhidden(state, row.name, one) for one in record.found))
         state.put_simulation(record.name, replace(row, same_bytes=known))
+
+
+def _unhidden(state: State, name: str, found: SameBytes) -> list[SameBytes]:
+    hidden, knowns = set[int](), state.tables.variables
+    for stream in streams_of(state, name):
+        for hiding in (one for one in stream.hidings if one.attempt is not None):
+            codes = {one: code_of(knowns[one].variable) for one in sorted(hiding.variables or ())}
+            noted = [one for one, code in codes.items() if hash_for(code) in found.variables]
+            for alike in stream.alike(noted) if noted else ():
+                for origin, _, numbers in stream.versions_of(alike[0], sequences_in(hiding.steps)):
+                    hidden.update(numbers.tolist() if origin[:2] == found.own else ())
+    pairs = [pair for pair in Moments.unpack(found.numbers).pairs() if pair[0] not in hidden]
+    return [replace(found, numbers=Moments.of(pairs).pack())] if pairs else []

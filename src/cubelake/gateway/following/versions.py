@@ -53,7 +53,8 @@ class Versions:
         self._by_log = {log: own for log in logs if (own := _turns_in(log, moment, field))}
         self._turns = [turn for own in self._by_log.values() for turn in own]
         self._readable = [own[-1] for k, own in self._by_log.items() if field in k.readable(moment)]
-        self._bytes: dict[Turn, VersionName] = {}  # the same where they are known to be equal
+        # The same for versions that are known to have equal bytes.
+        self._bytes = {turn: turn.version for turn in self._turns}
         if len(self._by_log) > 1:
             self._join_equal_versions(logs, field)
 
@@ -77,9 +78,9 @@ class Versions:
         to_come = [one for one in self._turns if one.is_to_come and one.log is not turn.log]
         if not to_come or turn.effect.version in {one.version for one in to_come}:
             return None
-        logged = {_as_told(one, turn) for one in self._turns if not one.is_to_come}
+        logged = {self._as_told(one, turn) for one in self._turns if not one.is_to_come}
         for one in to_come:
-            if not one.effect.cause or _as_told(one, turn) not in logged:
+            if not one.effect.cause or self._as_told(one, turn) not in logged:
                 return one.log
         return None
 
@@ -109,7 +110,7 @@ class Versions:
     def first_holder(self, turn: Turn) -> Log:
         saves = [one for one in self._turns if one.alike == turn.alike and one.is_heard]
         if not turn.effect.is_ordered:  # Others may have been passed over: see `goes_with_held`.
-            saves = [one for one in saves if self._bytes.get(one) == self._bytes.get(turn)]
+            saves = [one for one in saves if self._bytes[one] == self._bytes[turn]]
         return min(saves, key=lambda one: (one.effect.act, one.effect.at), default=turn).log
 
     def is_outdated(self, turn: Turn) -> bool:
@@ -121,9 +122,9 @@ class Versions:
         return bool(self.rival_of(turn)) or (is_late_copy and any(ended))
 
     def goes_with_held(self, turn: Turn) -> bool:
-        """Whether one attempt hid both its version and another that the subscriber has."""
+        """Whether one attempt hid both its version and other bytes that the subscriber has."""
         own = turn.then.effect.round if turn.then else 0j
-        ends = (one.then for one in self._held(None) if one.version != turn.version)
+        ends = (one.then for one in self._held(None) if self._bytes[one] != self._bytes[turn])
         return own.real < 0 and any(end and end.effect.round == own for end in ends)
 
     def is_contested(self) -> bool:
@@ -156,19 +157,27 @@ class Versions:
     def _held(self, also: Turn | None) -> Iterator[Turn]:
         """Yields what each site was last heard to hold, unless it has expired there.
 
-        An order holds for all sites once it is heard at one. So does an attempt, for the copies
-        that it has hidden too.
+        An order holds for all sites once it is heard at one. So does an attempt, for the same
+        bytes wherever it has hidden them. Other bytes may yet turn out to be the attempt's own.
         """
         heard = [turn for turn in self._turns if turn is also or turn.is_heard]
         orders = {t.version: t for t in sorted(heard, key=lambda t: t.stage) if t.effect.is_ordered}
-        overtaken = {(t.version, t.effect.cause) for t in heard if t.effect.cause.real < 0}
+        overtaken = {(self._bytes[t], t.effect.cause) for t in heard if t.effect.cause.real < 0}
         causes = {one.effect.cause for one in orders.values() if one.effect.hides}
         for turn in {turn.log: turn for turn in heard}.values():
             is_hidden = turn.effect.hides or orders.get(turn.version, turn).effect.hides
-            is_hidden |= bool(turn.then and turn.then.effect.cause in causes)
-            is_hidden |= bool(turn.then and (turn.version, turn.then.effect.cause) in overtaken)
+            cause = turn.then and turn.then.effect.cause
+            is_hidden |= cause in causes or (self._bytes[turn], cause) in overtaken
             if self._is_live(turn) and not is_hidden:
                 yield turn
+
+    def _as_told(self, turn: Turn, asking: Turn) -> tuple[VersionName, complex]:
+        """It is equal for changes of which one stands for the other. See `_held`.
+
+        A withdrawal need not wait for that of its rival.
+        """
+        with_rivals = turn.effect.is_ordered or asking.effect.hides
+        return turn.alike if with_rivals else self._bytes[turn], turn.effect.cause
 
     def _is_live(self, turn: Turn) -> bool:
         """Whether its site kept the version until it was hidden. Only live fields ever are."""
@@ -267,15 +276,6 @@ def _turns_in(log: Log, moment: Moment, field: int) -> list[Turn]:
         if last:
             last.then = turns[-1]
     return turns
-
-
-def _as_told(turn: Turn, asking: Turn) -> tuple[VersionName, complex]:
-    """It is equal for changes of which one stands for the other. See `Versions._held`.
-
-    A withdrawal need not wait for that of its rival.
-    """
-    with_rivals = turn.effect.is_ordered or asking.effect.hides
-    return turn.alike if with_rivals else turn.version, turn.effect.cause
 
 
 def _makes_way(turn: Turn, other: Turn) -> bool:
