@@ -11,7 +11,7 @@ from cubelake.sealed.head import Head
 from cubelake.sealed.merge import body
 from tests.kernel.fields import random_ranges
 from tests.sealed.test_cubes import series_on
-from tests.sealed.volumes import Site
+from tests.sealed.volumes import FORM, Site
 
 pytestmark = pytest.mark.parametrize("form", ["cubes"], indirect=True)
 CODE = sealed.Code(3, 1)
@@ -32,7 +32,8 @@ class Merge:
             for column, at in own
         }
         with open(folder / "notes", "w+b") as scratch:
-            self._merged = merged = self.run(sealed.merge(heads, slices, scratch.fileno()))
+            task = sealed.merge(heads, slices, scratch.fileno(), packed_notes=FORM["packed_notes"])
+            self._merged = merged = self.run(task)
             self.run(sealed.check_merged(merged))
             self.head, self.length, self.layout = merged.head, merged.length, merged.layout
             self.counts, self.scratch_bytes = (merged.fields, merged.grib_bytes), scratch.seek(0, 2)

@@ -9,7 +9,7 @@ from cubelake.model.slices import rows_of, slices_at
 from tests.kernel.fields import Field, Shelf, decode_by_both
 
 NUMBER = 7
-FORM = {"cubes": False}  # which conftest.py turns, so that each test runs with both
+FORM = {"cubes": False, "packed_notes": True}  # conftest.py runs each test with and without cubes.
 
 
 def field_of(message):
@@ -31,6 +31,7 @@ def build(folder, fields, scratch, spoil=None, cubes=None, memory=0):
             scratch.fileno(),
             cubes=FORM["cubes"] if cubes is None else cubes,
             memory=memoryview(bytearray(memory)),
+            packed_notes=FORM["packed_notes"],
         )
 
 

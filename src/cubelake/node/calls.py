@@ -357,6 +357,7 @@ class BuildStripe(Call[ShardInfo]):
     cubes: bool = False  # where the fields allow, in place of records
     # Stripes and their marks, whose layers of cubes are copied. Each member's origins are there.
     copy_from: list[tuple[Holders, int]] = []
+    packed_notes: bool = False  # which only a process of format 5 reads
 
 
 class PutShard(Call[None]):

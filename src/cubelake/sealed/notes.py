@@ -1,10 +1,15 @@
 """Notes: what a body keeps of some fields beside their values. One kind has their digests,
 another their frames, which are the messages without their bitmaps and coded values, and the third
-the lengths of their cubes."""
+the lengths of their cubes.
+
+From format 5 on, a note of the first two kinds is `packed` by `alike` wherever that is shorter.
+A packed note of digests has tiny messages themselves, from which a reader works their digests out.
+"""
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from itertools import pairwise
-from typing import Any, NamedTuple
+from itertools import islice, pairwise
+from struct import Struct
+from typing import NamedTuple
 
 import numpy as np
 import xxhash
@@ -12,6 +17,7 @@ from numpy.typing import NDArray
 
 from cubelake.kernel.sheets import read_ranges
 from cubelake.model.arrays import Buffer, Ints
+from cubelake.sealed import alike
 from cubelake.sealed.head import table_in, transposed, zstd
 from cubelake.sealed.read.fetching import LENGTH, MOST_FAILURES, Served, Task, ask
 from cubelake.sealed.read.volume import Sealed
@@ -19,8 +25,14 @@ from cubelake.sealed.read.volume import Sealed
 DIGEST_BYTES = 16
 DIGESTS, FRAMES, LENGTHS = range(3)  # the kinds of note, in their order in a body
 DIGESTS_A_NOTE = 512
-FRAMES_A_NOTE = 128
+FRAMES_A_NOTE, FRAMES_A_PACKED_NOTE = 128, 512
 FRAME_NOTE_BYTES = 1 << 18  # at which a note ends early
+TINY_BYTES = 64  # of a message's values. With more, it seldom packs into less than its digest.
+_PACKED = b"\1"  # starts a packed note of frames. Zstandard's magic number starts any other.
+_OUTLINE = Struct("<5q")
+
+# What gives a field's digest: its message, or else the digest itself. An unused row's is empty.
+Witness = Buffer
 
 
 class MessageOutline(NamedTuple):
@@ -65,23 +77,50 @@ class Frame(NamedTuple):
             message[start:stop] = self.data[at : (at := at + stop - start)]
 
 
-def digest_notes(digests: NDArray[Any]) -> Iterator[tuple[int, bytes]]:
-    """Each note after its first row. `digests` has one row for each field."""
-    for first in range(0, len(digests), DIGESTS_A_NOTE):
-        yield first, digests[first : first + DIGESTS_A_NOTE].tobytes()
+def digest_of(witness: Witness) -> bytes:
+    if len(witness) > DIGEST_BYTES:
+        return xxhash.xxh3_128_digest(witness)
+    return bytes(witness).ljust(DIGEST_BYTES, b"\0")
 
 
-def frame_notes(frames: Iterable[Frame]) -> Iterator[tuple[int, bytes]]:
+def digest_notes(witnesses: Iterable[Witness], *, packed: bool) -> Iterator[tuple[int, bytes]]:
+    """Each note after its first row. A packed one has an odd length."""
+    first, left = 0, iter(witnesses)
+    while some := list(islice(left, DIGESTS_A_NOTE)):
+        note = b"".join(map(digest_of, some))
+        if packed and max(map(len, some)) > DIGEST_BYTES:
+            other = alike.pack(some)
+            note = min(note, (b"\2\0" if len(other) % 2 else b"\1") + other, key=len)
+        yield first, note
+        first += len(some)
+
+
+def decode_witnesses(note: memoryview, which: Ints | slice = slice(None)) -> Sequence[Witness]:
+    if len(note) % 2:  # Its first byte says where the rest starts.
+        return alike.unpack(note[note[0] :], which)
+    return list(np.frombuffer(note, f"V{DIGEST_BYTES}")[which].tolist())
+
+
+def frame_notes(frames: Iterable[Frame], *, packed: bool) -> Iterator[tuple[int, bytes]]:
     """Each note after its first row."""
+    most, encode = (FRAMES_A_PACKED_NOTE, _shortest) if packed else (FRAMES_A_NOTE, encode_frames)
     first, some, size = 0, [], 0
     for frame in frames:
         some.append(frame)
         size += len(frame.data)
-        if len(some) == FRAMES_A_NOTE or size >= FRAME_NOTE_BYTES:
-            yield first, encode_frames(some)
+        if len(some) == most or size >= FRAME_NOTE_BYTES:
+            yield first, encode(some)
             first, some, size = first + len(some), [], 0
     if some:
-        yield first, encode_frames(some)
+        yield first, encode(some)
+
+
+def _shortest(frames: Sequence[Frame]) -> bytes:
+    note = encode_frames(frames)
+    if max(len(frame.data) for frame in frames) > alike.LONGEST:
+        return note
+    strings = [_OUTLINE.pack(*frame.outline) + frame.data for frame in frames]
+    return min(note, _PACKED + alike.pack(strings), key=len)
 
 
 def encode_frames(frames: Sequence[Frame]) -> bytes:
@@ -91,6 +130,11 @@ def encode_frames(frames: Sequence[Frame]) -> bytes:
 
 
 def decode_frames(note: Buffer, which: Ints | slice = slice(None)) -> list[Frame]:
+    if note[:1] == _PACKED:
+        return [
+            Frame(MessageOutline._make(_OUTLINE.unpack_from(one)), one[_OUTLINE.size :])
+            for one in alike.unpack(note[1:], which)
+        ]
     plain = memoryview(zstd.decompress(note))
     count, width = int.from_bytes(plain[:4], "little"), len(MessageOutline._fields)
     table = np.frombuffer(plain, "<i8", count * width, 4).reshape(width, count)
@@ -102,6 +146,11 @@ def decode_frames(note: Buffer, which: Ints | slice = slice(None)) -> list[Frame
         Frame(MessageOutline._make(outline), plain[start:stop])
         for outline, start, stop in zip(*chosen, strict=True)
     ]
+
+
+def frames_as_text(note: Buffer) -> bytes:
+    """Bytes among which each of its frames occurs, for a quick search."""
+    return b"".join(alike.unpack(note[1:])) if note[:1] == _PACKED else zstd.decompress(note)
 
 
 def encode_lengths(lengths: NDArray[np.uint16]) -> bytes:

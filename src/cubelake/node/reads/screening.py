@@ -25,8 +25,7 @@ from cubelake.node.shards.reading import Steps, fetching
 from cubelake.node.shards.store import ShardStore
 from cubelake.node.storage.disk import Disk
 from cubelake.node.table import LENGTH
-from cubelake.sealed.head import zstd
-from cubelake.sealed.notes import FRAMES, decode_frames, notes_of, read_notes
+from cubelake.sealed.notes import FRAMES, decode_frames, frames_as_text, notes_of, read_notes
 from cubelake.sealed.read.fetching import Served
 
 NOTES_AT_ONCE = 32
@@ -114,9 +113,7 @@ def _are_fields(shard: Shard) -> Flags:
 
 def _refusals_in(note: Buffer) -> dict[int, str]:
     refusals = {}
-    for at, frame in enumerate(
-        decode_frames(note) if SUSPECT.search(zstd.decompress(note)) else ()
-    ):
+    for at, frame in enumerate(decode_frames(note) if SUSPECT.search(frames_as_text(note)) else ()):
         if SUSPECT.search(frame.data):
             message = np.zeros(frame.outline.length, np.uint8).data  # Untouched pages cost nothing.
             frame.put_in(message)

@@ -69,7 +69,8 @@ async def merged(
     for slices, member in zip(members, call.members, strict=True):
         slices[:, VOLUME] = member.origins[-1].volume
         slices[:, POSITION] += member.origins[-1].shift
-    body = await run(sealed.merge(heads, members, scratch_fd, go_on, piece_scale, memory))
+    how = go_on, piece_scale, memory, call.packed_notes
+    body = await run(sealed.merge(heads, members, scratch_fd, *how))
     await run(sealed.check_merged(body))
 
     async def read_into(start: int, out: memoryview) -> None:

@@ -142,6 +142,7 @@ def merge(
     go_on: Callable[[], object] = lambda: None,
     piece_scale: int = 1,
     memory: memoryview = NO_MEMORY,
+    packed_notes: bool = False,
 ) -> Task[Merged]:
     """Lays out a stripe of these members: slices of the old stripes, for each new slot.
 
@@ -156,23 +157,26 @@ def merge(
         return _SavedNote(first_field, len(note), notes.checksum(note), scratch.append(note))
 
     digests = np.zeros(len(arranged.rows), f"V{notes.DIGEST_BYTES}")
-    frame_notes, length_notes, chunk_lengths, grib_bytes = [], [], [], 0
+    digest_notes, frame_notes, length_notes, chunk_lengths, grib_bytes = [], [], [], [], 0
     for number, (sheet, layers) in enumerate(zip(arranged.sheets, arranged.layers, strict=True)):
         chunk_lengths.append(np.zeros(pieces_in(sheet), np.uint32))
         first, frames = int(sheet["first_row"]), [NO_FRAME] * int(sheet["rows"])
+        witnesses: list[notes.Witness] = [b""] * len(frames)
         is_plane = number not in arranged.stretches["sheet"]
         for row, layer in zip(range(0, len(frames), LAYER_ROWS), layers, strict=True):
             note, lengths = yield from old.load_lengths(layer)
             length_notes.append(save(first + row, note))
             chunk_lengths[-1] += _run_bytes(sheet, lengths)
             if not is_plane:
-                own = np.frombuffer((yield from old.digests(layer)), digests.dtype)
-                digests[first + row :][: layer.rows] = own
+                witnesses[row : row + layer.rows] = yield from old.witnesses(layer)
                 frames[row : row + layer.rows] = yield from old.frames(layer)
         if not is_plane:
-            frame_notes += [save(first + row, note) for row, note in notes.frame_notes(frames)]
+            digests[first:][: len(frames)] = list(map(notes.digest_of, witnesses))
+            for row, made in notes.digest_notes(witnesses, packed=packed_notes):
+                digest_notes.append(save(first + row, made))
+            for row, made in notes.frame_notes(frames, packed=packed_notes):
+                frame_notes.append(save(first + row, made))
             grib_bytes += sum(frame.outline.length for frame in frames)
-    digest_notes = [save(*made) for made in notes.digest_notes(digests)]
     saved = digest_notes, frame_notes, length_notes
     digest_table, frame_table, length_table = (
         np.array([note[:-1] for note in own], NOTE) for own in saved

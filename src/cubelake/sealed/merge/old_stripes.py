@@ -74,12 +74,11 @@ class OldStripes:
         stored = self._scratch.read(starts + LENGTH_BYTES * tiles.start, sizes)
         return np.frombuffer(stored, "<u2").reshape(len(layers), -1)
 
-    def digests(self, layer: OldLayer) -> Task[bytes]:
-        found = []
+    def witnesses(self, layer: OldLayer) -> Task[list[notes.Witness]]:
+        found: list[notes.Witness] = []
         for note, rows in self._notes_with(layer, notes.DIGESTS):
-            data = yield from self._note(note, notes.DIGESTS)
-            found.append(np.frombuffer(data, f"V{notes.DIGEST_BYTES}")[rows].tobytes())
-        return b"".join(found)
+            found += notes.decode_witnesses((yield from self._note(note, notes.DIGESTS)), rows)
+        return found
 
     def frames(self, layer: OldLayer) -> Task[list[Frame]]:
         found = []

@@ -25,7 +25,15 @@ from cubelake.model.slices import (
     rows_of,
     spans_of,
 )
-from cubelake.sealed.notes import DIGEST_BYTES, Frame, Note, decode_frames, notes_of, read_notes
+from cubelake.sealed.notes import (
+    Frame,
+    Note,
+    decode_frames,
+    decode_witnesses,
+    digest_of,
+    notes_of,
+    read_notes,
+)
 from cubelake.sealed.read.fetching import Part, Served, Task, until_served
 from cubelake.sealed.read.layers import PlainRow, recode, values_in
 from cubelake.sealed.read.volume import Sealed
@@ -46,8 +54,8 @@ class _Group(NamedTuple):
     frame_note: Note
 
     def digests(self, notes: Mapping[Note, memoryview]) -> list[bytes]:
-        digests = np.frombuffer(notes[self.digest_note], f"V{DIGEST_BYTES}")
-        return list(digests[self.numbers - self.digest_note.first_field].tolist())
+        rows = self.numbers - self.digest_note.first_field
+        return list(map(digest_of, decode_witnesses(notes[self.digest_note], rows)))
 
 
 class Noted(NamedTuple):

@@ -13,7 +13,7 @@ from cubelake.kernel import StoredFields, sheets
 from cubelake.kernel.layers import LAYER_ROWS
 from cubelake.kernel.sheets import OPAQUE, ROW, Records, read_ranges
 from cubelake.model.arrays import Buffer, Ints
-from cubelake.sealed import notes
+from cubelake.sealed import alike, notes
 from cubelake.sealed.errors import BadScratch, NotReproduced, Unsealable
 from cubelake.sealed.head import NOTE, Body, Head, lay_out
 from cubelake.sealed.notes import Frame, MessageOutline
@@ -62,6 +62,7 @@ def build(
     cubes: bool = False,
     memory: memoryview = NO_MEMORY,
     spare: memoryview = NO_MEMORY,
+    packed_notes: bool = False,
 ) -> Built:
     """Returns once every message has come back with its digest. `go_on` may raise to stop it.
 
@@ -92,7 +93,7 @@ def build(
         coded, kept = (_Messages(own.fields.some(order), own.digests[order]) for own in restated)
         builder = _Builder(scratch, digests[order], kept, coded, headers[order], opaque[order])
         try:
-            return builder.run(planned)
+            return builder.run(planned, packed_notes=packed_notes)
         except Unsealable as error:
             raise Unsealable(order[error.fields]) from None
         except NotReproduced as error:
@@ -163,7 +164,7 @@ class _Builder:
         self._data_bytes = np.zeros(len(headers), np.int64)
         self._note_offsets: list[int] = []
 
-    def run(self, planned: SheetPlan) -> Built:
+    def run(self, planned: SheetPlan, *, packed_notes: bool) -> Built:
         stretches, shapes = planned.stretches, planned.sheets
         writers = [SheetWriter(self._scratch, shape, self._seed) for shape in shapes]
         numbers = [n for n in np.unique(stretches["sheet"]).tolist() if shapes["cells"][n]]
@@ -172,8 +173,8 @@ class _Builder:
             for n in numbers
         }
         chunk_lengths = np.concatenate([writer.chunk_lengths for writer in writers])
-        digests = self._save(notes.digest_notes(self._digests))
-        frames = self._save(notes.frame_notes(self._frames()))
+        digests = self._save(notes.digest_notes(self._witnesses(), packed=packed_notes))
+        frames = self._save(notes.frame_notes(self._frames(), packed=packed_notes))
         lengths = self._save(_length_notes(writers))
         tables = chunk_lengths, digests, frames, lengths, planned.tile_tables
         head = Head(self._seed, stretches, shapes, self._rows, *tables)
@@ -210,6 +211,16 @@ class _Builder:
             int(self._data_bytes[row]),
         )
 
+    def _witnesses(self) -> Iterator[notes.Witness]:
+        lengths = self._kept.fields.message_lengths
+        tiny = (self._headers["data_length"] <= notes.TINY_BYTES) & (lengths <= alike.LONGEST)
+        for row, is_tiny in enumerate((tiny & ~self._opaque).tolist()):
+            witness: notes.Witness = self._digests[row].tobytes()
+            if is_tiny:
+                witness = self._kept.frame(row, MessageOutline(int(lengths[row]))).data
+                self._kept.verify([row], [notes.digest_of(witness)])
+            yield witness
+
     def _frames(self) -> Iterator[Frame]:
         for row, length in enumerate(self._kept.fields.message_lengths.tolist()):
             outline = MessageOutline(length) if self._opaque[row] else self._outline(row)
@@ -242,7 +253,9 @@ class _Builder:
                     yield None if self._opaque[row] else frame
 
         for note in notes.notes_of({0: volume}, 0, notes.DIGESTS):
-            read(note)
+            noted = list(map(notes.digest_of, notes.decode_witnesses(read(note))))
+            if b"".join(noted) != self._digests[note.first_field :][: len(noted)].tobytes():
+                raise BadScratch
         stored, unlike = each_frame(), list[int]()
         for number in np.unique(volume.head.stretches["sheet"]).tolist():
             rows = range(len(self._rows))[_rows_of(volume.head.sheets[number])]
