@@ -43,20 +43,34 @@ class When(NamedTuple):
     step: int | None = None  # of a forecast, in seconds
 
 
-def periods_between(starts: Ints, ends: Ints, stamps: Ints) -> list[When]:
+class Whens(NamedTuple):
+    """Many times, as arrays."""
+
+    starts: Ints
+    kinds: list[When]  # all but the start
+    which: Ints  # each time's kind
+
+    def at(self, place: int) -> When:
+        return When(int(self.starts[place]), *self.kinds[self.which[place]][1:])
+
+
+def periods_between(starts: Ints, ends: Ints, stamps: Ints) -> Whens:
     """A period from the first of a month to the first of another counts in months."""
     if (ends <= starts).any():
         raise BadRequest("a period does not end after it starts")
     months = months_of(ends // DAY) - months_of(starts // DAY)
     months *= (starts - month_starts(starts) < DAY) & (add_months(starts, months) == ends)
-    lengths = [
-        timespan_text(seconds) if not count else f"{count}mo" if count % 12 else f"{count // 12}y"
-        for count, seconds in zip(months.tolist(), (ends - starts).tolist(), strict=True)
-    ]
     places = {"": starts, MIDDLE: (starts + ends) // 2, END: ends}
-    shared = [name for name, times in places.items() if (times == stamps).all()][:1] * len(starts)
-    offsets = shared or [timespan_text(own) * bool(own) for own in (stamps - starts).tolist()]
-    return list(map(When, starts.tolist(), lengths, offsets))
+    shared = next((name for name, times in places.items() if (times == stamps).all()), None)
+
+    def kind(count: int, seconds: int, offset: int) -> When:
+        in_months = f"{count}mo" if count % 12 else f"{count // 12}y"
+        place = timespan_text(offset) * bool(offset) if shared is None else shared
+        return When(None, in_months if count else timespan_text(seconds), place)
+
+    shapes = np.column_stack([months, ends - starts, stamps - starts])
+    distinct, which = np.unique(shapes, axis=0, return_inverse=True)
+    return Whens(starts, [kind(*own) for own in distinct.tolist()], which.ravel())
 
 
 class FieldWriter:
@@ -94,7 +108,7 @@ class FieldWriter:
         if start is None or end is None:
             return self.field_at(values, When(start))
         starts, ends = np.array([[start], [self._seconds(end)]])
-        return self.field_at(values, periods_between(starts, ends, starts)[0])
+        return self.field_at(values, periods_between(starts, ends, starts).at(0))
 
     def field_at(self, values: ArrayLike, when: When) -> bytes:
         day, time = divmod(when.start or 0, DAY)

@@ -127,7 +127,7 @@ def _fields_of(
     shape, chunks = ([own[at] for at in order] for own in (variable.shape, source.chunks_of(name)))
     dated = len(times.dimensions)
     for place, values in slabs(read, shape, chunks, dated + len(others)):
-        yield writer(*place[dated:]).field_at(values, times.each[place[:dated]])
+        yield writer(*place[dated:]).field_at(values, times.at(place[:dated], shape[:dated]))
     source.check_range(name)
 
 

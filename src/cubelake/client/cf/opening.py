@@ -19,6 +19,7 @@ _ONLY_VALUES: dict[str, Any] = dict.fromkeys(
     ("decode_times", "decode_timedelta", "decode_coords"), False
 )
 _DEFAULT_FILL = netCDF4.default_fillvals["f4"]
+_CHUNK_CACHE_BYTES = 1 << 10  # Each chunk is read once, and the default is 64 MB a variable.
 _FAULTS = (BadRequest, OSError, RuntimeError, ValueError, KeyError, OverflowError, TypeError)
 
 
@@ -137,6 +138,8 @@ def _open(given: Any, stack: contextlib.ExitStack) -> Source:
         file, size = netCDF4.Dataset("bytes", memory=bytes(given)), len(given)
     stack.enter_context(file)
     _check_whole(file, size)
+    for variable in file.variables.values() if file.data_model.startswith("NETCDF4") else ():
+        variable.set_var_chunk_cache(_CHUNK_CACHE_BYTES)
     dataset = xr.open_dataset(xr.backends.NetCDF4DataStore(file), decode_cf=False, cache=False)
     return Source(dataset, file)
 

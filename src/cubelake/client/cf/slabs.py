@@ -11,7 +11,8 @@ from numpy.typing import NDArray
 from cubelake.client.cf.opening import Region
 from cubelake.client.resources.scratch import scratch_folder
 
-BLOCK_VALUES = 1 << 22  # are read at once, unless one chunk or one slab has more
+BLOCK_VALUES = 1 << 21  # are read at once, unless one chunk or one slab has more
+BLOCK_SLABS = 1024  # likewise, since HDF5 takes 6 kB for each chunk of a read
 Slab = tuple[tuple[int, ...], NDArray]  # its place along the other axes, and its values
 
 
@@ -21,15 +22,16 @@ def slabs(
     """The first `outer` axes are time, level and so on, and the others are horizontal."""
     cells = math.prod(shape[outer:])
     whole = tuple(slice(0, size) for size in shape[outer:])
-    for rows in _tiles(shape[:outer], chunks[:outer], BLOCK_VALUES // cells):
-        places = list(product(*(range(own.start, own.stop) for own in rows)))
-        if len(places) == 1 or len(places) * cells <= BLOCK_VALUES:
-            values = iter(read(rows + whole).reshape(len(places), cells))
+    for rows in _tiles(shape[:outer], chunks[:outer], min(BLOCK_VALUES // cells, BLOCK_SLABS)):
+        along = [range(own.start, own.stop) for own in rows]
+        count = math.prod(map(len, along))
+        if count == 1 or count * cells <= BLOCK_VALUES:
+            values = iter(read(rows + whole).reshape(count, cells))
         else:
-            tiles = list(_tiles(shape[outer:], chunks[outer:], BLOCK_VALUES // len(places)))
+            tiles = list(_tiles(shape[outer:], chunks[outer:], BLOCK_VALUES // count))
             pieces = (read(rows + tile) for tile in tiles)
-            values = _through_a_file(pieces, tiles, len(places), shape[outer:])
-        yield from zip(places, values, strict=True)
+            values = _through_a_file(pieces, tiles, count, shape[outer:])
+        yield from zip(product(*along), values, strict=True)
 
 
 def _tiles(shape: Sequence[int], chunks: Sequence[int], room: int) -> Iterator[Region]:

@@ -1,7 +1,7 @@
 """When a variable's fields hold."""
 
 import re
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import cftime
@@ -12,7 +12,7 @@ from cubelake.client.cf.opening import Source
 from cubelake.client.results.times import UNITS
 from cubelake.errors import BadRequest
 from cubelake.grib.naming.stated import INSTANT, method_over_time
-from cubelake.grib.writer import When, periods_between
+from cubelake.grib.writer import When, Whens, periods_between
 from cubelake.model.arrays import Ints
 from cubelake.model.calendars import (
     BY_NAME,
@@ -36,18 +36,25 @@ _REFERENCE = re.compile(
     r"([ T_](?P<hour>\d\d?)(?P<rest>:\d\d?(:\d\d?(\.\d+)?)?)?)?"
     r"( ?(Z|UTC?|GMT))?( ?(?P<zone>[+-]\d\d?(:?\d\d)?)| 00?(:?00)?)?( UTC)?"
 )
+_TIMES_AT_ONCE = 1024  # HDF5 takes 6 kB for each chunk of a read, and a time may be a chunk.
 _GIVE_A_LENGTH = "Say how long each period is, as in `--set timespan=24h` or `--set timespan=1mo`"
 
 
 class Times(NamedTuple):
     calendar: Calendar
     dimensions: tuple[str, ...]
-    each: dict[tuple[int, ...], When]  # by place along those
+    each: Whens | None  # in the order of a flattened array. A constant has none.
     cell_methods: str  # in which time is called `time`
 
     @property
     def is_constant(self) -> bool:
-        return self.each == {(): When()}
+        return self.each is None
+
+    def at(self, place: Sequence[int], shape: Sequence[int]) -> When:
+        flat = 0
+        for at, size in zip(place, shape, strict=True):
+            flat = flat * size + at
+        return self.each.at(flat) if self.each else When()
 
 
 def times_of(source: Source, name: str, overrides: Mapping[str, str]) -> Times:
@@ -59,7 +66,7 @@ def times_of(source: Source, name: str, overrides: Mapping[str, str]) -> Times:
         if own.lower() in _NAMES or (own in coordinates and source.text(own, "axis") == "T"):
             raise BadRequest(f"{own} has no units such as `days since 1850-01-01`, and so no dates")
     if not dated:
-        return Times(GREGORIAN, (), {(): When()}, methods)
+        return Times(GREGORIAN, (), None, methods)
     if forecast := _start_and_lead(source, name, dated):
         if method_over_time(methods) != INSTANT or "timespan" in overrides:
             raise BadRequest(
@@ -73,7 +80,7 @@ def times_of(source: Source, name: str, overrides: Mapping[str, str]) -> Times:
     variable = source.take(time)
     stamps = _seconds(source, time, variable, overrides).ravel()
     if method_over_time(methods) == INSTANT and "timespan" not in overrides:
-        each = list(map(When, stamps.tolist()))
+        each = Whens(stamps, [When()], np.broadcast_to(0, stamps.shape))
     else:
         each = periods_between(*_periods(source, name, time, stamps, overrides), stamps)
     return _along(variable, each, methods)
@@ -119,15 +126,18 @@ def _forecasts(source: Source, start: str, lead: str, overrides: Mapping[str, st
     bases = xr.Variable(runs.dims, _seconds(source, start, runs, overrides))
     leads = (steps.variable / np.timedelta64(1, "s")).round().astype(np.int64)
     both = bases + leads
-    pairs = (own.set_dims(both.sizes).values.ravel().tolist() for own in (bases, leads))
-    return _along(both, [When(base, step=step) for base, step in zip(*pairs, strict=True)], "")
+    starts, lengths = (own.set_dims(both.sizes).values.ravel() for own in (bases, leads))
+    distinct, which = np.unique(lengths, return_inverse=True)
+    return _along(both, Whens(starts, [When(step=step) for step in distinct.tolist()], which), "")
 
 
-def _along(variable: xr.Variable, each: list[When], methods: str) -> Times:
-    if len({(one.start, one.timespan, one.step) for one in each}) < len(each):
+def _along(variable: xr.Variable, each: Whens, methods: str) -> Times:
+    alike = {(one.timespan, one.step): number for number, one in enumerate(each.kinds)}
+    kinds = np.array([alike[one.timespan, one.step] for one in each.kinds])[each.which]
+    order = np.lexsort([kinds, each.starts])
+    if not (np.diff(each.starts[order]) | np.diff(kinds[order])).all():
         raise BadRequest("a time occurs twice")
-    places = dict(zip(np.ndindex(variable.shape), each, strict=True))
-    return Times(calendar_at(each[0].start or 0), tuple(map(str, variable.dims)), places, methods)
+    return Times(calendar_at(int(each.starts[0])), tuple(map(str, variable.dims)), each, methods)
 
 
 def _periods(
@@ -141,7 +151,7 @@ def _periods(
         if re.search(rf"time:\s*{INSTANT}", source.text(name, "cell_methods")):
             raise BadRequest(f"{name} holds instants, and so takes no `timespan`")
         if stated and (stated[0] < stated[1]).all():
-            lengths = {own.timespan for own in periods_between(*stated, stamps)}
+            lengths = {own.timespan for own in periods_between(*stated, stamps).kinds}
             if lengths == {timespan}:
                 return stated
         return _around(stamps - (overrides.get(TIME_OFFSET_KEY) == END), timespan)
@@ -195,6 +205,11 @@ def _seconds(
     source: Source, time: str, variable: xr.Variable, overrides: Mapping[str, str]
 ) -> Ints:
     """The lake's times for that coordinate or for its bounds, to the nearest second."""
+    if variable.ndim and len(variable) > _TIMES_AT_ONCE:
+        firsts = range(0, len(variable), _TIMES_AT_ONCE)
+        parts = (variable[first : first + _TIMES_AT_ONCE] for first in firsts)
+        return np.concatenate([_seconds(source, time, part, overrides) for part in parts])
+    variable = variable.compute()
     values, units = variable.values, str(variable.attrs.get("units"))
     units = units if " since " in units else source.text(time, "units")
     if variable.isnull().any():

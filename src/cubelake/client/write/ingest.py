@@ -2,7 +2,7 @@
 
 import threading
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from typing import Any
@@ -11,6 +11,7 @@ from cubelake.client.net.connection import Endpoint
 from cubelake.client.net.gateways import Endpoints
 from cubelake.client.progress import Progress
 from cubelake.client.write.options import WriteOptions
+from cubelake.client.write.sorting import SortedFields
 from cubelake.client.write.sources import flatten
 from cubelake.client.write.spool import Kept, Spool, size_of
 from cubelake.client.write.survey import survey
@@ -23,8 +24,7 @@ from cubelake.protocol.api import Receipt, RunSchedule
 BATCH_BYTES = 64 << 20
 BATCH_FIELDS = 2000
 PARALLEL_STREAMS = 8
-
-Steps = dict[tuple[int, int], list[Kept]]  # fields by (base, lead)
+STATED_IN_MEMORY = 1 << 20  # Making a field from an array costs far more than writing it to a file.
 
 
 def ingest(
@@ -35,33 +35,32 @@ def ingest(
     once_read: Callable[[], None] = lambda: None,
 ) -> Receipt:
     """`once_read` is called when every source has been read, and nothing has been sent."""
-    spool, target = Spool(), options.target("files")
+    spool, fields, target = Spool(), SortedFields(), options.target("files")
 
     def see(field: Buffer) -> None:
         nonlocal options, target
         if not options.has_stated and holds_stated(field):
             options = replace(options, has_stated=True)
             target = options.target("files")
+            spool.limit(STATED_IN_MEMORY)
 
     try:
-        streams: dict[str, Steps] = {}
         for (name, base, lead), field in survey(flatten(sources), options.overrides, spool, see):
-            steps = streams.setdefault(options.stream or name, {})
-            steps.setdefault((base, lead), []).append(field)
-        if not streams:
+            fields.add(options.stream or name, base, lead, field)
+        if not fields.count:
             raise BadGrib("nothing to ingest: no file or message was given")
         once_read()
-        return _Sending(gateways, options, target, streams, progress).run()
+        return _Sending(gateways, options, target, fields, progress).run()
     finally:
+        fields.close()
         spool.close()
 
 
-def batches(steps: Steps) -> Iterator[list[Kept]]:
-    """Whole steps in time order. Only a batch of one step passes the limits."""
+def batches(steps: Iterable[list[Kept]]) -> Iterator[list[Kept]]:
+    """Whole steps. Only a batch of one step passes the limits."""
     batch: list[Kept] = []
     size = 0
-    for moment in sorted(steps):
-        fields = steps[moment]
+    for fields in steps:
         step_size = sum(map(size_of, fields))
         if batch and (size + step_size > BATCH_BYTES or len(batch) + len(fields) > BATCH_FIELDS):
             yield batch
@@ -90,12 +89,11 @@ class _Sending:
         gateways: Endpoints,
         options: WriteOptions,
         target: str,
-        streams: dict[str, Steps],
+        fields: SortedFields,
         progress: Progress | None,
     ) -> None:
         self._gateways, self._site, self._target = gateways, options.site, target
-        self._streams, self._progress = streams, progress
-        self._total = sum(len(fields) for steps in streams.values() for fields in steps.values())
+        self._fields, self._progress = fields, progress
         self._saved = 0
         self._lock = threading.Lock()
         self._stopped = threading.Event()
@@ -104,7 +102,7 @@ class _Sending:
         self._report(0)
         with ThreadPoolExecutor(PARALLEL_STREAMS, "cubelake-ingest") as threads:
             try:
-                by_stream = list(threads.map(self._send_stream, sorted(self._streams)))
+                by_stream = list(threads.map(self._send_stream, sorted(self._fields.streams)))
             finally:
                 self._stopped.set()
         receipts = [receipt for own in by_stream for receipt in own]
@@ -117,7 +115,7 @@ class _Sending:
 
     def _send_stream(self, name: str) -> list[Receipt]:
         receipts: list[Receipt] = []
-        for batch in batches(self._streams[name]):
+        for batch in batches(self._fields.steps(name)):
             if self._stopped.is_set():
                 break
             try:
@@ -142,4 +140,4 @@ class _Sending:
         with self._lock:
             self._saved += saved
             if self._progress:
-                self._progress(self._saved, self._total)
+                self._progress(self._saved, self._fields.count)

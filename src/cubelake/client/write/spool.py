@@ -42,6 +42,10 @@ class Spool:
         self._file: IO[bytes] | None = None
         self._seeking = threading.Lock()  # Windows has no pread.
 
+    def limit(self, room: int) -> None:
+        """At most so many more bytes stay in memory."""
+        self._room = min(self._room, room)
+
     def keep(self, message: Buffer) -> Kept:
         """The caller may reuse its buffer afterwards."""
         if isinstance(message, memoryview) and message.obj.__class__ is bytes:
