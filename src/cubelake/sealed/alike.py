@@ -18,7 +18,7 @@ _SHAPE = Struct("<HH")  # the count of the strings, and the length of the longes
 
 def pack(strings: Sequence[Buffer]) -> bytes:
     lengths = np.array([len(one) for one in strings], "<u2")
-    model = np.frombuffer(strings[lengths.argmax()], np.uint8)
+    model = np.frombuffer(max(strings, key=len), np.uint8)
     table = model[None].repeat(len(strings), axis=0)
     table[np.arange(len(model)) < lengths[:, None]] = np.frombuffer(b"".join(strings), np.uint8)
     varies = (table != model).any(axis=0)
