@@ -98,6 +98,19 @@ def test_a_reboot_moves_shards_only_nearby_and_only_while_it_lasts():
     assert list(map(machine, third)) == list(map(machine, first))
 
 
+def test_sealing_asks_for_no_room_while_it_waits_for_a_machine(monkeypatch):
+    def alarm(change):
+        paper, health = PaperSite(0), site(4, 3, change)
+        monkeypatch.setattr(paper.nodes, "health", lambda: health)
+        backlog = Backlog(paper, Failures())
+        look = Round(paper.view, paper.nodes, backlog, paper.settings, cubes=True)
+        look._note_no_room(look.code, VOLUME)
+        return look.alarm
+
+    assert alarm(lambda disk: {"free": 1})
+    assert not alarm(lambda disk: DOWN if disk.node == "m0" else {})
+
+
 def test_passing_shallow_stripes_push_neither_a_deep_nor_a_small_one_away(monkeypatch):
     def disks_of(*sizes):
         paper = PaperSite(100)
