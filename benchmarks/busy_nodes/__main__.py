@@ -14,17 +14,21 @@ import subprocess
 import time
 from collections import Counter
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import click
 import numpy as np
+import psutil
 import uvloop
 from msgspec.structs import replace
 
 from benchmarks.overload import Generator, Outcome
 from benchmarks.read_cpu import kept_cold
+from cubelake.bench.driving.crew import Crew
 from cubelake.bench.driving.machine import Meter
 from cubelake.bench.driving.running import RunningSimulations
+from cubelake.bench.driving.simulation import Writer
 from cubelake.bench.driving.target import Target
 from cubelake.bench.workload.classes import SHARES
 from cubelake.bench.workload.oracle import read_oracles
@@ -63,6 +67,11 @@ def start(cluster: LocalCluster, *, late: bool) -> None:
     cluster.up()
 
 
+def cpu_of_nodes(cluster: LocalCluster) -> np.ndarray:
+    nodes = (psutil.Process(cluster.pid(name)) for name in cluster.names(role="node"))
+    return np.array([sum(node.cpu_times()[:2]) for node in nodes])
+
+
 def report(outcomes: list[Outcome], seconds: float) -> str:
     """Of the trial's second half."""
     answered = [one for one in outcomes if one.status == "answered"]
@@ -85,6 +94,7 @@ def report(outcomes: list[Outcome], seconds: float) -> str:
 @click.option("--apart", is_flag=True, help="Serve the same disks with a node for each.")
 @click.option("--late/--quick", default=True, help="Whether reads are delayed.")
 @click.option("--lead-in", default=0, help="Steps that are written first.")
+@click.option("--ingest", default=40.0, show_default=True, help="Fields a second, of another run.")
 def main(
     folder: Path,
     rates: list[float],
@@ -93,6 +103,7 @@ def main(
     apart: bool,
     late: bool,
     lead_in: int,
+    ingest: float,
 ) -> None:
     cluster, oracle = LocalCluster(folder), read_oracles(folder / "bench")[0]
     cluster.down()
@@ -109,10 +120,19 @@ def main(
             shares = {only: 1.0} if only else SHARES
             traffic = Traffic(3600 * rate, seconds if seed else 3, seed, shares, ANALYSTS)
             arrivals = draw_arrivals(traffic, oracle.atlas(), 1)
-            with Meter(cluster) as meter:
-                began, outcomes = time.monotonic(), uvloop.run(generator.offer(arrivals))
-            took, used = time.monotonic() - began, meter.usage(0).cpu_seconds
-            cores = f"cores {used['node'] / took:.2f} nodes {used['gateway'] / took:.2f} gateways"
+            writer = Writer(target, target.sites()[0], oracle.archive.nside, ingest, "1h")
+            with Crew([writer]) as crew, ThreadPoolExecutor() as aside, Meter(cluster) as meter:
+                began, before = time.time(), cpu_of_nodes(cluster)
+                writing = aside.submit(crew.run, began, began + traffic.seconds, seconds)
+                outcomes = uvloop.run(generator.offer(arrivals))
+                took, nodes = time.time() - began, cpu_of_nodes(cluster) - before
+            answered = sum(one.status == "answered" for one in outcomes)
+            cores = (
+                f"cores {nodes.sum() / took:.2f} nodes {nodes.max() / took:.2f} busiest"
+                f" {meter.usage(0).cpu_seconds['gateway'] / took:.2f} gateways,"
+                f" nodes' ms an answer {1e3 * nodes.sum() / max(answered, 1):.1f},"
+                f" slowest step {max(step.wait for step in writing.result()[0]):.2f}"
+            )
             print(f"{rate:g}/s: {report(outcomes, seconds)}, {cores}" * bool(seed), flush=True)
 
 
