@@ -16,6 +16,7 @@ FORMAT_VERSION = 1
 # A comment would not outlive a tool that rewrites the file.
 BY_SITE = {"revisions": "revision of ", "moves": "catalog move of ", "new_sites": "new site "}
 WRITTEN = "written at"
+TIME_KEYS = "date", "time", "step", "year", "month"
 
 
 class Section(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True, kw_only=True):
@@ -149,6 +150,14 @@ class SignInConfig(Section):
     subject_claim: str = "sub"
 
 
+class CacheRule(Section):
+    """Fields of which a site keeps one copy when it seals them. All that is given must apply."""
+
+    keys: dict[str, str] = {}  # each key's values, divided by slashes
+    newest: Annotated[int, msgspec.Meta(gt=0)] | None = None  # steps of each simulation
+    site: str | None = None
+
+
 class Settings(Section):
     """Times are in seconds."""
 
@@ -187,6 +196,11 @@ class Settings(Section):
     sealing_memory: Annotated[int, msgspec.Meta(ge=1 << 30)] | None = None  # bytes of each node
     open_steps_memory: Annotated[int, msgspec.Meta(ge=0)] | None = None  # likewise
     seal_after: Annotated[float, msgspec.Meta(gt=0)] = 5.0  # a writer's pause that closes a volume
+    # A cached copy gives a whole field in one read, where its stripe takes hard disks a minute.
+    # There are no rules by default, since only a site knows which fields are downloaded whole, and
+    # the others would displace them. Add rules for those. See journal/cached-copies.md.
+    cached_copies: list[CacheRule] = []
+    cached_share: Annotated[float, msgspec.Meta(ge=0, le=0.5)] = 0.05  # of each disk, at most
     format_workers: int = 4  # processes of a gateway that write CoverageJSON and other formats
     spool_bytes: int = 16 << 30  # of such answers, on a gateway's disk
     result_lifetime: float = 3600.0  # a Polytope result can be fetched for this long
@@ -195,6 +209,9 @@ class Settings(Section):
     def lease(self) -> float:
         """For how long a node's answer to a heartbeat lets a gateway rely on its catalog store."""
         return self.silence + 2 * self.heartbeat
+
+    def cache_rules(self, site: str) -> list[CacheRule]:
+        return [rule for rule in self.cached_copies if rule.site in (None, site)]
 
 
 class ProcessEntry(NamedTuple):
@@ -283,6 +300,13 @@ class LakeConfig(Section):
                     f"`log` names {unknown[0]}, which is no node, disk or node's host of {name}"
                 )
 
+    def check_cache_rules(self) -> None:
+        for rule in self.settings.cached_copies:
+            if rule.site and rule.site not in self.sites:
+                raise BadRequest(f"`cached_copies` names {rule.site}, which is no site of the lake")
+            if times := [name for name in rule.keys if name in TIME_KEYS]:
+                raise BadRequest(f"`cached_copies` cannot choose by `{times[0]}`: use `newest`")
+
     def check_disks(self) -> None:
         """Raises BadRequest unless each name means one thing, and each disk has its own folder."""
         names = Counter(process.name for process in self.processes())
@@ -304,6 +328,7 @@ def load_config(path: Path) -> LakeConfig:
         config = msgspec.convert(document, LakeConfig)
         config.check_disks()
         config.check_log()
+        config.check_cache_rules()
     except (OSError, msgspec.MsgspecError, BadRequest) as error:
         raise BadRequest(f"cannot read the config {path}: {error}") from error
     if config.version != FORMAT_VERSION:
@@ -332,6 +357,7 @@ def _with_revisions(document: object) -> object:
 
 
 def save_config(config: LakeConfig, path: Path) -> None:
+    config.check_cache_rules()
     routes = dict(config.routes)
     for name, prefix in BY_SITE.items():
         routes |= {prefix + site: str(number) for site, number in getattr(config, name).items()}

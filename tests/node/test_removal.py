@@ -27,6 +27,7 @@ DESTRUCTIVE = {"unlink", "rmtree", "rename", "truncate", "ftruncate", "punch_hol
 MAY_DESTROY = {
     "node/storage/removal.py": "the rule itself",
     "node/copies/volume.py": "punches holes for removal.py",
+    "node/copies/cached.py": "copies that a stripe has replaced, which removal.py handed over",
     "node/storage/disk.py": "moves in a finished shard, and what removal.py kept aside",
     "node/shards/store.py": "drafts of shards, which nothing depends on",
     "node/journal.py": "a damaged copy of the catalog's log, and ballast",
@@ -70,7 +71,7 @@ def test_only_removal_takes_fields_off_a_disk():
                     if called == "detach" or (called == "release" and "volume" in owner):
                         releasing.add(name)
     assert destroying <= MAY_DESTROY.keys()
-    assert releasing == {"node/storage/removal.py"}
+    assert releasing == {"node/storage/removal.py", "node/copies/cached.py"}
 
 
 def test_expired_fields_are_freed_and_unnamed_ones_kept(disk):

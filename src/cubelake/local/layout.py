@@ -146,6 +146,11 @@ def _settings(before: Settings, changes: Mapping[str, Any]) -> Settings:
         if name not in known:
             raise BadRequest(f"no setting is named {name!r}; there are {', '.join(known)}")
     try:
-        return msgspec.convert({**known, **changes}, Settings, strict=False)
-    except msgspec.ValidationError as error:
+        lists = {
+            name: msgspec.yaml.decode(value)
+            for name, value in changes.items()
+            if isinstance(value, str) and value.startswith("[")
+        }
+        return msgspec.convert({**known, **changes, **lists}, Settings, strict=False)
+    except msgspec.MsgspecError as error:
         raise BadRequest(f"bad setting: {error}") from error

@@ -80,6 +80,7 @@ class Vitals(msgspec.Struct):
     expiry_limit: float | None = None  # the last heartbeat's, counted on by the monotonic clock
     damaged_strays: list[int] = []  # as the last heartbeat said
     history: HistoryMark = NO_HISTORY  # of the latest era in which its disk has served
+    cached: int = 0  # the digest of the volumes of which it has cached copies
 
     @property
     def is_blank(self) -> bool:
@@ -461,6 +462,26 @@ class FillShard(Call[int]):
     holders: Holders
 
 
+# Cached copies, from format 5 on
+
+
+class ListCached(Call[list[int]]):
+    pass
+
+
+class ReadCached(Call[list[int]]):
+    """Replies with each message's length in the body, or 0 unless it has just that digest."""
+
+    volume: int
+    slices: bytes
+    digests: list[bytes]
+    analyst: str = ""  # as in Read
+
+
+class TrimCached(Call[None]):
+    wanted: dict[int, bytes]  # by volume, the only slices that stay
+
+
 # Freeing space, and checking what is left
 
 
@@ -481,6 +502,7 @@ class Delete(Call[None]):
     reason: Literal["expired", "replaced", "surplus", "drained", "unnamed", "unstated"] = "unstated"
     expired: bytes = b""  # slices that are freed at once. Whatever else it holds is kept aside.
     until: int | None = None  # when a spare copy's first field expires, and it is kept no longer
+    cached: bytes = b""  # slices of a replaced volume that stay as a cached copy; from format 5 on
 
 
 class Verify(Call[int]):

@@ -184,6 +184,9 @@ class DiskService:
             **self.deposits.handlers(),
             calls.Restore: threaded(lambda call, body: restore(disk, call, body), self._writers),
             calls.Fetch: self._fetch,
+            calls.ListCached: threaded(lambda *_: disk.cached.numbers(), None),
+            calls.ReadCached: threaded(lambda call, _: disk.cached.read(call), self._bulk_readers),
+            calls.TrimCached: self._trim_cached,
             calls.BuildStripe: lambda call, _: self._builder.build(call),
             calls.PutShard: threaded(self._put_shard, None),
             calls.FinishShard: lambda call, head: self._shard_repairer.finish(call.info, head),
@@ -216,6 +219,8 @@ class DiskService:
         """Not before it is accepted, so that another lake's disk stays as it is."""
         await self.accepted.wait()
         self.context.enter()
+        has_rules = bool(self._settings.cache_rules(self._commons.site))
+        self.disk.cached.limit_to(self._settings.cached_share * has_rules)
         self.upkeep.start(self.background)
         self.background.repeat(self.probe_disk, PROBE_PAUSE)
         self.background.repeat(partial(load_followed, self.disk), LOAD_EVERY)
@@ -311,6 +316,7 @@ class DiskService:
             expiry_limit=None if lead is None else lead + runtime().monotonic(),
             damaged_strays=self._damaged_strays,
             history=self._history.mark,
+            cached=self.disk.cached.holdings,
         )
 
     def _room(self) -> Room:
@@ -426,6 +432,10 @@ class DiskService:
             if self.journal.fence(number) <= call.index and self.remover.delete(number, call):
                 self.shards.discard_drafts(number)
                 self.journal.drop_fence(number, call.index)
+
+    async def _trim_cached(self, call: calls.TrimCached, body: memoryview) -> None:
+        for number, slices in call.wanted.items():
+            await asyncio.to_thread(self.disk.cached.trim, number, slices)
 
     def _cleanup(self, call: calls.Cleanup, body: memoryview) -> calls.CleanupReport:
         remover = self.remover

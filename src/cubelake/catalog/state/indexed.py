@@ -23,7 +23,7 @@ from cubelake.catalog.state.tables import Tables
 from cubelake.catalog.state.variable_rows import VARIABLES_A_PAGE
 from cubelake.catalog.state.volume_rows import Volume, Writer
 from cubelake.catalog.state.whereabouts import Whereabouts
-from cubelake.model.arrays import Ints, aranges
+from cubelake.model.arrays import Flags, Ints, aranges
 from cubelake.model.field import Identity, Variable
 from cubelake.model.moments import Moment
 from cubelake.model.slices import Address, FieldList, expand, gather, table_of
@@ -33,6 +33,7 @@ from cubelake.simulations.orders import OrderName
 from cubelake.simulations.record import RunName, RunRecord
 
 REMEMBERED_MOMENTS = 1000
+Choice = Callable[[Stream, Ints, Ints], Flags]  # among fields, by their variables and sequences
 
 
 @dataclass(frozen=True, slots=True)
@@ -299,7 +300,7 @@ class State:
         return next(((s.name, at) for s, at in hidden if s.has_from(upload, variable, at)), None)
 
     def contents(
-        self, number: int, *, staged: bool = True, released: bool = True
+        self, number: int, *, staged: bool = True, released: bool = True, only: Choice | None = None
     ) -> tuple[Ints, Ints]:
         """The slices of a volume that must be kept, and those that have expired."""
         kept, expired = [np.zeros((2, 0), np.int64)], [np.zeros((2, 0), np.int64)]
@@ -314,9 +315,11 @@ class State:
                 [extents[:, IN_COLUMN].repeat(lengths), aranges(extents[:, AT], lengths)]
             )
             live = stream.are_live(sequences_of(extents))
-            if stream.hidings and not released:
+            if only or (stream.hidings and not released):
                 variables = stream.schema.variables[stream.schema.places_on(tracks[own])]
-                live &= ~stream.are_released(variables.repeat(lengths), sequences_of(extents))
+                fields = variables.repeat(lengths), sequences_of(extents)
+                live &= only(stream, *fields) if only else True
+                live &= released or ~stream.are_released(*fields)
             if lost := self.tables.given_up.get(number):
                 live &= ~np.isin(places[0] + 1j * places[1], [complex(*place) for place in lost])
             kept.append(places[:, live])

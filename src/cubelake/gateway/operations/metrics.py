@@ -154,7 +154,7 @@ class SiteCollector:
         yield _by_disk("gauge", "unfit_file_system", "Whether it may lose synced data", unfit)
         for name in sorted({name for one in nodes for name in one.counters}):
             counts = [(one, one.counters.get(name, 0)) for one in nodes]
-            kind = "gauge" if name == "open_steps_bytes" else "counter"
+            kind = "gauge" if name in ("open_steps_bytes", "cached_bytes") else "counter"
             yield _by_disk(kind, name, "As the node counts it", counts)
 
     def _peers(self) -> Iterator[Metric]:

@@ -146,7 +146,7 @@ class VolumeCopy:
         """Forget these fields and free their pages, and any others that no field uses.
 
         In a page that another field still uses, their bytes become zeros.
-        Only removal.py may call it.
+        Only removal.py may call it, and cached.py for its own copies.
         """
         erased = entries[entries[:, LENGTH] > 0]
         starts, stops = erased[:, OFFSET], erased[:, OFFSET] + table.sizes(erased)

@@ -56,8 +56,9 @@ class Builder:
 
     async def build(self, call: BuildStripe) -> ShardInfo:
         """Returns once every shard is synced. Nothing that was on any disk changes."""
-        spare = await asyncio.to_thread(self._disk.measure_spare)
-        if not call.copy_from and SCRATCH_A_BYTE * call.bytes > spare:
+        needed = 0 if call.copy_from else int(SCRATCH_A_BYTE * call.bytes)
+        spare = await asyncio.to_thread(self._disk.measure_spare, needed)
+        if not call.copy_from and needed > spare:
             raise StorageFull("the node has no room to seal in")
         windows, scratch = self._memory_for(call)
         async with self._memory.lease(windows + scratch) as memory:

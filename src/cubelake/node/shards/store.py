@@ -109,7 +109,7 @@ class ShardStore:
 
     def put(self, info: ShardInfo, body_at: int, first: int, data: Buffer, sums: Buffer) -> None:
         """Blocks of a draft, in any order."""
-        if len(data) > self._disk.measure_spare():
+        if len(data) > self._disk.measure_spare(len(data)):
             raise StorageFull("the node's disk is full")
         with self._draft(info) as fd:
             file.write_blocks(fd, body_at, info, first, data, sums, draft=True)

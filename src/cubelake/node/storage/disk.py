@@ -15,6 +15,7 @@ from cubelake.errors import BadRequest, StorageFull, Unavailable
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.node import budgets
 from cubelake.node.calls import digest_volumes
+from cubelake.node.copies.cached import CachedCopies
 from cubelake.node.copies.followed import FollowedFields
 from cubelake.node.copies.memory import FieldMemory
 from cubelake.node.copies.volume import VolumeCopy, address_keys, volume_files
@@ -93,6 +94,7 @@ class Disk:
         self.aside_bytes = 0
         self.counters: Counter[str] = Counter()
         self.followed = FollowedFields(field_memory or FieldMemory(0), self.counters)
+        self.cached = CachedCopies(self.root, self.counters)
         self.damage: dict[int, set[int]] = {}  # address keys by volume
         self.finished: set[int] = set()  # volumes that a late writer must not add to
         self.whole: set[int] = set()  # closed volumes in which a Fill left nothing lacking
@@ -160,10 +162,14 @@ class Disk:
         """Bytes that nothing takes. Negative if it is overfull. It never waits for the disk."""
         return self._size - self.used
 
-    def measure_spare(self) -> int:
-        """As `spare`, for a thread. Something else may have filled the file system."""
-        size = self.used + runtime().disk_space(self.root).free - RESERVE_BYTES
+    def measure_spare(self, needed: int = 0) -> int:
+        """As `spare`, for a thread. Something else may have filled the file system.
+
+        Cached copies count as spare, so they make room here for the bytes that are `needed` next.
+        """
+        size = self.used + self.cached.bytes + runtime().disk_space(self.root).free - RESERVE_BYTES
         self._size = size if self._capacity is None else min(size, self._capacity)
+        self.cached.give_way(self._size, self.spare() - needed)
         return self.spare()
 
     def volume(self, number: int) -> VolumeCopy | None:
@@ -214,7 +220,7 @@ class Disk:
         announce([volume_files(self.folder, number)[1] for number in closed])
 
     def append(self, number: int, entries: Ints, records: memoryview, index: Buffer = b"") -> None:
-        if (size := len(records) + len(index)) > self.measure_spare():
+        if (size := len(records) + len(index)) > self.measure_spare(size):
             raise StorageFull("the node's disk is full")
         with writing():
             with self._lock:

@@ -139,7 +139,12 @@ class Remover:
                     self._disk.recount(volume)
                 reason = "unnamed" if call.reason in AT_ONCE else call.reason
                 return self._move_aside(number, reason, call.until)
-        self._disk.detach(number, lambda path: path.unlink(missing_ok=True))
+        if volume is not None and call.cached and number not in self._disk.cached.numbers():
+            self._disk.detach(number, self._disk.cached.move_in)
+            self._disk.cached.trim(number, call.cached)
+            self._disk.measure_spare()
+        else:
+            self._disk.detach(number, lambda path: path.unlink(missing_ok=True))
         self.held.discard(number)
         return True
 
@@ -192,7 +197,7 @@ class Remover:
     def _copy_aside(self, volume: VolumeCopy, entries: Ints) -> bool:
         """Copies the fields aside. Without room, they stay where they are."""
         with self._lock:
-            fits = table.sizes(entries).sum() < self._disk.measure_spare()
+            fits = (size := int(table.sizes(entries).sum())) < self._disk.measure_spare(size)
             if not (fits and self._may_go(volume.number, "unnamed")):
                 return False
             with self._new_folder(volume.number, "unnamed") as folder:

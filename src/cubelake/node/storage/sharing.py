@@ -24,6 +24,8 @@ def user_of(queue: DiskQueue, call: object) -> DiskUser:
             return DiskUser(queue, call.analyst, quick=not call.is_bulk)
         case calls.ReadShards(haste=0):
             return DiskUser(queue, call.analyst, quick=not call.bulk)
+        case calls.ReadCached():
+            return DiskUser(queue, call.analyst)
         case calls.DecodeWindow() if call.analyst:
             return DiskUser(queue, call.analyst)
         case calls.AppendFields() | calls.AppendDeposit() | calls.Restore():

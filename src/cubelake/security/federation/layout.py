@@ -57,6 +57,7 @@ def lay_out(description: Description, earlier: dict[str, SiteConfig]) -> LakeCon
     config.check_disks()
     _refuse_shared_folders(config)
     config.check_log()
+    config.check_cache_rules()
     return config
 
 

@@ -12,6 +12,7 @@ from cubelake.flow.overload import Backlog
 from cubelake.flow.ration import Ration, lot_of
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.operations.metrics import Metrics
+from cubelake.gateway.reading.fetching.cached import CachedReads
 from cubelake.gateway.reading.fetching.fanout import Fanout, Fetched
 from cubelake.gateway.reading.fetching.spanning import read_across
 from cubelake.membership.gateways import Gateways, Overdue
@@ -35,6 +36,7 @@ class FieldReader:
         self._gateways, self._metrics = gateways, metrics
         self._backlogs = {bulk: Backlog() for bulk in (False, True)}  # of calls to nodes
         self.gate, self.ration = Gate(), Ration(CROWDS[False])
+        self.cached = CachedReads(catalog, nodes, self)
 
     def overdue(self) -> Overdue:
         """For the site's other gateways, since each sees only some of the analysts."""
@@ -73,7 +75,13 @@ class FieldReader:
         fanout_of = functools.partial(self.fanout, cost=cost, bulk=bulk)
         has_queued = bulk or call.reduce or not call.analyst
         async with contextlib.nullcontext() if has_queued else self.gate.reading(call.analyst):
-            return await read_across(self._locator, slices, call, fanout_of)
+            if call.want != "messages" or not self.cached.by_disk:
+                return await read_across(self._locator, slices, call, fanout_of)
+            replies, left = await self.cached.read(slices, call.analyst)
+            fetched = Fetched(replies)
+            if len(left):
+                fetched += await fanout_of(call).read(left)
+            return fetched
 
     async def digests(
         self, addresses: list[Address], *, verify: bool = False

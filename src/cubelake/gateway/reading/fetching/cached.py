@@ -1,0 +1,83 @@
+"""Reads whole fields from cached copies, where any disk has one.
+
+A copy is asked for the digest that the field's stripe has. So it gives the same bytes or none,
+however stale this gateway's list of copies is.
+"""
+
+import contextlib
+from typing import NamedTuple, Protocol
+
+import numpy as np
+
+from cubelake.catalog.log.replica import Replica
+from cubelake.errors import Unavailable
+from cubelake.flow.tasks import all_of, answers_from
+from cubelake.membership.node_link import NodeLink
+from cubelake.membership.nodes import Nodes
+from cubelake.model.arrays import Ints
+from cubelake.model.slices import VOLUME, Address, FieldList, expand, gather, rows_of, spans_of
+from cubelake.node.calls import ListCached, ReadCached, Tile, Tiles, digest_volumes
+from cubelake.transport import Reply
+
+LIST_WAIT = 2.0
+# A copy is given up if it is slower than this. The stripe would take the disks far longer.
+LEAST_WAIT, LEAST_RATE = 2.0, 5e6
+
+
+class Digests(Protocol):
+    async def digests(self, addresses: list[Address]) -> list[bytes | None]: ...
+
+
+class Listing(NamedTuple):
+    holdings: int  # the digest of the volumes, as in the disk's vitals
+    volumes: frozenset[int]
+
+
+class CachedReads:
+    def __init__(self, catalog: Replica, nodes: Nodes, stored: Digests) -> None:
+        self._catalog, self._nodes, self._stored = catalog, nodes, stored
+        self.by_disk: dict[str, Listing] = {}
+
+    async def refresh(self) -> None:
+        """Asks each disk whose heartbeat shows that its list has changed."""
+        nodes = self._nodes.answering(self._nodes.by_disk)
+        told = {disk: n.vitals.cached for disk, n in nodes.items() if n.vitals and n.vitals.cached}
+        known = self.by_disk = {disk: own for disk, own in self.by_disk.items() if disk in told}
+        stale = [disk for disk in told if disk not in known or known[disk].holdings != told[disk]]
+        lists = await answers_from(stale, lambda d: nodes[d].control.ask(ListCached(), LIST_WAIT))
+        for disk, numbers in lists.items():
+            known[disk] = Listing(digest_volumes(numbers), frozenset(numbers))
+
+    async def read(self, slices: Ints, analyst: str) -> tuple[list[Reply[Tiles]], Ints]:
+        """Returns what the copies gave, and the slices that are left."""
+        numbers, slow = set(slices[:, VOLUME].tolist()), self._nodes.gone_round()
+        holders = {
+            number: node
+            for disk, node in self._nodes.answering(self.by_disk).items()
+            if node not in slow
+            for number in sorted(self.by_disk[disk].volumes & numbers)
+        }
+        if not holders:
+            return [], slices
+        fields = expand(slices)
+        reads = [self._read(one, fields[fields.volume == n], analyst) for n, one in holders.items()]
+        replies = [reply for reply in await all_of(reads) if reply]
+        served = rows_of(b"".join(reply.value.tiles[0].spans for reply in replies))
+        left = fields[~np.isin(fields.row, served)]
+        return replies, gather(left) if len(left) else slices[:0]
+
+    async def _read(self, node: NodeLink, fields: FieldList, analyst: str) -> Reply[Tiles] | None:
+        """The fields are of one volume."""
+        with contextlib.suppress(Unavailable):
+            digests = await self._stored.digests(fields.addresses())
+            if not len(fields := fields[np.array(list(map(bool, digests)))]):
+                return None
+            number, slices = int(fields.volume[0]), gather(fields).tobytes()
+            call = ReadCached(number, slices, [*filter(None, digests)], analyst)
+            size = self._catalog.view.estimate_bytes(fields.volume[:1], np.array([len(fields)]))
+            reply = await node.bulk.call(call, timeout=LEAST_WAIT + size / LEAST_RATE)
+            if (lengths := np.array(reply.value, "<i8")).any():
+                spans, size = spans_of(fields.row[lengths > 0]), int(lengths.sum())
+                tile = Tile(spans, size, lengths[lengths > 0].tobytes())
+                return Reply(Tiles([tile], read_bytes=size), reply.buffers)
+        return None
