@@ -1,21 +1,16 @@
 # 1450. Three of the last 5,000 histories disagree
 
-**Status.** Open. None is traced, so each may be the lake's fault or the model's. All three repeat.
+**Status.** Fixed. Two were the lake's faults, and one was the model's.
 
-**Found by.** `python -m checks.histories --seeds 180000:185000` on cb1e0f80. `--seeds 181866:181867` plays one.
+**Found by.** `python -m checks.histories --seeds 180000:185000` on cb1e0f80.
 
-| Seed | The calls that seem to matter | What the model objects to |
-| --- | --- | --- |
-| 181866 | Attempt 2's field is withdrawn at Lynx. Both sides of a cut then add another variable to that step, with the same attempt. The cut heals, and the day is reinstated | The withdrawn field is not readable again |
-| 180963 | A copy at Orca is extended by a release and then replaced there, after a restart has hidden one of its two days | The new field of the hidden day is readable after the model's expiry for it |
-| 181053 | Orca has a waiting part when it is cut off. Behind the cut, that attempt restarts one member and sends the last part. Lynx has saved the same field meanwhile | A subscriber hears of the field at Orca, of its withdrawal at Lynx, and of the field at Orca again |
+**Seed 181053.** A subscriber heard of a field twice. That is [bug 1500](1500-withdrawal-waits-behind-another-field.md).
 
-**Fix.** None yet. Begin with 181866, since a field that should be readable is not.
+**Seed 180963.** A field that was sent with `replace` outlived its expiry. After such an upload, the gateway asks every site how long it keeps the fields that corrections hid at those keys, and lengthens the new ones to match.
+It did so also for a key that a restart or a withdrawal had left vacant, and for a copy or a repeat (seed 210144, with 20 calls). Now a key counts only if the call corrects it, or this site has given such an order since its field was saved.
+One case is left on purpose. A real correction lasts as long as all that corrections ever hid at its key, even across a vacancy, since the later of two racing corrections must take up an extension of the first field.
 
-**Shorter histories**, in the same order, for `--calls`:
+**Seed 181866.** A higher attempt took over a step behind a cut, and `reinstate` did not bring back a field that the silent site had withdrawn from it. We first took that for a loss, but [the manual](../../docs/attempts.md#changing-a-saved-step) asks for it.
+The model asked for it too if there was no cut, and for the opposite behind one. It now asks for the same in both cases.
 
-```
-ingest members=2 params=165 days=3 site=orca attempt=1; ingest members=2 params=167 days=3 site=lynx replace; withdraw members=2 params=167 days=3; cut site=lynx; ingest members=2 params=165 days=3 site=orca attempt=2; heal; reinstate members=2 days=3
-ingest members=2 params=167 days=2 site=kestrel; ingest members=2 params=167 days=2 site=lynx replace; restart members=2 days=2 site=kestrel attempt=3; ingest members=2 params=167 days=2 site=orca expires=1 replace; wait
-part members=2 params=167 days=3 site=orca attempt=1 part=1; ingest members=2 params=167 days=3 site=lynx again; ingest members=2 params=165 days=3 site=orca attempt=1; cut site=orca; restart members=2 days=3 site=orca attempt=1; ingest members=2 params=165 days=3 site=lynx attempt=2; part members=1 params=167 days=3 site=orca attempt=1 part=0; heal
-```
+**Tests.** `tests/simulations/test_causes_of_withdrawals.py`, `tests/simulation/correction_scenes.py` and `tests/simulations/test_taking_over.py`.
