@@ -17,8 +17,8 @@ have expired.
 **Fix.** A site tells a lost connection from a cancelled call, and keeps the snapshot for 30 s after
 the former. The entry gateway takes hold of it again, and goes on with the next batch.
 
-That left a gateway that stops, and a longer cut. So a request that has run for a second, and whose
-streams have an expiry before its deadline, now notes its snapshot in the site's catalog. Upkeep
+That left a gateway that stops, and a longer cut. So if any of a request's own steps expires before
+its deadline, the site notes the snapshot in its catalog before the answer begins. Upkeep
 frees nothing that such a snapshot may read. Any gateway can take it over and plan it again: an
 expired step keeps its extents until its bytes are freed, and the stream knows when it was live.
 
@@ -29,11 +29,12 @@ stream remembered only its last 1,024 expiries. It now forgets none since a kept
 | --- | --- |
 | Free all bytes 15 minutes late | Every full site would wait that long for its room |
 | Free nothing for 15 minutes after a gateway starts | Likewise, after every deploy |
+| Note it after a second, as we first did | A gateway that stopped within that second had noted nothing |
 | Note every snapshot | Each large read would cost two entries of the log |
 
-**Cost.** Two entries for such a request. If it never resumes, its site frees nothing newer for up to
-`request_deadline`. A gateway that stops in the request's first second has noted nothing. The request
-then begins anew at that site, as it does if another site has since heard of a higher attempt, and
-lists what has expired by then.
+**Cost.** Two entries for such a request, and it waits for the first, for a second at most. Short statistics of
+such steps now pay that too. An answer of one batch does not, and nor does a long request for the lasting steps of
+a rolling run, which used to. If a request never resumes, its site frees nothing newer for up to `request_deadline`.
+If another site has since heard of a higher attempt, the request begins anew, and lists what has expired by then.
 
 **Tests.** `tests/cluster/reading/test_expiry_behind_a_cut.py`, `tests/catalog/test_kept_snapshots.py` and `tests/simulation/expiry_scenes.py`.

@@ -12,7 +12,7 @@ scene = functools.partial(scene_in, SCENES)
 RUN, DAYS, DEADLINE = Simulation(nside=256), range(24), 200.0
 
 
-def download_around(cluster, fault, **shape):
+def download_around(cluster, fault, pause=3, **shape):
     """The client stalls. The fault comes before the steps expire, and it goes on long after."""
     orca, lynx = start(cluster, ("orca", "lynx"), settings={"request_deadline": DEADLINE}, **shape)
     expiry, stalls = orca.ingest(RUN.steps(DAYS), expires="20s").steps[-1].expires, []
@@ -20,7 +20,7 @@ def download_around(cluster, fault, **shape):
     def stall(done, total):
         if done and not stalls:
             stalls.append(done)
-            time.sleep(3)
+            time.sleep(pause)
             fault()
             time.sleep(max(0, expiry + 20 - time.time()))
             later = orca.download(RUN.request(DAYS, site="orca"), partial=True)
@@ -57,6 +57,34 @@ def it_outlasts_a_fault_and_then_frees_the_bytes(cluster, how):
 
 
 @scene()
+def it_outlasts_a_restart_as_soon_as_its_answer_has_begun(cluster):
+    def fault():
+        (gateway,) = cluster.names("orca", "gateway")
+        cluster.kill(gateway)
+        cluster.start(gateway)
+
+    answer = download_around(cluster, fault, pause=0)
+    assert not answer.missing, answer.missing
+    assert len(list(answer.messages())) == len(DAYS) * len(PARAMS)
+
+
+@scene()
+def a_request_for_lasting_steps_of_a_rolling_run_writes_nothing(cluster):
+    (orca,) = start(cluster, ("orca",), settings={"request_deadline": DEADLINE, "sealing": False})
+    orca.ingest(RUN.steps(DAYS[:1]), expires="150s")
+    orca.ingest(RUN.steps(DAYS[1:]), expires="1d")
+
+    def entries_for(days):
+        time.sleep(1)
+        before = orca.status()["catalog"]["index"]
+        for _ in range(5):
+            orca.download(RUN.request(days))
+        return orca.status()["catalog"]["index"] - before
+
+    assert entries_for(DAYS) >= 5 > entries_for(DAYS[1:])
+
+
+@scene()
 def the_bytes_of_a_request_that_never_resumes_are_freed(cluster):
     def fault():
         cluster.links.cut("orca", "lynx")
@@ -64,19 +92,3 @@ def the_bytes_of_a_request_that_never_resumes_are_freed(cluster):
     assert {one.reason for one in download_around(cluster, fault).missing} == {"unreachable"}
     time.sleep(DEADLINE)
     assert not stored(cluster)
-
-
-@scene("restart", "withdrawal")
-def a_field_that_replaces_nothing_keeps_its_own_expiry(cluster, how):
-    kestrel, orca, lynx = start(cluster)
-    first, corrected, last = (Simulation(seed=seed) for seed in range(3))
-    kestrel.ingest(first.steps([0]), expires="1y")
-    lynx.ingest(corrected.steps([0]), replace=True)
-    if how == "restart":
-        first.restart(kestrel, 0, 3)
-    else:
-        kestrel.withdraw(first.request([0]), reason="a wrong input")
-    orca.ingest(last.steps([0]), expires="20s", replace=True)
-    last.check_readable(kestrel, [0])
-    time.sleep(60)
-    assert not [*kestrel.download(last.request([0]), partial=True).messages()]

@@ -1,37 +1,34 @@
-"""Notes a long request's snapshot in the catalog, if any of its steps may expire meanwhile.
+"""Notes a snapshot in the catalog before its answer begins, if its steps may expire meanwhile.
 
 The site then keeps their bytes even if this gateway stops, and any gateway can go on from the
 snapshot. Upkeep drops one that has outlived its request: see upkeep/readers.py.
 """
 
 import asyncio
-import contextlib
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import DropSnapshot, KeepSnapshot
-from cubelake.errors import Unavailable
+from cubelake.catalog.view import View
 from cubelake.gateway.reading.planning.plan import Plan
 from cubelake.host.process import Background
+from cubelake.model.moments import Moments
 from cubelake.runtime import runtime
 
-LONG_REQUEST = 1.0  # seconds. Shorter ones write nothing to the catalog
+NOTE_WAIT = 1.0  # seconds. The request then goes on, pinned at this gateway alone
 
 
 class KeptSnapshots:
     def __init__(self, catalog: Replica) -> None:
-        self._catalog, self._dropping = catalog, Background()
+        self._catalog, self._noting = catalog, Background()
         self._names: dict[str, str] = {}  # by ticket
 
-    async def keep_if_long(self, ticket: str, plan: Plan, entry: int, deadline: float) -> None:
+    async def keep_if_expiring(self, ticket: str, plan: Plan, entry: int, deadline: float) -> None:
         """`plan` was made after that entry, and the caller has it pinned."""
-        await asyncio.sleep(LONG_REQUEST)
         view, end = self._catalog.view, runtime().wall_time() + deadline - runtime().monotonic()
-        streams = filter(None, map(view.stream, {name for _, name in plan.sources}))
-        may_expire = any(one.expired_at > entry or one.next_expiry < end for one in streams)
-        if may_expire and view.format >= 5 and ticket not in self._names:
+        if view.format >= 5 and ticket not in self._names and _may_expire(view, plan, entry, end):
             self._names[ticket] = ticket
-            with contextlib.suppress(Unavailable):  # It is still pinned at this gateway.
-                await self._catalog.propose(KeepSnapshot(ticket, ticket, entry))
+            noting = self._noting.spawn(self._catalog.propose(KeepSnapshot(ticket, ticket, entry)))
+            await asyncio.wait([noting], timeout=NOTE_WAIT)
 
     async def take_over(self, name: str, ticket: str) -> None:
         if await self._catalog.propose(KeepSnapshot(name, ticket)):
@@ -39,4 +36,21 @@ class KeptSnapshots:
 
     def end(self, ticket: str, *, may_resume: bool = False) -> None:
         if (name := self._names.pop(ticket, None)) and not may_resume:
-            self._dropping.spawn(self._catalog.propose(DropSnapshot(name, ticket)))
+            self._noting.spawn(self._catalog.propose(DropSnapshot(name, ticket)))
+
+
+def _may_expire(view: View, plan: Plan, entry: int, end: float) -> bool:
+    """Whether any of the plan's own steps has expired since that entry, or is due by `end`."""
+    streams = filter(None, map(view.stream, {name for _, name in plan.sources}))
+    near = {one.name: one for one in streams if one.expired_at > entry or one.next_expiry < end}
+    if not near or view.maintenance.stage != "over":  # A site in maintenance expires nothing.
+        return False
+    series = zip(plan.sources, plan.site_result.series, strict=True)
+    for name, timeline in {(name, one.timeline) for (_, name), one in series if name in near}:
+        stream = near[name]
+        steps = stream.steps_at(Moments.unpack(plan.site_result.timelines[timeline]))
+        if not stream.are_live(steps).all():
+            return True
+        if (stream.expiry_array()[steps - stream.first_kept] < end).any():
+            return True
+    return False

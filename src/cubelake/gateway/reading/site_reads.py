@@ -125,6 +125,7 @@ class SiteReads:
             await self._turnstile.enter(call.analyst)
         with contextlib.ExitStack() as pin:
             pin.enter_context(self._catalog.pinned())
+            pin.callback(self._kept.end, call.ticket)
             if call.reread and call.reread.kept_as:
                 await self._kept.take_over(call.reread.kept_as, call.ticket)
                 pin.push(lambda failed, *_: self._kept.end(call.ticket, may_resume=bool(failed)))
@@ -170,6 +171,7 @@ class SiteReads:
                     batch = await self._read(snapshot, 0)
                 gaps = batches.gaps + batch.gaps
                 return Reply(opened(0, batch.read_bytes, gaps), batch.frames)
+            await self._kept.keep_if_expiring(call.ticket, plan, entry, deadline)
             snapshot.pin = pin.pop_all()
         snapshot.lapse = asyncio.get_running_loop().call_later(HOLD_WAIT, self._drop, call.ticket)
         self._held[call.ticket] = snapshot
@@ -206,9 +208,6 @@ class SiteReads:
         snapshot.holds += 1  # The next may come before this site has noticed the cut.
         is_cut_off = False
         try:
-            await self._kept.keep_if_long(
-                call.ticket, snapshot.plan, snapshot.entry, snapshot.deadline
-            )
             await asyncio.sleep(snapshot.deadline - runtime().monotonic())
         except asyncio.CancelledError as cancelled:
             is_cut_off = CUT_OFF in cancelled.args
