@@ -1,6 +1,6 @@
 # A rescue brings back expired steps as lost
 
-**Status.** Partly fixed.
+**Status.** Fixed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -10,11 +10,13 @@
 
 **Fix.** A step is not lengthened if its expiry has passed, no node has any of its volumes, and no node is silent. It then expires again at once.
 
-**Cost.** If a lost entry had extended such a step, and its disks are lost too, it counts as expired and not as lost. While a node is silent every step is still kept, since that node may have it. So if the silent nodes never return, such steps show as lost until the grace ends.
+**Cost.** If a lost entry had extended such a step, and its disks are lost too, it counts as expired and not as lost. While a node is silent every step is still kept, since that node may have it.
 
 We wrote, and took out, a rule that let a step expire if one of its volume's own disks answered without it. That disk may never have been filled, or a lost entry may have moved the volume, and a lost extension would then cost bytes that the silent nodes have.
-The catalog would have to remember which steps live only by the grace, and let them go once no node is silent.
 
-**Since then.** We designed that, and did not build it. A lost field that is sent again can be acknowledged with no entry in the catalog. Between the look at the nodes and the entry that ends the grace, such a step would be expired early, and that is worse than a wrong word in `status`.
+**The rest of the fix.** The catalog now remembers which steps live only by the grace, and which volumes were not found. Once every node of the config answers, upkeep asks them all, and lets the steps expire whose bytes none has. A step that was extended past the grace stays.
 
-**Tests.** `test_steps_that_had_expired_are_not_lost_after_a_rescue` in `tests/cluster/failures/test_after_a_rescue.py`. The test after it shows what is left, and is expected to fail.
+We had put that off, because a lost field that is sent again was acknowledged with no entry in the catalog, and could be expired between the look at the nodes and its entry. Such a field now takes its volume off the list before its bytes are written.
+A site that is still in format 4 does not keep the list.
+
+**Tests.** `tests/cluster/failures/test_after_a_rescue.py` and `tests/simulation/forgetting_scenes.py`.

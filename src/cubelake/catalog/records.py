@@ -520,6 +520,16 @@ class Expire(Record):
     now: float
 
 
+class FindOverdue(Record):
+    """These volumes have bytes, or are about to get some. See rules/overdue.py.
+
+    It fails if the search has ended.
+    """
+
+    volumes: list[int]
+    is_all: bool = False  # Every node was asked, so the search ends.
+
+
 class KeepSnapshot(Record):
     """A running request may read what was live after `entry`. See reading/kept_snapshots.py.
 
@@ -669,6 +679,7 @@ AnyRecord = (
     | Relabel
     | Abandon
     | Expire
+    | FindOverdue
     | KeepSnapshot
     | DropSnapshot
     | Forget

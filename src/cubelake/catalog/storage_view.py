@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from cubelake.catalog.rules import forgetting
 from cubelake.catalog.state.extents import IN_VOLUME
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.rescued import Overdue
 from cubelake.catalog.state.stream import EXPIRED
 from cubelake.catalog.state.upload_rows import Staged
 from cubelake.catalog.state.volume_rows import Span, Volume, Writer
@@ -76,6 +77,10 @@ class StorageView:
     def log_holders(self) -> tuple[str, ...]:
         """The nodes that the catalog names to hold its log. None are named before format 5."""
         return self._tables.log_holders
+
+    @property
+    def overdue(self) -> Overdue | None:
+        return self._tables.overdue
 
     @property
     def clock(self) -> ClockNote | None:

@@ -279,6 +279,7 @@ class Gateway:
         repeat(self.ingest.volumes.close_unused, beat)
         repeat(lambda: self._janitor.look_around(self.mirrors.keep_steps), beat)
         repeat(self._janitor.checkpoint, beat)
+        repeat(self._janitor.finish_rescue, beat)
         repeat(self._janitor.rebalance, 4 * beat)
         repeat(self._janitor.take_stock, settings.scrub_pause)
         repeat(lambda: upgrade_when_ready(catalog, nodes, gateways), beat)

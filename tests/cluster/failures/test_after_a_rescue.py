@@ -52,7 +52,8 @@ def rescued(make_module_cluster, run_cli, tmp_path_factory):
     lose_entries(cluster, index)
     (folder / "sitecustomize.py").write_text(SLOW_CLOCK)
     order = ["rescue", cluster.config_path, GATEWAY, "--accept-loss", folder / "found"]
-    said = run_cli(*order, env=os.environ | {"PYTHONPATH": str(folder)}).stdout
+    path = os.pathsep.join(filter(None, [str(folder), os.environ.get("PYTHONPATH")]))
+    said = run_cli(*order, env=os.environ | {"PYTHONPATH": path}).stdout
     return cluster.up().connect(), said, folder / "found"
 
 
@@ -164,7 +165,6 @@ def test_steps_that_had_expired_are_not_lost_after_a_rescue(make_cluster, run_cl
     assert "lost" not in settled.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the silent nodes may have had them")
 def test_steps_that_had_expired_are_not_lost_once_silent_nodes_are_replaced(
     make_cluster, run_cli, tmp_path
 ):
@@ -177,8 +177,12 @@ def test_steps_that_had_expired_are_not_lost_once_silent_nodes_are_replaced(
     lose_entries(cluster, index)
     cluster.kill(ONE, TWO)
     run_cli("rescue", cluster.config_path, GATEWAY, "--accept-loss", tmp_path / "found")
-    answer = cluster.up().connect().download(EXPIRING.request([0]), partial=True)
-    assert {gap.reason for gap in answer.missing} == {"expired"}
+    lake = cluster.up().connect()
+
+    def reasons():
+        return {gap.reason for gap in lake.download(EXPIRING.request([0]), partial=True).missing}
+
+    eventually(lambda: reasons() == {"expired"})
 
 
 def test_a_gateway_keeps_the_catalog_for_a_rescue_into_another_store(

@@ -9,6 +9,7 @@ from cubelake.catalog.rules import (
     commits,
     maintenance,
     mirroring,
+    overdue,
     releasing,
     revising,
     scheduling,
@@ -115,6 +116,8 @@ def apply(state: State, record: r.AnyRecord) -> int:
             scheduling.copy_spacing(state, record.variables, Schedule.unpack(record.original))
         case r.Expire():
             commits.expire(state, record.now)
+        case r.FindOverdue():
+            return overdue.find(state, record)
         case r.KeepSnapshot():
             return _keep_snapshot(state, record)
         case r.DropSnapshot():

@@ -22,6 +22,7 @@ _WRITES = (
     | r.CopySpacing
     | r.Relabel
     | r.Expire
+    | r.FindOverdue
     | r.Forget
 )
 _NEWS = r.Learn | r.Lengthen | r.MoveCursor | r.DropCursor

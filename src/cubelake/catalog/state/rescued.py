@@ -1,14 +1,25 @@
-"""Knows the fields that a rescue saved as files, whose project and expiry were lost.
+"""What a rescue leaves in the catalog.
 
-It keeps the first eight bytes of each one's digest, sorted.
+Of the fields that it saved as files, whose project and expiry were lost, that is the first eight
+bytes of each one's digest, sorted.
 """
 
 from collections.abc import Iterable
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from cubelake.catalog.state.hiding_codes import Ranges
 from cubelake.model.arrays import Flags
+
+
+class Overdue(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """See rules/overdue.py."""
+
+    steps: dict[str, Ranges]  # by stream
+    volumes: frozenset[int]  # and stripes, that have not been found
+    until: float  # the expiry that the rescue gave the steps
 
 
 def with_digests(packed: bytes, digests: Iterable[bytes]) -> bytes:

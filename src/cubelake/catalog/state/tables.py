@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from cubelake.catalog.eras import Era
 from cubelake.catalog.records import NoteInquiry, NoteRepeat
 from cubelake.catalog.state.maintenance import Account, Maintenance
+from cubelake.catalog.state.rescued import Overdue
 from cubelake.catalog.state.simulation_rows import (
     Cursors,
     Lapsed,
@@ -106,6 +107,7 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     mirrors: dict[str, MirrorRow] = {}  # by id
     maintenance: Maintenance = Maintenance()
     accounts: dict[str, Account] = {}  # of other sites
+    overdue: Overdue | None = None
 
     def snapshot(self) -> "Tables":
         """A copy that later entries leave alone."""

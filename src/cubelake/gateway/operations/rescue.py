@@ -7,7 +7,6 @@ so nothing that they could have given out is given out again.
 import asyncio
 import contextlib
 import os
-from collections import defaultdict
 from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -22,10 +21,12 @@ from cubelake.catalog.log.log_replicas import longest_history
 from cubelake.catalog.log.rebuilding import new_generation, replay
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.rules import apply as rules
+from cubelake.catalog.rules import overdue
 from cubelake.catalog.rules.maintenance import allow_for_lost_period
 from cubelake.catalog.state import rescued
 from cubelake.catalog.state.hiding_codes import ranges_of
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.stream import EXPIRED
 from cubelake.catalog.stores import Checkpoint
 from cubelake.catalog.stores.base import LogStore
 from cubelake.catalog.view import View
@@ -39,7 +40,7 @@ from cubelake.membership.gateways import Memory, Recollect
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.membership.register import new_disk_name
-from cubelake.model.arrays import Ints
+from cubelake.model.arrays import Ints, without
 from cubelake.model.run_names import simulation_name
 from cubelake.model.slices import expand, slices_at, table_of
 from cubelake.node import table
@@ -206,18 +207,19 @@ async def install(store: LogStore, findings: Findings, now: float, spared_until:
 def _spare_steps(findings: Findings, now: float, until: float) -> None:
     """Lengthens all but those that lost entries have expired and freed, which would seem lost."""
     state, found = findings.state, findings.volumes_found()
-    stored = defaultdict[str, list[tuple[int, int]]](list)
-    for number, volume in state.tables.volumes.items():
-        if findings.silent or number in found or volume.sealed_in in found:
-            for name, first, last in volume.spans:
-                stored[name].append((first, last))
-    for name, stream in state.tables.streams.items():
-        if stream.live_fields:
-            is_spared, start = stream.expiry_array() > now, stream.first_kept
-            for first, last in stored[name]:
-                is_spared[max(first - start, 0) : max(last + 1 - start, 0)] = True
-            for first, last in ranges_of(np.flatnonzero(is_spared) + start):
-                rules.apply(state, records.Lengthen(name, first, last, until))
+    tables = state.tables
+    unfound = frozenset(n for n, v in tables.volumes.items() if found.isdisjoint((n, v.sealed_in)))
+    due = {}
+    for name, stream in tables.streams.items():
+        expiries = stream.expiry_array()
+        due[name] = np.flatnonzero((expiries != EXPIRED) & (expiries <= now)) + stream.first_kept
+    gone = overdue.without_bytes(tables, due, unfound)
+    for name, stream in tables.streams.items():
+        steps = np.arange(stream.first_kept, stream.last + 1)
+        for first, last in ranges_of(steps if findings.silent else without(steps, gone[name])):
+            rules.apply(state, records.Lengthen(name, first, last, until))
+    sought = {name: ranges_of(own) for name, own in gone.items() if len(own) and findings.silent}
+    tables.overdue = rescued.Overdue(sought, unfound, until) if sought else None
 
 
 def _allow_for_lost_entries(

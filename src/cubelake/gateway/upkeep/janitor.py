@@ -17,6 +17,7 @@ from cubelake.gateway.locator import Locator
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.upkeep import decisions
 from cubelake.gateway.upkeep.catalog.checkpointing import Checkpointer
+from cubelake.gateway.upkeep.catalog.overdue import look_for_overdue_steps
 from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.reclaim import Reclaimer
 from cubelake.gateway.upkeep.repair import Repairer
@@ -132,6 +133,11 @@ class Janitor:
                 repairer.stripes.moves[number], self._was_idle = (giver, taker), False
                 self._next_rebalance = 0.0
             self.scheduler.repairs.add(list(repairer.stripes.moves))
+
+    async def finish_rescue(self) -> None:
+        view = self._view
+        if view and view.maintenance.stage == "over" and self._gateways.siblings_agree():
+            await look_for_overdue_steps(self._catalog, self._nodes)
 
     async def checkpoint(self) -> None:
         if self._view:

@@ -6,7 +6,7 @@ import numpy as np
 
 from cubelake.catalog.log.belief import Quorum
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import Place
+from cubelake.catalog.records import FindOverdue, Place
 from cubelake.errors import Unavailable
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.writing.placing.volumes import Volumes
@@ -30,6 +30,7 @@ class Restorer:
         entry = table_of(copy.value, ENTRY_WIDTH).copy()
         entry[0, [AT_COLUMN, AT_POSITION]] = lost[COLUMN], lost[POSITION]
         call = Restore(lost[VOLUME], np.asarray(entry, "<i8").tobytes())
+        await self._end_search_for(lost[VOLUME])
         placed = await self._with_copies(lost[VOLUME], len(copy.body))
         holders = [node for node in self._holders(lost) if node.up]
         if not Quorum.of(self._nodes.least_copies, self._nodes.all.values()).is_met_by(holders):
@@ -41,6 +42,13 @@ class Restorer:
         volume = (await self._catalog.sync()).volumes.get(lost[VOLUME])
         if volume and volume.sealed_in and volume.placed != placed:
             raise Unavailable("the lost field's volume has just been sealed; send it again")
+
+    async def _end_search_for(self, number: int) -> None:
+        """After a rescue, steps may expire early unless their volume is known to have bytes."""
+        overdue = self._catalog.view.overdue
+        is_sought = overdue and number in overdue.volumes
+        if is_sought and not await self._catalog.propose(FindOverdue([number])):
+            raise Unavailable("the lost field may just have expired; send it again")
 
     async def _with_copies(self, number: int, size: int) -> int | None:
         """Gives a sealed volume copies again, since a stripe never changes.
