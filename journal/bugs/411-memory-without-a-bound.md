@@ -16,7 +16,7 @@ stored cursors and records of attempts have no limit in all. See [sizes of work]
 | A tangled outline | It was bounded already, by the child's cap of 2.5 GiB, except on a grid file. There a child now tries the redrawing first |
 | Other work on a grid file | Two parts had no limit: the points along an outline, and the cells of regions that overlap. Both are now refused past one |
 | Stored cursors | A selector's cursor had a part for every simulation that it ever passed. From format 4 on, a part goes when its simulation is forgotten |
-| Records of attempts | A site that forgets a run notes in its record how much of that it had heard. Once all the run's sites have, each site drops the claims that they had all heard of, and keeps its highest number. A run that goes on, such as an operational forecast, keeps all its claims |
+| Records of attempts | A claim goes once no site remembers a stream of its times. See [spent claims](../spent-claims.md) |
 | A node's incoming copies | A node that holds 3 GiB of fields refuses further copies, and the writer sends the step again. It cannot wait, since two nodes could wait for each other. A site of three nodes never comes so far |
 | TLS key changes | 300 of them left 8 kB of answers in the session. Those are now sent after each 256 KiB that is read, and a connection ends at 64 KiB of them. A bulk connection sends each at once, and reads no further from a peer that does not take them |
 | A leak at gateways | Not tried again. [Tracing found none](../sizes-of-work.md) |

@@ -10,11 +10,13 @@ from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
 from cubelake.gateway.other_sites.heard import Heard
 from cubelake.gateway.other_sites.summarizing import Summarize, Summary
+from cubelake.gateway.upkeep.catalog.spent_claims import remembered
 from cubelake.gateway.writing.committing.steps import appends_for
 from cubelake.gateway.writing.fields import UploadedField
 from cubelake.model.field import Variable
 from cubelake.protocol.api import StreamListing
 from cubelake.query import parse_request
+from cubelake.simulations import spent
 from cubelake.simulations.attempts import claims_in
 from tests.simulations import paper
 from tests.simulations.test_long_histories import lines_run
@@ -137,11 +139,20 @@ def forget_all(site):
     assert not site.state.tables.streams
 
 
+def drop_spent(*sites):
+    """Each site does what its upkeep would."""
+    for site in sites:
+        known = [remembered(one.view, paper.RUN) for one in sites]
+        if facts := spent.giving_up(site.record, site.name, known):
+            site.apply(records.AddFacts(facts, site.name, 0.0))
+
+
 def test_claims_go_once_all_the_sites_of_a_run_have_heard_of_them_and_forgotten_it():
     orca, lynx = paper.Site("orca"), paper.Site("lynx")
 
     def numbers():
         for _ in range(3):
+            drop_spent(orca, lynx)
             orca.hear(lynx), lynx.hear(orca)
         assert orca.record == lynx.record
         return set(claims_in(orca.record.claims)["number"].tolist())
@@ -163,6 +174,7 @@ def test_claims_stay_if_a_site_forgot_the_run_before_it_heard_of_them():
     lynx.save(1, 2, attempt=2)
     lynx.save(1, 3, attempt=3)
     forget_all(lynx)
+    drop_spent(orca, lynx)
     assert {2, 3} <= set(claims_in(lynx.record.claims)["number"].tolist())
 
 
@@ -173,6 +185,7 @@ def test_a_forgotten_simulation_leaves_only_its_highest_attempt_at_every_site():
     (other := paper.Site("lynx")).hear(site)
     before = other.record
     forget_all(site)
+    drop_spent(site, other)
     other.hear(site)
     site.apply(records.Learn(before))
     assert site.record == other.record and not site.record.scopes

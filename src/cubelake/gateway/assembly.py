@@ -66,6 +66,7 @@ from cubelake.gateway.upkeep.catalog.forgetting import forget_spent_streams
 from cubelake.gateway.upkeep.catalog.log_holders import name_log_holders
 from cubelake.gateway.upkeep.catalog.rereading import reread_stored_fields
 from cubelake.gateway.upkeep.catalog.scrubbing import scrub_catalog
+from cubelake.gateway.upkeep.catalog.spent_claims import DROP_EVERY, SpentClaims
 from cubelake.gateway.upkeep.catalog.timekeeping import keep_time
 from cubelake.gateway.upkeep.catalog.upgrade import site_reads_format, upgrade_when_ready
 from cubelake.gateway.upkeep.janitor import Janitor
@@ -196,6 +197,7 @@ class Gateway:
             section, catalog, nodes, gateways, settings, credentials, background
         )
 
+        self._spent_claims = SpentClaims(catalog, nodes, gateways, asker)
         self.closer = Closer(catalog, routes, asker)
         self.accounts = Accounts(catalog, gateways, routes, asker, self._answering_for)
         routes.answering_for = self.accounts.answering_for
@@ -209,7 +211,7 @@ class Gateway:
             **self.token_lister.handlers,
         }
         always = siblings, forwarder, spreader, learner, self.access, self._keeper, self.mirrors
-        for part in (*always, self.usage, self.accounts):
+        for part in (*always, self.usage, self.accounts, self._spent_claims):
             routes.handlers |= part.handlers
         for serving in (
             reads,
@@ -287,6 +289,7 @@ class Gateway:
             lambda: reread_stored_fields(catalog, gateways, self.reader, self._upload_threads), beat
         )
         repeat(lambda: forget_spent_streams(catalog, gateways, self.summaries), 10 * beat)
+        repeat(self._spent_claims.drop, DROP_EVERY)
         repeat(self.registry.end_newness, beat)
         repeat(self.registry.settle_doubts, 2 * beat)
         repeat(self.spreader.send_changes, 2 * beat)

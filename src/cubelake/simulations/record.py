@@ -18,16 +18,15 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.model.moments import Moments
+from cubelake.model.arrays import Flags
 from cubelake.simulations import attempts, schedules
-from cubelake.simulations.attempts import claims_in
+from cubelake.simulations.attempts import Claims, claims_in
 from cubelake.simulations.copies import Copies
 from cubelake.simulations.orders import Order
 from cubelake.simulations.scopes import Scopes, scopes_of
 
 Versions = dict[str, float]  # a stamp for each site
 _STAMP = attrgetter("stamp")
-_NO_MEMBER = 1
 
 
 class RunName(NamedTuple):
@@ -72,6 +71,18 @@ class Withdrawal(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fi
     copies: Copies | None = None  # that are hidden too, wherever they were on their way to
 
 
+class Spent(NamedTuple):
+    """The claims that a site has given up: see spent.py."""
+
+    until: float  # all up to this stamp, but for those that are `kept`
+    kept: tuple[tuple[float, float], ...]  # ascending ranges of `born`
+
+    def covers(self, claims: Claims) -> Flags:
+        firsts, lasts = np.array([(-math.inf, -math.inf), *self.kept]).T
+        is_kept = claims["born"] <= lasts[firsts.searchsorted(claims["born"], "right") - 1]
+        return (claims["stamp"] <= self.until) & ~is_kept
+
+
 Stamped = TypeVar("Stamped", bound=Withdrawal | Order)
 BySite = dict[str, tuple[Stamped, ...]]
 
@@ -94,8 +105,7 @@ class RunRecord(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
     agreed: bool = False  # whether they all did, and none had the keys for another project
     orders: dict[str, tuple[Order, ...]] = {}  # by the site that took each
     scopes: Scopes = {}  # of the claims
-    dropped: Versions = {}  # the stamp up to which a site has given up its claims
-    forgotten: dict[str, Versions] = {}  # what each site had seen when it forgot its last step
+    spent: dict[str, Spent] = {}  # by the site that made the claims
 
     def lacks(self, versions: Versions) -> bool:
         return is_behind(self.seen, versions)
@@ -111,12 +121,12 @@ def merge(one: RunRecord, other: RunRecord, site_format: int = 4) -> RunRecord:
     if other.claims:
         claims = attempts.merged(claims_in(one.claims), claims_in(other.claims)).tobytes()
     scopes = one.scopes | other.scopes if other.scopes else one.scopes
-    for site, stamp in (dropped := latest(one.dropped, other.dropped)).items():
+    spent = dict(sorted([*one.spent.items(), *other.spent.items()]))  # Each site's latest counts.
+    for site, own in spent.items() if other.claims or spent != one.spent else ():
         rows = claims_in(claims)
-        rows = attempts.chosen(
-            rows, (rows["site"] != attempts.code_of(site)) | (rows["stamp"] > stamp)
-        )
-        claims, scopes = rows.tobytes(), scopes_of(rows, scopes)
+        if (gone := (rows["site"] == attempts.code_of(site)) & own.covers(rows)).any():
+            rows = attempts.chosen(rows, ~gone)
+            claims, scopes = rows.tobytes(), scopes_of(rows, scopes)
     return RunRecord(
         one.run,
         one.sites | other.sites,
@@ -131,11 +141,7 @@ def merge(one: RunRecord, other: RunRecord, site_format: int = 4) -> RunRecord:
         one.agreed or other.agreed,
         _united(one.orders, other.orders),
         scopes,
-        dropped,
-        {
-            site: latest(one.forgotten.get(site, {}), other.forgotten.get(site, {}))
-            for site in sorted({*one.forgotten, *other.forgotten})
-        },
+        spent,
     )
 
 
@@ -279,21 +285,3 @@ def with_uploaders(record: RunRecord, here: str) -> RunRecord:
             scopes[named.code] = named
             claims["scope"][is_theirs & attempts.has_scope(claims, [code])] = named.code
     return replace(record, claims=claims.tobytes(), scopes=scopes)
-
-
-def without_spent_claims(record: RunRecord, site: str) -> RunRecord:
-    """Drops the site's claims, if all of the run's sites have heard of them and then forgotten it.
-
-    They can then hide nothing more. One claim keeps the highest attempt.
-    """
-    if not (record.sites and record.sites <= record.forgotten.keys()):
-        return record
-    claims = claims_in(record.claims)
-    is_own = (claims["site"] == attempts.code_of(site)) & (claims["member"] != _NO_MEMBER)
-    heard = min(record.forgotten[one].get(site, 0.0) for one in record.sites)
-    if not is_own.any() or claims["stamp"][is_own].max() > heard:
-        return record
-    highest = attempts.highest_of_run(claims, None)
-    kept = attempts.claim_steps(highest, _NO_MEMBER, Moments.of([(0, 0)]), attempts.CONTINUES)
-    facts = RunRecord(record.run, claims=kept.tobytes(), dropped={site: record.seen[site]})
-    return merge(record, stamped(replace(record, claims=b""), facts, site, 0.0, urgent=False), 5)

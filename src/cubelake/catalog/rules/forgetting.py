@@ -31,7 +31,7 @@ from cubelake.model.quantities import quantity_of
 from cubelake.model.slices import table_of
 from cubelake.query import Request, VariableIndex
 from cubelake.query.parse.spelling import canonical_key
-from cubelake.simulations.record import RunName, without_spent_claims
+from cubelake.simulations.record import RunName
 
 SPENT_KEPT = 1000  # streams with no live step, whose keys still read as `expired`
 FORGOTTEN_AT_ONCE = 250
@@ -183,18 +183,13 @@ def _forget_variables(state: State, variables: dict[int, Variable]) -> None:
 
 
 def _forget_records(state: State, names: set[str]) -> None:
-    """Forgets the records that have become no more than a name, and the claims of runs that every
-    site has forgotten. All else that a writer stated stays."""
-    site = state.tables.site
+    """Forgets the records that have become no more than a name. All that a writer stated stays."""
     for name in sorted(names - state.by_default_name.keys()):
         for record in list(state.tables.runs.get(name, {}).values()):
             is_stated = (record.published or record.schedule) and state.tables.format >= 4
             is_stated = is_stated or (bool(record.run.project) and state.tables.format >= 5)
             if not (record.seen or is_stated) and record.sites <= {state.tables.site}:
                 state.put_record(record.run, None)
-            elif state.tables.format >= 5 and record.claims:
-                noted = replace(record, forgotten=record.forgotten | {site: record.seen})
-                state.put_record(record.run, without_spent_claims(noted, site))
 
 
 def _note_lapsed(tables: Tables, stream: Stream, project: str) -> None:

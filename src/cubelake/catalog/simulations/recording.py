@@ -34,7 +34,6 @@ from cubelake.simulations.record import (
     merge,
     stamped,
     with_uploaders,
-    without_spent_claims,
 )
 from cubelake.simulations.scopes import scopes_of
 
@@ -177,8 +176,6 @@ def _learn(
                 add_facts(state, AddFacts(facts, tables.site, obeyed.stamp))
     projects.publish(state, sorted(news.published - before.published), run.project)
     settle_doubts(state, run.name)
-    if after.forgotten and run.name not in state.by_default_name:
-        _store(state, without_spent_claims(record_of(tables, run), tables.site))
 
 
 def _hide_overtaken(
@@ -289,7 +286,7 @@ def _join(state: State, doubtful: RunRecord, record: RunRecord) -> None:
     projects.reassign(state, doubtful.run, record)
     here = state.tables.site
     facts = with_uploaders(doubtful, here)
-    facts = replace(facts, run=record.run, sites=frozenset([here]), withdrawals={})
+    facts = replace(facts, run=record.run, sites=frozenset([here]), withdrawals={}, spent={})
     now = max(doubtful.seen.values(), default=0.0)
     news = stamped(record, facts, here, now, urgent=True)
     _store(state, joined := merge(record, news, state.tables.format))

@@ -115,6 +115,10 @@ class SimulationView(FieldView):
         """The stamp of the last urgent fact that was stated here. For a snapshot it is unknown."""
         return self._tables.last_stamp if self.as_of is None and self.format >= 3 else math.inf
 
+    def has_forgotten(self, run: RunName) -> bool:
+        """Whether the site has forgotten any stream of the run."""
+        return run in self._tables.lapsed or RunName(run.name) in self._tables.lapsed
+
     def records_changed_since(self, index: int) -> list[RunName]:
         changed = self._tables.runs_changed
         return list(itertools.takewhile(lambda run: changed[run] > index, reversed(changed)))
