@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from cubelake.catalog.rules import forgetting
 from cubelake.catalog.state.extents import IN_VOLUME
-from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.indexed import Choice, State
 from cubelake.catalog.state.rescued import Overdue
 from cubelake.catalog.state.stream import EXPIRED
 from cubelake.catalog.state.upload_rows import Staged
@@ -139,6 +139,10 @@ class StorageView:
     def needed_in(self, number: int) -> Ints:
         """The slices whose loss counts. A released field stays with its step, but is never read."""
         return self._state.contents(number, released=False)[0]
+
+    def chosen_in(self, number: int, choice: Choice) -> Ints:
+        """Returns the chosen slices, of those that are needed and belong to a saved step."""
+        return self._state.contents(number, staged=False, released=False, only=choice)[0]
 
     def count_released(self, number: int) -> int:
         kept, needed = self.contents(number)[0], self.needed_in(number)

@@ -282,6 +282,9 @@ class Gateway:
         repeat(lambda: self._janitor.look_around(self.mirrors.keep_steps), beat)
         repeat(self._janitor.checkpoint, beat)
         repeat(self._janitor.finish_rescue, beat)
+        if settings.cache_rules(self.site_name):
+            repeat(self.reader.cached.refresh, beat)
+            repeat(self._janitor.trim_cached_copies, 10 * beat)
         repeat(self._janitor.rebalance, 4 * beat)
         repeat(self._janitor.take_stock, settings.scrub_pause)
         repeat(lambda: upgrade_when_ready(catalog, nodes, gateways), beat)

@@ -9,6 +9,7 @@ import pytest
 from cubelake.catalog import records
 from cubelake.catalog.rules import apply as rules
 from cubelake.gateway.locator import Locator
+from cubelake.gateway.upkeep.caching import Caching
 from cubelake.gateway.upkeep.reclaim import Reclaimer
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.node.calls import Delete, InspectShard, ShardInfo, ShardReport, Verify
@@ -35,7 +36,7 @@ class Site(PaperSite):
         sealing = Mock(is_using=self.building.__contains__, is_building=self.building.__contains__)
         scheduler = Mock(sealing=sealing)
         parts = self, self.nodes, Locator(self, self.nodes, None), AsyncMock(), scheduler
-        self.strays = Strays(*parts)
+        self.strays = Strays(*parts, Caching(self, self.nodes, None, []))
         self.reclaimer = Reclaimer(*parts, self.strays)
 
     async def sync(self):

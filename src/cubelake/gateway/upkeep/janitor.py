@@ -16,6 +16,7 @@ from cubelake.errors import Unavailable
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.upkeep import decisions
+from cubelake.gateway.upkeep.caching import Caching
 from cubelake.gateway.upkeep.catalog.checkpointing import Checkpointer
 from cubelake.gateway.upkeep.catalog.overdue import look_for_overdue_steps
 from cubelake.gateway.upkeep.readers import RunningRequests
@@ -55,7 +56,8 @@ class Janitor:
         self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
         self._locator, self._settings, self._background = locator, settings, background
         self.scheduler = scheduler = Scheduler(catalog, len(section.disks()), background)
-        strays = Strays(catalog, nodes, locator, requests, scheduler)
+        self._caching = Caching(catalog, nodes, reader.cached, settings.cache_rules(nodes.site))
+        strays = Strays(catalog, nodes, locator, requests, scheduler, self._caching)
         self.sealer = Sealer(
             catalog, nodes, gateways, locator, requests, settings, scheduler, strays
         )
@@ -138,6 +140,12 @@ class Janitor:
         view = self._view
         if view and view.maintenance.stage == "over" and self._gateways.siblings_agree():
             await look_for_overdue_steps(self._catalog, self._nodes)
+
+    async def trim_cached_copies(self) -> None:
+        if self._view:
+            await self._caching.trim()
+        else:
+            self._caching.stand_down()
 
     async def checkpoint(self) -> None:
         if self._view:

@@ -18,6 +18,7 @@ from cubelake.catalog.records import Place
 from cubelake.catalog.state.volume_rows import Volume
 from cubelake.flow.rounds import Rounds
 from cubelake.gateway.locator import Locator
+from cubelake.gateway.upkeep.caching import Caching
 from cubelake.gateway.upkeep.decisions import Stray, fate_of_stray, spare_copy_deletion
 from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.scheduler import Scheduler
@@ -47,9 +48,10 @@ class Strays:
         locator: Locator,
         requests: RunningRequests,
         scheduler: Scheduler,
+        caching: Caching,
     ) -> None:
         self._catalog, self._nodes, self._locator = catalog, nodes, locator
-        self._requests = requests
+        self._requests, self._caching = requests, caching
         self._scheduler = scheduler
         scheduler.strays.run_with(self._settle)
         self._on_disk: dict[str, set[int]] = {}
@@ -194,8 +196,8 @@ class Strays:
             return False
         known = *view.contents(number), view.discarded_in(number)
         named = b"".join(slices.tobytes() for slices in known)
-        call = Delete([number], view.index, "replaced", named)
-        await asyncio.gather(*[node.control.ask(call, CALL_WAIT) for node in nodes.values()])
+        calls = self._caching.deletions(Delete([number], view.index, "replaced", named), nodes)
+        await asyncio.gather(*[nodes[d].control.ask(call, CALL_WAIT) for d, call in calls.items()])
         for disk in nodes:
             self._on_disk[disk].discard(number)
         return True
