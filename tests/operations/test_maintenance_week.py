@@ -32,7 +32,6 @@ def test_a_week_of_maintenance(tmp_path):
     try:
         run("cubelake up federation --sites kestrel,orca --nodes 3 --detach")
         cluster = LocalCluster(tmp_path / "federation")
-        environment |= {"ORCA_URL": cluster.url("orca"), "CUBELAKE_TOKEN": cluster.token}
         with cluster.connect("orca") as lake:
             lake.ingest(MIRRORED.steps(range(3)) + ALONE.steps(range(3)), "kestrel")
             run(mirror)
@@ -47,6 +46,7 @@ def test_a_week_of_maintenance(tmp_path):
             assert {one.reason for one in everything(lake, ALONE).missing} == {"maintenance"}
             printed = run(meanwhile)
             assert "closed for maintenance" in printed and "answers for kestrel" in printed
+            assert "kestrel (in maintenance)" in printed
 
             cluster.start(*cluster.names("kestrel"))
             assert "kestrel is in service" in run(reopen)

@@ -69,6 +69,35 @@ def switched_off(cluster, lake):
 
 
 @scene()
+def commands_go_round_a_closed_site_and_name_it(cluster):
+    kestrel, orca, _ = with_a_copy(cluster)
+    mirror = orca.mirror(SELECTOR, "kestrel")
+    kestrel.maintenance("kestrel")
+    patient = cluster.connect("kestrel", timeouts=Timeouts())  # It has time to ask why.
+    for number in 0, 1:  # while its gateways run, and then without them
+        began = time.monotonic()
+        assert kestrel.extend(day(number, ALONE), "2y").steps == 1
+        assert kestrel.withdraw(day(number), "wrong").steps
+        assert kestrel.reinstate(day(number)).shown
+        assert kestrel.restart(day(number), 2).hidden
+        for lake in kestrel, orca:
+            assert [(one.id, one.site, one.trouble) for one in lake.mirrors()] == [
+                (mirror.id, "kestrel", "kestrel is in maintenance")
+            ]
+        assert time.monotonic() - began < 10
+        held = [one for run in kestrel.simulations().simulations for one in run.sites]
+        for sites in held, kestrel.ls().sites:
+            assert {one.site for one in sites if one.in_maintenance} == {"kestrel"}
+        with pytest.raises(Unavailable, match="kestrel is in maintenance"):
+            patient.ingest(RUN.steps([9]))
+        with pytest.raises(Unavailable, match="kestrel is in maintenance"):
+            patient.end_mirror(mirror)
+        with pytest.raises(Unavailable, match="kestrel is in maintenance"), patient.step() as step:
+            step.put(RUN.steps([9]))
+        cluster.kill(*cluster.names("kestrel"))
+
+
+@scene()
 def all_is_whole_wherever_others_have_the_fields(cluster):
     closing.PIECE_BYTES = 300
     kestrel, orca, lynx = with_a_copy(cluster)

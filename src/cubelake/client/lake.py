@@ -75,6 +75,7 @@ if TYPE_CHECKING:
     from cubelake.geometry import Points
 
 
+T = TypeVar("T")
 Done = TypeVar("Done", Withdrawn, Reinstated)
 PathLike = str | os.PathLike[str]
 WRITERS_KEPT = 1024  # streams and parts whose gateway is remembered
@@ -400,11 +401,9 @@ class Lake:
         The selector names the run, members and times, such as `date=20300108/to/..`. It acts at
         every site, and `site` takes the order. `dry_run` only says what would be hidden.
         """
-        site, named = self._gateways.site_named(site), self._as_name(selector) or jsonable(selector)
+        named = self._as_name(selector) or jsonable(selector)
         order = RestartOrder(named, attempt_number(attempt), dry_run)
-        return self._gateways.json(
-            Restarted, "POST", target("/v1/restarts", site=site), order, site
-        )
+        return self._change(Restarted, "/v1/restarts", order, site)
 
     def extend(
         self,
@@ -418,11 +417,10 @@ class Lake:
 
         `first` and `last` are sequences at one site, both included.
         """
-        site = site and self._gateways.site_named(site)
+        site = site or (None if (first, last) == (1, None) else self.site)
         steps = self._as_name(stream) or jsonable(stream)
         extension = Extension(steps, expiry_text(expires), first, last)
-        path = target("/v1/expiry", site=site)
-        return self._gateways.json(Extended, "POST", path, extension, site or self.site)
+        return self._change(Extended, "/v1/expiry", extension, site)
 
     def copy(
         self,
@@ -452,8 +450,8 @@ class Lake:
     def mirrors(self, site: str | None = None) -> list[Mirror]:
         """The mirrors that one site keeps, or all sites, and how far each lags."""
         sites = [self._gateways.site_named(site)] if site else self.sites
-        ask = functools.partial(self._gateways.json, list[Mirror], "GET", "/v1/mirrors", None)
-        return [mirror for name in sites for mirror in ask(name)]
+        ask = functools.partial(self._gateways.json, list[Mirror], "GET", may_divert=True)
+        return [one for name in sites for one in ask(target("/v1/mirrors", site=name), None, name)]
 
     def end_mirror(self, mirror: Mirror | str) -> Mirror:
         """End a mirror, given as it was listed or by its id. Its copies stay until they expire."""
@@ -513,13 +511,18 @@ class Lake:
         dry_run: bool,
     ) -> Done:
         """Looks first, so that a call which is held up cannot touch what was saved meanwhile."""
-        site = site and self._gateways.site_named(site)
-        path, order.dry_run = target(path, site=site), True
-        seen = self._gateways.json(kind, "POST", path, order, site or self.site)
+        order.dry_run = True
+        seen = self._change(kind, path, order, site)
         if dry_run:
             return seen
         order.dry_run, order.as_of = False, seen.snapshot
-        return self._gateways.json(kind, "POST", path, order, site or self.site)
+        return self._change(kind, path, order, site)
+
+    def _change(self, kind: type[T], path: str, order: object, site: str | None = None) -> T:
+        """A change that names no site goes to the entry site, unless that is in maintenance."""
+        site = site and self._gateways.site_named(site)
+        path, taker = target(path, site=site), site or self.site
+        return self._gateways.json(kind, "POST", path, order, taker, may_divert=not site)
 
     def declare(self, simulation: str | Mapping[str, Any], schedule: Any) -> Declared:
         """Say when a stored simulation, given by its name or a selector, was meant to write.
@@ -529,18 +532,15 @@ class Lake:
         """
         named = self._as_name(simulation) or jsonable(simulation)
         order = Declaration(named, schedule_text(schedule))
-        return self._gateways.json(Declared, "POST", "/v1/schedules", order, self.site)
+        return self._change(Declared, "/v1/schedules", order)
 
     def publish(self, simulation: str | Mapping[str, Any], site: str | None = None) -> Published:
         """Let every reader see a project's simulation, by its name or a selector, for good.
 
         With `site`, only that site's simulations are meant, and no other site has to answer.
         """
-        site = site and self._gateways.site_named(site)
         order = Publication(self._as_name(simulation) or jsonable(simulation))
-        return self._gateways.json(
-            Published, "POST", target("/v1/publications", site=site), order, site or self.site
-        )
+        return self._change(Published, "/v1/publications", order, site)
 
     def usage(self, site: str | None = None, days: int = USUAL_DAYS) -> Usage:
         """Requests and bytes by run, project and analyst, that one site took or all did."""

@@ -60,6 +60,7 @@ class Cost(msgspec.Struct):
 class Sites(msgspec.Struct):
     site: str  # of the gateway that answered
     sites: dict[str, list[str]]  # gateway URLs
+    in_maintenance: list[str] = []  # this site if it is, or else those that it answers for
 
 
 class Access(msgspec.Struct, frozen=True):
@@ -359,6 +360,7 @@ class SiteListing(msgspec.Struct):
     reachable: bool  # if not, this is what was last heard
     heard: float | None
     streams: list[StreamListing] = []
+    in_maintenance: bool = False  # If so, this is its account, and it serves no field.
 
 
 class Listing(msgspec.Struct):

@@ -23,6 +23,7 @@ class Holding(msgspec.Struct):
     bytes: int = 0  # A gateway of release 0.2 gives these three only for all sites together.
     first_expiry: float = 0.0
     last_expiry: float = 0.0
+    in_maintenance: bool = False  # If so, this is its account, and it serves no field.
 
 
 class Parameter(msgspec.Struct):
@@ -73,6 +74,7 @@ class SiteState(msgspec.Struct):
     site: str
     reachable: bool
     heard: float | None
+    in_maintenance: bool = False
 
 
 class Simulations(msgspec.Struct):

@@ -133,6 +133,9 @@ def _print_listing(listed: Simulations) -> None:
             heard = f"last heard {time_text(site.heard)}" if site.heard else "never heard from"
             message = f"{site.site} is UNREACHABLE, {heard}. It may hold more."
             click.secho(message, err=True, fg="red")
+        elif site.in_maintenance:
+            message = f"{site.site} is in maintenance. What no other site has cannot be read."
+            click.secho(message, err=True, fg="yellow")
 
 
 def _rows(simulation: Simulation) -> list[list[str | Text]]:
@@ -149,6 +152,7 @@ def _rows(simulation: Simulation) -> list[list[str | Text]]:
 
 def _holding_cells(simulation: Simulation, held: Holding) -> list[str | Text]:
     where = held.site if held.reachable else f"{held.site} (UNREACHABLE)"
+    where += " (in maintenance)" * held.in_maintenance
     site = [Text(f"{where}: {counted(held.steps, 'step')}", "red" * (not held.reachable))]
     site += [Text(f"  {_times(held.first, held.last)}")] * simulation.dated
     site += [Text(f"  with {counted(len(held.gaps), 'gap')}")] * bool(held.gaps)

@@ -29,8 +29,9 @@ from cubelake.protocol.tiles import FILLED_IN_HEADER
 
 T = TypeVar("T")
 RECHECK_EVERY = 1.0  # seconds between health checks of a gateway that failed
-LONGEST_PAUSE = 1.0  # between rounds of tries
+FIRST_PAUSE, LONGEST_PAUSE = 0.05, 1.0  # between rounds of tries
 LONGEST_REST = 600.0
+NO_SITES = Sites("", {})
 RELAYED_ROUTES = (
     "/v1/events",
     "/v1/cursors",
@@ -240,7 +241,14 @@ class Endpoints:
         return Exchange(endpoint, "POST", path, self._authorization() | headers, None, lateness)
 
     def json(
-        self, kind: type[T], method: str, path: str, body: Any = None, site: str | None = None
+        self,
+        kind: type[T],
+        method: str,
+        path: str,
+        body: Any = None,
+        site: str | None = None,
+        *,
+        may_divert: bool = False,
     ) -> T:
         with _refusing_non_characters():
             encoded = b"" if body is None else msgspec.json.encode(body)
@@ -253,7 +261,7 @@ class Endpoints:
             with self.open(endpoint, method, path, encoded, lateness=lateness) as exchange:
                 return exchange.read_json(kind)
 
-        return self.call(attempt, site=site, relayed=relayed)
+        return self.call(attempt, site=site, relayed=relayed, may_divert=may_divert)
 
     def read_frames(self, path: str, query: bytes, read: Callable[[Exchange], T]) -> T:
         """Posts a query, and has `read` take the answer. It starts again if the gateway fails."""
@@ -282,16 +290,18 @@ class Endpoints:
         affinity: int | None = None,
         retry: float | None = None,
         relayed: bool = False,
+        may_divert: bool = False,
     ) -> T:
         """Try gateways until one is not Unavailable.
 
         With `site`, only that site's. Otherwise the entry site's, then all others.
         Calls with the same `affinity` go to the same gateway while it works.
         `relayed`: the gateway may pass it on to another site, and fails if that one is silent.
+        `may_divert`: if `site` is in maintenance, it goes to one that answers for it.
         """
         suspects = self._failed_relays if relayed else self._suspects
         turn = next(self._turns) if affinity is None else affinity
-        deadline, pause = None, 0.05
+        deadline, pause, told = None, FIRST_PAUSE, NO_SITES
         while True:
             order, said, distrust = self._in_order(site, turn), {}, None
             not_late = set(self.sites.get(site or self.entry, order))
@@ -322,11 +332,18 @@ class Endpoints:
                 raise distrust or Unavailable(f"the site {site or self.entry} has no gateway")
             if isinstance(failure, GatewayLate):  # It has not failed, and another one answers.
                 continue
+            if may_divert and pause == FIRST_PAUSE:
+                told = self._relearn(self._suspects)
+            if may_divert and site in told.in_maintenance:
+                site, deadline = told.site, None
+                continue
             if time.monotonic() + pause > deadline:
+                if site in told.in_maintenance and isinstance(failure, GatewayLost):
+                    failure.args = (f"{site} is in maintenance: {failure}",)
                 raise said[min(said)] if said else failure
             time.sleep(pause * random.uniform(0.5, 1))
             if pause < LONGEST_PAUSE <= 2 * pause:
-                self._relearn(suspects)
+                told = self._relearn(suspects)
             pause = min(2 * pause, LONGEST_PAUSE)
 
     def suspect(self, endpoint: Endpoint, error: Unavailable) -> None:
@@ -372,20 +389,23 @@ class Endpoints:
             order += self._late.put_last(own[first:] + own[:first])
         return order
 
-    def _relearn(self, suspects: Suspects) -> None:
+    def _relearn(self, suspects: Suspects) -> Sites:
         """Add the sites and gateways that have joined, if a healthy gateway can tell."""
         known_gateways = suspects.put_last(self._in_order(None, 0))
         healthy = [each for each in known_gateways if each not in suspects]
         for endpoint in healthy:
             try:
-                found = self._ask_for_sites(endpoint).sites
+                found = self._ask_for_sites(endpoint)
             except CubelakeError:
                 suspects.add(endpoint)
                 continue
             known = {site: [each.url for each in own] for site, own in self.sites.items()}
-            for site, urls in found.items():
+            for site, urls in found.sites.items():
                 known[site] = list(dict.fromkeys(known.get(site, []) + urls))
-            return self.adopt(known)
+            self.adopt(known)
+            if found.site not in found.in_maintenance:
+                return found
+        return NO_SITES
 
     def _ask_for_sites(self, endpoint: Endpoint) -> Sites:
         with self.open(endpoint, "GET", "/v1/sites", b"") as exchange:

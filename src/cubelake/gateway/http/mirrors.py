@@ -27,8 +27,11 @@ async def order_mirror(request: web.Request) -> web.Response:
 @routes.get("/v1/mirrors")
 async def list_mirrors(request: web.Request) -> web.Response:
     reader, gateway = authorize(request, "read"), request.app[GATEWAY]
-    read_query(request, AtSite).check(gateway)
+    asked = read_query(request, AtSite)
     await gateway.catalog.current()
+    if asked.site and (account := (await gateway.accounts.views()).get(asked.site)):
+        return reply(gateway.mirrors.in_account(account, reader))
+    asked.check(gateway)
     return reply(await gateway.mirrors.listing(reader))
 
 

@@ -80,7 +80,10 @@ async def health(request: web.Request) -> web.Response:
 async def sites(request: web.Request) -> web.Response:
     authorize(request, "read")
     gateway = request.app[GATEWAY]
-    return reply(Sites(gateway.site_name, gateway.gateways.config.urls()))
+    closed = sorted({*gateway.catalog.view.sites_in_maintenance} - {*gateway.accounts.in_doubt()})
+    if not gateway.catalog.view.maintenance.serves:
+        closed = [gateway.site_name]
+    return reply(Sites(gateway.site_name, gateway.gateways.config.urls(), closed))
 
 
 @routes.get("/v1/status")

@@ -54,7 +54,7 @@ class LiveFields:
             fields=sum(part.fields for parts in found for part in parts),
             bytes=sum(part.bytes for parts in found for part in parts),
             simulations=[
-                summarize(own, self.silent, self.access, search, in_detail=in_detail)
+                summarize(own, self.sites, self.access, search, in_detail=in_detail)
                 for own in found[:limit]
             ],
         )
@@ -68,7 +68,7 @@ class Directory:
 
     async def survey(self, projects: Projects) -> LiveFields:
         listing = await self._summaries.listing(projects)
-        sites = [SiteState(each.site, each.reachable, each.heard) for each in listing.sites]
+        sites = [SiteState(s.site, s.reachable, s.heard, s.in_maintenance) for s in listing.sites]
         streams = {each.site: self._summaries.live_streams(each.site) for each in sites}
         hidden = {site: self._summaries.hidden(site, projects) for site in streams}
         access = {site: self._summaries.access(site, projects) for site in streams}

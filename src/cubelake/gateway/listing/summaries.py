@@ -16,7 +16,7 @@ from cubelake.model.field import Variable, key_for
 from cubelake.model.measures import offered_statistics, shared_units
 from cubelake.model.moments import iso_time
 from cubelake.protocol.api import Access
-from cubelake.protocol.simulations import Holding, Parameter, Simulation
+from cubelake.protocol.simulations import Holding, Parameter, Simulation, SiteState
 from cubelake.query.parse.spelling import parse_number
 from cubelake.query.schedules.wording import describe
 
@@ -54,7 +54,7 @@ def _shared_keys(keys: list[dict[str, str]]) -> dict[str, list[str]]:
 
 def summarize(
     parts: list[GroupSteps],
-    silent: list[str],
+    sites: list[SiteState],
     access: AccessBySite,
     search: str = "",
     *,
@@ -64,7 +64,8 @@ def summarize(
     values = _shared_keys([key for group in groups for key in group.keys])
     fixed = [name for name, own in values.items() if len(own) == 1]
     names = names_of({id: own for group in groups for id, own in group.params.items()})
-    holdings = [_holding(own, silent) for own in grouped(parts, lambda part: part.site).values()]
+    is_partial = not all(one.reachable for one in sites)
+    holdings = [_holding(own, sites) for own in grouped(parts, lambda part: part.site).values()]
     first, last = min(part.first for part in parts), max(part.last for part in parts)
     calendar = key_for(calendar_at(last)).get(CALENDAR_KEY, "")
     return Simulation(
@@ -79,7 +80,7 @@ def summarize(
         last_expiry=max(part.last_expiry for part in parts),
         sites=sorted(holdings, key=lambda holding: holding.first),
         params=sorted(names.values()),
-        parameters=_parameters(parts, names, fixed, spell=bool(silent)) if in_detail else [],
+        parameters=_parameters(parts, names, fixed, spell=is_partial) if in_detail else [],
         found=variables_found(parts, search),
         access=list(dict.fromkeys(access[one.site].get(one.stream, Access()) for one in parts)),
         schedules=describe(parts[0].simulation, (own for one in groups for own in one.records)),
@@ -94,10 +95,12 @@ def _version(parts: list[GroupSteps]) -> str:
     return xxhash.xxh3_64_hexdigest(repr(changes).encode())
 
 
-def _holding(parts: list[GroupSteps], silent: list[str]) -> Holding:
+def _holding(parts: list[GroupSteps], sites: list[SiteState]) -> Holding:
+    state = next(one for one in sites if one.site == parts[0].site)
     return Holding(
         site=parts[0].site,
-        reachable=parts[0].site not in silent,
+        reachable=state.reachable,
+        in_maintenance=state.in_maintenance,
         streams=sorted({part.stream for part in parts}),
         first=min(part.first for part in parts),
         last=max(part.last for part in parts),

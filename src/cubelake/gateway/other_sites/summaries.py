@@ -138,7 +138,8 @@ class Summaries:
         answered = await asyncio.gather(*map(self._refresh, names))
         for name, fresh in zip(names, answered, strict=True):
             heard = self.heard(name)
-            sites.append(SiteListing(name, fresh, heard.when, heard.as_users_see(projects)))
+            closed = fresh and name in self._catalog.view.sites_in_maintenance
+            sites.append(SiteListing(name, fresh, heard.when, heard.as_users_see(projects), closed))
         return Listing(sites)
 
     async def last_known(

@@ -13,6 +13,7 @@ from cubelake.catalog.eras import Mark
 from cubelake.catalog.records import EndMirror, NoteMirrored, OrderMirror
 from cubelake.catalog.rules.mirroring import MOST_MIRRORS, given_before
 from cubelake.catalog.state.simulation_rows import MirrorRow
+from cubelake.catalog.view import View
 from cubelake.errors import BadRequest, Forbidden, NotFound, TooLarge, Unavailable
 from cubelake.flow.fair_queue import FairQueue
 from cubelake.flow.tasks import all_of, answers_from
@@ -26,7 +27,7 @@ from cubelake.gateway.transfer.keeping import keeping
 from cubelake.gateway.transfer.target import sources_of
 from cubelake.host.process import Background, Pacer
 from cubelake.membership.gateways import GatewayLink
-from cubelake.protocol.mirrors import Mirror, MirrorOrder
+from cubelake.protocol.mirrors import Mirror, MirrorOrder, site_of
 from cubelake.query import parse_request
 from cubelake.runtime import runtime
 from cubelake.security.tokens import Identity, Projects
@@ -137,59 +138,71 @@ class Mirrors:
 
     async def report(self, reader: Identity) -> tuple[list[Mirror], float]:
         """Returns the mirrors that the reader may know of, and the longest lag of any."""
-        if not (rows := dict(self._catalog.view.mirrors)):
+        if not self._catalog.view.mirrors:
             return [], 0.0
         siblings = [link for link in self._gateways.siblings if link.serving]
         heard = [*(await answers_from(siblings, _ask_sibling)).values(), self._progress()]
-        manages = reader.role == "admin" and reader.site in (None, self._routes.here)
+        return self._shown(self._catalog.view, reader, heard)
+
+    def in_account(self, account: View, reader: Identity) -> list[Mirror]:
+        """Returns the mirrors of a site in maintenance, as far as it had recorded them."""
+        stopped = {
+            name: Progress(row.changed, trouble=f"{site_of(name)} is in maintenance")
+            for name, row in account.mirrors.items()
+        }
+        return self._shown(account, reader, [stopped])[0]
+
+    def _shown(
+        self, view: View, reader: Identity, heard: list[dict[str, Progress]]
+    ) -> tuple[list[Mirror], float]:
         shown, longest = [], 0.0
-        for name, row in sorted(rows.items()):
-            mirror = self._describe(row, [own[name] for own in heard if name in own])
+        for name, row in sorted(view.mirrors.items()):
+            mirror = self._describe(view, row, [own[name] for own in heard if name in own])
             longest = max(longest, mirror.lag)
-            if self._may_see(reader, row, mirror.simulations):
+            if self._may_see(view, reader, row, mirror.simulations):
                 shown.append(mirror)
-            elif manages:
+            elif reader.role == "admin" and reader.site in (None, mirror.site):
                 mirror.selector, mirror.simulations, mirror.left = None, [], 0
                 mirror.trouble = mirror.trouble and "the members of its project can see why"
                 shown.append(mirror)
         return shown, longest
 
-    def _describe(self, row: MirrorRow, heard: list[Progress]) -> Mirror:
+    def _describe(self, view: View, row: MirrorRow, heard: list[Progress]) -> Mirror:
         order = row.order
         current = [one for one in heard if one.changed == row.changed] or [Progress(row.changed)]
         best = max(current, key=lambda one: one.caught_up or 0.0)
         caught_up = max(best.caught_up or 0.0, row.caught_up or 0.0) or None
         return Mirror(
             order.id,
-            self._routes.here,
+            site_of(order.id),
             msgspec.json.decode(order.selector),
             order.expires,
             order.owner.subject,
             max(0.0, self._means.now() - (caught_up or row.ordered_at)),
             caught_up,
-            sorted({one.stream.source for one in self._fitted_by(row)}),
+            sorted({one.stream.source for one in self._fitted_by(view, row)}),
             best.left,
             REVOKED if self._is_revoked(order.owner) else best.trouble,
         )
 
-    def _fitted_by(self, row: MirrorRow, since: int = -1) -> list[Chosen]:
+    def _fitted_by(self, view: View, row: MirrorRow, since: int = -1) -> list[Chosen]:
         """Of the streams that have changed since that entry."""
-        view = self._catalog.view.narrowed((steps := steps_of(row.order)).projects)
+        view = view.narrowed((steps := steps_of(row.order)).projects)
         with contextlib.suppress(BadRequest):  # A later run's calendar may lack its dates.
             found = selecting.select_in_turn(view, steps, lambda stream: stream.changed > since)
             return [one for own in found for one in own]
         return []
 
-    def _may_see(self, reader: Identity, row: MirrorRow, simulations: list[str]) -> bool:
+    def _may_see(
+        self, view: View, reader: Identity, row: MirrorRow, simulations: list[str]
+    ) -> bool:
         """A member's selector may name a secret, until its runs show that it does not."""
         steps, holders = steps_of(row.order), self._means.summaries.holders
         if reader.sees is None or (
             steps.projects is not None and {*steps.projects} <= {*reader.sees}
         ):
             return True
-        if not (
-            simulations and all(map(self._catalog.view.narrowed(reader.sees).may_see, simulations))
-        ):
+        if not (simulations and all(map(view.narrowed(reader.sees).may_see, simulations))):
             return False
         return not (request := steps.request) or all(
             {*holders.runs_at(site, request, steps.projects)}
@@ -231,7 +244,9 @@ class Mirrors:
                 continue
             if view.maintenance.stage == "over" and self._may_have_new_steps(row):
                 expires, mark = self._means.drawer.expiry(row.order.expires), view.mark()
-                record = keeping(view, row, self._fitted_by(row, row.kept), expires)
+                record = keeping(
+                    view, row, self._fitted_by(self._catalog.view, row, row.kept), expires
+                )
                 if record.lengthen or row.saved:
                     await self._catalog.propose(record)
                 self._looked[name] = mark

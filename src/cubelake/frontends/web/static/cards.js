@@ -38,7 +38,8 @@ function timeline({ first, last, sites }) {
 function holding(held, dated) {
   const gaps = held.gaps.length > 0 && `, ${held.gaps.length === 1 ? "a gap" : `${held.gaps.length} gaps`}`;
   return [
-    element("span", { className: held.reachable ? "" : "down" }, swatch(colour(held.site)), held.site, !held.reachable && " (down)"),
+    element("span", { className: held.reachable ? "" : "down" }, swatch(colour(held.site)), held.site, !held.reachable && " (down)",
+      !!held.in_maintenance && " (in maintenance)"),
     element("span", {}, dated ? times(held.first, held.last) : "a climatology", held.steps > 1 && `, ${words.count(held.steps)}\u00a0steps`, gaps,
       ` · ${words.fields(held.fields)}`, held.first_expiry > 0 && `, kept until ${words.day(held.first_expiry * 1000)}`),
   ];

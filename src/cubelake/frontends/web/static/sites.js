@@ -21,7 +21,8 @@ export function show(listed) {
   const sentence = ({ site, reachable, heard }) =>
     !reachable && `${site} is down${heard ? `, last heard at ${new Date(heard * 1000).toLocaleTimeString()}` : ""}.`;
   const down = sites.map(sentence).filter(Boolean).join(" ");
-  draw(({ reachable }) => (reachable ? "up" : "down"), down && `${down} Data held there cannot be read, and may be missing from this list.`);
+  const stateOf = (each) => (each.in_maintenance ? "closed" : each.reachable ? "up" : "down");
+  draw(stateOf, down && `${down} Data held there cannot be read, and may be missing from this list.`);
 }
 
 export const showUnknown = (reason) => draw(() => "unknown", `The list cannot be read: ${reason}. What you see may be out of date.`);
