@@ -1,6 +1,6 @@
 # 1361. A released field counts as lost
 
-**Status:** fixed for the status and for repair. A volume that has lost a released field is still not sealed until that step has gone, and keeps its copies meanwhile.
+**Status:** fixed. A volume that holds only released fields, and has lost one, still keeps its copies until those steps go.
 
 **Found by** a scene in which a mirror's target is wiped.
 
@@ -8,6 +8,6 @@
 
 **Cause.** A released field's bytes stay until the rest of its step goes, and repair counted every field that is kept.
 
-**Fix.** Losses are counted among the fields that are still needed. We did not treat released fields as expired, since that would change a rule of the log that older gateways apply too.
+**Fix.** Losses are counted among the fields that are still needed. A volume whose sealing has failed twice is sealed without its released fields, once older requests have ended. They are not always left out, since only whole layers can be merged by copying. We did not treat released fields as expired, since that would change a rule of the log that older gateways apply too.
 
-**Test.** `test_a_released_field_is_no_loss` in `tests/cluster/failures/test_loss.py`.
+**Tests.** `test_a_released_field_is_no_loss` and `test_a_volume_that_has_lost_a_released_field_is_sealed_and_merged` in `tests/cluster/failures/test_loss.py`.

@@ -87,6 +87,26 @@ def test_a_released_field_is_no_loss(make_cluster, first):
     run.check(lake.extract(run.request(range(3), feature=BOX)), range(3))
 
 
+def test_a_volume_that_has_lost_a_released_field_is_sealed_and_merged(make_cluster):
+    cluster = make_cluster(sites=["kestrel", "orca"], settings=COPIES)
+    lake, run = cluster.connect("kestrel"), Simulation("0001")
+    lake.ingest(run.steps(range(6)), site="kestrel")
+    lake.copy(run.request(range(3)), "orca")
+    lake.release(run.request([1], ["2t"]), "orca")
+    spoil(cluster, "orca", 1, lambda data: flip_a_byte(data, run.field(1)))
+    cluster.down()
+    lake = cluster.up(settings={"sealing": True}).connect("kestrel")
+    lake.seal("orca")
+    lake.copy(run.request([3, 4, 5]), "orca")
+    lake.seal("orca")
+    days, status = [0, 2, 3, 4, 5], lake.status("orca")
+    assert (status["lost_fields"], status["missing_copies"]) == (0, 0)
+    run.check(lake.extract(run.request(days, feature=BOX, site="orca")), days)
+    beside = lake.download(run.request([1], ["msl"], site="orca")).messages()
+    assert list(map(bytes, beside)) == [run.field(1, "msl")]
+    run.check(lake.extract(run.request(range(6), feature=BOX)), range(6))
+
+
 @pytest.mark.parametrize("in_parts", [True, False])
 def test_lost_fields_are_restored_in_place_only_if_they_are_known_to_be_the_same(
     make_cluster, in_parts

@@ -9,7 +9,7 @@ from cubelake.config import Settings
 from cubelake.errors import StorageFull
 from cubelake.gateway.refilling import after_repair, replacements_of
 from cubelake.gateway.upkeep.sealing import plan, room
-from cubelake.gateway.upkeep.sealing.backlog import Backlog
+from cubelake.gateway.upkeep.sealing.backlog import ALONE_FROM, Backlog
 from cubelake.gateway.upkeep.sealing.job import SealJob, scratch_bytes
 from cubelake.gateway.upkeep.sealing.plan import Unit
 from cubelake.layout import SealedLayout
@@ -68,6 +68,7 @@ class Round:
         if is_paced:
             pace.note_begun(job.bytes, by_copying=job.by_copying)
         job.volumes, job.is_small = volumes, is_small
+        job.has_failed = self._backlog.setbacks.failures(*volumes) >= ALONE_FROM
         job.fields = sum(unit.fields for unit in units)
         jobs.append(job)
         self._backlog.busy.update(volumes)

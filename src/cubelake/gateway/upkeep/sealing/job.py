@@ -33,6 +33,7 @@ class SealJob:
     is_small: bool = False
     cubes: bool = False
     by_copying: bool = False  # the layers of stripes of cubes
+    has_failed: bool = False  # more than once, perhaps for a released field that is lost
     stripe: int = 0  # once the catalog has numbered it
     is_built: bool = False  # It may then wait for readers, and leaves its node to other jobs.
 
@@ -121,12 +122,15 @@ def _stripe_of_just(
 async def _members(
     catalog: Replica, nodes: Nodes, locator: Locator, job: SealJob
 ) -> tuple[list[StripeMember], bool]:
-    """Those with live fields, and whether any has expired ones."""
+    """Those with live fields, and whether any has expired or released ones that are left out."""
     members, has_expired, pacer = [], False, Pacer()
     for number in job.volumes:
         if volume := catalog.view.volumes.get(number):
             kept, expired = catalog.view.contents(number)
             has_expired |= len(expired) > 0
+            may_shed = job.has_failed and catalog.view.count_released(number)
+            if may_shed and len(needed := catalog.view.needed_in(number)):
+                kept, has_expired = needed, True
             copies = nodes.answering(volume.disks).values()
             origins = [Origin(node.source, number) for node in copies if node is not job.builder]
             origins += locator.sealed_origins(number, first=job.builder)
