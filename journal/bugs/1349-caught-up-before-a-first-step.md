@@ -1,6 +1,6 @@
 # 1349. A mirror's `caught_up` runs ahead of a site's first step
 
-**Status.** Open. Nothing was lost, and every answer listed what it lacked. Only `caught_up` and `lag` were wrong.
+**Status.** Fixed. Nothing was lost, and every answer listed what it lacked. Only `caught_up` and `lag` were wrong.
 
 **Found by.** The promise check on real processes, with `--mirrored`, seed 3413 and etcd, on 0e9a9f9b. On that commit, the simulator repeats it:
 
@@ -10,9 +10,10 @@ python -m checks.simulation --seed 4900408 --seconds 60 --mirrored --fault cut-l
 
 **How it showed.** "A mirror lacks a step from before `caught_up`", in three reads before the run's first fault. The order was older than the run. Its `caught_up` stood about 80 ms after the receipt of the run's first step, which the target did not have. It had that step 1.1 s after the receipt.
 
-**Cause.** `Feed.caught_up` gives the present time while its gateway does not know that the source holds the run. So it is wrong for as long as that gateway learns this after the receipt.
-We have not traced why it did here. The site's other gateway may have been told in its place. We first suspected a timeout, since the upload took 2.2 s, but the simulated one took 0.44 s.
+**Cause.** `Feed.caught_up` gave the present time while its gateway did not know that the source held the run. But any of the target's gateways may be told of a new run, and the one that runs the mirror had not brought its catalog up to date.
+An order by name trusted the source's summary instead, with a margin of two heartbeats. If the link was cut just after the first step, it gave the present time for the whole cut.
 
-About one short simulated run in 25 meets it. So a change to the servers can make `test_the_workload_keeps_the_promises_under_faults` fail on it.
+**Fix.** `caught_up` only moves to a time that was taken before its evidence was gathered. A feed notes the time, brings its catalog up to date as a read does, and only then decides that a site has no such run.
+An order by name asks every site that answers. A silent site counts as its holder if it has begun a run that its summary lacks. No margin of time is left.
 
-**A possible fix.** Give the time at which the source's summary was last heard, as for an order by name. A silent site that never had the run must still add nothing to the lag.
+**Test.** `caught_up_never_passes_the_first_step_of_a_new_run` in `tests/simulation/mirror_scenes.py`. Three of its four variants fail without the fix.

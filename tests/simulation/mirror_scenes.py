@@ -96,6 +96,30 @@ def it_copies_what_exists_and_what_comes_at_any_site(cluster, how):
     assert held(lynx) == fields(RUN, range(4))
 
 
+@scene("keys", "name", "keys and a cut", "name and a cut")
+def caught_up_never_passes_the_first_step_of_a_new_run(cluster, how):
+    """Any gateway of the target may be the one that is told of the run."""
+    orca, lynx = start(cluster, TWO, gateways=3)
+    for number in range(8):
+        run = Simulation(f"r{number:03}", nside=2)
+        stream = f"chosen{number}" if how.startswith("name") else None
+        mirror = lynx.mirror(stream or {"expver": run.expver}, "lynx")
+        catch_up(lynx, 30)
+        time.sleep(0.13 * number)
+        orca.ingest(run.steps([0]), stream=stream)
+        saved = time.time()
+        if how.endswith("cut"):
+            trouble(cluster, "lynx", "cut")
+        while time.time() < saved + 8 and lynx.mirrors("lynx")[0].caught_up <= saved:
+            time.sleep(0.02 if time.time() < saved + 1 else 0.5)
+        if lynx.mirrors("lynx")[0].caught_up > saved:
+            assert held(lynx, run=run) == fields(run, [0])
+        cluster.links.heal(*TWO)
+        catch_up(lynx, 30)
+        assert held(lynx, run=run) == fields(run, [0])
+        lynx.end_mirror(mirror)
+
+
 @scene()
 def a_pass_over_many_runs_looks_at_each_ones_steps_a_few_times(cluster):
     def held_in(stream, *arguments):
@@ -361,17 +385,19 @@ def another_gateway_goes_on_and_the_lag_outlasts_a_restart(cluster):
     assert mirror.caught_up and mirror.lag > 10
 
 
-@scene("holder", "stranger")
+@scene("holder", "stranger", "holder of a name", "stranger to a name")
 def a_silent_site_holds_up_only_its_own_fields(cluster, how):
     kestrel, orca, lynx = start(cluster)
-    kestrel.ingest((RUN if how == "holder" else OTHER).steps([0]))
+    stream, holds = "chosen" if how.endswith("name") else None, how.startswith("holder")
+    kestrel.ingest((RUN if holds else OTHER).steps([0]), stream=stream if holds else None)
+    time.sleep(3 * bool(stream))
     trouble(cluster, "kestrel", "pause")
-    lynx.mirror(WHOLE, "lynx")
-    orca.ingest(RUN.steps([1]))
+    lynx.mirror(stream or WHOLE, "lynx")
+    orca.ingest(RUN.steps([1]), stream=stream)
     time.sleep(10)
     (mirror,) = lynx.mirrors("lynx")
     assert held(lynx) == fields(RUN, [1])
-    assert (mirror.lag > 10) == ("kestrel" in (mirror.trouble or "")) == (how == "holder")
+    assert (mirror.lag > 10) == ("kestrel" in (mirror.trouble or "")) == holds
 
 
 @scene("cut", "pause")

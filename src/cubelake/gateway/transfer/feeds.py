@@ -6,6 +6,7 @@ site's catalog, and from then on asks only for what is new there, or has been hi
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
@@ -42,7 +43,7 @@ LONGEST_PAUSE = 600.0  # between looks for lost fields that the site did not hav
 MOST_OVERTAKEN = 3  # rounds in a row, before the pass begins anew
 
 
-@dataclass(frozen=True)
+@dataclass
 class Means:
     """What all of a gateway's feeds work with."""
 
@@ -53,6 +54,19 @@ class Means:
     drawer: Drawer
     now: Callable[[], float]
     damaged: Callable[[], Mapping[int, int]]  # the lost fields that upkeep has found, by volume
+    _looking: asyncio.Lock = field(default_factory=asyncio.Lock)
+    _looked_at: float = -math.inf
+
+    async def look(self) -> float:
+        """Returns a time before which this gateway has all that its site was told.
+
+        Another gateway may be the one that hears of a new run. Feeds share each look.
+        """
+        async with self._looking:
+            if not 0 <= (now := self.now()) - self._looked_at < LOOK_PAUSE / 2:
+                await self.catalog.current()
+                self._looked_at = now
+            return self._looked_at
 
 
 @dataclass
@@ -65,6 +79,7 @@ class Feed:
     trouble: str | None = None  # that stopped its last pass
     left_out: str | None = None  # why its passes have gone on without some steps
     passes: list["FeedPass"] = field(default_factory=list)  # that are running
+    has_offered: bool = False  # any step, whatever its summary says
     _mark: str | None = None  # of the site's catalog, up to which the passes have come
     _own_mark: Mark | None = None  # of this site's, as the last of them began
     _caught_up: float | None = None
@@ -75,13 +90,7 @@ class Feed:
 
     def caught_up(self) -> float | None:
         """Returns a time before which all that the site acknowledged has been copied."""
-        summaries = self.means.summaries
-        if self._may_hold():
-            return self._caught_up
-        if self.steps.name and self.means.gateways.partners(self.site):
-            # A name that its writer chose is known only from the site's summary.
-            return summaries.last_heard(self.site) or None
-        return self.means.now()
+        return self._caught_up
 
     def hindrance(self) -> str | None:
         is_absent = self.site in self.means.catalog.view.sites_in_maintenance
@@ -94,6 +103,9 @@ class Feed:
         if request:
             return summaries.may_hold(self.site, request, self.steps.projects)
         assert name is not None
+        own_entry = summaries.heard(self.site).own_entry
+        if self.has_offered or summaries.holders.begun_since(self.site, own_entry):
+            return True  # A run that its summary lacks may have any name.
         view, projects = self.means.catalog.view, self.steps.projects
         return summaries.holds(self.site, name, projects) or any(
             summaries.holders.streams(self.site, run) or view.is_written_at(run, self.site)
@@ -103,19 +115,29 @@ class Feed:
 
     async def _follow(self) -> None:
         while True:
-            pause = LOOK_PAUSE
-            if not self._may_hold():
-                self.trouble, self._caught_up = None, self.caught_up()
-            elif (work := await self._pass(self._mark)).trouble:
-                self.trouble, pause = work.trouble, work.retry_pause()
-            else:
-                self.trouble, self._mark, self._own_mark = None, work.mark, work.own_mark
-                if work.left_out:
-                    self.left_out, self._omissions = work.left_out, self._omissions + 1
-                elif not self.left_out:
-                    self._caught_up = work.asked_at
-                pause *= not work.done.fields
+            try:
+                pause = await self._advance(await self.means.look())
+            except Unavailable as error:
+                self.trouble, pause = str(error), RETRY_PAUSE
             await asyncio.sleep(pause)
+
+    async def _advance(self, looked_at: float) -> float:
+        """Moves `caught_up` only to a time from before its evidence. Returns how long to pause."""
+        # A site announces a run by its keys. Only the site itself knows a name that a writer chose.
+        is_asked = self._may_hold() or (self.steps.name and self.means.gateways.partners(self.site))
+        work = await self._pass(self._mark) if is_asked else None
+        if not work or (work.is_cut_off and not self._may_hold()):
+            self.trouble, self._caught_up = None, looked_at
+            return LOOK_PAUSE
+        if work.trouble:
+            self.trouble = work.trouble
+            return work.retry_pause()
+        self.trouble, self._mark, self._own_mark = None, work.mark, work.own_mark
+        if work.left_out:
+            self.left_out, self._omissions = work.left_out, self._omissions + 1
+        elif not self.left_out:
+            self._caught_up = work.asked_at
+        return 0.0 if work.done.fields else LOOK_PAUSE
 
     async def _mend(self) -> None:
         """Goes over everything again while any step is left out or lost. New steps do not wait."""
@@ -191,6 +213,7 @@ class FeedPass(Pass):
             )
             listed = await self._means.routes.ask(feed.site, call, expected=2.0)
             self.mark, self.left_out = self.mark or listed.mark, listed.left_out or self.left_out
+            feed.has_offered |= bool(listed.offer or listed.left_out)
             if not (offer := listed.offer):
                 return {}
             self.done.left = max(self.done.left, offer.left)
