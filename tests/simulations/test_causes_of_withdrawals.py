@@ -58,3 +58,14 @@ def test_each_side_of_a_cut_replaces_a_field_of_the_other():
         f"ingest {step} params=167 site=orca attempt=1; heal",
         seed=181053,
     )
+
+
+def test_an_order_waits_for_none_of_a_sites_copies_of_its_version():
+    own, copy = "members=2", "members=2 params=165 site=lynx"
+    assert_agree(
+        f"ingest {own} days=4 site=orca; ingest {own} days=1/2/3 site=orca;"
+        f"ingest {copy} days=1/2/3 again; release {copy} days=3;"
+        f"withdraw {own} days=1/2/3; reinstate {own} days=1/2/3;"
+        f"copy {copy} days=3/4; release {copy} days=3/4; ingest {copy} days=3 partly",
+        seed=211380,
+    )

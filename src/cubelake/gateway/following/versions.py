@@ -67,8 +67,8 @@ class Versions:
             return None
         turns = {other: self.next_in(other) for other in self._by_log}
         for other, turn in turns.items() if own.effect.is_ordered else ():
-            if turn and turn.effect.act == Act.COPY and turn.version == own.version:
-                turns[other] = turn.then  # An order holds for copies, whenever those are heard.
+            while turn and turn.effect.act == Act.COPY and turn.version == own.version:
+                turns[other] = turn = turn.then  # An order holds for copies, whenever heard.
         logged = (one for one in turns.values() if one and not one.is_to_come)
         ahead = [one for one in logged if self._precedes(one, own, by_clocks)]
         return min(ahead, key=self._place, default=None)
