@@ -1,6 +1,7 @@
 """The alert rules and the dashboard, on a real Prometheus that scrapes a local cluster."""
 
 import ast
+import contextlib
 import inspect
 import json
 import re
@@ -21,12 +22,11 @@ ROOT = Path(__file__).parents[2]
 DASHBOARD = json.loads((ROOT / "monitoring/dashboard.json").read_text())
 
 
-@pytest.fixture(scope="module")
-def watched(make_module_cluster, tmp_path_factory):
-    """A cluster, and a way to ask its Prometheus. Alerts fire at once, to spare the wait."""
-    cluster = make_module_cluster(gateways=2, nodes=4, disks=2, catalog="etcd", tls=True)
-    lake, folder, port = cluster.connect(), tmp_path_factory.mktemp("prometheus"), reserve_port()
-    rules = [rule | {"for": "0s"} for rule in GROUP["rules"]]
+@contextlib.contextmanager
+def prometheus_of(cluster, folder, rules=GROUP["rules"]):
+    """A way to ask one that scrapes Kestrel. Alerts fire at once, to spare the wait."""
+    lake, port = cluster.connect(), reserve_port()
+    rules = [rule | {"for": "0s"} for rule in rules]
     (folder / "alerts.yml").write_text(yaml.safe_dump({"groups": [GROUP | {"rules": rules}]}))
     job = {
         "job_name": "cubelake",
@@ -53,10 +53,17 @@ def watched(make_module_cluster, tmp_path_factory):
         subprocess.Popen(command, cwd=folder, stderr=log) as own,
     ):
         try:
-            eventually(lambda: len(ask("up == 1")) == 2)
-            yield cluster, lake, ask
+            eventually(lambda: len(ask("up == 1")) == len(lake.sites["kestrel"]))
+            yield ask
         finally:
             own.terminate()
+
+
+@pytest.fixture(scope="module")
+def watched(make_module_cluster, tmp_path_factory):
+    cluster = make_module_cluster(gateways=2, nodes=4, disks=2, catalog="etcd", tls=True)
+    with prometheus_of(cluster, tmp_path_factory.mktemp("prometheus")) as ask:
+        yield cluster, cluster.connect(), ask
 
 
 def capitals_in(source):
@@ -130,3 +137,21 @@ def test_a_catalog_without_a_majority_raises_its_alert(watched):
     cluster, _, ask = watched
     cluster.kill(*cluster.names(role="catalog")[:2])
     eventually(lambda: ("CatalogUnavailable", None) in firing(ask))
+
+
+def test_a_mirror_whose_source_is_down_raises_its_alert_until_it_catches_up(make_cluster, tmp_path):
+    """The alert has the limit of `status`, which is cut to 5 s here."""
+    (rule,) = (one for one in GROUP["rules"] if one["alert"] == "CubelakeMirrorBehind")
+    metric, limit = rule["expr"].split(" > ")
+    assert float(limit) == status.LONG_LAG
+    cluster = make_cluster(sites=("kestrel", "orca"), nodes=1, copies=1, tls=True)
+    lake = cluster.connect("kestrel")
+    lake.ingest(Simulation().steps(range(2)), "orca")
+    lake.mirror({"expver": "0001"}, "kestrel", expires="1y")
+    eventually(lambda: any(one.simulations for one in lake.mirrors()))
+    with prometheus_of(cluster, tmp_path, [rule | {"expr": f"{metric} > 5"}]) as ask:
+        eventually(lambda: ask(metric) and not firing(ask))
+        cluster.kill(*cluster.names("orca"))
+        eventually(lambda: firing(ask) == {("MirrorBehind", None)}, timeout=60)
+        cluster.start(*cluster.names("orca"))
+        eventually(lambda: ask(metric) and not firing(ask), timeout=60)
