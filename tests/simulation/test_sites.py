@@ -6,7 +6,15 @@ from tests.simulation.scenes import failures_of
 
 
 @pytest.mark.parametrize(
-    "module", ["site_scenes", "copy_scenes", "arrival_scenes", "expiry_scenes", "correction_scenes"]
+    "module",
+    [
+        "site_scenes",
+        "copy_scenes",
+        "arrival_scenes",
+        "expiry_scenes",
+        "twin_scenes",
+        "correction_scenes",
+    ],
 )
 def test_each_scene(module):
     failures = failures_of(f"tests.simulation.{module}")

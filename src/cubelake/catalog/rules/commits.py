@@ -24,6 +24,7 @@ from cubelake.catalog.simulations import (
     versioning,
 )
 from cubelake.catalog.simulations.field_states import variables_in
+from cubelake.catalog.simulations.twins import twins_of
 from cubelake.catalog.state.extents import FIRST, IN_VOLUME, LENGTH, SPACING
 from cubelake.catalog.state.hiding_codes import sequences_in
 from cubelake.catalog.state.indexed import State
@@ -254,6 +255,9 @@ def _may_append(
         if not known.variable.key:  # forgotten during the upload
             return False
         latest, start = known.latest, first - append.after - 1
+        for twin in twins_of(state, known.variable):
+            if any(state.locate(twin, at) for at in steps[start::spacing][:length]):
+                return False
         if latest is not None and steps[start] <= latest:
             for moment in steps[start : start + length * spacing : spacing]:
                 if (saved := state.locate(variable, moment)) and not (

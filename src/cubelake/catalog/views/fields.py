@@ -12,6 +12,7 @@ from cubelake.catalog.simulations import (
     hiding,
     obeying,
     projects,
+    twins,
 )
 from cubelake.catalog.state.indexed import Saved
 from cubelake.catalog.state.spans import Streams
@@ -84,6 +85,9 @@ class FieldView(StreamView):
         kinds = zip(map(id, map(streams, numbers)), cadences, strict=True)
         some = dict(zip(kinds, numbers, strict=True)).values()
         return [Match(number, knowns(number), streams(number)) for number in some]
+
+    def twins_of(self, variable: Variable) -> list[int]:
+        return twins.twins_of(self._state, variable)
 
     def values_of(self, key: str) -> tuple[str, ...]:
         """The stored values of a key, including those that the reader may not see."""

@@ -22,7 +22,8 @@ def slabs(
     """The first `outer` axes are time, level and so on, and the others are horizontal."""
     cells = math.prod(shape[outer:])
     whole = tuple(slice(0, size) for size in shape[outer:])
-    for rows in _tiles(shape[:outer], chunks[:outer], min(BLOCK_VALUES // cells, BLOCK_SLABS)):
+    at_once = min(BLOCK_VALUES // 4 // cells, BLOCK_SLABS)  # Only series gain from a whole block.
+    for rows in _tiles(shape[:outer], chunks[:outer], at_once):
         along = [range(own.start, own.stop) for own in rows]
         count = math.prod(map(len, along))
         if count == 1 or count * cells <= BLOCK_VALUES:

@@ -5,6 +5,7 @@ import zlib
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from sys import intern
 from typing import Any
 
 from cubelake.client.net.connection import Endpoint
@@ -134,7 +135,11 @@ class _Sending:
                 upload.send(endpoint, exchange, batch)
                 return upload.finish(exchange)
 
-        return self._gateways.call(attempt, site=self._site, affinity=affinity)
+        receipt = self._gateways.call(attempt, site=self._site, affinity=affinity)
+        for step in receipt.steps:  # Only these stay in memory, so they share their texts.
+            step.stream = intern(step.stream)
+            step.key = {intern(name): intern(text) for name, text in step.key.items()}
+        return receipt
 
     def _report(self, saved: int) -> None:
         with self._lock:

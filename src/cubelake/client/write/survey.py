@@ -9,6 +9,7 @@ from cubelake import grib
 from cubelake.client.resources.threads import THREADS
 from cubelake.client.write.spool import FileRange, Kept, Spool
 from cubelake.errors import BadGrib, BadRequest
+from cubelake.grib.naming.stated import holds_stated
 from cubelake.model.arrays import Buffer
 
 T = TypeVar("T")
@@ -48,7 +49,8 @@ def survey(
             step = found.name(grib.glance, overrides)
             if step is None:
                 unknown += 1
-                if unknown <= NAMED_AT_ONCE or len(found.field) >= LARGE_BYTES:
+                gains_nothing = len(found.field) >= LARGE_BYTES or holds_stated(found.field)
+                if unknown <= NAMED_AT_ONCE or gains_nothing:
                     step = found.name(grib.peek, overrides)
             if step is None:
                 # The caller may reuse its buffer meanwhile.

@@ -29,7 +29,8 @@ from cubelake.gateway.simulations.calls import (
 )
 from cubelake.gateway.simulations.occupants import occupants_of, steps_with_fields
 from cubelake.gateway.simulations.selecting import summarize
-from cubelake.model.moments import Moments
+from cubelake.model.field import Variable
+from cubelake.model.moments import Moment, Moments
 from cubelake.protocol.api import NO_SUPERSEDE, Changed
 from cubelake.runtime import runtime
 from cubelake.simulations import doubt
@@ -90,6 +91,7 @@ class Answerer:
             members = {member_of(call.variables[variable]) for variable in set(which)}
             sent = ((numbers[variable], moment) for variable, moment in fields)
             compared.occupants = occupants_of(view, call.span, members, sent)
+            compared.twins = _twins(view, call.variables, fields)
             for at, (variable, moment) in enumerate(fields):
                 number = numbers[variable] if latest[variable] else None
                 if number is not None and (saved := view.locate(number, moment)):
@@ -140,6 +142,17 @@ def has_run(view: View, run: Run) -> bool:
         or doubt.may_become(here, run.project)
         or doubt.may_become(run.project, here)
     )
+
+
+def _twins(
+    view: View, variables: list[Variable], fields: list[tuple[int, Moment]]
+) -> list[tuple[Variable, list[int]]]:
+    twins, held = [*map(view.twins_of, variables)], dict[int, list[int]]()
+    for at, (variable, moment) in enumerate(fields if any(twins) else ()):
+        for twin in twins[variable]:
+            if view.locate(twin, moment):
+                held.setdefault(twin, []).append(at)
+    return [(view.variable(twin), places) for twin, places in held.items()]
 
 
 def _held(view: View, span: Span) -> Held:

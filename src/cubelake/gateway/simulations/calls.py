@@ -96,6 +96,7 @@ class Compared(msgspec.Struct):
     occupants: list[Occupants] | None = None  # None from a release that knows no format 5
     versions: dict[int, Version] = {}  # of the fields that it can read or has lost
     mixed: dict[int, int] = {}  # for each left-over field, the attempt that left it
+    twins: list[tuple[Variable, list[int]]] = []  # each with the fields whose periods it has
 
 
 class Compare(Call[Compared]):

@@ -30,6 +30,7 @@ from cubelake.gateway.simulations.calls import (
 )
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.membership.gateways import Gateways
+from cubelake.model.field import Variable
 from cubelake.model.moments import Moment, Moments
 from cubelake.protocol.api import Changed
 from cubelake.runtime import runtime
@@ -57,6 +58,7 @@ class Elsewhere:
     digests: dict[Key, dict[str, bytes]] = field(default_factory=dict)  # by site
     versions: dict[tuple[Key, str], Version] = field(default_factory=dict)  # readable or lost
     mixed: dict[Key, int] = field(default_factory=dict)  # as in Compared
+    twins: dict[Key, Variable] = field(default_factory=dict)  # that have these keys' periods
     # Where each site has each key and until when.
     places: dict[tuple[Key, str], Place] = field(default_factory=dict)
     expiries: dict[tuple[Key, str], float] = field(default_factory=dict)
@@ -206,6 +208,7 @@ class Comparer:
             found.digests.setdefault(keys[at], {})[name] = digest
         found.places |= {(keys[at], name): place for at, place in compared.places.items()}
         found.versions |= {(keys[at], name): one for at, one in compared.versions.items()}
+        found.twins |= {keys[at]: twin for twin, own in compared.twins for at in own}
         found.mixed |= {keys[at]: attempt for at, attempt in compared.mixed.items()}
         found.expiries |= {(keys[at], name): when for at, when in compared.expiries.items()}
 

@@ -7,12 +7,14 @@ import msgspec
 from cubelake.catalog.records import Keep, NoteSameBytes, Release
 from cubelake.catalog.state.hiding_codes import Ranges
 from cubelake.gateway.simulations.calls import Place, StepQuery
+from cubelake.model.field import Variable
 from cubelake.simulations.orders import Fields, OrderName
 from cubelake.simulations.record import RunName, Versions
 from cubelake.transport import Call
 
 FieldState = Literal["shown", "withdrawn", "superseded", "released"]
 Keys = tuple[RunName, frozenset[int], bytes]  # the codes of variables, and packed moments
+Twin = tuple[Variable, bytes]  # with the packed moments at which it can be read
 
 
 class Holding(msgspec.Struct, eq=False):
@@ -40,6 +42,8 @@ class Holdings(msgspec.Struct):
     holdings: list[Holding]
     seen: list[tuple[RunName, Versions]] = []  # of the records of the keys that were asked for
     keys: dict[str, dict[str, str]] = {}  # of each run that has not expired, by its default name
+    stated: list[Variable] = []  # the CF variables among those selected
+    twins: list[Twin] = []  # of those that were asked for
 
 
 class SelectHoldings(Call[Holdings]):
@@ -57,6 +61,7 @@ class FindHoldings(Call[Holdings]):
 
     keys: list[Keys]
     marks: dict[str, str | None]  # of the caller's snapshot, by site
+    stated: list[Variable] = []  # as in Holdings
 
     def needs_format(self) -> int:
         return 5

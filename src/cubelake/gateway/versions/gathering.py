@@ -20,8 +20,10 @@ from cubelake.gateway.versions.calls import (
     Holding,
     Holdings,
     SelectHoldings,
+    Twin,
 )
 from cubelake.gateway.versions.table import Copy, Row, live, rows_of
+from cubelake.model.field import Variable
 from cubelake.simulations.record import RunName, Versions
 from cubelake.transport import Call
 
@@ -35,6 +37,8 @@ class Gathered:
     runs: list[RunName]  # the records of the named fields
     selected_at: dict[str, str]  # the marks of the sites that were asked for the selector
     found_at: dict[str, str]  # and of all that answered for its keys
+    stated: list[Variable]  # These two are as in Holdings.
+    twins: list[Twin]
 
 
 class Gatherer:
@@ -68,7 +72,8 @@ class Gatherer:
             [row for row in rows if len(row.copies) > 1 and row.has_several_versions]
         )
         runs = sorted({record_for(*one.run) for one in _all_in(named)})
-        return Gathered(rows, runs, _marks_of(named), _marks_of(found))
+        twins = [twin for own in found.values() for twin in own.twins]
+        return Gathered(rows, runs, _marks_of(named), _marks_of(found), _stated_in(named), twins)
 
     async def ask(self, site: str, call: Call[R], seconds: float = 2.0) -> R:
         return await self._routes.ask(site, call, expected=seconds)
@@ -81,7 +86,9 @@ class Gatherer:
             (one.run, one.fields.variables, one.fields.packed_moments) for one in _all_in(named)
         )
         find = FindHoldings(
-            [*dict.fromkeys(keys)], {site: call.mark for site, call in calls.items()}
+            [*dict.fromkeys(keys)],
+            {site: call.mark for site, call in calls.items()},
+            _stated_in(named),
         )
         if needs_all:
             return named, await self._ask_all(dict.fromkeys(self.sites, find))
@@ -159,6 +166,10 @@ def _batches(pairs: Iterable[tuple[Row, Copy]]) -> list[tuple[str, list[tuple[Ro
 
 def _all_in(answers: Mapping[str, Holdings]) -> list[Holding]:
     return [holding for own in answers.values() for holding in own.holdings]
+
+
+def _stated_in(answers: Mapping[str, Holdings]) -> list[Variable]:
+    return [*{one.identity: one for own in answers.values() for one in own.stated}.values()]
 
 
 def _marks_of(answers: Mapping[str, Holdings]) -> dict[str, str]:

@@ -27,6 +27,7 @@ from cubelake.gateway.versions.calls import (
     LogMove,
     SelectHoldings,
 )
+from cubelake.gateway.versions.twins import readable_twins
 from cubelake.model.arrays import Ints, distinct
 from cubelake.model.field import GRID_FILE_KEY
 from cubelake.model.moments import Moments, ends_of
@@ -77,14 +78,17 @@ def selected(view: View, site: str, call: SelectHoldings) -> Holdings:
         raise Conflict(f"{site} has no such snapshot")
     chosen = selecting.saved_by(chosen, mark)
     holdings = _describe(view, site, chosen, mark)
-    return Holdings(str(view.mark()), holdings, keys=selecting.run_keys(view, chosen))
+    numbers = sorted({number for one in holdings for number in one.variables.values()})
+    stated = [own for own in map(view.variable, numbers) if own.cell_methods is not None]
+    return Holdings(str(view.mark()), holdings, [], selecting.run_keys(view, chosen), stated)
 
 
 def with_keys(view: View, site: str, call: FindHoldings) -> Holdings:
     since = Mark.parse(mark) if (mark := call.marks.get(site)) else view.mark()
     holdings = _describe(view, site, _chosen_by(view, call.keys), since)
     runs = sorted({record_for(*run) for run, _, _ in call.keys})
-    return Holdings(str(view.mark()), holdings, [(run, view.record(run).seen) for run in runs])
+    seen = [(run, view.record(run).seen) for run in runs]
+    return Holdings(str(view.mark()), holdings, seen, twins=[*readable_twins(view, call)])
 
 
 def _chosen_by(view: View, keys: list[Keys]) -> list[Chosen]:

@@ -16,8 +16,9 @@ from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.versions import choosing, table
 from cubelake.gateway.versions.calls import FieldState
 from cubelake.gateway.versions.choosing import Chosen
-from cubelake.gateway.versions.gathering import Gatherer
+from cubelake.gateway.versions.gathering import Gathered, Gatherer
 from cubelake.gateway.versions.table import Copy, Row
+from cubelake.gateway.versions.twins import refuse_twins
 from cubelake.membership.nodes import Nodes
 from cubelake.protocol.api import Changed, Reinstated, Reinstatement, Withdrawal, Withdrawn
 from cubelake.protocol.snapshot import is_unheard, parse_snapshot, snapshot_text
@@ -49,7 +50,8 @@ class Withdrawer:
         if not (reason.strip() and len(reason) <= LONGEST_REASON and reason.isprintable()):
             raise BadRequest(f"a reason is 1 to {LONGEST_REASON} printable characters")
         sites = self._gatherer.sites_named(target)
-        rows, marks, rank = await self._look(target, sites, asked.as_of, caller)
+        found, marks, rank = await self._look(target, sites, asked.as_of, caller)
+        rows = found.rows
         named, done = await self._threads.run(_plan_withdrawal, rows, sites, asked.free)
         if not done.steps:
             raise _not_found(target)
@@ -72,11 +74,11 @@ class Withdrawer:
         """
         sites, as_of = self._gatherer.sites_named(target), asked.as_of
         for is_first_look in True, False:
-            rows, marks, rank = await self._look(target, sites, as_of, caller)
+            found, marks, rank = await self._look(target, sites, as_of, caller)
             as_of = as_of or snapshot_text(marks)
-            named, older, done = await self._threads.run(_plan_reinstatement, rows, sites, as_of)
+            named, older, done = await self._threads.run(_plan_reinstatement, found, sites, as_of)
             done.sites = [site for site in self._gatherer.sites if site in done.sites]
-            _permit(target, rows, done.sites, frees=False)
+            _permit(target, found.rows, done.sites, frees=False)
             if asked.dry_run:
                 return done
             if not (older and is_first_look):
@@ -87,7 +89,7 @@ class Withdrawer:
 
     async def _look(
         self, target: Target, sites: list[str], as_of: str | None, caller: Identity | None
-    ) -> tuple[list[Row], dict[str, str], int]:
+    ) -> tuple[Gathered, dict[str, str], int]:
         """Returns what the sites hold, the caller's snapshot, and the rank of an order about it."""
         asked, then = sites or self._gatherer.sites, parse_snapshot(as_of) if as_of else {}
         marks = {site: then.get(site) for site in asked if site in then or not as_of}
@@ -98,7 +100,7 @@ class Withdrawer:
         rank = max((one.rank for run in found.runs for one in view.orders(run.name)), default=0)
         await require_owner(self._spreader, found.runs, caller)
         given = {site: mark for site, mark in then.items() if not is_unheard(mark)}
-        return found.rows, found.found_at | found.selected_at | given, rank + 1
+        return found, found.found_at | found.selected_at | given, rank + 1
 
     async def _give(self, blank: Order, named: Named) -> None:
         """Even a site without the fields must confirm, since it may save their keys again."""
@@ -143,10 +145,12 @@ def _plan_withdrawal(rows: list[Row], sites: list[str], free: bool) -> tuple[Nam
 
 
 def _plan_reinstatement(
-    rows: list[Row], sites: list[str], snapshot: str
+    found: Gathered, sites: list[str], snapshot: str
 ) -> tuple[Named, Named, Reinstated]:
     """Returns the fields that come back, those withdrawn before format 5, and the receipt."""
+    rows = found.rows
     copies = _copies_of(choosing.to_reinstate(rows, sites), "withdrawn")
+    refuse_twins(copies, found.stated, found.twins)
     shown = table.summarize(copies)
     sources, holders = _names_in(shown + table.summarize(_meant(rows)))
     done = Reinstated(sum(one.steps for one in shown), sources, holders, shown, snapshot)

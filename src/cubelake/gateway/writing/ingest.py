@@ -25,7 +25,7 @@ from cubelake.gateway.writing.committing.owners import find_owners, opened_by
 from cubelake.gateway.writing.committing.parts import Parts
 from cubelake.gateway.writing.committing.restoring import Restorer
 from cubelake.gateway.writing.committing.staged import with_project_that_waits
-from cubelake.gateway.writing.committing.units import refuse_periods_saved_otherwise
+from cubelake.gateway.writing.committing.twins import refuse_twins
 from cubelake.gateway.writing.fields import Terms, UploadedField, key_of
 from cubelake.gateway.writing.placing.volumes import Volumes
 from cubelake.gateway.writing.upload import Upload
@@ -118,7 +118,8 @@ class Ingest:
                 await self._admit_grid_files(fields, terms)
             terms = await with_project_that_waits(self._catalog, fields, terms)
             owners = await self._find_owners(fields, terms)
-            refuse_periods_saved_otherwise(self._catalog.view, fields)
+            if terms.part is not None:  # It would wait for the others, and be refused only then.
+                refuse_twins(self._catalog.view, fields)
             opened = opened_by(self._catalog.view, fields, terms, owners)
             with self._catalog.pinned():
                 order = Order(fields, terms, owners, self.expiry(terms.expires))

@@ -47,6 +47,7 @@ from cubelake.gateway.writing.committing.steps import (
     planned_receipts,
     receipts,
 )
+from cubelake.gateway.writing.committing.twins import refuse_twins
 from cubelake.gateway.writing.committing.unasked import with_digests
 from cubelake.gateway.writing.fields import (
     Sorting,
@@ -226,6 +227,7 @@ class Committer:
         await self._recognize_lost(order, others)
         confirmed = not order.originals or still_stand(view, runs, order.originals, others)
         sorting = await sort_out(catalog, self._reader, order.fields, terms)
+        refuse_twins(catalog.view, sorting.new, others)
         rivals = await self._rivals(order.fields, sorting, others)
         sorting.doubt(rivals)
         site, now = self._nodes.site, self._nodes.now()
