@@ -1,6 +1,5 @@
 """The recipes of the manual's how-to page, run as written."""
 
-import importlib.util
 import json
 import os
 import re
@@ -17,6 +16,7 @@ from tests.lake import Simulation
 
 PAGE = (Path(__file__).parents[1] / "docs" / "how-to.md").read_text()
 DAILY, XCLIM, R, FROM_FDB, INGEST = re.findall(r"```\w+\n(.*?)```", PAGE, flags=re.DOTALL)
+FDB = Path(__file__).parents[1] / ".tools" / "fdb"  # apart, since it needs an older ecCodes
 HOURS = drawn("proleptic_gregorian", "2014-12-01", 62 * 24, "h")
 TAS, PR = HOURS * 20 + 245, HOURS / 2**15
 SCHEMA = """date: Date; time: Time; expver: Expver; param: Param;
@@ -67,16 +67,17 @@ def test_r(shared_cluster, folder):
     assert printed == f"31 days, with a peak of {TAS.values[:744, CELL].max():.7g} K\n"
 
 
-@pytest.mark.skipif(not importlib.util.find_spec("pyfdb"), reason="pyfdb is not installed")
+@pytest.mark.skipif(not FDB.is_dir(), reason="scripts/test has not installed pyfdb")
 def test_fdb(shared_cluster, folder, tmp_path):
     (tmp_path / "schema").write_text(SCHEMA)
     spaces = [{"handler": "Default", "roots": [{"path": str(tmp_path)}]}]
     settings = {"type": "local", "engine": "toc", "schema": f"{tmp_path}/schema", "spaces": spaces}
     (config := tmp_path / "fdb.yaml").write_text(json.dumps(settings))
     archive = "import pyfdb, sys; db = pyfdb.FDB(); db.archive(sys.stdin.buffer.read()); db.flush()"
+    env = {"FDB5_CONFIG_FILE": str(config), "PYTHONPATH": str(FDB)}
     for seed in 1, 2:  # The second overwrites the first.
         grib = Simulation(seed=seed).steps(range(33))
-        run(folder, "python", "-c", archive, given=grib, FDB5_CONFIG_FILE=str(config))
-    run(folder, "python", "-c", FROM_FDB, FDB5_CONFIG_FILE=str(config))
+        run(folder, "python", "-Sc", archive, given=grib, **env)
+    run(folder, "python", "-Sc", FROM_FDB, **env)
     run(folder, "bash", "-ec", INGEST)
     Simulation(seed=2).check_readable(shared_cluster.connect(), range(31))
