@@ -115,8 +115,9 @@ def extract(
             as_of=as_of,
             join=join,
         )
+    kind = "result" if any(one.reduced for one in result.series()) else "field"
     click.echo(
-        f"{counted(len(result), 'field')} in {result.seconds:.2f} s:"
+        f"{counted(len(result), kind)} in {result.seconds:.2f} s:"
         f" moved {size_text(result.bytes_moved)}, against {size_text(result.whole_bytes)} whole",
         err=True,
     )
