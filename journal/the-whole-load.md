@@ -144,3 +144,18 @@ Next: let a node serve its disks from several processes, or take a call's whole 
 
 Was the site the limit at 38 fields a second, or were its writers? Some of their VMs got less from plain TCP than they were to send. One machine cannot tell, for the reasons above.
 The trial keeps the 180 nodes, which space asks for, and has 180 writers on 60 VMs, so that each has 4.4 s for a step and each VM sends 67 MB/s. The steps are in `benchmarks/machines/one_site.sh`, and were rehearsed on one machine.
+
+**It missed again, with 36.0 fields a second over the last ten minutes.** This was one run of 63b565ca, with six gateways and runs of 24 steps. A node that held the log was destroyed at 413 s.
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 | 13 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Fields a second | 32.8 | 36.2 | 36.8 | 35.4 | 36.9 | 36.5 | 37.4 | 34.5 | 38.1 | 36.5 | 32.9 | 34.2 | 37.8 |
+
+- **Our guess was wrong: a third more writers saved no more.** A step took 4.6 s where it had taken 3.4, which is how a shared limit looks.
+- We think that the limit is the VMs' hosts. They took 0.68 cores from a node's VM that used 1.07, and 0.60 from a writer's that used 0.42. With all VMs fetching at once, plain TCP gave a node 125 MB/s on average, and the slowest 39. The lake received 82 at each, and a step waits for the slowest of its three nodes.
+  That does not rule out a limit in the lake. The one process of each gateway used 0.35 to 0.63 cores.
+- Of 31,633 steps, 1,708 were still unsent a minute after the end. None was refused to its caller, and no receipt said `replayed`. All 11,592 points and 141 whole fields were exact. The points' p99 was 0.45 s.
+- The backlog stayed between 300 and 380 GB. The destroyed node's data was whole again within 70 s.
+- These disks had 21 GB free. The fullest stood at 89 to 100% while the mean was 41%, and in the first eight minutes gateways turned 37 uploads back, in the four that we read because a node was full. Clients sent them again. A stripe's room is half of such a disk, so this says nothing about disks of 20 TB.
+
+The trial took 415 core-hours, of which about 125 were spent waiting between two of our commands. More VMs on the same hosts would not answer the question, so we did not try a third time.
