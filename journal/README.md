@@ -138,6 +138,8 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Cubes](cubes.md) | Tiles of 32 cells by 32 steps beside records, a lane for each variable, and why cubes won |
 | [A cold read's cost](read-cpu.md) | Where a node's CPU went, reading past the page cache, and why tiles of grids in rows are tall. **Partly replaced:** points now [pass the cache too](cold-calls.md) |
 | [Cold calls](cold-calls.md) | A call costs by the code that it touches, so the event loop waits a moment for a quick disk, and threads need no executor |
+| [Cached copies of whole fields](cached-copies.md) | A replaced copy moves into a cache, and is sent only if it has the stripe's digest |
+| [Stored daily sums](daily-sums.md) | Not built: beside the cubes they would save no seek |
 | [Whole fields from deep stripes](layers.md) | Each shard's node decodes its own windows and keeps the other steps, and why flash cannot match version 0.2 |
 | [IEEE floats](floats.md) | A float is an integer that is not scaled, and needs no map of its bits |
 | [Tables in memory](chunk-table.md) | How a node came to hold only its own shard's chunk table, at a byte a chunk |
