@@ -36,10 +36,75 @@ Each ingest was run once, so the last row is too close to call. In three alterna
 
 Reading a file chunked for series took 3.1 s of CPU and 585 MiB at 197 MiB, and 10.6 s and 680 MiB at 1,977 MiB. Nothing was sent in that test.
 
-**A miss.** Seventeen real float32 files sealed to 5.35 MB, where zlib at level 4 on each shuffled field gives 4.54 MB without any header.
+**A miss at first, which is [closed below](#tiny-fields).** Seventeen real float32 files sealed to 5.35 MB, where zlib at level 4 on each shuffled field gives 4.54 MB without any header.
 Files cut down to under 10 cells a field make 0.85 MB more than zlib, which is the whole excess. The others with several steps or levels range from 71% to 111% of zlib's size, and single fields from 103% to 157%.
 
 Nineteen of twenty real files gave xarray's values and times, and its coordinates where they list them, in `cubelake verify`. The other has named regions and no grid, and is refused.
+
+## Memory
+
+Ten times the input took 601 MiB for 344. The first guess was the spool's 256 MiB alone. Other shapes of input showed five more causes.
+
+| What grew | Now |
+| --- | --- |
+| The spool kept 256 MiB of fields in memory | Fields that were made from arrays go to its file after 1 MiB |
+| A list of every field, by step | A temporary SQLite table. A sorted NumPy array would still have grown |
+| HDF5 caches 64 MB of chunks for each variable | No cache, since each chunk is read once |
+| One read took any number of chunks, and time bounds often have one for each time | At most 1,024 slabs or times a read |
+| Several Python objects for each time | Arrays |
+| 64 MiB of new variables waited to be named on threads | Stated fields need no ecCodes, and are named at once. That alone took 356 MiB to 289 |
+
+The client's peak in MiB, once each, at a load of about 30. Libraries take 276 of them.
+
+| Input | Before | Ten times as much | After | Ten times as much |
+| --- | --- | --- | --- | --- |
+| Files of 150 maps of 57,600 cells, 33 MiB | 363 | 618 | 288 | 289, and 292 at 100 times |
+| One file of three such variables | 355 | 932 | 287 | 289 |
+| Eight yearly files of 3,072 cells, 35 MiB | 325 | 575 | 286 | 303 |
+| The same as one file | 363 | 728 | 295 | 324 |
+| That, chunked for series | 388 | 777 | 307 | 326 |
+| That as Zarr | 346 | 636 | 327 | 346 |
+| 15,000 days of four cells | 393 | 1,430 | 306 | 376 |
+
+Memory no longer follows the bytes. It still follows the number of steps, since the receipt lists each one: 0.5 kB a step in the last row. Programs read that list, so it stays.
+
+## Tiny fields
+
+Of the 5.35 MB, digests were 1.44 and frames 0.60, mostly of fields with 2 to 6 cells.
+
+| Option | Verdict |
+| --- | --- |
+| Shorter digests | That is a weaker checksum |
+| One digest for 512 fields, and each field's computed from its cubes | One damaged cube would leave 512 fields unproven, a lost field could not be recognised, and each replay would decode cubes |
+| Store only the bytes in which a note's frames differ, as changes | Built. Frames fell to 0.11 MB, which alone was not enough |
+| Keep the messages themselves in the note of digests, wherever that packing makes them shorter than their digests | Built. Digests fell to 0.73 MB |
+
+A reader hashes those messages, so it gets the same 128 bits from one note under the same checksum, even if the cubes are lost. The values of such fields are stored twice, and that is still the cheaper way.
+For the 43,320 fields of two cells, digests take 693 kB, zstd of the messages 405, their varying bytes 184, and the changes of those 182.
+
+The seventeen float32 samples now seal to **4.15 MB**, where zlib needs 4.54. That counts whole shard files on one node, but not the grid files, as zlib's size counts no coordinates.
+Seven are still larger than zlib's by themselves: the four single fields by 3 to 57%, and three others by 3 to 6%.
+
+## What had to be shown
+
+Checked on two sites of three nodes, with the 20 real samples and 39 files made for the purpose. Those have six calendars, years 1 to 2308, the reform of 1582, four NetCDF formats, Zarr 2 and 3,
+packed and plain integers, levels, members and sectors, and regular, uneven, Gaussian, rotated, Lambert, curvilinear, unstructured, UGRID and HEALPix grids.
+
+| Line | Evidence | Verdict |
+| --- | --- | --- |
+| xarray's values, times, calendar and coordinates, for points, boxes and whole fields, before and after sealing | `verify`'s comparison passed for 19 samples and 38 made files, both times | Met |
+| Only the climatology may be refused, and raw output is told to `--set` | It alone of the samples is refused, and nine are told to name a model. A made file with NaN coordinates is refused by name | Met |
+| Whole fields come back as NetCDF or Zarr | All 57 were saved both ways, and reopened with their values and calendar. A grid with both 0° and 360° has that meridian once, and a constant gets a time axis | Met |
+| A seeded test of Datasets, series and statistics | `tests/cf/test_drawn.py`, with 20 seeds. Calendars in requests, schedules and exports are in `tests/calendars` | Met |
+| The main job takes at most 1.5 times GRIB's wait | 17, 11, 15, 9, 14 and 10 ms, against 18, 13, 17, 11, 15 and 13 | Met |
+| A cold point is 100 times faster than `open_mfdataset` | That took 33 to 39 s | Met |
+| Ingest at half of GRIB's bytes a second | 12.4, 12.0 and 12.1 MB of files a second, against 19.5, 20.7 and 19.5 | Met |
+| The float32 samples seal to zlib's size | 4.15 MB against 4.54 | Met |
+| Ten times the input takes ten times the time | 33, 330 and 3,300 MiB took 3.6, 7.8 and 37.6 s | Met |
+| And no more memory | 288, 289 and 292 MiB | Met, but for the receipt's list of steps |
+| A tutorial, and tests that make their own files | `docs/netcdf.md`, which `tests/test_tutorials.py` runs | Met |
+
+The points and ingests are three runs of `benchmarks.netcdf --series 2 --points 2`, side by side at a load of 35.
 
 ## Wrong guesses
 
