@@ -75,11 +75,14 @@ def _refuse_other_bytes(
     view: View, one: UploadedField, original: Original, others: Elsewhere
 ) -> None:
     """A field that its site has lost has a digest only if a checksum can tell."""
-    digest, saved = others.digests.get(one.key, {}).get(original.site), view.locate(*one.key)
+    digests, saved = others.digests.get(one.key, {}), view.locate(*one.key)
+    # A new field is compared with every site's later, as any upload's is.
+    differing = (name for name, own in digests.items() if own != one.digest and not one.address)
+    digest = digests.get(site := min(differing, default=original.site))
     is_copy = not saved or saved.stream.version(one.variable, saved.sequence) == original.version
     if digest != one.digest and (digest or not is_copy):
         raise Conflict(
-            f"{original.site} {'holds' if digest else 'may have had'} other bytes for"
+            f"{site} {'holds' if digest else 'may have had'} other bytes for"
             f" {key_of(view, one)} than this site: withdraw one of the two, with `site`"
         )
 
