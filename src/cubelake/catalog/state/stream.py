@@ -387,10 +387,6 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
             first, earlier = earlier[-1][0], earlier[:-1]
         self.unchecked = (*earlier, (first, self.last, at))
 
-    def unchecked_by(self, sequence: int) -> float | None:
-        """A time by which the step had been saved, if it is unchecked."""
-        return next((at for first, last, at in self.unchecked if first <= sequence <= last), None)
-
     def note_mirrored(self, fields: list[tuple[int, Variables]]) -> None:
         """Subscribers take them for copies."""
         noted = dict(self.mirrored)
