@@ -275,7 +275,7 @@ def test_labels_in_every_format(shared_cluster, requests, run_cli, tmp_path):
     arguments = ["extract", shared_cluster, request, "--reduce", "area-mean/area-sum/monthly-max"]
     assert "periods lack steps" in run_cli(*arguments, check=False).stderr
     assert "node seconds" in run_cli(*arguments, "--cost").stdout
-    assert "2 results in " in run_cli(*arguments, "--partial").stderr
+    assert "4 results in " in run_cli(*arguments, "--partial").stderr
     run_cli(*arguments, "--partial", "-o", tmp_path / "a.nc", "--plot", tmp_path / "a.png")
     saved = xr.load_dataset(tmp_path / "a.nc")
     total = saved["t_area_sum"]
