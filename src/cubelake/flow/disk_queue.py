@@ -53,6 +53,10 @@ class DiskTurn:
         self.asked = self.began = math.inf
         self.called: Callable[[], object] | None = None
 
+    @property
+    def disk_is_slow(self) -> bool:
+        return self.user is not None and self.user.queue.seconds_a_read > SLOW_READ
+
     def __enter__(self) -> int:
         return self.reads
 
