@@ -31,7 +31,8 @@ def catch_up(run: Run) -> None:
         return
     for one in run.live([order.site]):
         if one.key in order.keys:
-            one.unextended = one.unextended or one.least
+            if not one.unextended:
+                one.unextended, one.extended_at = one.least, run.now
             run.keep(one, order.expires)
     side = run.side_of(order.site)
     if run.rivals(side) or run.mixed()[1]:

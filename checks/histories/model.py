@@ -53,6 +53,7 @@ class Held:
     withdrawn_by: int = 0  # the call
     owed: int = 0  # After a release, this copy or another must last until then.
     unextended: int | None = None  # `least`, before a mirror raised it
+    extended_at: int = 0  # the waits until then
     was: str = ""  # its state when it expired
     ran_out: bool = False  # whether it could be read until it expired
 

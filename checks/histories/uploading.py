@@ -176,13 +176,18 @@ class _Step:
             mine = self._place(key, version)
             old = [one for one in self.changed if one.key == key]
             mine.most = max([mine.most, *(one.most for one in old)])
-            inherited = [] if self.is_taken else [max(one.least, one.owed) for one in old]
+            inherited = [] if self.is_taken else [self._surely_until(one) for one in old]
             self.run.keep(mine, max([self.call.expires, *inherited]))
             corrections += [mine] * bool(inherited)
         for one in self.there if self.is_taken and self.new else ():
             if one.state == "withdrawn" and one.rank < (self.number or 0):
                 one.state = "superseded"
         return corrections
+
+    def _surely_until(self, replaced: Held) -> int:
+        """A mirror need not extend a step that is hidden within its first few seconds."""
+        is_young = replaced.extended_at == self.run.now
+        return max((is_young and replaced.unextended) or replaced.least, replaced.owed)
 
     def _place(self, key: Key, version: int) -> Held:
         run, site = self.run, str(self.call.site)

@@ -210,3 +210,11 @@ def test_a_history_shrinks_to_the_calls_that_break_the_rule():
     short = shrink(judge(long), lambda histories: [*map(judge, histories)], jobs=2)
     one = "members=2 params=167 days=3"
     assert spell(short.history) == f"ingest {one} site=orca replace; reinstate {one}"
+
+
+def test_a_correction_need_not_inherit_what_a_mirror_was_about_to_add():
+    assert_agree(
+        "mirror members=1 params=167 days=1 site=orca;"
+        "step members=1 days=1 site=orca attempt=2 expires=1;"
+        "ingest members=1 days=1 site=lynx expires=1 replace; wait"
+    )
