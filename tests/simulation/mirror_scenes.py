@@ -2,22 +2,26 @@
 
 import asyncio
 import functools
+import math
 import shutil
+import statistics
 import threading
 import time
-from collections import Counter
+from collections import Counter, deque
 from datetime import UTC, datetime
 
 import pytest
 
 import cubelake
-from checks.simulation.machine.scheduler import current
+from checks.simulation.machine.network import End
+from checks.simulation.machine.scheduler import current, world
 from cubelake.errors import BadRequest, Forbidden, Incomplete, NotFound, Unavailable
 from cubelake.gateway.simulations import selecting
+from cubelake.gateway.transfer import link
 from cubelake.gateway.transfer.link import Link
 from tests.lake import PARAMS, Simulation, eventually
 from tests.simulation.scenes import scene_in
-from tests.simulation.site_scenes import RIVAL, RUN, start, trouble
+from tests.simulation.site_scenes import RIVAL, RUN, start, trouble, waits_of
 
 SCENES = {}
 scene = functools.partial(scene_in, SCENES)
@@ -415,6 +419,40 @@ def a_source_that_falls_silent_midway_gives_up_its_turn(cluster, how):
     trouble(cluster, "kestrel", how)
     orca.ingest(RUN.steps([1]))
     eventually(lambda: held(lynx) == fields(RUN, [1]), 10)
+
+
+def narrow_the_link(sites, bytes_a_second):
+    """All connections from the one site to the other then share one queue."""
+
+    def send(end, packet):
+        nonlocal free_at
+        if not end.peer or [end.process.site, end.peer.process.site] != sites:
+            return real(end, packet)
+        size = len(packet) if isinstance(packet, bytes) else 0
+        free_at = max(free_at, world.now) + size / bytes_a_second
+        world.after(free_at - world.now, lambda: real(*waiting.popleft()))
+        waiting.append((end, packet))
+
+    free_at, waiting, real, End._send = 0.0, deque(), End._send, send
+
+
+@scene("as built", "unless it ignores queues")
+def it_gives_way_to_analysts_on_a_narrow_link(cluster, how):
+    """The second variant is the control. A point takes 0.06 s on the idle link."""
+    if how != "as built":
+        link.BEARABLE_QUEUE = math.inf
+    orca, lynx = start(cluster, TWO)
+    large, rate = Simulation("0003", nside=512), 10e6
+    orca.ingest(RUN.steps(range(4)))
+    orca.ingest(backlog := large.steps(range(8)))
+    narrow_the_link(TWO, rate)
+    began, least = time.monotonic(), len(backlog) / rate
+    lynx.mirror({"expver": large.expver}, "lynx")
+    wait = statistics.median(waits_of(lynx, least))
+    catch_up(lynx, 60)
+    assert wait < 0.15 if how == "as built" else wait > 0.25
+    assert time.monotonic() - began < 2 * least
+    assert held(lynx, run=large) == fields(large, range(8))
 
 
 @scene("end", "release")
