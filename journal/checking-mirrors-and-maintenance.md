@@ -30,7 +30,7 @@ It leaves out the four kinds of fault that write at the site they strike. A seed
 | 1347, which is [1320](bugs/1320-mirror-lacks-a-replayed-step.md) | A mirror that had caught up lacked a step which only its own site had hidden |
 | [1348](bugs/1348-snapshot-of-an-altered-account.md) | A fresh read during a maintenance got `Conflict` |
 
-The second workload found none of these, since it makes no attempts, restarts or reinstatements. It found [1349](bugs/1349-caught-up-before-a-first-step.md), which is open, in [the last runs](promise-check.md#the-last-runs-of-version-04).
+The second workload found none of these, since it makes no attempts, restarts or reinstatements. It found [1349](bugs/1349-caught-up-before-a-first-step.md), which is fixed, in [the last runs](promise-check.md#the-last-runs-of-version-04).
 
 Planted bugs show that both can fail. The model finds a mirror that copies nothing, and an account that ignores changes. The workload finds that mirror, unlisted fields of a closed site, and swallowed backfills.
 In a run of 20 s it met the ignoring account only as an unexplained `unreachable`, since it allows a withdrawn field to be called `maintenance`.

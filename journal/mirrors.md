@@ -20,7 +20,7 @@ The options were weighed on paper, and only the chosen ones were built.
 
 ## Measured
 
-All figures are from a shared machine of 32 cores.
+Figures are from a shared machine of 32 cores, except those of b4684777. These are from a machine that ran only the mirror's trials, on 22 cores, and the trial of eight sites beside them, on the other 10.
 
 ### Lag and catching up
 
@@ -34,6 +34,9 @@ The targets are half of plain TCP's rate, which we take on eight connections, an
 | eda2cb8a | 22 to 53 | 80 | **40%** | 60 | 6.3 s, **11.2 s** |
 | eda2cb8a | 53 to 115 | 34 | **24%** | 60 | **It fell 56 s behind** |
 | eda2cb8a | 70 to 98 | 34 | **26%** | 60 | **One step was never seen** |
+| b4684777 | Quiet | 124 | 62% | 60 | 2.2 s, 3.1 s |
+| b4684777 | Quiet | 113 | 55% | 60 | 2.3 s, 3.6 s |
+| b4684777 | Quiet | 123 | 62% | 60 | 2.5 s, 5.7 s |
 
 The trial keeps a step for 15 s at the source and 7 s at the target. So the step that was never seen probably expired at one of them, but that was not checked.
 Each round begins with four chunks on their way, and takes about 0.7 s to widen. Keeping the width between rounds was not tried.
@@ -56,12 +59,45 @@ Each offer still matches the selector against all variables, and `copy` still se
 | --- | --- | --- |
 | `benchmarks.copied_run` on 8e5d401a, three side by side | A point of a copied run took 1.13 to 1.18 times the CPU at its source, and 1.05 to 1.09 times at the copy. No values crossed | 1.2 times |
 | `benchmarks.site_trouble` on eda2cb8a, once | None of 14,400 requests missed. The p99 went from 119 to 121 ms with a site killed, 190 to 215 paused, 312 to 216 emptied, and 149 to 155 at 2 s | At most doubled |
+| The same on b4684777, once | None of 14,400 missed. The p99 went from 76 to 82 ms with a site killed, 79 to 85 paused, 80 to 86 emptied, and 76 to 81 at 2 s. The worst request took 216 ms | At most doubled |
 
 A holder that is 2 s away costs a point, a mean or a download 2.0 s in the simulator, and reads nothing if a nearer site has a copy. That round trip is the least that lets a request see all that was acknowledged before it.
 To spare it, each write at the source would have to wait for the mirror's site, or safety would rest on leases and so on clocks. Neither was built.
 
+### Giving way
+
+In the simulator, a mirror drew 63 MB over a link of 10 MB/s, while an analyst asked for points over the same link. A point takes 62 ms when the link is idle.
+
+| | A point's median wait | The mirror's time |
+| --- | --- | --- |
+| As built | 107 ms | 8.3 s |
+| If it ignores the link's queue | 1,469 ms | 8.0 s |
+
+## What was asked, and what shows it
+
+Scenes are in `tests/simulation/`.
+
+| Requirement | Evidence | Verdict |
+| --- | --- | --- |
+| A site in trouble costs other requests nothing, and is reached through any gateway | `site_scenes`, and the trial of eight sites | Met, except that the first requests pay up to 0.2 s. `keys`, and requests that name no run, wait for every site |
+| A request sees what was acknowledged, and asks every holder | `site_scenes`, `copy_scenes` | Met |
+| Summaries outlast restarts, and fill in keys | `site_scenes` | Met |
+| A run is read once from the nearest copy, another site finishes, and rivals get `Conflict` | `copy_scenes` | Met |
+| A mirror follows changes, refills losses, survives cuts, and keeps to projects and quotas | `mirror_scenes`, `test_mirror_commands.py` | Met |
+| It gives way to analysts | The scene above, with its control | Met for the link. Nothing tests it for disks or CPU |
+| Status, metrics and an alert show the lag | `test_monitoring.py` fires the alert and clears it | Met, since [1349](bugs/1349-caught-up-before-a-first-step.md) was fixed |
+| Maintenance, and a week of it in the manual | `maintenance_scenes`, `test_maintenance_week.py` | Built. [Its own entry](maintenance.md) has the limits |
+| `usage` | `usage_scenes`, `test_usage.py` | Met |
+| A subscriber's cost follows its events | `test_many_runs.py` | **Partly.** Each call [still pays a little for each run](many-runs.md#what-is-left) |
+| The four scripts and their controls | All eight passed, on eda2cb8a or 8e5d401a | Met then, and not run again |
+| Eight sites | The table above | Met |
+| A mirrored point costs at most 1.2 times | The table above | Met on 8e5d401a, and not run again |
+| A lag within 10 s, and half of TCP's rate | The table above | Met three times of three on a quiet machine. Missed on an overloaded one |
+| The model and the promise check have mirrors, releases and maintenance | `checks.histories --mirrors --maintenance`, `checks.simulation --mirrored` | Built. Of 40 new simulator seeds, one found [1540](bugs/1540-listing-as-a-maintenance-ends.md) |
+
 ## Wrong guesses
 
+- I let `caught_up` be the present time wherever a site was not known to hold the run. But the gateway's knowledge [could be out of date](bugs/1349-caught-up-before-a-first-step.md).
 - I took a call over a cut link to fail. It hangs, so the mirror named no trouble, and a read would have kept its turn.
 - An id that hashes the selector made orders safe to repeat, but [gave the selector away](bugs/1220-mirror-shown-to-a-namesake.md).
 - I let a mirror leave the expiry of present steps alone, so that a restart would not renew them all. That [lost steps early](bugs/1221-mirror-keeps-a-shorter-expiry.md).

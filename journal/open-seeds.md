@@ -9,7 +9,7 @@ None of these is a loss or a wrong value.
 
 | Seeds | Rule | What we know |
 | --- | --- | --- |
-| 4900408 on 0e9a9f9b, of 60 s with `--mirrored` and link faults alone | A mirror lacks a step from before `caught_up` | [Bug 1349](bugs/1349-caught-up-before-a-first-step.md). That time was 85 ms ahead of a run's first step |
+| 4900408 on 0e9a9f9b, of 60 s with `--mirrored` and link faults alone | A mirror lacks a step from before `caught_up` | [Bug 1349](bugs/1349-caught-up-before-a-first-step.md), which b4684777 fixed. That time was 85 ms ahead of a run's first step |
 | 4900611 on 28d253f8, of 30 s with `--mirrored` | The same | Likewise at a run's start, before any fault |
 | 1101105, 1101409, 1101610 | A hung disk costs more than seconds | Not traced. Five like them were the judge's mistake |
 | 1101901 | A site is called unreachable with no fault near | Not traced. It may be [1020](bugs/1020-sound-site-listed-as-unreachable.md) |

@@ -783,7 +783,7 @@ They had three or four analysts and no `--isolate`, on a machine whose load was 
 | 3404 | The same | `--mirrored`, embedded, apart, default brakes | 200 | 47 | 5,368 | Passed |
 | 3411 | 0e9a9f9b | etcd, three disks, short | 240 | 57 | 11,497 | Passed |
 | 3412 | 0e9a9f9b | Embedded, TLS, shared, short | 240 | 68 | 11,740 | Passed |
-| 3413 | 0e9a9f9b | `--mirrored`, etcd, shared, short | 180 | 58 | 3,790 | **Failed** on a mirror's `caught_up`: [1349](bugs/1349-caught-up-before-a-first-step.md), which is open |
+| 3413 | 0e9a9f9b | `--mirrored`, etcd, shared, short | 180 | 58 | 3,790 | **Failed** on a mirror's `caught_up`: [1349](bugs/1349-caught-up-before-a-first-step.md), which is fixed |
 | 3414 | 0e9a9f9b | `--mirrored`, embedded, three disks, short | 180 | 51 | 4,739 | Passed |
 | 3415 | 28d253f8 | etcd, apart, short | 90 | 34 | 5,994 | Passed |
 | 3416 | 28d253f8 | `--mirrored`, embedded, apart, short | 90 | 40 | 2,160 | Passed |

@@ -15,6 +15,7 @@ import pytest
 import cubelake
 from checks.simulation.machine.network import End
 from checks.simulation.machine.scheduler import current, world
+from cubelake.client.net.gateways import Endpoints
 from cubelake.errors import BadRequest, Forbidden, Incomplete, NotFound, Unavailable
 from cubelake.gateway.simulations import selecting
 from cubelake.gateway.transfer import link
@@ -298,6 +299,23 @@ def it_says_that_a_source_is_in_maintenance(cluster):
     orca.maintenance("orca", end=True)
     catch_up(lynx)
     assert held(lynx) == fields(RUN, [0])
+
+
+@scene()
+def a_listing_goes_back_to_its_site_if_the_maintenance_ends_on_its_way(cluster):
+    def relearn(self, suspects):
+        told, Endpoints._relearn = real(self, suspects), real
+        assert told.in_maintenance
+        cluster.start(*cluster.names("lynx"))
+        lynx.maintenance("lynx", end=True)
+        return told
+
+    _, lynx = start(cluster, TWO)
+    mirror, patient = lynx.mirror(WHOLE, "lynx"), cluster.connect("orca")
+    lynx.maintenance("lynx")
+    cluster.kill(*cluster.names("lynx"))
+    real, Endpoints._relearn = Endpoints._relearn, relearn
+    assert [one.id for one in patient.mirrors("lynx")] == [mirror.id]
 
 
 @scene("on", "off")

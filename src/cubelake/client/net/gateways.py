@@ -335,8 +335,13 @@ class Endpoints:
             if may_divert and pause == FIRST_PAUSE:
                 told = self._relearn(self._suspects)
             if may_divert and site in told.in_maintenance:
-                site, deadline = told.site, None
-                continue
+                try:
+                    return self.call(
+                        attempt, site=told.site, retry=retry, relayed=relayed, may_divert=True
+                    )
+                except BadRequest:  # The other site may have ceased to answer for it.
+                    if site in (told := self._relearn(self._suspects)).in_maintenance:
+                        raise
             if time.monotonic() + pause > deadline:
                 if site in told.in_maintenance and isinstance(failure, GatewayLost):
                     failure.args = (f"{site} is in maintenance: {failure}",)
