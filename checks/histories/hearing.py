@@ -47,6 +47,7 @@ class Chronicle:
         self.contested |= run.rivals()
         if before.silent and not run.silent:
             self.contested |= {key for _, key in before.shown().keys() - run.shown().keys()}
+            self.contested |= run.copied_back
         if not (before.silent and run.silent):
             self.changed_at.clear()
         for side in run.sides():

@@ -95,6 +95,7 @@ class Run:
     readings: dict[str, bool] = field(default_factory=dict)
     mirror: Call | None = None  # the standing order
     gone_before_mirror: list[int] = field(default_factory=list)  # places in `held`
+    copied_back: set[Key] = field(default_factory=set)  # perhaps, once a healed cut had hidden them
     is_forecast: bool = False
     silent: str | None = None
     closed: str | None = None  # the site in maintenance

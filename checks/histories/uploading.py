@@ -39,7 +39,10 @@ def agree(run: Run) -> None:
     live = run.live()
     for claim in (claim for claim in run.claims if claim.kind == "restart"):
         for one in run.live(set(SITES).difference(claim.known_at)):  # Its replay may be heard last.
-            one.doubtful |= one.key == claim.key and one.rank < claim.rank
+            if one.key == claim.key and one.rank < claim.rank:
+                one.doubtful = True
+                if run.mirror and run.mirror.site == one.site and one.key in run.mirror.keys:
+                    run.copied_back.add(one.key)
     for claim in run.claims:
         _obey(run, claim, tuple(set(SITES).difference(claim.known_at)))
     for claim in run.claims:

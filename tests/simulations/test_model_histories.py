@@ -212,6 +212,15 @@ def test_a_history_shrinks_to_the_calls_that_break_the_rule():
     assert spell(short.history) == f"ingest {one} site=orca replace; reinstate {one}"
 
 
+def test_a_mirror_may_copy_back_the_bytes_that_a_restart_hid_behind_a_cut():
+    assert_agree(
+        "mirror members=2 days=1/3 site=orca; ingest members=2 days=3 site=orca; cut site=orca;"
+        "ingest members=2 params=167 days=3 site=lynx attempt=2 again;"
+        "restart members=2 days=1 site=lynx attempt=2 onwards; heal",
+        seed=231813,
+    )
+
+
 def test_a_correction_need_not_inherit_what_a_mirror_was_about_to_add():
     assert_agree(
         "mirror members=1 params=167 days=1 site=orca;"
