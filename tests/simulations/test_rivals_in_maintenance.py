@@ -1,5 +1,7 @@
 """Steps that both a site in maintenance and another site have saved."""
 
+import pytest
+
 from cubelake.catalog.records import NoteSameBytes, SameBytes
 from cubelake.gateway.following.naming import hash_of
 from cubelake.model.moments import Moments
@@ -58,3 +60,19 @@ def test_a_comparison_that_an_attempt_has_overtaken_is_not_noted():
 
     orca.apply(NoteSameBytes(NAME, (equal(0, 1, 2), equal(1, 1, 2))))
     assert orca.view.simulation(NAME).same_bytes == (equal(0, 1), equal(1, 1, 2))
+
+
+@pytest.mark.parametrize(
+    "last", ["ingest site=lynx attempt=3", "ingest site=lynx replace", "withdraw"]
+)
+def test_a_withdrawal_is_told_after_a_reinstatement_that_the_closed_site_has_not_logged(last):
+    assert_agree(
+        *(
+            f"ingest days=3 site=lynx; {second}; close site=orca off;"
+            f"withdraw days=3; reinstate days=3; {last} days=3; reopen"
+            for second in (
+                "copy days=3 site=orca",
+                "cut site=orca; ingest days=3 site=orca again; heal",
+            )
+        )
+    )

@@ -196,14 +196,15 @@ def news_since(record: RunRecord, seen: Versions, most: int | None = None) -> Ru
 def in_turns(news: RunRecord, seen: Versions) -> Iterator[RunRecord]:
     """Parts news into the pieces that a site would have taken, had it heard each fact at once.
 
-    A fact's stamp is above all that its site had heard. A piece has orders or an attempt's claims.
+    A fact's stamp is above all that its site had heard. A piece has an attempt's claims, or orders
+    of one kind.
     """
-    claims, facts = claims_in(news.claims), list[tuple[float, str, complex | None]]()
+    claims, facts = claims_in(news.claims), list[tuple[float, str, complex | str]]()
     for site in news.seen:
         is_new = (claims["site"] == attempts.code_of(site)) & (claims["stamp"] > seen.get(site, 0))
         facts += [(at, site, rank) for at, rank in claims[is_new][["stamp", "rank"]].tolist()]
     for site, given in given_between(news.orders, seen, news.seen).items():
-        facts += [(order.stamp, site, None) for order in given]
+        facts += [(order.stamp, site, order.kind) for order in given]
     for (stamp, *kind), (_, *following) in itertools.pairwise(sorted(facts, key=itemgetter(0))):
         if kind != following:
             yield (piece := _until(news, seen, stamp))

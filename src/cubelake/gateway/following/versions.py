@@ -40,11 +40,13 @@ class Turn:
 
     @property
     def last(self) -> "Turn":
-        """The log's last change of this version."""
+        return [self, *self.later()][-1]
+
+    def later(self) -> Iterator["Turn"]:
+        """Yields the log's further changes of this version."""
         turn = self
         while turn.then and not turn.then.effect.version:
-            turn = turn.then
-        return turn
+            yield (turn := turn.then)
 
 
 class Versions:
@@ -166,8 +168,8 @@ class Versions:
         causes = {one.effect.cause for one in orders.values() if one.effect.hides}
         for turn in {turn.log: turn for turn in heard}.values():
             is_hidden = turn.effect.hides or orders.get(turn.version, turn).effect.hides
-            cause = turn.then and turn.then.effect.cause
-            is_hidden |= cause in causes or (self._bytes[turn], cause) in overtaken
+            for cause in (one.effect.cause for one in turn.later()):
+                is_hidden |= cause in causes or (self._bytes[turn], cause) in overtaken
             if self._is_live(turn) and not is_hidden:
                 yield turn
 
