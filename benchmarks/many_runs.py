@@ -64,6 +64,13 @@ def follow(lake: Lake, sites: list[str], runs: int, after: str) -> Iterator[Any]
         yield day
 
 
+def ask_again(lake: Lake, after: str) -> Iterator[Any]:
+    events = lake.subscribe(SELECTOR, after=after, timeout=0)
+    for call in range(200):
+        assert not list(events)
+        yield call
+
+
 def measure(label: str, events: Iterator[Any], gateways: list[psutil.Process]) -> list[Any]:
     def spent() -> float:
         return sum(sum(one.cpu_times()[:2]) for one in gateways)
@@ -72,7 +79,7 @@ def measure(label: str, events: Iterator[Any], gateways: list[psutil.Process]) -
     heard = list(itertools.takewhile(lambda _: time.monotonic() < began + PATIENCE, events))
     seconds, each = time.monotonic() - began, 1000 * (spent() - before) / max(len(heard), 1)
     print(
-        f"{label}: {len(heard)} events, {len(heard) / seconds:.0f} a second, {each:.2f} ms of CPU"
+        f"{label}: {len(heard)} in all, {len(heard) / seconds:.0f} a second, {each:.2f} ms of CPU"
     )
     return heard
 
@@ -84,6 +91,7 @@ def trial(cluster: LocalCluster, lake: Lake, sites: list[str], runs: int) -> Non
     heard = measure(f"{runs} runs, catching up", catch_up(lake, due), gateways)
     measure(f"{runs} runs, with a cursor", catch_up(lake, due, "each"), gateways)
     if len(heard) == len(due):
+        measure(f"{runs} runs, calls without news", ask_again(lake, heard[-1].position), gateways)
         live = follow(lake, sites, runs, heard[-1].position)
         measure(f"{runs} runs, one at a time, with its upload", live, gateways)
 

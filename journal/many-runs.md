@@ -36,10 +36,25 @@ Two of the three reused one lake, and stopped each phase after 10 s. Only those 
 | Three sites, before (one run) | 157 | 104 | 537 |
 | Three sites, both (one run) | 0.67 | 6.6 | 74 |
 
+## Keeping heads and positions between calls
+
+A call still paid 5 to 7 µs for each run, to read the position, match the selector, compare each run's last change, and compress the position again.
+A site now keeps each selector's heads, and looks again only at the runs that have changed. Forgetting a run empties that cache.
+A gateway keeps the long positions that it last read or gave, and adds a link to the text that it was given. Both are only caches, so a position means the same everywhere.
+
+These are ms of the gateway's CPU, from three runs of each, in turns on a busy machine. The two caches were not timed apart.
+
+| | A call without news | One event, with its upload | Catching up | With `ack()` after each |
+| --- | --- | --- | --- | --- |
+| 2,000 runs, before | 13.7, 14.6, 11.3 | 44, 45, 34 | 0.63, 0.60, 0.48 | 7.4, 7.6, 6.5 |
+| 2,000 runs, after | 5.5, 4.4, 4.1 | 28, 27, 21 | 0.62, 0.57, 0.49 | 8.1, 7.9, 6.6 |
+| 40 runs, after (one run) | 1.9 | 14 | 0.05 | 4.1 |
+
+So the last column got 1 to 10% worse. In 100 histories of the reference model, the kept heads were compared 10,393 times with fresh ones, and never differed.
+
 ## What is left
 
-- **A call still pays about 7 µs for each run**, where it paid 200: to read the position, match the selector and compare each run's last change. The last column makes two calls for each event.
-  Keeping a selector's runs between calls would save part of that, but would have to follow publishing and forgetting too.
+- **A call still pays 1 to 2 µs for each run**, where it paid 200. The position is sent, copied and compared whole, and a call that waits for news lists every run once more. Only a short position, as in the first option, would end that.
 - A plain HTTP client gets the whole position with each event, which is 3 to 5 bytes for each run.
 - Sites of format 4 send every run, and positions have no links until they are upgraded.
 - Nothing was timed beyond 6,000 runs.

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+import sys
 from collections import defaultdict
 from types import SimpleNamespace
 from unittest import mock
@@ -17,6 +18,7 @@ from cubelake.errors import BadRequest, Conflict, Unavailable
 from cubelake.gateway.following import choosing
 from cubelake.gateway.following.calls import Followed, Look
 from cubelake.gateway.following.follower import Follower
+from cubelake.gateway.following.heads import Heads
 from cubelake.gateway.following.lookout import Lookout
 from cubelake.gateway.following.position import Position, Trail
 from cubelake.model.field import Variable
@@ -39,6 +41,7 @@ class Lake(Routes):
         variables = [Variable(key, ("date",)) for key in keys]
         self.holders = [holders.Holder(name, variables=variables) for name in names]
         self.now, self.sources, self.silent = 0, 0, set()
+        self.heads = [Heads() for _ in names]
 
     @contextlib.contextmanager
     def changing(self, run):
@@ -60,7 +63,8 @@ class Lake(Routes):
         return reply_decoder(type(call)).decode(msgspec.msgpack.encode(reply))
 
     def poll(self, after, most=1000, cursor=None, site=None):
-        super().__init__(self.holders)  # Its turnstiles serve only one event loop.
+        with mock.patch("cubelake.gateway.following.logs.Heads", iter(self.heads).__next__):
+            super().__init__(self.holders)  # Its turnstiles serve only one event loop.
         reader = SimpleNamespace(subject="ana", sees=None)
         summaries = mock.Mock(last_known=mock.AsyncMock(return_value=[]), last_heard=lambda _: 0.0)
         lookout = Lookout(self.holders[0], self, Settings(), summaries, FOLLOWED, reader, site)
@@ -91,6 +95,46 @@ def test_the_cost_of_an_event_does_not_grow_with_the_runs():
     lake.save(0, 76, 2)
     (event,), _ = lake.catch_up(end)
     assert (event.stream, event.sequence) == ("0076", 601) and lake.sources <= 3
+
+
+def lines_of_a_live_event(runs):
+    def count(frame, event, argument):
+        nonlocal lines
+        lines += "cubelake" in frame.f_globals.get("__name__", "")
+        return count
+
+    _, end = (lake := filled(runs)).catch_up()
+    end, lines = lake.poll(Position.parse(end).text()).position, 0
+    lake.save(0, 76, 2)
+    before = sys.gettrace()
+    sys.settrace(count)
+    try:
+        (event,), _ = lake.catch_up(end)
+    finally:
+        sys.settrace(before)
+    assert event.stream == "0076"
+    return lines
+
+
+def test_a_live_event_runs_no_more_lines_among_more_runs():
+    assert 0 < lines_of_a_live_event(900) < lines_of_a_live_event(300) + 300
+
+
+def test_a_position_is_written_whole_if_a_link_cannot_say_what_has_moved():
+    dice = random.Random(0)
+    text = Position(9, {"orca": {f"{dice.random()}": Bookmark(1) for _ in range(200)}}).text()
+    for turn in range(1, 120):
+        position = Position.parse(text)
+        assert position.linked_text() == text
+        own = position.bookmarks["orca"]
+        own[name := dice.choice(list(own))] = Bookmark(turn + 1)
+        position.begin("lynx", "a", ((turn, 7),) * (turn % 2))
+        if drops := turn % 50 == 0:
+            del own[name]
+        assert Position.parse(text) == Position._parsed(text) != position
+        text = position.linked_text()
+        assert Position.parse(text) == Position._parsed(text) == position
+        assert not (drops and LINK in text) and len(text) < 1.55 * len(position.text())
 
 
 def change(lake, dice, runs):
@@ -128,6 +172,8 @@ def test_each_run_is_told_as_if_no_site_had_left_any_out(seed, monkeypatch):
             monkeypatch.setattr(choosing, "FEW", few)
             ends[few] = hear(lake, dice, ends[few], own)
         assert heard[2] == heard[99]
+        for kept, site in zip(lake.heads, lake.holders, strict=True):
+            assert kept.of(site.view, FOLLOWED, None) == Heads().of(site.view, FOLLOWED, None)
 
 
 def test_a_cursor_is_taken_up_in_the_runs_that_are_left_out():

@@ -135,6 +135,13 @@ class SimulationView(FieldView):
         groups = self.groups_of(self.numbers_matching(request))
         return sorted({name for own in groups for name in asked_of(request, own).sources})
 
+    def select_among(self, names: set[str], request: Request) -> list[str]:
+        """As `select`, but it looks only at these simulations."""
+        kinds = (one for name in names for one in self.streams_in(name).of_each_kind())
+        own = {number for one in kinds for number in one.schema.variables.tolist()}
+        groups = self.groups_of(sorted(own and own.intersection(self.numbers_matching(request))))
+        return sorted({name for one in groups for name in names & asked_of(request, one).sources})
+
     def streams_in(self, name: str) -> Streams:
         """A simulation's streams, if the reader may see it."""
         streams = numbering.streams_of(self._state, name)

@@ -11,7 +11,7 @@ from cubelake.catalog.eras import Mark
 from cubelake.catalog.simulations.bookmarks import Bookmark, CursorPart
 from cubelake.catalog.view import View
 from cubelake.gateway.following.calls import GONE_KEPT, Focus, Look
-from cubelake.gateway.following.sources import merged_as, names_of, runs_in
+from cubelake.gateway.following.sources import merged_as, runs_in
 
 FEW = 32  # sources are all sent
 SHARE = 16  # Of more, one in so many is. Sending those costs about as much as finding them.
@@ -19,30 +19,29 @@ START = Bookmark()
 
 
 class Choice:
-    def __init__(self, view: View, call: Look) -> None:
+    def __init__(self, view: View, call: Look, heads: dict[str, Bookmark]) -> None:
         self._view, self._call = view, call
-        self.lasts = lasts = {
-            name: view.last_change(name) for name in names_of(view, call.followed)
-        }
-        self.cursor_parts = _cursor_parts(view, lasts, call)
-        self.forgotten = view.forgotten_withdrawals({*lasts, *call.bookmarks})
+        # The sources whose bookmarks are not at their heads. Nothing is done for each of the rest.
+        self.differing = {name for name, _ in heads.items() ^ call.bookmarks.items()}
+        narrows = call.runs is not None and len(heads) > FEW
+        self.cursor_parts = _cursor_parts(view, heads, call)
+        self.forgotten = view.forgotten_withdrawals(self.differing.union(() if narrows else heads))
         self._moved: dict[str, Bookmark] = {}
         for name, part in self.cursor_parts.items():
             self._moved[name] = self.heard(name).union(part.bookmark)
-        for name in self.forgotten.keys() & lasts.keys():
+        for name in self.forgotten.keys() & heads.keys():
             self._moved[name] = self.heard(name).union(Bookmark(self.forgotten[name]))
-        heard = call.bookmarks | self._moved
-        self.unheard = {name for name, last in lasts.items() if heard.get(name, START).after < last}
-        self.sent: Collection[str] = lasts
+        self.unheard = {
+            name for name in self.differing if self.heard(name).after < heads.get(name, START).after
+        }
+        sent: Collection[str] = heads
         self.focus: Focus | None = None
-        if call.runs is not None and len(lasts) > FEW:
-            runs, sent = _narrowed(view, call, lasts, self.unheard)
-            is_stale = len(call.bookmarks) > len(lasts) + GONE_KEPT
-            gone = [*call.bookmarks.keys() - lasts.keys()] if is_stale else []
-            self.sent, self.focus = (
-                sorted(sent),
-                Focus(runs, not self.unheard <= sent, self._moved, gone),
-            )
+        if narrows:
+            runs, sent = _narrowed(view, call, heads, self.unheard)
+            is_stale = len(call.bookmarks) > len(heads) + GONE_KEPT
+            gone = [*call.bookmarks.keys() - heads.keys()] if is_stale else []
+            self.focus = Focus(runs, not self.unheard.issubset(sent), self._moved, gone)
+        self.sent = sorted(sent)
 
     def heard(self, name: str) -> Bookmark:
         return self._moved.get(name) or self._call.bookmarks.get(name, START)
@@ -60,7 +59,7 @@ def _cursor_parts(view: View, names: Collection[str], call: Look) -> dict[str, C
     if not call.cursor:
         return {}
     subject, cursor = call.cursor
-    return {name: view.cursor(subject, name, cursor) for name in names}
+    return {name: view.cursor(subject, name, cursor) for name in sorted(names)}
 
 
 def _narrowed(

@@ -135,7 +135,8 @@ class Follower:
                 if exchanged or lookout.look_further(unread):
                     continue
             notice = None if (sites := lookout.holders) else self._notice()
-            return Events(start, events, position.text(), notice, self._start, sites), logs
+            end = position.linked_text() if lookout.is_upgraded else position.text()
+            return Events(start, events, end, notice, self._start, sites), logs
 
     async def _look(self, position: Position, cursor: str | None, asked: list[str]) -> Simulations:
         """Also takes up the parts of a named cursor, as their sites answer."""

@@ -16,6 +16,7 @@ from cubelake.errors import Conflict
 from cubelake.flow.turnstile import Turnstile
 from cubelake.gateway.following.calls import AwaitChange, ListRuns, Look, Looked
 from cubelake.gateway.following.choosing import Choice
+from cubelake.gateway.following.heads import Heads
 from cubelake.gateway.following.sources import SourceReader, names_of, runs_in
 from cubelake.host.process import Pacer, until_tick
 from cubelake.runtime import runtime
@@ -45,6 +46,7 @@ class Logs:
     def __init__(self, site_name: str, catalog: Replica, settings: Settings) -> None:
         self._site_name, self._catalog, self._settings = site_name, catalog, settings
         self._waiting = 0
+        self._heads = Heads()
         self._turnstile = Turnstile()
         self._awaited = asyncio.Event()
         self.handlers: Handlers = {
@@ -66,13 +68,15 @@ class Logs:
         current = await self._catalog.current()
         await self._turnstile.enter()
         view = current.narrowed(call.projects)
-        pacer, choice = Pacer(), Choice(view, call)
+        heads = self._heads.of(current, call.followed, call.projects)
+        pacer, choice = Pacer(), Choice(view, call, heads)
         if call.in_full and not all(view.whole_log(name)[1] for name in choice.sent):
             for name in choice.sent:
                 while not view.whole_log(name)[1]:  # The first look at a long log takes turns.
                     await pacer.rest()
-            choice = Choice(view, call)
-        self._check_position(view, call, choice.lasts)
+            heads = self._heads.of(current, call.followed, call.projects)
+            choice = Choice(view, call, heads)
+        self._check_position(view, call, choice.differing)
         reader = SourceReader(view, call.followed, in_full=call.in_full)
         limit = max(1, call.limit // max(len(choice.unheard.intersection(choice.sent)), 1))
         request, parts = call.followed.request, choice.cursor_parts
@@ -80,7 +84,7 @@ class Logs:
             [reader.read(name, choice.heard(name), limit) for name in choice.sent],
             choice.mark(),
             view.index,
-            view.alternatives(request) if request and not choice.lasts else {},
+            view.alternatives(request) if request and not heads else {},
             max((part.sequence for part in parts.values()), default=0),
             {name: part.begun for name, part in parts.items() if part.begun},
             view.format,
@@ -90,10 +94,10 @@ class Logs:
             choice.focus,
         )
 
-    def _check_position(self, view: View, call: Look, lasts: dict[str, int]) -> None:
+    def _check_position(self, view: View, call: Look, differing: set[str]) -> None:
         """Raises Conflict if the subscriber has heard changes that this site does not have."""
-        for name, heard in call.bookmarks.items():
-            last = lasts.get(name) or view.last_change(name)
+        for name in sorted(call.bookmarks.keys() & differing):
+            heard, last = call.bookmarks[name], view.last_change(name)
             if heard.furthest > last and (last or name == call.followed.name):
                 raise past_the_head(heard.furthest, f"{name!r} at {self._site_name}", last)
         if call.mark and not view.has_passed(Mark.parse(call.mark)):
@@ -111,18 +115,19 @@ class Logs:
         return writers
 
     async def _await_change(self, call: AwaitChange, body: memoryview) -> None:
-        seen, unrelated = call.index, set[tuple[str, int]]()
+        seen, unrelated, request = call.index, set[tuple[str, int]](), call.followed.request
 
-        def has_news(view: View) -> bool:
+        def has_news(whole: View) -> bool:
             nonlocal seen
-            view = view.narrowed(call.projects)
+            view = whole.narrowed(call.projects)
             streams, seen = view.streams_changed_since(seen), max(seen, view.index)
             if any(view.last_change(s.source) != call.lasts.get(s.source, 0) for s in streams):
                 # Matching a selector is the dear part, and only new variables change its outcome.
                 shapes = {(s.name, len(s.schema.variables)) for s in streams}
                 known = any(s.source in call.lasts for s in streams)
                 if known or not shapes <= unrelated:
-                    names = names_of(view, call.followed)
+                    heads = self._heads.of(whole, call.followed, call.projects)
+                    names = heads.keys() & {s.source for s in streams} if request else heads
                     unrelated.update(shapes)
                     return any(view.last_change(n) > call.lasts.get(n, 0) for n in names)
             return False

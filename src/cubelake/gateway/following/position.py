@@ -2,10 +2,13 @@
 
 import base64
 import binascii
+import functools
 import zlib
 from collections.abc import Iterable
+from typing import NamedTuple
 
 import msgspec
+from cachetools import LRUCache
 
 from cubelake.catalog.simulations.bookmarks import Begun, Bookmark, Count
 from cubelake.catalog.simulations.whole_log import LogName
@@ -16,14 +19,34 @@ PLAIN, COMPRESSED = "p", "z"
 MOST_PLAIN_BYTES, MOST_BYTES = 300, 4 << 20
 MOST_NUMBERS = 50_000  # sources, and ranges and events that were heard ahead
 SHORT = 500  # characters of a position that is always written whole
+NUMBERS_KEPT = 200_000  # of the long positions that were last read or given
 _URL_SAFE = bytes.maketrans(b"+/", b"-_")
 
 
-class Position(msgspec.Struct, array_like=True, omit_defaults=True):
+class _Written(NamedTuple):
+    text: str
+    position: "Position"  # that the text says. It is never changed.
+    size: int  # no less than its own
+
+
+_written = LRUCache[str, _Written](NUMBERS_KEPT, lambda one: one.size + len(one.text) // 100)
+
+
+class Position(msgspec.Struct, array_like=True, omit_defaults=True, dict=True):
     sequence: Count = 0
     bookmarks: dict[str, dict[str, Bookmark]] = {}  # by site and source
     marks: dict[str, str] = {}  # by site, once it has answered. It shows a restore
     begun: dict[str, dict[str, Begun]] = {}  # by site and source
+
+    @functools.cached_property
+    def read_from(self) -> _Written | None:
+        """The long text that it began as, if any."""
+        return None
+
+    def copy(self) -> "Position":
+        bookmarks = {site: own.copy() for site, own in self.bookmarks.items()}
+        begun = {site: own.copy() for site, own in self.begun.items()}
+        return Position(self.sequence, bookmarks, self.marks.copy(), begun)
 
     def size(self) -> int:
         begun = sum(1 + len(one) for own in self.begun.values() for one in own.values())
@@ -63,8 +86,38 @@ class Position(msgspec.Struct, array_like=True, omit_defaults=True):
         text = binascii.b2a_base64(packed + zlib.crc32(packed).to_bytes(4, "big"))
         return form + text.translate(_URL_SAFE, b"=\n").decode()
 
+    def linked_text(self) -> str:
+        """The text that it was read from and one more link, if that can say all that has moved."""
+        if not self.read_from:
+            return self.text()
+        text, before, size = self.read_from
+        if self == before:
+            return text
+        moved = {(site, n) for one in (self, before) for site in one.begun for n in one.begun[site]}
+        for site, own in self.bookmarks.items():
+            moved |= {(site, n) for n, _ in own.items() ^ before.bookmarks.get(site, {}).items()}
+        (link := Position()).take(self, sorted(moved))
+        (after := before.copy()).take(link, link.parts())
+        if after != self or not _fits(added := link.text(), _room_after(text)):
+            return self.text()
+        text, size = text + LINK + added, size + link.size()
+        if size <= MOST_NUMBERS:
+            _written[text] = _Written(text, after, size)
+        return text
+
     @classmethod
     def parse(cls, text: str) -> "Position":
+        if not SHORT < len(text) <= MOST_BYTES:
+            return cls._parsed(text)
+        if not (known := _written.get(text)):
+            position = cls._parsed(text)
+            known = _written[text] = _Written(text, position, position.size())
+        position = known.position.copy()
+        position.read_from = known
+        return position
+
+    @classmethod
+    def _parsed(cls, text: str) -> "Position":
         try:
             first, *links = text.split(LINK)
             position = cls._decoded(first, compressed=first.startswith(COMPRESSED))
@@ -117,9 +170,18 @@ class Trail:
         self.moved.clear()
         if self._room:
             (link := Position()).take(self._position, moved)
-            if (text := link.text()).startswith(PLAIN) and len(text) < self._room:
+            if _fits(text := link.text(), self._room):
                 self._room -= len(LINK + text)
                 return LINK + text
-        text = self._position.text()
-        self._room = len(text) // 2 if self._may_link and len(text) > SHORT else 0
+        text = self._position.linked_text() if self._may_link else self._position.text()
+        self._room = _room_after(text) if self._may_link else 0
         return text
+
+
+def _room_after(text: str) -> int:
+    first = len(text.partition(LINK)[0])
+    return max(0, first + first // 2 - len(text)) if first > SHORT else 0
+
+
+def _fits(link: str, room: int) -> bool:
+    return link.startswith(PLAIN) and len(link) < room
