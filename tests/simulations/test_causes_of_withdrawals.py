@@ -69,3 +69,14 @@ def test_an_order_waits_for_none_of_a_sites_copies_of_its_version():
         f"copy {copy} days=3/4; release {copy} days=3/4; ingest {copy} days=3 partly",
         seed=211380,
     )
+
+
+def test_a_rival_does_not_pull_a_reinstated_step_ahead_of_an_earlier_one():
+    days = "members=1 days=1/2/3"
+    assert_agree(
+        f"ingest {days} site=orca attempt=2; copy members=1 days=2/3 site=lynx; withdraw {days};"
+        f"step members=1 params=167 days=3 site=orca attempt=3; reinstate {days}; cut site=lynx;"
+        f"ingest {days} site=lynx attempt=3 partly; heal;"
+        "withdraw members=1 params=167 days=3 site=lynx",
+        seed=221119,
+    )

@@ -219,21 +219,28 @@ def _next_change(unread: list[Log], position: Position, told: Told) -> tuple[Log
         for number, _ in log.heard.unfinished(position.begun_in(*log.place)):
             if number <= log.source.last:
                 return (log, entry) if (entry := log.entry(number)) else None
-    free = list(unread)
-    while first := _first_for(told, log := _next_of(free)):
+    # One call's reinstatements come in time order, so each is barred while an earlier is unheard.
+    free, barred, earlier = list(unread), list[tuple[Log, Entry]](), list[Log]()
+    while free:
+        if not (first := _first_for(told, log := _next_of(free))):
+            return None
+        earlier = [k for k in unread if k is not first[0] and k.reinstates_before(first[1])]
+        if not earlier:
+            return first
         free.remove(log)
-        others = (other for other in free if other is not first[0])
-        if not any(other.reinstates_before(first[1]) for other in others):
-            break
-    return first
+        barred.append(first)
+    return _first_for(told, _next_of(earlier), barred)
 
 
-def _first_for(told: Told, log: Log, *, by_clocks: bool = True) -> tuple[Log, Entry] | None:
+def _first_for(
+    told: Told, log: Log, barred: Sequence[tuple[Log, Entry]] = (), *, by_clocks: bool = True
+) -> tuple[Log, Entry] | None:
     """Follows what the log's next change waits for, to a change that waits for nothing.
 
     A log that is waited for goes on in its own order. If that would let a later step go first, or
     if it waits itself, a withdrawal or a version that is gone is brought forward instead.
     If logs wait for each other, a withdrawal also passes its own step's changes of other fields.
+    Nothing waits behind a `barred` change, which itself waits for this log.
     """
     path, causes = [(log, log.entries[0])], list[Turn]()
     while cause := told.in_the_way_of(*path[-1], by_clocks=by_clocks):
@@ -241,24 +248,27 @@ def _first_for(told: Told, log: Log, *, by_clocks: bool = True) -> tuple[Log, En
         assert moment
         causes.append(cause)
         is_later = entry.kind != "withdrawn" and (entry.moment or moment) > moment
-        if is_later or (other, entry) in path:
+        if is_later or (other, entry) in (*path, *barred):
             if not (awaited := other.next_of(moment)):
                 return None
             is_gone = told.is_gone(other, awaited) and not other.has_earlier_step(awaited)
             entry = awaited if is_gone or awaited.kind == "withdrawn" else entry
-        if (other, entry) in path:
-            for turn in (one for one in causes[path.index((other, entry)) :] if one.effect.hides):
+        if (other, entry) in (*path, *barred):
+            since = path.index((other, entry)) if (other, entry) in path else 0
+            for turn in (one for one in causes[since:] if one.effect.hides):
                 if not (withdrawal := turn.log.entry(turn.effect.number)):
                     return None
                 if (turn.log, withdrawal) not in path and told.is_next(turn.log, withdrawal):
                     other, entry = turn.log, withdrawal
                     break
+        if (other, entry) in barred:
+            break
         if (other, entry) in path:
             circle = path[path.index((other, entry)) :]
             if not by_clocks:  # Jobs side by side can each replace fields of the other.
                 return max(circle, key=lambda change: _haste(change[1]))
             # The clocks may contradict what the logs prove.
-            return _expired_first(told, circle) or _first_for(told, log, by_clocks=False)
+            return _expired_first(told, circle) or _first_for(told, log, barred, by_clocks=False)
         path.append((other, entry))
     return path[-1]
 
