@@ -34,6 +34,12 @@ def _choose_rivals(run: Run, named: list[Held]) -> list[Held]:
     alone = {day for _, day in plain} - {key.day for key, _ in chosen}
     if alone or (plain and run.reads("a step is one member's")) or (not live and run.either()):
         raise Refused("BadRequest")
+    kept = [one for one in run.held if one.state in ("live", "withdrawn")]
+    rivalled = {
+        a.key.step for a in named for b in kept if a.key == b.key and a.version != b.version
+    }
+    if any(o.state == "withdrawn" and o.key.step not in rivalled for o in named) and run.either():
+        raise Refused("BadRequest")  # A withdrawn step is named too, unless it has expired.
     holders = Counter(one.key for one in run.live())
     chosen |= {(one.key, one.version) for one in live if holders[one.key] == 1}
     for one in named:

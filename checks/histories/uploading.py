@@ -50,6 +50,9 @@ def agree(run: Run) -> None:
             hidden = [one for one in live if one.state != "live"]
             _mix(run, claim, hidden)
             _take_over(run, claim, hidden)
+            for one in run.held:  # A key has one attempt, and attempt 0 ranks above none at all.
+                is_tied = one.key == claim.key and one.rank == claim.rank == 0
+                one.is_numbered |= is_tied and one.state in THERE and one.site not in claim.known_at
         claim.known_at = SITES
     for claim in (claim for claim in run.claims if claim.kind == "unnumbered"):
         for one in run.held:  # Rivals share the rank of their key.

@@ -44,3 +44,25 @@ def test_a_cut_does_not_change_which_withdrawn_fields_a_takeover_ends():
         ),
         seed=181866,
     )
+
+
+def test_a_key_belongs_to_attempt_0_at_both_sites_if_its_rival_has_no_number():
+    step = "members=1 days=3"
+    assert_agree(
+        *(
+            f"ingest {step} params=165 site=orca; cut site=lynx;"
+            f"ingest {step} params=165 site=lynx attempt=0 {same}; heal; {cut}"
+            f"ingest {step} params=167 site=orca attempt=2"
+            for same in ("", "again")
+            for cut in ("", "cut site=orca;")
+        ),
+        seed=220404,
+    )
+
+
+def test_a_choice_is_refused_if_it_names_a_withdrawn_step_with_no_rival():
+    assert_agree(
+        "cut site=kestrel; ingest days=1/3 site=lynx; ingest days=1 site=kestrel; heal;"
+        "withdraw days=3; withdraw days=1/3 site=lynx",
+        seed=221187,
+    )
