@@ -33,7 +33,8 @@ stream remembered only its last 1,024 expiries. It now forgets none since a kept
 | Note every snapshot | Each large read would cost two entries of the log |
 
 **Cost.** Two entries for such a request, and it waits for the first, for a second at most. Short statistics of
-such steps now pay that too. An answer of one batch does not, and nor does a long request for the lasting steps of
+such steps now pay that too: an area mean of 20 small fields took 25 to 27 ms, and 13 ms if they lasted a year
+(medians of 100, three times in turn, on a busy machine). An answer of one batch does not, and nor does a long request for the lasting steps of
 a rolling run, which used to. If a request never resumes, its site frees nothing newer for up to `request_deadline`.
 If another site has since heard of a higher attempt, the request begins anew, and lists what has expired by then.
 
