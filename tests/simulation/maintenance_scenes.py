@@ -77,6 +77,7 @@ def commands_go_round_a_closed_site_and_name_it(cluster):
     for number in 0, 1:  # while its gateways run, and then without them
         began = time.monotonic()
         assert kestrel.extend(day(number, ALONE), "2y").steps == 1
+        assert kestrel.extend(day(number) | {"site": "kestrel"}, "2y").steps == 1
         assert kestrel.withdraw(day(number), "wrong").steps
         assert kestrel.reinstate(day(number)).shown
         assert kestrel.restart(day(number), 2).hidden
@@ -95,6 +96,20 @@ def commands_go_round_a_closed_site_and_name_it(cluster):
         with pytest.raises(Unavailable, match="kestrel is in maintenance"), patient.step() as step:
             step.put(RUN.steps([9]))
         cluster.kill(*cluster.names("kestrel"))
+
+
+@scene()
+def a_site_that_is_cleared_before_it_closes_hands_over_its_mirrors_expiry(cluster):
+    kestrel, orca, _ = start(cluster)
+    kestrel.mirror(SELECTOR, "kestrel", "1y")
+    for number in DAYS:
+        kestrel.ingest(RUN.steps([number]), expires="1h")
+        orca.copy(day(number), "orca", "1h")
+        kestrel.release(day(number), "kestrel")
+    with switched_off(cluster, kestrel):
+        (held,) = orca.simulations().simulations[0].sites
+        assert (held.site, held.steps) == ("orca", len(DAYS))
+        assert held.first_expiry > time.time() + 300 * 86400
 
 
 @scene()

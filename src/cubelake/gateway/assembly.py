@@ -222,7 +222,7 @@ class Gateway:
             self._reconciler,
             registry,
             self.restarter,
-            HoldingsServer(catalog, reader, site),
+            HoldingsServer(catalog, reader, site, self.mirrors.keep_steps),
             LostFields(catalog, reader),
             outlaster,
             grid_files,

@@ -1,13 +1,13 @@
 """This site's versions of some fields, as other sites are told of them."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 
 import numpy as np
 
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import OPEN
+from cubelake.catalog.records import OPEN, Release
 from cubelake.catalog.simulations.obeying import record_for
 from cubelake.catalog.state.hiding_codes import KINDS, Hiding, ranges_of
 from cubelake.catalog.state.stream import Stream
@@ -39,8 +39,15 @@ from cubelake.transport.server import Handlers
 
 
 class HoldingsServer:
-    def __init__(self, catalog: Replica, reader: FieldReader, site: str) -> None:
+    def __init__(
+        self,
+        catalog: Replica,
+        reader: FieldReader,
+        site: str,
+        extend_mirrored: Callable[[], Awaitable[None]] | None = None,
+    ) -> None:
         self._catalog, self._reader, self._here = catalog, reader, site
+        self._extend_mirrored = extend_mirrored
         self.handlers: Handlers = {
             SelectHoldings: self._select,
             FindHoldings: self._find,
@@ -67,6 +74,9 @@ class HoldingsServer:
         return [next(found) if address else None for address in addresses]
 
     async def _log(self, call: LogMove, body: memoryview) -> bool:
+        """A release is turned down if its steps last longer than their keepers were told."""
+        if self._extend_mirrored and isinstance(call.record, Release):
+            await self._extend_mirrored()
         return bool(await self._catalog.propose(call.record))
 
 
