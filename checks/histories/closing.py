@@ -4,6 +4,7 @@ Changes count for a closed site's fields at once, so most calls follow their usu
 """
 
 from checks.histories.calls import UPLOADS, Call, Key
+from checks.histories.mirroring import copy_overdue
 from checks.histories.model import Refused, Run, Unspecified
 
 
@@ -18,6 +19,7 @@ def close(run: Run, call: Call) -> None:
 def reopen(run: Run, call: Call) -> None:
     if not run.closed:
         raise Unspecified("the end of no maintenance")
+    copy_overdue(run)
     run.closed = None
     run.expire_what_is_due()
 

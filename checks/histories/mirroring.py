@@ -43,6 +43,17 @@ def catch_up(run: Run) -> None:
             _copy(run, order, source)
 
 
+def copy_overdue(run: Run) -> None:
+    """A returning site serves its overdue steps for a moment, in which another may copy them."""
+    if not (order := run.mirror) or order.site == run.closed or order.expires <= run.now:
+        return
+    wanted = set(order.keys) - run.readable([order.site]).keys()
+    overdue = [one for one in run.live([run.closed]) if one.least <= run.now and one.key in wanted]
+    for day in sorted({one.key.day for one in overdue}):
+        for source in (one for one in overdue if one.key.day == day) if run.either() else ():
+            _copy(run, order, source)
+
+
 def _copy(run: Run, order: Call, source: Held) -> None:
     had = [
         one

@@ -18,3 +18,21 @@ def test_a_copy_is_hidden_by_the_same_restart_as_its_original():
         f"{restart} attempt=3; {restart} attempt=2; reopen",
         seed=200350,
     )
+
+
+def test_a_mirror_may_copy_an_overdue_step_before_the_returning_site_expires_it():
+    step = "members=2 days=2"
+    assert_agree(
+        f"ingest {step} params=167 site=orca expires=1; close {step} site=orca;"
+        f"mirror {step} site=kestrel; wait; copy {step} params=165 site=kestrel expires=2;"
+        f"reopen {step}",
+        seed=232122,
+    )
+
+
+def test_a_returning_mirror_may_add_to_a_step_that_has_just_expired():
+    assert_agree(
+        "ingest params=165 days=3 site=lynx expires=1; mirror params=167 site=lynx;"
+        "close site=lynx; wait; ingest params=167 days=3 site=kestrel; reopen",
+        seed=232334,
+    )
