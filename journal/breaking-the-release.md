@@ -11,7 +11,7 @@ Every trial was then repeated on 0e9a9f9b, which has the frozen source. The coun
 | With `month=7`, 19 of 192 counts above a daily percentile were wrong, and marked as whole | The same request without `month` gave other Julys | [Fixed](indices.md) in 98666802: such a result is not whole |
 | Damage to one disk killed its whole node | The trial cut every large file short, and one was SQLite's shared memory | [Fixed](bugs/1362-one-disks-journal-kills-its-node.md) |
 | A dead node made sealing ask for more room | The logs were searched for errors after each trial | [Open](bugs/1420-dead-node-is-taken-for-a-full-site.md) |
-| Some commands do not name a closed site | [A newcomer's trial](newcomer-trial.md) | [Open](bugs/1421-closed-site-is-not-named.md) |
+| Some commands do not name a closed site | [A newcomer's trial](newcomer-trial.md) | [Fixed later](bugs/1421-closed-site-is-not-named.md) |
 | A second site, or `reinstate`, can put a CF period beside the same one with another time stamp or units | Requests are then refused as ambiguous, so no value is wrong | Open |
 | The model disagreed with a sound lake at seed 9005 | A client that had found its site off entered by another, just after a cut. Eleven other new seeds had no disagreement | The check was mended in 0e9a9f9b |
 

@@ -131,11 +131,31 @@ The goal of 5,000 that agree on the last commit **was missed**.
 | 160155 | Two restarts in one entry repeated a withdrawal | [The lake](bugs/1307-two-restarts-in-one-entry.md) |
 | 162766 | A closed site's hidden rival was told again | [The lake](bugs/1308-closed-sites-rival-is-told-again.md) |
 | 162680 | A mirror skipped what had just been released | [The lake](bugs/1309-mirror-skips-what-was-just-released.md) |
-| 162693, 163709 | A delivered step is also listed as unreachable | Nothing. [Open](bugs/1310-delivered-step-is-called-unreachable.md) |
-| 163188, 163984, 170073 | A closed site holds back events | Nothing. [Open](bugs/1311-closed-site-holds-back-events.md) |
+| 162693, 163709 | A delivered step is also listed as unreachable | [The lake, later](bugs/1310-delivered-step-is-called-unreachable.md) |
+| 163188, 163984, 170073 | A closed site holds back events | [The lake, later](bugs/1311-closed-site-holds-back-events.md) |
 | 163925, 200137 | A closed site's equal bytes count as a rival | [The call is refused](bugs/1345-closed-sites-version-counts-as-a-rival.md) |
 | 151362 | A higher attempt's last part discards a waiting part, and is then refused | Nothing. We read the manual as the lake does, but the model's author has not judged it |
 
 The model's author judged each of its changes from the manual.
 Two causes had the same form: what a subscriber has heard was read from something that could still change, an epoch or [an account's forecast](bugs/1343-returning-site-reorders-changes.md).
 Histories of 20 calls found a new fault of the lake about once in 800, so more probably remain among them.
+
+## More histories with mirrors and maintenance
+
+All of these have `--mirrors --maintenance`. The goal was 2,000 in a row that agree.
+
+| Seeds | Commit | Disagreed |
+| --- | --- | --- |
+| 230000:231000 | Just before 83eaa024, with its rule for subscribers | 0 of 1,000 |
+| 231000:233000 | bc23e472, with the change of 3af26fc5 | 6 of 2,000 |
+
+| Seed | What happened | What changed |
+| --- | --- | --- |
+| 231306 | A withdrawal after a reinstatement was not told | [The lake](bugs/1520-withdrawal-after-a-reinstatement-is-not-told.md) |
+| 232911 | A release handed over too short an expiry | [The lake](bugs/1521-release-forgets-a-mirrors-expiry.md) |
+| 231414 | A correction did not inherit what a mirror was about to add | The model, in 446e9b5f |
+| 231813 | A mirror copied back the bytes that a restart had hidden | The model, in 0d2b2847 |
+| 232122 | A mirror copied an overdue step before its returning site expired it | The model, in a6219cc2. It now allows either outcome |
+| 232334 | A returning mirror added a field to a step that had just expired | The model, in a6219cc2. A field that is new no longer counts as the step's other half |
+
+Seed 232911 agreed on a later commit before anything was fixed, since the timing had moved. A scene showed that the fault was still there.
