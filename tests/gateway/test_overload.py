@@ -11,11 +11,13 @@ import pytest
 from cubelake.errors import Overloaded
 from cubelake.flow.gate import Gate
 from cubelake.flow.hedging import HedgeBudget, Hedging, first_of
+from cubelake.flow.machine_waits import MachineWaits
 from cubelake.flow.overload import Backlog, Door, Restraint
 from cubelake.flow.stragglers import Stragglers
 from cubelake.gateway.coordinator.admission import AWAITING_SITES, Admission, Quota
 from cubelake.gateway.reading.fetching.fanout import LOOKS_GROW, Watch
 from cubelake.runtime import runtime
+from tests.gateway.paper_machines import READ, Site
 
 CAPACITY, AREA_COST = 20, 8  # points a second, and those that one area displaces
 
@@ -215,7 +217,9 @@ def test_calls_that_pile_up_excuse_a_node_only_while_it_answers_some(run, is_sil
 
     node, stragglers, budget = Node(), Stragglers(), HedgeBudget()
     nodes = SimpleNamespace(
-        stragglers=stragglers, gone_round=lambda: stragglers.worst(runtime().monotonic())
+        waits=MachineWaits(lambda: 3),
+        stragglers=stragglers,
+        gone_round=lambda: stragglers.worst(runtime().monotonic()),
     )
     while budget.spend():
         pass
@@ -296,3 +300,38 @@ def test_answers_that_began_first_do_not_keep_all_the_reading_ahead():
             while quota.take(str(analyst)):
                 held[analyst] += 1
     assert set(held.values()) == {5}
+
+
+@pytest.mark.parametrize("shape", [(6, 4, 2), (13, 9, 13)])
+def test_slow_machines_get_nothing_refused_that_the_others_have_room_for(run, shape):
+    site = Site(*shape)
+    site.machines[0].slowness = site.machines[3].slowness = 4
+    waits, refused = run(site.offer(0.35 * site.capacity, 7))
+    assert not refused
+    assert max(waits) < 1.5
+
+
+def test_waiting_for_machines_that_cannot_be_gone_round_is_no_load(run):
+    site = Site(7, 6, 1)
+    for machine in site.machines[:2]:
+        machine.stopped, machine.period = 0.6, 1.2
+    _, refused = run(site.offer(0.3 * site.capacity, 8))
+    assert not refused
+
+
+def test_machines_that_cannot_keep_up_or_be_gone_round_still_end_in_refusals(run):
+    site = Site(7, 6, 1)
+    site.machines[0].slowness = site.machines[1].slowness = 10
+    run(site.offer(0.3 * site.capacity, 8))
+    waits, refused = run(site.offer(0.3 * site.capacity, 8))
+    assert refused
+    assert len(waits) > 0.7 * 8 * site.capacity / 10
+    assert max(waits) < 4
+
+
+def test_an_overload_is_soon_rationed_and_hedges_do_not_add_to_it(run):
+    site = Site(13, 9, 13)
+    waits, _ = run(site.offer(5 * site.capacity, 8))
+    needed = len(waits) * READ * len(site.machines)
+    assert sum(machine.worked for machine in site.machines) < 1.12 * needed
+    assert max(waits[-int(2 * site.capacity) :]) < 1

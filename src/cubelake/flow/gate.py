@@ -13,6 +13,7 @@ from contextvars import ContextVar
 from cubelake.errors import Overloaded
 from cubelake.flow.fair_queue import FairQueue, Turn
 from cubelake.flow.overload import Concurrency, Door
+from cubelake.flow.siding import holding
 from cubelake.runtime import runtime
 
 MOST_TURNS = 32
@@ -91,7 +92,8 @@ class Gate:
         visit.on_end.append(lambda took: self._adapt(took, began_in_a_crowd))
         token = _is_inside.set(True)
         try:
-            with turn.for_at_most(max(LONGEST_TURN, STUCK * statistics.median(self._recent))):
+            longest = max(LONGEST_TURN, STUCK * statistics.median(self._recent))
+            with turn.for_at_most(longest), holding(visit.step_aside):
                 yield visit
         finally:
             visit.end()

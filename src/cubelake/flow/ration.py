@@ -14,6 +14,7 @@ import xxhash
 
 from cubelake.flow.decay import Decaying
 from cubelake.flow.overload import CALM
+from cubelake.flow.siding import holding
 from cubelake.runtime import runtime
 
 PATIENCE = 0.3  # seconds of the nodes' work that should be under way
@@ -41,9 +42,12 @@ class Ration:
     def impose(self) -> None:
         self._until = runtime().monotonic() + CALM
 
+    def analysts(self) -> set[str]:
+        return set(self._under_way)
+
     def waiting(self) -> set[str]:
         """The analysts with work under way, while it is in force."""
-        return set(self._under_way) if runtime().monotonic() < self._until else set()
+        return self.analysts() if runtime().monotonic() < self._until else set()
 
     def turns_away(self, lot: float, elsewhere: Iterable[str] = (), *, bulk: bool) -> bool:
         """Large answers go first, and none is left once half of the small ones are refused.
@@ -62,13 +66,15 @@ class Ration:
     def serving(self, analyst: str) -> Iterator[None]:
         """Around the reading for a small request."""
         self._under_way[analyst] += 1
-        try:
+        with contextlib.ExitStack() as place, holding(place.close):
+            place.callback(self._leave, analyst)
             yield
-        finally:
-            _count(self._ending)
-            self._under_way[analyst] -= 1
-            if not self._under_way[analyst]:
-                del self._under_way[analyst]
+
+    def _leave(self, analyst: str) -> None:
+        _count(self._ending)
+        self._under_way[analyst] -= 1
+        if not self._under_way[analyst]:
+            del self._under_way[analyst]
 
     def _share(self) -> float:
         """As many may begin as end. An analyst counts once, so that no one shuts the others out."""

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from cubelake.config import NodeConfig, Settings, SiteConfig
 from cubelake.errors import Unavailable
 from cubelake.flow.hedging import REBUILD_COST, HedgeBudget, Pace
+from cubelake.flow.machine_waits import MachineWaits
 from cubelake.flow.stragglers import Stragglers
 from cubelake.host.process import Background
 from cubelake.layout import SiteHealth
@@ -67,6 +68,7 @@ class Nodes:
         self.site = site
         self.hedges, self.rebuilds = HedgeBudget(), HedgeBudget(REBUILD_COST)
         self.stragglers = Stragglers[NodeLink](lambda disk: disk.machine or disk)
+        self.waits = MachineWaits(lambda: len(self._one_of_each()))
         self._usual_disk, self._judged_disks = UsualDisk(), -math.inf
         # By kind of read. Sealing and the page cache move it a hundredfold.
         self.read_paces: defaultdict[tuple[str, bool], Pace] = defaultdict(Pace)
@@ -249,7 +251,10 @@ class Nodes:
 
     def gone_round(self) -> list[NodeLink]:
         """The disks whose shards it is quicker to rebuild than to read."""
-        return self.stragglers.worst(runtime().monotonic())
+        late = self.stragglers.worst(runtime().monotonic())
+        if slow := self.waits.slow():
+            return late + [node for node in self.up() if node.section.name in slow]
+        return late
 
     @kept_until_a_change
     def blank(self) -> Sequence[NodeLink]:

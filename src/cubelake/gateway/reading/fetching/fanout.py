@@ -12,6 +12,7 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.state.volume_rows import Volume
 from cubelake.errors import PeerBug, Unavailable
 from cubelake.flow.hedging import LEAST_DELAY, Attempt, HedgeBudget, Hedging, first_of, hedge_delay
+from cubelake.flow.machine_waits import SLOWER
 from cubelake.flow.overload import Backlog
 from cubelake.flow.tasks import all_of, until_all_end
 from cubelake.gateway.locator import Locator
@@ -100,12 +101,16 @@ class Watch:
     def is_stuck(self) -> bool:
         """Whether reads now go round the node. Each look that finds it silent counts against it."""
         looked, self._looked = self._looked, runtime().monotonic()
-        if self._is_silent():
+        if self._is_silent() and self._is_slow():
             self._nodes.stragglers.note(self._node, looked, self._looked, 0.0, finished=False)
-        return self._node in self._nodes.gone_round()
+        return self._is_slow() and self._node in self._nodes.gone_round()
 
     def is_late(self) -> bool:
-        return self._is_silent() or runtime().monotonic() >= self._due
+        return (self._is_silent() or runtime().monotonic() >= self._due) and self._is_slow()
+
+    def _is_slow(self) -> bool:
+        """If the other machines take nearly as long, a hedge would only add to their queues."""
+        return runtime().monotonic() - self._began > SLOWER * self._nodes.waits.usual()
 
     def _is_silent(self) -> bool:
         """Large reads share a node, so none of them may end for a good while."""
@@ -131,7 +136,7 @@ class Fanout:
         self._call = call
         self._pace = nodes.read_paces["reduce" if call.reduce else call.want, bulk]
         self._cost = cost
-        self._bulk = bulk
+        self._bulk, self._is_small = bulk, not (bulk or call.is_bulk)
 
     async def read(self, slices: Ints, asked: Asked = NOBODY) -> Fetched:
         fetched = Fetched()
@@ -262,6 +267,9 @@ class Fanout:
         bundling = Bundling(call.request, hedge_delay(self._pace.ratio * cost, disk_wait) / 2)
         reply = (node.bulk if self._bulk else node.reads).begin(call, bundling)
         node.reading += cost
+        if self._is_small and not helped:  # A rebuild's wait may be for any of its helpers.
+            work = min(self._pace.ratio, 1.0) * cost + disk_wait
+            self._nodes.waits.begin(node.section.name, reply, work)
         sent = Sent(
             node, slices, asked, volume, cost, node.reading, disk_wait, budget, began, reply
         )
@@ -308,7 +316,7 @@ class Fanout:
         alone, queued = (hedge_delay(pace * work, disk_wait) for work in (sent.cost, sent.queued))
         if volume and stripe and (self._call.want == "messages" or is_map or self._call.reduce):
             alone = max(alone, self._spanned(volume.bytes, stripe.data_shards) / HARD_DISK_RATE)
-        is_small = not (self._bulk or self._call.is_bulk or is_map)
+        is_small = self._is_small and not is_map
         watch = Watch(self._nodes, sent.node, sent.began, queued, is_small=is_small)
         elapsed = runtime().monotonic() - sent.began
         return Hedging(
@@ -348,12 +356,15 @@ class Fanout:
     def _observe(self, sent: Sent, reply: asyncio.Future[Reply[Tiles]]) -> None:
         node, now, finished = sent.node, runtime().monotonic(), not reply.cancelled()
         node.reading -= sent.cost
+        self._nodes.waits.end(node.section.name, reply, finished=finished)
         if finished and reply.exception():
             return
         ended = now - reply.result().held if finished else now
         took, expected = ended - sent.began, self._pace.ratio * sent.queued
         node.observe(took, expected, finished=finished)
         limit = hedge_delay(expected, sent.disk_wait)
+        if took > limit:
+            limit = max(limit, SLOWER * self._nodes.waits.usual())
         self._nodes.stragglers.note(node, sent.began, ended, limit, finished=finished)
         if finished:
             node.read_at = now

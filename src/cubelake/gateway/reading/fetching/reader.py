@@ -8,8 +8,9 @@ from msgspec.structs import replace
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.flow.gate import Gate
-from cubelake.flow.overload import Backlog
-from cubelake.flow.ration import Ration, lot_of
+from cubelake.flow.overload import Backlog, Spell
+from cubelake.flow.ration import PATIENCE, Ration, lot_of
+from cubelake.flow.siding import Siding
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.operations.metrics import Metrics
 from cubelake.gateway.reading.fetching.cached import CachedReads
@@ -36,22 +37,34 @@ class FieldReader:
         self._gateways, self._metrics = gateways, metrics
         self._backlogs = {bulk: Backlog() for bulk in (False, True)}  # of calls to nodes
         self.gate, self.ration = Gate(), Ration(CROWDS[False])
+        self._siding, self._crowded = Siding(nodes.waits), Spell()
         self.cached = CachedReads(catalog, nodes, self)
 
     def overdue(self) -> Overdue:
         """For the site's other gateways, since each sees only some of the analysts."""
         small, bulk = (self._backlogs[kind].overdue() for kind in (False, True))
-        small |= self.ration.waiting()
+        small |= self.ration.waiting() | self._queued()
         return Overdue(sorted(small)[: CROWDS[False]], sorted(bulk)[: CROWDS[True]])
 
     def turns_away(self, request: str, *, bulk: bool) -> bool:
         """Points are not refused for the sake of large answers."""
-        if self._is_behind(bulk=False):
+        if self._is_behind(bulk=False) or self._stays_crowded():
             self.ration.impose()
         if bulk and self._is_behind(bulk=True):
             return True
         elsewhere = self._overdue_elsewhere(bulk=False)
         return self.ration.turns_away(lot_of(request), elsewhere, bulk=bulk)
+
+    def _queued(self) -> set[str]:
+        """The analysts with small reads under way, if most machines have too long a queue."""
+        return self.ration.analysts() if self._nodes.waits.usual() > PATIENCE else set()
+
+    def _stays_crowded(self) -> bool:
+        here = self._queued()
+        if not here or len(here.union(self._overdue_elsewhere(bulk=False))) < CROWDS[False]:
+            return False
+        self._crowded.note()
+        return self._crowded.lasts()
 
     def _is_behind(self, *, bulk: bool) -> bool:
         return self._backlogs[bulk].is_behind(CROWDS[bulk], self._overdue_elsewhere(bulk=bulk))
@@ -72,16 +85,21 @@ class FieldReader:
 
     async def read(self, call: Read, slices: Ints, cost: float, *, bulk: bool) -> Fetched:
         """Batches of large answers and of statistics have queues of their own."""
+        if bulk or call.reduce or not call.analyst:
+            return await self._read(call, slices, cost, bulk=bulk)
+        async with self.gate.reading(call.analyst):
+            with contextlib.nullcontext() if call.is_bulk else self._siding.reading():
+                return await self._read(call, slices, cost, bulk=bulk)
+
+    async def _read(self, call: Read, slices: Ints, cost: float, *, bulk: bool) -> Fetched:
         fanout_of = functools.partial(self.fanout, cost=cost, bulk=bulk)
-        has_queued = bulk or call.reduce or not call.analyst
-        async with contextlib.nullcontext() if has_queued else self.gate.reading(call.analyst):
-            if call.want != "messages" or not self.cached.by_disk:
-                return await read_across(self._locator, slices, call, fanout_of)
-            replies, left = await self.cached.read(slices, call.analyst)
-            fetched = Fetched(replies)
-            if len(left):
-                fetched += await fanout_of(call).read(left)
-            return fetched
+        if call.want != "messages" or not self.cached.by_disk:
+            return await read_across(self._locator, slices, call, fanout_of)
+        replies, left = await self.cached.read(slices, call.analyst)
+        fetched = Fetched(replies)
+        if len(left):
+            fetched += await fanout_of(call).read(left)
+        return fetched
 
     async def digests(
         self, addresses: list[Address], *, verify: bool = False

@@ -151,7 +151,9 @@ def _bundles(
         cost = fields * (sealed_cost if stripe else field_cost)
         if volume and stripe and (disk := _owner(volume, on_grid, call)) is not None:
             owner = by_disk.get(disk)
-            is_slow = owner in slow and len(nodes.answering(holders)) > stripe.data_shards
+            is_slow = owner in slow and stripe.data_shards <= sum(
+                node not in slow for node in nodes.answering(holders).values()
+            )
             if not (owner and (owner in owned or owner.up)) or is_slow or owner in tried:
                 owner, cost = None, cost * stripe.data_shards
         if owner:
