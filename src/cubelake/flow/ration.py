@@ -31,19 +31,31 @@ def _count(rate: Decaying) -> None:
     rate.set(rate.at(now) + math.log(2) / HALF_LIFE, now)
 
 
+@contextlib.contextmanager
+def _counting(requests: Counter[str], analyst: str) -> Iterator[None]:
+    requests[analyst] += 1
+    try:
+        yield
+    finally:
+        requests[analyst] -= 1
+        if not requests[analyst]:
+            del requests[analyst]
+
+
 class Ration:
     """One gateway's. Once imposed, it lasts while it refuses some and a `crowd` is waiting."""
 
     def __init__(self, crowd: int) -> None:
         self._crowd, self._until = crowd, -math.inf
         self._coming, self._ending = Decaying(HALF_LIFE), Decaying(HALF_LIFE)  # a second
-        self._under_way = Counter[str]()  # small requests, by analyst
+        self._present = Counter[str]()  # small requests, by analyst
+        self._under_way = Counter[str]()  # those that are not just waiting for a slow machine
 
     def impose(self) -> None:
         self._until = runtime().monotonic() + CALM
 
     def analysts(self) -> set[str]:
-        return set(self._under_way)
+        return set(self._present)
 
     def waiting(self) -> set[str]:
         """The analysts with work under way, while it is in force."""
@@ -65,16 +77,11 @@ class Ration:
     @contextlib.contextmanager
     def serving(self, analyst: str) -> Iterator[None]:
         """Around the reading for a small request."""
-        self._under_way[analyst] += 1
-        with contextlib.ExitStack() as place, holding(place.close):
-            place.callback(self._leave, analyst)
-            yield
-
-    def _leave(self, analyst: str) -> None:
-        _count(self._ending)
-        self._under_way[analyst] -= 1
-        if not self._under_way[analyst]:
-            del self._under_way[analyst]
+        with _counting(self._present, analyst), contextlib.ExitStack() as place:
+            place.enter_context(_counting(self._under_way, analyst))
+            place.callback(_count, self._ending)
+            with holding(place.close):
+                yield
 
     def _share(self) -> float:
         """As many may begin as end. An analyst counts once, so that no one shuts the others out."""

@@ -60,8 +60,10 @@ class FieldReader:
         return self.ration.analysts() if self._nodes.waits.usual() > PATIENCE else set()
 
     def _stays_crowded(self) -> bool:
-        here = self._queued()
-        if not here or len(here.union(self._overdue_elsewhere(bulk=False))) < CROWDS[False]:
+        """Gateways that ration already keep the queues just short, and this one must join them."""
+        if self._nodes.waits.usual() <= PATIENCE / 2:
+            return False
+        if len(self._queued().union(self._overdue_elsewhere(bulk=False))) < CROWDS[False]:
             return False
         self._crowded.note()
         return self._crowded.lasts()
