@@ -68,6 +68,9 @@ class Gate:
     def is_crowded(self) -> bool:
         return self._work.is_crowded
 
+    def in_line(self) -> int:
+        return self._queue.waiting
+
     def entering(self, analyst: str) -> contextlib.AbstractAsyncContextManager[Visit]:
         return self._visiting(self._own, analyst)
 

@@ -8,7 +8,7 @@ See journal/refusing-only-the-excess.md.
 import contextlib
 import math
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 import xxhash
 
@@ -45,8 +45,9 @@ def _counting(requests: Counter[str], analyst: str) -> Iterator[None]:
 class Ration:
     """One gateway's. Once imposed, it lasts while it refuses some and a `crowd` is waiting."""
 
-    def __init__(self, crowd: int) -> None:
-        self._crowd, self._until = crowd, -math.inf
+    def __init__(self, crowd: int, in_line: Callable[[], int] = lambda: 0) -> None:
+        """`in_line` counts the requests that wait at the gateway, before they come here."""
+        self._crowd, self._in_line, self._until = crowd, in_line, -math.inf
         self._coming, self._ending = Decaying(HALF_LIFE), Decaying(HALF_LIFE)  # a second
         self._present = Counter[str]()  # small requests, by analyst
         self._under_way = Counter[str]()  # those that are not just waiting for a slow machine
@@ -87,5 +88,5 @@ class Ration:
         """As many may begin as end. An analyst counts once, so that no one shuts the others out."""
         now = runtime().monotonic()
         ending, coming = self._ending.at(now), self._coming.at(now)
-        spare = 1 + ending * PATIENCE - len(self._under_way)
+        spare = 1 + ending * PATIENCE - len(self._under_way) - self._in_line()
         return (ending + spare / CORRECTED_IN) / coming if coming else 1.0

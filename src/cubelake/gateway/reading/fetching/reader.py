@@ -36,7 +36,8 @@ class FieldReader:
         self._catalog, self._nodes, self._locator = catalog, nodes, locator
         self._gateways, self._metrics = gateways, metrics
         self._backlogs = {bulk: Backlog() for bulk in (False, True)}  # of calls to nodes
-        self.gate, self.ration = Gate(), Ration(CROWDS[False])
+        self.gate = Gate()
+        self.ration = Ration(CROWDS[False], self.gate.in_line)
         self._siding, self._crowded = Siding(nodes.waits), Spell()
         self.cached = CachedReads(catalog, nodes, self)
 
