@@ -37,5 +37,4 @@ The rule begins when the old one did, and lasts while it refuses some and 12 ana
 ## What is left
 
 - An overload's first two seconds are still let in as a burst. On [separate machines](the-whole-load.md#the-second-question-again), those requests waited up to 20 s.
-- One slow machine's late reads count for the whole site, which then refuses requests while its other machines have time.
-- Rebuilds can still add to an overload, since going round a late disk has no budget.
+- One slow machine's late reads counted for the whole site, and rebuilds added to an overload. [A later rule](one-slow-machine.md) mends both.
