@@ -8,7 +8,6 @@
 #include <stdarg.h>
 #include <stdbool.h>
 #include <stdint.h>
-#include <sys/eventfd.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
@@ -22,12 +21,10 @@ static __thread int64_t announced_until; /* nanoseconds */
 typedef struct {
     long name;
     int64_t due;
-    int bell; /* that is to be rung again then */
 } Queue;
 
 static Queue queues[1024];
 static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
-static pthread_cond_t submitted = PTHREAD_COND_INITIALIZER;
 
 static int64_t in_nanoseconds(const struct timespec *time) {
     return time->tv_sec * 1000000000ll + time->tv_nsec;
@@ -54,30 +51,14 @@ static bool is_cold(int fd, uint64_t offset) {
     return !REAL(syscall)(CACHESTAT, fd, range, counts, 0) && !counts[0];
 }
 
-static void *ring_bells(void *unused) {
-    for (pthread_mutex_lock(&lock);;) {
-        int64_t began = now(), next = began + 1000000000;
-        for (Queue *one = queues; one->name; one++)
-            if (one->bell && one->due <= began)
-                eventfd_write(one->bell, 1), one->bell = 0;
-            else if (one->bell && one->due < next)
-                next = one->due;
-        const struct timespec time = {next / 1000000000, next % 1000000000};
-        pthread_cond_clockwait(&submitted, &lock, CLOCK_MONOTONIC, &time);
-    }
-}
-
 /* When the queue's reads end. With `given`, new ones begin. */
 static int64_t due_of(long name, const struct iocb *given) {
-    static pthread_t ringer;
     pthread_mutex_lock(&lock);
     Queue *own = queues;
     while (own->name && own->name != name) own++;
-    if (given) *own = (Queue){name, end_of_a_read(), given->aio_resfd};
-    if (given && own->bell && !ringer) pthread_create(&ringer, NULL, ring_bells, NULL);
+    if (given) *own = (Queue){name, end_of_a_read()};
     const int64_t due = own->due;
     pthread_mutex_unlock(&lock);
-    if (given && given->aio_resfd) pthread_cond_signal(&submitted);
     return due;
 }
 

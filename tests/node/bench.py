@@ -10,7 +10,6 @@ from cubelake.model.slices import rows_of, table_of
 from cubelake.node import table
 from cubelake.node.calls import Read, Tiles
 from cubelake.node.reads.at_once import AtOnce, Progress
-from cubelake.node.reads.loop import ReadingLoop
 from cubelake.node.reads.reading import Reading
 from cubelake.node.storage.disk import Disk
 from cubelake.node.storage.removal import Remover
@@ -73,7 +72,8 @@ class Bench:
         piece = np.array([VOLUME, column, first, count, stride, 0])
         call = Read("values", piece.tobytes(), ranges.tobytes(), request=request)
         reply, start = read_alone(self.disk, call), Progress(Reply(Tiles([]), []), call.slices)
-        short = AtOnce(self.disk, DiskQueue(), ReadingLoop()).on_thread(call, start).reply
+        AtOnce(self.disk, DiskQueue(), None).on_thread(call, start)
+        short = start.reply
         assert short.value == reply.value and short.buffers == reply.buffers
         values = np.full((count, int(np.diff(ranges).sum())), -1.0)
         expected = values.copy()

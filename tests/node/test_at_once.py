@@ -1,123 +1,132 @@
-"""When the event loop cuts a read by itself, and when it leaves one to a thread."""
+"""Which reads run on the kernel's threads, and which are left to Python's."""
 
 import asyncio
+import contextlib
 import os
 from collections import Counter
-from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from cubelake import kernel
+from cubelake.errors import Unavailable
+from cubelake.flow.disk_queue import DiskQueue
 from cubelake.kernel import sheets
-from cubelake.node.calls import Read
-from cubelake.node.reads import at_once
-from cubelake.node.reads.loop import ReadingLoop
+from cubelake.node.calls import Read, Tiles
+from cubelake.node.reads.at_once import AtOnce, Progress
+from cubelake.node.reads.native import BULK_SHARE, MOST_TASKS, Mailbox, NativeReads
+from cubelake.node.storage.watchdog import Watchdog
+from cubelake.runtime import runtime
+from cubelake.transport import Reply
+from tests.node.bench import VOLUME, Bench, read_alone, varied_fields
 
-with_a_bell = pytest.mark.skipif(not hasattr(os, "eventfd"), reason="only Linux has one")
-POINT = Read("values", np.array([1, 0, 0, 1, 1, 0]).tobytes(), np.array([5, 6]).tobytes())
-
-
-def whole(*, is_cold, has_filled=False):
-    tile, spans = kernel.float_tile(np.zeros((1, 1))), np.array([0, 1]).tobytes()
-    return sheets.Cut(tile, spans, b"", b"", 1000, is_cold, has_filled)
+pytestmark = pytest.mark.skipif(not hasattr(os, "eventfd"), reason="only Linux has one")
 
 
-class ColdNode:
-    """Its page cache has nothing, and its disks end a read only when they are told to."""
+class HeldDisk:
+    """It ends a task only when it is told to."""
 
-    def __init__(self, monkeypatch, disks=1, seconds_a_read=1e-4):
-        self.now, self.loop, self.reading = 0.0, ReadingLoop(), []
-        machine = SimpleNamespace(monotonic=lambda: self.now, shows_cache=True)
-        monkeypatch.setattr(at_once, "runtime", lambda: machine)
-        monkeypatch.setattr(sheets, "cut_at_once", self._cut)
-        disk, queue = SimpleNamespace(counters=Counter()), SimpleNamespace()
-        queue.seconds_a_read = seconds_a_read
-        self.disks = [at_once.AtOnce(disk, queue, self.loop) for _ in range(disks)]
+    def __init__(self, monkeypatch, operations=None):
+        self.now, self.addresses = 0.0, []
+        monkeypatch.setattr(runtime(), "monotonic", lambda: self.now)
+        self.native = NativeReads(Mailbox(), DiskQueue(operations), Counter())
 
-    def _cut(self, volumes, slices, ranges, skipped, most, bell, **how):
-        if not bell:
-            return sheets.Cut(None, b"", b"waiting", b"", 0, False, gave_up=True)
-        self.reading.append(read := object())
-        finish = partial(whole, is_cold=True)
-        return SimpleNamespace(is_read=lambda: read not in self.reading, finish=finish)
+    def fill(self, bulk):
+        while self.native.may_wait(bulk):
+            self.native.run(self.addresses.append).cancel()
+        return len(self.addresses)
 
-    def end_reads(self, count):
-        del self.reading[-count:]
-        os.eventfd_write(self.loop.bell, 1)
-
-    def answers(self, calls, gap, call=POINT):
-        """How many of so many calls to each disk the loop answers at once."""
-        answered = 0
-        for disk in self.disks * calls:
-            self.now += gap
-            answered += isinstance(disk.on_loop(call, 1), at_once.Progress)
-        return answered
+    def end(self, seconds):
+        _, then, done, _ = self.addresses.pop(0)
+        self.now += seconds
+        then(done, True, 1, 0, seconds, 0.0)
 
 
-@with_a_bell
-def test_all_disks_read_at_once_and_a_hung_one_holds_up_no_other(monkeypatch):
+def test_a_disk_is_given_few_tasks_even_if_they_are_cancelled_and_fewer_batches(monkeypatch):
     async def scene():
-        node = ColdNode(monkeypatch, disks=8)
-        hung, *others = (disk.on_loop(POINT, 1) for disk in node.disks)
-        assert len(node.reading) == 8
-        node.end_reads(7)
-        for disk, awaited in zip(node.disks[1:], others, strict=True):
-            await awaited.read
-            assert disk.once_read(POINT, awaited.cut).reply.value.tiles
-        assert not hung.read.done()
+        disk = HeldDisk(monkeypatch)
+        assert disk.fill(bulk=True) == BULK_SHARE * MOST_TASKS
+        assert disk.fill(bulk=False) == MOST_TASKS and not disk.native.has_room(False)
+        disk.end(1e-4)
+        assert disk.native.may_wait(False) and not disk.native.may_wait(True)
 
     asyncio.run(scene())
 
 
-@with_a_bell
-def test_a_disk_is_given_few_calls_with_no_turn_even_if_they_are_cancelled(monkeypatch):
+def test_a_disk_that_is_paced_or_turns_out_to_be_a_hard_one_is_read_only_in_turns(monkeypatch):
     async def scene():
-        node = ColdNode(monkeypatch, disks=2)
-        late, other = node.disks
-        for _ in range(at_once.MOST_BEGUN):
-            late.on_loop(POINT, 1).read.cancel()
-        assert late.on_loop(POINT, 1) is None
-        awaited = other.on_loop(POINT, 1)
-        node.end_reads(2)
-        await awaited.read
-        assert late.on_loop(POINT, 1) and not late.on_loop(POINT, 1)
+        assert not HeldDisk(monkeypatch, operations=5000).fill(bulk=False)
+        disk = HeldDisk(monkeypatch)
+        for _ in range(disk.fill(bulk=False)):
+            disk.end(1 / 150)
+        assert not disk.fill(bulk=False) and disk.native.has_room(False)
 
     asyncio.run(scene())
 
 
-def test_a_hard_disk_is_read_only_in_turns(monkeypatch):
-    node = ColdNode(monkeypatch, seconds_a_read=1 / 150)
-    assert not node.answers(100, gap=0.01) and not node.reading
+def test_the_watchdog_notices_a_task_that_hangs(monkeypatch):
+    async def scene():
+        disk, watchdog = HeldDisk(monkeypatch), Watchdog()
+        watchdog.follow("read", 3, disk.native.oldest)
+
+        def wait():
+            for _ in range(5):
+                disk.now += 1
+                watchdog.check()
+
+        wait()
+        disk.native.run(disk.addresses.append)
+        with pytest.raises(Unavailable, match="has not answered a read"):
+            wait()
+        disk.end(0)
+        wait()
+
+    asyncio.run(scene())
 
 
-def test_the_batches_of_all_disks_together_get_half_of_the_loops_time(monkeypatch):
-    node = ColdNode(monkeypatch, disks=8)
+def test_a_task_cuts_copies_as_the_long_way_does_or_leaves_them_all_to_it(tmp_path):
+    bench, mailbox = Bench(tmp_path), Mailbox()
+    bench.append(varied_fields(np.random.default_rng(0), 30))
+    disk, volume = bench.disk, bench.disk.volume(VOLUME)
 
-    def cut(*_, **how):
-        node.now += 1e-3
-        return whole(is_cold=False)
+    async def is_cut(count=30, stop=700, hung=None):
+        slices, ranges = np.array([VOLUME, 0, 0, count, 1, 0]), np.array([5, 6, 40, stop])
+        call, queue = Read("values", slices.tobytes(), ranges.tobytes()), DiskQueue()
+        progress = Progress(Reply(Tiles([]), []), call.slices)
+        at_once = AtOnce(disk, queue, NativeReads(mailbox, queue, disk.counters))
+        with hung or contextlib.nullcontext():
+            await at_once.natively(call, stop - 39, progress, None)
+        assert progress.reply == (Reply(Tiles([]), []) if progress.rest else read_alone(disk, call))
+        return not progress.rest
 
-    monkeypatch.setattr(sheets, "cut_at_once", cut)
-    answered = node.answers(200, gap=1e-4, call=replace(POINT, bulk=True))
-    assert 0.4 < answered * 1e-3 / node.now < 0.51
+    async def scene():
+        assert await is_cut()
+        os.posix_fadvise(volume.fd, 0, 0, os.POSIX_FADV_DONTNEED)
+        assert await is_cut()
+        assert not await is_cut(count=31) and not await is_cut(stop=2000)
+        assert await is_cut(hung=disk._lock) and not await is_cut(hung=volume._lock)
+        os.ftruncate(volume.fd, os.fstat(volume.fd).st_size // 2)
+        assert not await is_cut()
+
+    asyncio.run(scene())
 
 
 @pytest.mark.parametrize("is_kept", [False, True])
 def test_the_page_cache_is_filled_only_as_far_as_that_pays(monkeypatch, is_kept):
     """Each of 500 places has been read before, and is now read twice."""
-    node, cached, fills = ColdNode(monkeypatch), set(), []
-    node.loop.bell = 0
-    places = iter(np.arange(500).repeat(2))
+    cached, fills, places = set(), [], iter(np.arange(500).repeat(2))
+    call = Read("values", np.array([1, 0, 0, 1, 1, 0]).tobytes(), np.array([5, 6]).tobytes())
+    tile, spans = kernel.float_tile(np.zeros((1, 1))), np.array([0, 1]).tobytes()
 
-    def cut(*_, partly, spares_cache):
+    def cut(volumes, slices, ranges, skipped, reach):
         is_cold = (place := next(places)) not in cached
-        fills.append(is_cold and not spares_cache)
+        fills.append(is_cold and not reach.spares_cache)
         cached.update([place] * (fills[-1] and is_kept))
-        return whole(is_cold=is_cold, has_filled=fills[-1])
+        return sheets.Cut(tile, spans, b"", b"", 1000, is_cold, fills[-1])
 
     monkeypatch.setattr(sheets, "cut_at_once", cut)
-    assert node.answers(1000, gap=0.01) == 1000
+    at_once = AtOnce(SimpleNamespace(counters=Counter()), DiskQueue(), None)
+    for _ in range(1000):
+        at_once.on_thread(call, Progress(Reply(Tiles([]), []), call.slices))
     assert sum(fills) == 500 if is_kept else 20 < sum(fills) < 50

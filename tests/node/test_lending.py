@@ -1,4 +1,4 @@
-"""Ranges of a shard that the event loop reads for another disk."""
+"""Ranges of a shard that the kernel's threads read for another disk."""
 
 import asyncio
 import os
@@ -8,15 +8,19 @@ import pytest
 
 from cubelake.flow.disk_queue import DiskQueue
 from cubelake.node.calls import ReadShards
-from cubelake.node.reads.loop import ReadingLoop
-from cubelake.node.shards.lending import MOST_BEGUN, Lender
+from cubelake.node.reads.native import Mailbox, NativeReads
+from cubelake.node.shards.lending import Lender
 from cubelake.node.shards.store import ShardStore
 from cubelake.node.storage.disk import Disk
 from tests.lake import Simulation
 
 
+class QuickQueue(DiskQueue):
+    seconds_a_read = 1e-4
+
+
 @pytest.mark.skipif(not hasattr(os, "eventfd"), reason="only Linux has one")
-def test_the_loop_gives_what_a_thread_gives_or_leaves_it_to_one(make_cluster):
+def test_a_task_gives_what_a_thread_gives_or_leaves_it_to_one(make_cluster):
     cluster = make_cluster(nodes=1)
     lake = cluster.connect()
     lake.ingest(Simulation(nside=32).steps(range(8)))
@@ -40,7 +44,7 @@ def test_the_loop_gives_what_a_thread_gives_or_leaves_it_to_one(make_cluster):
         os.posix_fadvise(shard.fd, 0, 0, os.POSIX_FADV_DONTNEED)
 
     async def scene():
-        lender = Lender(disk, DiskQueue(), ReadingLoop(), on_thread)
+        lender = Lender(disk, NativeReads(Mailbox(), QuickQueue(), disk.counters), on_thread)
 
         async def threads_for(*calls):
             on_threads.clear()
@@ -56,7 +60,7 @@ def test_the_loop_gives_what_a_thread_gives_or_leaves_it_to_one(make_cluster):
                 empty_cache()
             ranges = rng.permutation(np.column_stack([ends[::2], np.diff(ends)[::2]]))
             assert not await threads_for(call_for(*ranges))
-        assert not await threads_for(*[call_for((0, info.length))] * MOST_BEGUN)
+        assert not await threads_for(*[call_for((0, info.length))] * 8)
         assert await threads_for(call_for((0, 9), verify=True))
         assert await threads_for(call_for((0, 9), index=info.index + 1))
         assert await threads_for(call_for((info.length - 1, 2)))

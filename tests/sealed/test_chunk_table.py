@@ -107,7 +107,9 @@ def test_only_a_read_of_other_shards_needs_the_head_in_the_file(site):
 
     slices = slices_at([(NUMBER, *address) for address in addresses]).tobytes()
     both = np.array([own, other])
-    assert not sheets.cut_at_once(site.volumes, slices, both.tobytes(), 0, 1 << 22).spans
+    assert not sheets.cut_at_once(
+        site.volumes, slices, both.tobytes(), 0, sheets.Reach(1 << 22, True, True)
+    ).spans
     assert site.values(addresses, both) == {}
     assert site.served.absent[:, 3].sum() == len(addresses)
     left_to_others = sheets.Cutting(skipped_shards=0b1101)

@@ -7,7 +7,7 @@ import pytest
 
 from cubelake import kernel, sealed
 from cubelake.bench.driving import page_cache
-from cubelake.kernel import layers, sheets
+from cubelake.kernel import layers, sheets, tasks
 from cubelake.kernel.sheets import direct_counts
 from cubelake.model.slices import slices_at
 from cubelake.sealed.write import planning
@@ -76,7 +76,7 @@ def test_a_read_that_spares_the_page_cache_never_fills_it(site):
     slices = slices_at([(NUMBER, *address) for address in site.fields]).tobytes()
     ranges = np.array([20_000, 20_001]).tobytes()
     for spares in (True, True, True, False):
-        cut = sheets.cut_at_once(site.volumes, slices, ranges, 0, 0, spares_cache=spares)
+        cut = sheets.cut_at_once(site.volumes, slices, ranges, 0, sheets.Reach(spares_cache=spares))
         assert cut.is_cold and not cut.others
         assert cut.has_filled == bool(cached_bytes(site)) == (not spares)
 
@@ -85,58 +85,41 @@ def test_a_read_at_once_can_leave_out_the_fields_of_other_volumes(site):
     slices = slices_at([*((NUMBER, *address) for address in site.fields), (NUMBER + 1, 0, 0)])
     for _ in range(2):
         site.check_values(list(site.fields), [25_000, 25_001])
-    asked = site.volumes, slices.tobytes(), np.array([25_000, 25_001]).tobytes(), 0, 1 << 22
-    assert sheets.cut_at_once(*asked).gave_up
-    cut = sheets.cut_at_once(*asked, partly=True)
+    asked = site.volumes, slices.tobytes(), np.array([25_000, 25_001]).tobytes(), 0
+    reach = sheets.Reach(1 << 22, all_or_none=True, only_cached=True)
+    assert sheets.cut_at_once(*asked, reach).gave_up
+    cut = sheets.cut_at_once(*asked, reach._replace(partly=True))
     expected = np.array([field.values[25_000] for field in site.fields.values()])
     assert not cut.gave_up and kernel.values_of(cut.tile).tobytes() == expected.tobytes()
     assert cut.others.startswith(slices[-1].tobytes()) and len(cut.others) == 8 * sheets.PART_WIDTH
 
 
-@pytest.fixture
-def bell():
-    with open(os.eventfd(0), "rb", buffering=0) as file:
-        yield file
-
-
-def at_once(site, cell, bell):
+def cut_as_tasks(site, cells, **reach):
     slices = slices_at([(NUMBER, *address) for address in site.fields]).tobytes()
-    ranges = np.array([cell, cell + 1]).tobytes()
-    return sheets.cut_at_once(site.volumes, slices, ranges, 0, 1 << 22, bell, spares_cache=True)
+    mailbox, cuts = tasks.new_mailbox(bell := os.eventfd(0)), {}
+    for cell in cells:
+        ranges, own = np.array([cell, cell + 1]).tobytes(), sheets.Reach(spares_cache=True, **reach)
+        sheets.begin_cut(site.volumes, slices, ranges, 0, own, b"", (mailbox, cell))
+    while len(cuts) < len(cells):
+        os.eventfd_read(bell)
+        cuts |= {cell: sheets.Cut(*cut) for (_, cell), cut, *_ in tasks.empty_mailbox(mailbox)}
+    return cuts
 
 
-def finished(begun, bell):
-    if not isinstance(begun, sheets.BegunCut):
-        pytest.skip("this disk takes no reads that must not wait to be started")
-    while not begun.is_read():
-        bell.read(8)
-    return begun.finish()
-
-
-def test_reads_at_once_go_to_the_disk_together_and_only_with_a_bell(site, bell):
-    assert at_once(site, 50_000, 0).gave_up
-    cells = range(30_000, 60_000, 3001)
-    begun = [at_once(site, cell, bell.fileno()) for cell in cells]
-    cuts = {cell: finished(one, bell) for cell, one in zip(cells[::-1], begun[::-1], strict=True)}
-    whole = {cell: cut for cell, cut in cuts.items() if not cut.gave_up}  # A busy disk may decline.
-    assert whole and not cached_bytes(site)
-    for cell, cut in whole.items():
+def test_tasks_cut_cold_cells_unless_they_may_not_wait_or_read_so_much(site):
+    for reach in {"only_cached": True}, {"most_bytes": 100}:
+        assert cut_as_tasks(site, [50_000], **reach)[50_000].gave_up
+    for cell, cut in cut_as_tasks(site, range(30_000, 60_000, 301)).items():
         expected = np.array([field.values[cell] for field in site.fields.values()])
         assert cut.is_cold and kernel.values_of(cut.tile).tobytes() == expected.tobytes()
+    assert not cached_bytes(site)
 
 
-def test_a_read_at_once_gives_up_if_the_disk_falls_short(site, bell):
+def test_a_task_wants_the_bytes_that_the_disk_does_not_give(site):
     site.file.truncate(site.volumes[NUMBER].offset + site.length // 2)
     empty_cache(site)
-    cut = finished(at_once(site, 60_000, bell.fileno()), bell)
-    assert cut.gave_up and cut.others and not cut.spans
-
-
-def test_reads_that_were_not_waited_for_spoil_no_later_ones(site, bell):
-    for cell in range(30_000, 60_000, 500):
-        empty_cache(site)
-        at_once(site, cell, bell.fileno())
-        site.check_values(list(site.fields), [cell - 30_000, cell - 29_990])
+    cut = cut_as_tasks(site, [60_000])[60_000]
+    assert cut.wanted and cut.others and not cut.spans
 
 
 def test_what_the_page_cache_has_is_taken_from_it(site):

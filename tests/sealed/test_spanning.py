@@ -62,7 +62,9 @@ def test_tiles_that_make_no_whole_are_refused(site):
 
 def at_once(site, addresses, ranges, most=1 << 22, skipped=0):
     slices = slices_at([(NUMBER, *address) for address in addresses]).tobytes()
-    cut = sheets.cut_at_once(site.volumes, slices, np.array(ranges).tobytes(), skipped, most)
+    cut = sheets.cut_at_once(
+        site.volumes, slices, np.array(ranges).tobytes(), skipped, sheets.Reach(most, True, True)
+    )
     return None if cut.others else cut.tile, cut.spans, cut.read_bytes
 
 
@@ -86,12 +88,18 @@ def test_a_read_at_once_gives_what_a_thread_would(site, steps):
 
 
 def test_a_read_at_once_asks_a_disk_no_more_after_its_first_miss(site):
-    """Each miss starts a read, and the event loop may have to wait even for that."""
+    """Each miss starts a read, which has had no turn."""
     site.hold(0)
     closed = sealed.Sealed(site.head, -1, 0, site.volumes[NUMBER].length)
     slices = slices_at([(NUMBER, 1, 100)]).tobytes()
     asked = [
-        sheets.cut_at_once({NUMBER: closed}, slices, np.array([0, stop]).tobytes(), 0, 1 << 22)
+        sheets.cut_at_once(
+            {NUMBER: closed},
+            slices,
+            np.array([0, stop]).tobytes(),
+            0,
+            sheets.Reach(1 << 22, True, True),
+        )
         for stop in (2000, 3072)
     ]
     assert asked[0][1:] == asked[1][1:] and not asked[0].spans and 0 < asked[0].read_bytes < 100

@@ -168,10 +168,22 @@ class DiskQueue:
             self._running.remove(turn)
             if turn.user and turn.user.quick:
                 self._note_wait(min(now - turn.asked, LAPSE))
-            kept = math.exp(-turn.work / MEASURED_WORK)
-            self._seconds, self._work = self._seconds * kept, (self._work + turn.work) * kept
+            self._count_work(turn.work)
             if self._waiting:
                 self._advance()
+
+    def note_out_of_turn(self, reads: int, size: int, seconds: float) -> None:
+        """Reads that have just ended. They too show how quick the disk is."""
+        with self._lock:
+            now = self._now()
+            if not self._running:
+                self._seconds += min(seconds, now - self._counted_until, LAPSE)
+            self._count_busy_time(now)
+            self._count_work(reads + size / BYTES_A_READ)
+
+    def _count_work(self, work: float) -> None:
+        kept = math.exp(-work / MEASURED_WORK)
+        self._seconds, self._work = self._seconds * kept, (self._work + work) * kept
 
     def _use_rate(self, turn: DiskTurn, now: float) -> None:
         """A held disk has one rate for operations, and one for bytes. A long transfer takes two."""

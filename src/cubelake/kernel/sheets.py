@@ -10,6 +10,7 @@ from cubelake.host import buffers
 from cubelake.kernel import _native
 from cubelake.kernel.chunk_table import HeldChunks
 from cubelake.kernel.extraction import StoredFields
+from cubelake.kernel.tasks import Address
 from cubelake.kernel.tiles import room_for_floats
 from cubelake.model.arrays import Buffer, Ints
 
@@ -156,8 +157,7 @@ def cut_tile(
     """`patches` are ascending rows of volume, start, length and the address of those bytes."""
     own = _packed(slices), patches, _packed(ranges)
     take = room_for_floats if how.floats else buffers.take
-    in_turns = 0, False, 0, False, False
-    return _outcome(*_native.sealed_tile(volumes, *own, (*how, *in_turns), take))
+    return _outcome(*_native.sealed_tile(volumes, *own, (*how, *Reach()), take))
 
 
 class Cut(NamedTuple):
@@ -173,46 +173,35 @@ class Cut(NamedTuple):
     gave_up: bool = False  # on fields that are here
 
 
-class BegunCut:
-    """One whose reads the disk has been given. It keeps its volumes open."""
+class Reach(NamedTuple):
+    """How far a cut may go."""
 
-    __slots__ = ("_begun",)
-
-    def __init__(self, begun: object) -> None:
-        self._begun = begun
-
-    def is_read(self) -> bool:
-        return _native.tile_is_read(self._begun)
-
-    def finish(self) -> Cut:
-        """It gives up unless `is_read` has found all its reads done, and whole."""
-        begun, self._begun = self._begun, None
-        return Cut._make(_native.finish_tile(begun))
+    most_bytes: int = 0  # If this is set, it gives up rather than read more.
+    all_or_none: bool = False  # It gives up unless each volume has all that is needed of it.
+    only_cached: bool = False  # It gives up rather than wait for a disk, or leave out a volume.
+    partly: bool = False  # Despite those two, it goes on without the fields of other files.
+    spares_cache: bool = False  # Not even a second read of a chunk fills the page cache.
 
 
 def cut_at_once(
+    volumes: Mapping[int, OpenBody], slices: bytes, ranges: bytes, skipped_shards: int, reach: Reach
+) -> Cut:
+    how = 0, False, skipped_shards, False, *reach
+    return Cut._make(_native.sealed_tile(volumes, slices, b"", ranges, how, buffers.take))
+
+
+def begin_cut(
     volumes: Mapping[int, OpenBody],
     slices: bytes,
     ranges: bytes,
     skipped_shards: int,
-    most: int,
-    bell: int = 0,
-    *,
-    partly: bool = False,
-    spares_cache: bool = False,
-) -> Cut | BegunCut:
-    """It reads nothing unless each of these volumes has all that is needed of it.
-
-    Unless `most` is 0, the slices must name no others, and need only so many bytes. Those must be
-    in the page cache, unless `bell` is an eventfd. It may then begin to read past the cache, with
-    no turn, and the system adds to `bell` as each read ends.
-
-    With `partly` it goes on without the fields of other volumes, and those that need other shards.
-    With `spares_cache`, not even a second read of a chunk fills the page cache.
-    """
-    how = 0, False, skipped_shards, False, most, True, bell, partly, spares_cache
-    outcome = _native.sealed_tile(volumes, slices, b"", ranges, how, buffers.take)
-    return Cut._make(outcome) if isinstance(outcome, tuple) else BegunCut(outcome)
+    reach: Reach,
+    patches: bytes,
+    address: Address,
+) -> None:
+    """A task, whose outcome makes a Cut. `patches` are as in `cut_tile`."""
+    how = 0, False, skipped_shards, False, *reach
+    _native.sealed_tile(volumes, slices, patches, ranges, how, buffers.take, address)
 
 
 def sum_regions(
@@ -285,29 +274,14 @@ def read_ranges(
     return out
 
 
-class BegunRanges(NamedTuple):
-    """Those that the disk has been given."""
-
-    begun: object
-    out: memoryview
-
-    def is_read(self) -> bool:
-        return _native.ranges_are_read(self.begun)
-
-    def finish(self) -> memoryview | None:
-        return self.out if _native.finish_ranges(self.begun) else None
-
-
 def begin_ranges(
-    shards: Sequence[OpenBody], ranges: bytes, size: int, bell: int
-) -> BegunRanges | memoryview | None:
-    """Rows of stripe, offset and length, each in its own shard. It waits for no disk.
+    shards: Sequence[OpenBody], ranges: bytes, out: memoryview, address: Address
+) -> None:
+    """A task, whose outcome is whether `out` is filled. What the page cache lacks is read past it.
 
-    What the page cache lacks is read past it, as in `cut_at_once`. None if that cannot be done.
+    `ranges` are rows of stripe, offset and length, each in its own shard.
     """
-    out = buffers.take(size)
-    begun = _native.begin_ranges([shard.handle for shard in shards], ranges, out, bell)
-    return out if begun is True else BegunRanges(begun, out) if begun else None
+    _native.read_shards(tuple([shard.handle for shard in shards]), ranges, out, address)
 
 
 def direct_counts() -> dict[str, int]:

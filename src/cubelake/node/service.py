@@ -26,7 +26,7 @@ from cubelake.node.copies.memory import FieldMemory
 from cubelake.node.copies.repairing import CopyRepairer, restore, serve_fetch
 from cubelake.node.journal import CHECKPOINT, ENTRY, Journal
 from cubelake.node.reads.counting import CpuCounter
-from cubelake.node.reads.loop import ReadingLoop
+from cubelake.node.reads.native import Mailbox, NativeReads
 from cubelake.node.reads.serving import DiskReads, Pools
 from cubelake.node.shards.building import Builder
 from cubelake.node.shards.gathering import Gatherer, Peers
@@ -84,7 +84,7 @@ class Commons:
         self.credentials = Credentials.of(config, section.name)
         self.connections = Connections(self.credentials)
         self.deposit_memory, self.shared_work = DepositMemory(), SharedWork()
-        self.budgets, self.loop = Budgets.of(config, section), ReadingLoop()
+        self.budgets, self.mailbox = Budgets.of(config, section), Mailbox()
         self.sealing_memory = SealingMemory(self.budgets.sealing)
         self.field_memory = FieldMemory(self.budgets.open_steps, config.settings.piece_scale)
 
@@ -135,7 +135,9 @@ class DiskService:
         self.addressee = calls.addressee(section.name, self.label.serial)
         self._cpu = CpuCounter(self.disk.counters)
         self.shards = ShardStore(self.disk)
-        self._lender = Lender(self.disk, self.context.queue, commons.loop, self._read_shards)
+        native = NativeReads(commons.mailbox, self._disk_queue, self.disk.counters)
+        watchdog.follow("read", READ_SILENCES * silence, native.oldest)
+        self._lender = Lender(self.disk, native, self._read_shards)
         self._peers = Peers(
             commons.connections,
             self.addressee,
@@ -145,7 +147,7 @@ class DiskService:
         )
         self.take_share()
         self._layers = LayerDecoder(self.disk, self._peers, self._reducers, threads)
-        pools = Pools(self._readers, self._bulk_readers, self._reducers, commons.loop)
+        pools = Pools(self._readers, self._bulk_readers, self._reducers, native)
         self._reads = DiskReads(self.disk, self.context, self._peers, pools, self._layers.collect)
         self.deposits = Deposits(commons.deposit_memory, self._peers, threads)
         put_own = threaded(self._put_shard, None)

@@ -2,8 +2,8 @@
 
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable
 from functools import partial
+from operator import attrgetter
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -11,9 +11,9 @@ from msgspec.structs import replace
 from cubelake.flow.threads import Threads
 from cubelake.model.slices import COUNT, table_of
 from cubelake.node.calls import Read, Tiles
-from cubelake.node.reads.at_once import AtOnce, Awaited, Progress, joined, plain_cells
+from cubelake.node.reads.at_once import AtOnce, Progress, joined, plain_cells
 from cubelake.node.reads.counting import CpuCounter
-from cubelake.node.reads.loop import ReadingLoop
+from cubelake.node.reads.native import NativeReads
 from cubelake.node.reads.reading import Reading
 from cubelake.node.reads.reducing import Reducing
 from cubelake.node.reads.screening import Screen
@@ -22,7 +22,6 @@ from cubelake.node.shards.reading import Collect, drive
 from cubelake.node.storage.disk import Disk
 from cubelake.node.storage.sharing import DiskContext
 from cubelake.transport import Reply
-from cubelake.transport.admission import Prompt
 from cubelake.transport.bundles import is_bundled
 from cubelake.transport.tracing import traced
 
@@ -34,7 +33,7 @@ class Pools(NamedTuple):
     small: Threads
     bulk: Threads
     reducing: Threads
-    loop: ReadingLoop
+    native: NativeReads
 
 
 class DiskReads:
@@ -42,78 +41,51 @@ class DiskReads:
         self, disk: Disk, context: DiskContext, peers: Peers, pools: Pools, collect: Collect
     ) -> None:
         self._disk, self._peers, self._pools, self._collect = disk, peers, pools, collect
-        self._at_once, self._screen = AtOnce(disk, context.queue, pools.loop), Screen(disk)
-        self._context, self._cpu = context, CpuCounter(disk.counters)
-        self.handle = Prompt(self._begin)
+        self._at_once, self._screen = AtOnce(disk, context.queue, pools.native), Screen(disk)
+        self._cpu = CpuCounter(disk.counters)
+        self.handle = context.around(traced(self._read, attrgetter("request"), SLOW_READ))
 
-    def _begin(self, call: Read) -> Reply[Tiles] | Callable[[], Awaitable[Reply[Tiles]]]:
-        if self._screen.is_needed(call):
-            return self._in_a_task(call, self._screen_and_read)
-        progress = self._cut_on_loop(call)
-        if isinstance(progress, Awaited) or progress.rest:
-            return self._in_a_task(call, partial(self._finish, progress))
-        return self._counted(progress.reply)
-
-    def _in_a_task(
-        self, call: Read, work: Callable[[Read], Awaitable[Reply[Tiles]]]
-    ) -> Callable[[], Awaitable[Reply[Tiles]]]:
-        handler = traced(lambda own, _: work(own), lambda own: own.request, SLOW_READ)
-        return partial(self._context.around(handler), call, memoryview(b""))
-
-    def _cut_on_loop(self, call: Read) -> Progress | Awaited:
-        cells = plain_cells(call)
-        progress = self._cpu.count(self._at_once.on_loop, call, cells) if cells else None
-        return progress or Progress(Reply(Tiles([]), []), call.slices, is_stuck=not cells)
-
-    async def _screen_and_read(self, call: Read) -> Reply[Tiles]:
+    async def _read(self, call: Read, body: memoryview) -> Reply[Tiles]:
+        if not self._screen.is_needed(call):
+            return await self._cut(call)
         gatherer = Gatherer(self._peers, call.holders, bulk=call.is_bulk)
         passed, unread = await drive(self._screen.steps(call), self._pool_for(call), gatherer)
-        reply = Reply(Tiles([]), [])
-        if passed:
-            call = replace(call, slices=passed)
-            progress = self._cut_on_loop(call)
-            if isinstance(progress, Awaited) or progress.rest:
-                reply = await self._finish(progress, call)
-            else:
-                reply = self._counted(progress.reply)
+        reply = await self._cut(replace(call, slices=passed)) if passed else Reply(Tiles([]), [])
         if unread:
             reply.value.lacking += unread
             reply.value.unsure |= gatherer.unreached
         return reply
 
-    async def _finish(self, progress: Progress | Awaited, call: Read) -> Reply[Tiles]:
-        if isinstance(progress, Awaited):
-            await progress.read
-            first = self._cpu.count(self._at_once.once_read, call, progress.cut)
-            progress = first or Progress(Reply(Tiles([]), []), call.slices)
-            if not progress.rest:
-                return self._counted(progress.reply)
-        self._disk.counters["reads_on_threads"] += 1
-        with contextlib.nullcontext() if call.bulk else self._peers.readers.taken():
-            if not progress.is_stuck:
-                cut = partial(self._at_once.on_thread, call, progress)
-                progress = await self._pool_for(call).submit(self._cpu.count, cut)
-            reply = progress.reply
-            if progress.rest:
-                rest = await self._read_long_way(replace(call, slices=progress.rest))
-                reply = joined(reply, rest)
-        if reply.value.lacking:
-            fields = int(table_of(reply.value.lacking)[:, COUNT].sum())
-            if reply.value.unsure:
-                log.warning("%d fields of a read need nodes that did not answer in time", fields)
-            else:
-                log.warning("%d fields of a read are absent or damaged here", fields)
-        return self._counted(reply)
-
-    def _counted(self, reply: Reply[Tiles]) -> Reply[Tiles]:
+    async def _cut(self, call: Read) -> Reply[Tiles]:
+        cells, gatherer = plain_cells(call), Gatherer(self._peers, call.holders, bulk=call.is_bulk)
+        progress = Progress(Reply(Tiles([]), []), call.slices, not cells)
+        if cells:
+            await self._at_once.natively(call, cells, progress, gatherer)
+        if progress.rest:
+            with contextlib.nullcontext() if call.bulk else self._peers.readers.taken():
+                await self._cut_on_threads(call, progress, gatherer)
         self._disk.counters["reads"] += 1
         if is_bundled.get():
             self._disk.counters["bundled_reads"] += 1
-        return reply
+        return progress.reply
 
-    async def _read_long_way(self, call: Read) -> Reply[Tiles]:
+    async def _cut_on_threads(self, call: Read, progress: Progress, gatherer: Gatherer) -> None:
+        self._disk.counters["reads_on_threads"] += 1
+        if not progress.is_stuck:
+            cut = partial(self._at_once.on_thread, call, progress)
+            await self._pool_for(call).submit(self._cpu.count, cut)
+        if progress.rest:
+            rest = await self._read_long_way(replace(call, slices=progress.rest), gatherer)
+            progress.reply = joined(progress.reply, rest)
+        if lacking := progress.reply.value.lacking:
+            fields = int(table_of(lacking)[:, COUNT].sum())
+            if progress.reply.value.unsure:
+                log.warning("%d fields of a read need nodes that did not answer in time", fields)
+            else:
+                log.warning("%d fields of a read are absent or damaged here", fields)
+
+    async def _read_long_way(self, call: Read, gatherer: Gatherer) -> Reply[Tiles]:
         reading = (Reducing if call.reduce else Reading)(self._disk, call)
-        gatherer = Gatherer(self._peers, call.holders, bulk=call.is_bulk)
         pool = self._pools.reducing if call.reduce else self._pool_for(call)
         reply = await drive(self._cpu.count_steps(reading.steps()), pool, gatherer, self._collect)
         reply.value.unsure, reply.value.short = gatherer.unreached, sorted(gatherer.short)

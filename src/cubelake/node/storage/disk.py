@@ -177,6 +177,11 @@ class Disk:
             is_copy = number in self._sizes and number not in self._stripes
             return self._load(number) if is_copy else None
 
+    def opened_volume(self, number: int) -> VolumeCopy | None:
+        """As `volume`, but only if it is open. It takes no lock, and so never waits."""
+        is_copy = number in self._sizes and number not in self._stripes
+        return self._recent.values.get(number) if is_copy else None
+
     def open_shards(self, numbers: Iterable[int]) -> tuple[dict[int, Shard], list[int]]:
         """The open shards of these stripes, and the stripes whose shards are not open."""
         with self._lock:

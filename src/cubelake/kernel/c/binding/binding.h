@@ -6,8 +6,26 @@
 
 #include "fields/extract.h"
 
-extern PyMethodDef coder_methods[], sheet_methods[], tls_methods[];
+extern PyMethodDef coder_methods[], sheet_methods[], tls_methods[], task_methods[];
 extern PyMethodDef layer_methods[], disk_methods[], slice_methods[], range_methods[];
+
+typedef struct Mailbox Mailbox;
+typedef struct Task Task;
+
+/* The first member of a struct that holds all that the work needs. Its maker sets three members. */
+struct Task {
+    void (*run)(Task *task); /* without the GIL */
+    PyObject *(*outcome)(Task *task);
+    void (*free)(Task *task);
+    PyObject *address;
+    Mailbox *mailbox;
+    Task *next;
+    DiskUse use;
+    double cpu_seconds;
+};
+
+/* Takes it over. It returns the outcome if `address` is None, and else as kernel/tasks.py says. */
+PyObject *run_task(Task *task, PyObject *address);
 
 /* For "O&": the emptied memory of a capsule from new_workspace(). */
 int workspace_in(PyObject *capsule, Growing **records);

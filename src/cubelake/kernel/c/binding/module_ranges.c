@@ -1,4 +1,4 @@
-/* Reads ranges of shards for an event loop, which must wait for no disk. */
+/* Reads some ranges of shards. What the page cache lacks is read past it. */
 #include "binding.h"
 #include "common/direct.h"
 #include "sheets/sheet_read.h"
@@ -8,86 +8,80 @@ typedef struct {
 } ShardRange;
 
 typedef struct {
-    DirectRoom *room;
-    Py_buffer out;
-    size_t count; /* of the ranges that the page cache lacked */
-    FileRange ranges[MOST_DIRECT_READS];
+    Task task;
+    PyObject *handles;
+    Py_buffer ranges, out;
+    const SealedVolume *held[MOST_DIRECT_READS];
+    size_t count;
+    bool is_whole;
+} Lending;
+
+static void read_lent(Task *task) {
+    Lending *own = (Lending *)task;
+    const ShardRange *ranges = own->ranges.buf;
+    FileRange cold[MOST_DIRECT_READS];
     const uint8_t *found[MOST_DIRECT_READS];
-    uint8_t *to[MOST_DIRECT_READS];
-} Begun;
-
-static void free_begun(Begun *begun) {
-    leave_room(&begun->room);
-    PyBuffer_Release(&begun->out);
-    PyMem_Free(begun);
-}
-
-static void release_begun(PyObject *capsule) {
-    free_begun(PyCapsule_GetPointer(capsule, "ranges"));
-}
-
-static bool begin(Begun *begun, PyObject *handles, const ShardRange *ranges, int bell) {
-    uint8_t *to = begun->out.buf, *end = to + begun->out.len;
-    for (Py_ssize_t i = 0; i < PyList_GET_SIZE(handles); to += ranges[i++].length) {
-        const SealedVolume *held = PyCapsule_GetPointer(PyList_GET_ITEM(handles, i), NULL);
-        const int64_t length = ranges[i].length;
-        if (!held) return PyErr_Clear(), false;
-        if (length <= 0 || length > end - to || ranges[i].offset < 0 ||
-            ranges[i].offset > held->shard_length - length)
-            return false;
-        const int64_t offset = held->offset + ranges[i].offset;
+    uint8_t *to = own->out.buf, *places[MOST_DIRECT_READS];
+    size_t count = 0;
+    for (size_t i = 0; i < own->count; to += ranges[i++].length) {
+        const SealedVolume *held = own->held[i];
+        const int64_t offset = held->offset + ranges[i].offset, length = ranges[i].length;
         if (held->in_memory ? read_now(held->fd, offset, length, to)
                             : is_cached(held->fd, offset + length / 2) &&
                                   read_cached(held->fd, offset, length, to))
             continue;
-        begun->to[begun->count] = to;
-        begun->ranges[begun->count++] =
-            (FileRange){direct_fd(held->fd, held->direct_fd), offset, length};
+        places[count] = to;
+        cold[count++] = (FileRange){direct_fd(held->fd, held->direct_fd), offset, length};
     }
-    return to == end && (!begun->count || begin_past_cache(&begun->room, begun->ranges,
-                                                           begun->count, bell, begun->found));
+    DirectRoom *room = NULL;
+    own->is_whole = true;
+    for (size_t i = 0, stop = 0; own->is_whole && i < count; i++) {
+        if (i == stop) stop += read_past_cache(&room, cold + i, count - i, found + i);
+        if ((own->is_whole = found[i])) memcpy(places[i], found[i], cold[i].length);
+    }
+    leave_room(&room);
 }
 
-/* True if `out` is filled, False if it will not be, or else a capsule for the next two. */
-static PyObject *py_begin_ranges(PyObject *module, PyObject *args) {
-    PyObject *handles;
-    Py_buffer ranges;
-    int bell;
-    Begun *begun = PyMem_Malloc(sizeof *begun);
-    if (!begun) return PyErr_NoMemory();
-    if (!PyArg_ParseTuple(args, "O!y*w*i", &PyList_Type, &handles, &ranges, &begun->out, &bell))
-        return PyMem_Free(begun), NULL;
-    begun->room = NULL, begun->count = 0;
-    const size_t count = PyList_GET_SIZE(handles);
-    const bool is_begun = bell && count <= MOST_DIRECT_READS &&
-                          count == ranges.len / sizeof(ShardRange) &&
-                          begin(begun, handles, ranges.buf, bell);
-    PyObject *outcome = is_begun && begun->count ? PyCapsule_New(begun, "ranges", release_begun)
-                                                 : PyBool_FromLong(is_begun);
-    if (!outcome || !PyCapsule_CheckExact(outcome)) free_begun(begun);
-    RELEASE(&ranges);
-    return outcome;
+static PyObject *outcome_of(Task *task) { return PyBool_FromLong(((Lending *)task)->is_whole); }
+
+static void free_lending(Task *task) {
+    Lending *own = (Lending *)task;
+    RELEASE(&own->ranges, &own->out);
+    Py_DECREF(own->handles);
+    PyMem_Free(own);
 }
 
-static PyObject *py_ranges_are_read(PyObject *module, PyObject *capsule) {
-    Begun *begun = PyCapsule_GetPointer(capsule, "ranges");
-    return begun ? PyBool_FromLong(!begun->room || is_settled(begun->room)) : NULL;
+static bool find_shards(Lending *own) {
+    const ShardRange *range = own->ranges.buf;
+    Py_ssize_t left = own->out.len;
+    own->count = PyTuple_GET_SIZE(own->handles);
+    if (own->count > MOST_DIRECT_READS || own->count != own->ranges.len / sizeof *range)
+        return false;
+    for (size_t i = 0; i < own->count; left -= range[i++].length) {
+        own->held[i] = PyCapsule_GetPointer(PyTuple_GET_ITEM(own->handles, i), NULL);
+        if (!own->held[i] || range[i].length <= 0 || range[i].offset < 0 ||
+            range[i].offset > own->held[i]->shard_length - range[i].length)
+            return false;
+    }
+    return !left;
 }
 
-/* Whether `out` is now filled. */
-static PyObject *py_finish_ranges(PyObject *module, PyObject *capsule) {
-    Begun *begun = PyCapsule_GetPointer(capsule, "ranges");
-    if (!begun) return NULL;
-    const bool is_whole = begun->room && is_settled(begun->room) && !has_failed(begun->room);
-    for (size_t i = 0; is_whole && i < begun->count; i++)
-        memcpy(begun->to[i], begun->found[i], begun->ranges[i].length);
-    leave_room(&begun->room);
-    return PyBool_FromLong(is_whole);
+/* Its outcome is whether `out` is filled. */
+static PyObject *py_read_shards(PyObject *module, PyObject *args) {
+    PyObject *address;
+    Lending *own = PyMem_Malloc(sizeof *own);
+    if (!own) return PyErr_NoMemory();
+    if (!PyArg_ParseTuple(args, "O!y*w*O", &PyTuple_Type, &own->handles, &own->ranges, &own->out,
+                          &address))
+        return PyMem_Free(own), NULL;
+    Py_INCREF(own->handles);
+    own->task = (Task){read_lent, outcome_of, free_lending};
+    if (find_shards(own)) return run_task(&own->task, address);
+    free_lending(&own->task);
+    return fail("the ranges are too many, or lie outside their shards");
 }
 
 PyMethodDef range_methods[] = {
-    {"begin_ranges", py_begin_ranges, METH_VARARGS, NULL},
-    {"ranges_are_read", py_ranges_are_read, METH_O, NULL},
-    {"finish_ranges", py_finish_ranges, METH_O, NULL},
+    {"read_shards", py_read_shards, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };

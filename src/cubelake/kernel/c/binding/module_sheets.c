@@ -253,87 +253,66 @@ static PyObject *py_locate(PyObject *module, PyObject *args) {
     return outcome;
 }
 
-/* With all that it needs until the disk has done its reads. */
 typedef struct {
+    Task task;
     Tiling tiling;
     PyObject *kept, *tile;
+    Py_buffer patches, room;
+    size_t length;
 } Cut;
 
-static void free_cut(Cut *cut) {
+static void run_cut(Task *task) {
+    Cut *cut = (Cut *)task;
+    cut->length = make_tile(&cut->tiling, cut->room.buf);
+    leave_room(&cut->tiling.reading.room);
+}
+
+static PyObject *outcome_of_cut(Task *task) {
+    Cut *cut = (Cut *)task;
+    PyObject *used = PySequence_GetSlice(cut->tile, 0, cut->length);
+    return used ? outcome_of(&cut->tiling.reading, used) : NULL;
+}
+
+static void free_cut(Task *task) {
+    Cut *cut = (Cut *)task;
     tiling_free(&cut->tiling);
+    RELEASE(&cut->patches, &cut->room);
     Py_XDECREF(cut->kept);
     Py_XDECREF(cut->tile);
     PyMem_Free(cut);
 }
 
-static void release_cut(PyObject *capsule) { free_cut(PyCapsule_GetPointer(capsule, "cut")); }
-
-/* None if it has only begun. */
-static PyObject *run_cut(Cut *cut) {
-    Py_buffer room;
-    size_t length;
-    if (PyObject_GetBuffer(cut->tile, &room, PyBUF_WRITABLE) < 0) return NULL;
-    /* On a busy node, the event loop cuts a point sooner than it would get the GIL back. */
-    const bool is_brief = cut->tiling.reading.at_once && cut->tiling.cells == 1;
-    PyThreadState *state = is_brief ? NULL : PyEval_SaveThread();
-    length = make_tile(&cut->tiling, room.buf);
-    if (state) PyEval_RestoreThread(state);
-    PyBuffer_Release(&room);
-    if (cut->tiling.reading.is_begun) Py_RETURN_NONE;
-    leave_room(&cut->tiling.reading.room);
-    PyObject *used = PySequence_GetSlice(cut->tile, 0, length);
-    return used ? outcome_of(&cut->tiling.reading, used) : NULL;
-}
-
-static PyObject *cut_tile(Cut *cut, const Py_buffer *ranges, PyObject *take) {
+static bool make_room(Cut *cut, const Py_buffer *ranges, PyObject *take) {
     const uint64_t *edge = ranges->buf, *end = edge + ranges->len / sizeof *edge;
     for (uint64_t before = 0; edge < end; before = *edge++)
         if (*edge < before || *edge > UINT32_MAX)
             return fail("ranges must be ascending, disjoint and within a field");
     choose_cells(&cut->tiling, ranges->buf, ranges->len / sizeof(Range));
     cut->tile = PyObject_CallFunction(take, "n", (Py_ssize_t)plan_tile(&cut->tiling));
-    return cut->tile ? run_cut(cut) : NULL;
+    return cut->tile && !PyObject_GetBuffer(cut->tile, &cut->room, PyBUF_WRITABLE);
 }
 
-/* With a bell it may return a capsule, for the two functions after it. It then takes no patches. */
 static PyObject *py_sealed_tile(PyObject *module, PyObject *args) {
-    PyObject *volumes, *take;
+    PyObject *volumes, *take, *address = Py_None;
     Py_buffer pieces, patches, ranges;
     unsigned plane;
-    int floats, words, all_or_none, bell, partly, spares_cache;
-    unsigned long long skipped, at_once;
-    if (!PyArg_ParseTuple(args, "O!y*y*y*(IpKpKpipp)O", &PyDict_Type, &volumes, &pieces, &patches,
-                          &ranges, &plane, &floats, &skipped, &words, &at_once, &all_or_none,
-                          &bell, &partly, &spares_cache, &take))
+    int floats, words, all_or_none, only_cached, partly, spares_cache;
+    unsigned long long skipped, most_bytes;
+    if (!PyArg_ParseTuple(args, "O!y*y*y*(IpKpKpppp)O|O", &PyDict_Type, &volumes, &pieces, &patches,
+                          &ranges, &plane, &floats, &skipped, &words, &most_bytes, &all_or_none,
+                          &only_cached, &partly, &spares_cache, &take, &address))
         return NULL;
     Cut *cut = PyMem_Malloc(sizeof *cut);
-    PyObject *outcome = cut ? NULL : PyErr_NoMemory();
-    if (cut) {
-        *cut = (Cut){{{patches.buf, patches.len / sizeof(Fetched), plane, skipped, at_once,
-                       all_or_none, patches.len ? 0 : bell, partly, spares_cache},
-                      floats, words}};
-        if ((cut->kept = find_parts(&cut->tiling.reading, volumes, &pieces)))
-            outcome = cut_tile(cut, &ranges, take);
-        if (outcome == Py_None) Py_SETREF(outcome, PyCapsule_New(cut, "cut", release_cut));
-        if (!outcome || !PyCapsule_CheckExact(outcome)) free_cut(cut);
-    }
-    RELEASE(&pieces, &patches, &ranges);
-    return outcome;
-}
-
-static Cut *begun_in(PyObject *capsule) {
-    Cut *cut = PyCapsule_GetPointer(capsule, "cut");
-    return !cut || cut->tiling.reading.is_begun ? cut : (Cut *)fail("the cut is finished");
-}
-
-static PyObject *py_tile_is_read(PyObject *module, PyObject *capsule) {
-    Cut *cut = begun_in(capsule);
-    return cut ? PyBool_FromLong(is_settled(cut->tiling.reading.room)) : NULL;
-}
-
-static PyObject *py_finish_tile(PyObject *module, PyObject *capsule) {
-    Cut *cut = begun_in(capsule);
-    return cut ? run_cut(cut) : NULL;
+    if (!cut) return RELEASE(&pieces, &patches, &ranges), PyErr_NoMemory();
+    *cut = (Cut){{run_cut, outcome_of_cut, free_cut},
+                 {{patches.buf, patches.len / sizeof(Fetched), plane, skipped, most_bytes,
+                   all_or_none, only_cached, partly, spares_cache},
+                  floats, words},
+                 .patches = patches};
+    const bool is_ready = (cut->kept = find_parts(&cut->tiling.reading, volumes, &pieces)) &&
+                          make_room(cut, &ranges, take);
+    RELEASE(&pieces, &ranges);
+    return is_ready ? run_task(&cut->task, address) : (free_cut(&cut->task), NULL);
 }
 
 static PyObject *sums_of(Summing *summing, const Py_buffer *given, PyObject *take) {
@@ -458,8 +437,6 @@ PyMethodDef sheet_methods[] = {
     {"open_volume", py_open_volume, METH_VARARGS, NULL},
     {"locate", py_locate, METH_VARARGS, NULL},
     {"sealed_tile", py_sealed_tile, METH_VARARGS, NULL},
-    {"tile_is_read", py_tile_is_read, METH_O, NULL},
-    {"finish_tile", py_finish_tile, METH_O, NULL},
     {"sealed_sums", py_sealed_sums, METH_VARARGS, NULL},
     {"restore", py_restore, METH_VARARGS, NULL},
     {"recode_plain", py_recode_plain, METH_VARARGS, NULL},

@@ -61,15 +61,9 @@ static bool collect(DirectRoom *room, bool waits) {
     return ended >= 0 || errno == EINTR;
 }
 
-bool is_settled(DirectRoom *room) {
+static bool is_settled(DirectRoom *room) {
     if (room->unfinished) collect(room, false);
     return !room->unfinished;
-}
-
-bool has_failed(const DirectRoom *room) {
-    for (size_t i = 0; i < room->count; i++)
-        if (room->lacking[i]) return true;
-    return false;
 }
 
 static DirectRoom *take_room(void) {
@@ -124,8 +118,7 @@ static size_t count_fitting(const FileRange *ranges, size_t count, size_t *bytes
     return fitting;
 }
 
-static void submit(DirectRoom *room, const FileRange *ranges, size_t count, int bell,
-                   const uint8_t **found) {
+static void submit(DirectRoom *room, const FileRange *ranges, size_t count, const uint8_t **found) {
     struct iocb orders[MOST_DIRECT_READS], *given[MOST_DIRECT_READS];
     uint8_t *to = room->bytes;
     for (size_t i = 0; i < count; to += orders[i++].aio_nbytes) {
@@ -133,8 +126,6 @@ static void submit(DirectRoom *room, const FileRange *ranges, size_t count, int 
         const size_t skipped = ranges[i].offset % DIRECT_BLOCK;
         *(given[i] = orders + i) = (struct iocb){
             .aio_data = i, .aio_lio_opcode = IOCB_CMD_PREAD, .aio_fildes = blocks.fd,
-            .aio_rw_flags = bell ? RWF_NOWAIT : 0,
-            .aio_flags = bell ? IOCB_FLAG_RESFD : 0, .aio_resfd = bell,
             .aio_buf = (uintptr_t)to, .aio_nbytes = blocks.length, .aio_offset = blocks.offset};
         found[i] = to + skipped, room->lacking[i] = skipped + ranges[i].length;
     }
@@ -153,7 +144,7 @@ size_t read_past_cache(DirectRoom **room, const FileRange *ranges, size_t count,
     leave_room(room); /* for whoever has a turn meanwhile */
     void *turn = take_turn(&fitting, bytes);
     if ((*room = take_room())) {
-        submit(*room, ranges, fitting, 0, found);
+        submit(*room, ranges, fitting, found);
         while ((*room)->unfinished && collect(*room, true)) continue;
         for (size_t i = 0; i < fitting; i++)
             if ((*room)->lacking[i]) found[i] = NULL;
@@ -161,29 +152,13 @@ size_t read_past_cache(DirectRoom **room, const FileRange *ranges, size_t count,
     end_turn(turn);
     return fitting;
 }
-
-bool begin_past_cache(DirectRoom **room, const FileRange *ranges, size_t count, int bell,
-                      const uint8_t **found) {
-    size_t bytes = 0;
-    if (!count || count_fitting(ranges, count, &bytes) < count || !(*room = take_room()))
-        return false;
-    submit(*room, ranges, count, bell, found);
-    return (size_t)(*room)->unfinished == count;
-}
 #else
 bool is_cached(int fd, int64_t offset) { return true; }
 int direct_fd(int fd, _Atomic int *kept) { return -1; }
 void leave_room(DirectRoom **room) {}
-bool is_settled(DirectRoom *room) { return true; }
-bool has_failed(const DirectRoom *room) { return true; }
 
 size_t read_past_cache(DirectRoom **room, const FileRange *ranges, size_t count,
                        const uint8_t **found) {
     return memset(found, 0, count * sizeof *found), count;
-}
-
-bool begin_past_cache(DirectRoom **room, const FileRange *ranges, size_t count, int bell,
-                      const uint8_t **found) {
-    return false;
 }
 #endif

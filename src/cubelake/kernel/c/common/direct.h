@@ -27,15 +27,6 @@ int direct_fd(int fd, _Atomic int *kept);
 size_t read_past_cache(DirectRoom **room, const FileRange *ranges, size_t count,
                        const uint8_t **found);
 
-/* Likewise, but with no turn and no wait. `found` is where each will lie. The system adds to the
- * eventfd `bell` as they end. False unless all of them were begun. */
-bool begin_past_cache(DirectRoom **room, const FileRange *ranges, size_t count, int bell,
-                      const uint8_t **found);
-
-/* Whether all its reads have ended, and whether any of them fell short. Neither waits. */
-bool is_settled(DirectRoom *room);
-bool has_failed(const DirectRoom *room);
-
 void leave_room(DirectRoom **room);
 
 /* Since the process started. */

@@ -19,6 +19,25 @@
 #define TRANSFER_BYTES (4 << 20) /* as in flow/disk_queue.py */
 
 DiskTurns disk_turns;
+_Thread_local DiskUse *out_of_turn;
+
+double seconds_on(clockid_t clock) {
+    struct timespec time;
+    clock_gettime(clock, &time);
+    return time.tv_sec + 1e-9 * time.tv_nsec;
+}
+
+void *take_turn(size_t *reads, uint64_t bytes) {
+    if (!out_of_turn) return disk_turns.take ? disk_turns.take(reads, bytes) : NULL;
+    out_of_turn->reads += *reads, out_of_turn->bytes += bytes;
+    out_of_turn->seconds -= seconds_on(CLOCK_MONOTONIC);
+    return NULL;
+}
+
+void end_turn(void *turn) {
+    if (out_of_turn) out_of_turn->seconds += seconds_on(CLOCK_MONOTONIC);
+    if (turn) disk_turns.end(turn);
+}
 
 bool is_in_memory(int fd) {
 #ifdef __linux__

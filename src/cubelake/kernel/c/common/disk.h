@@ -1,6 +1,8 @@
 /* Reading files. Whatever would wait for a disk first takes a turn: see flow/disk_queue.py. */
 #pragma once
 
+#include <time.h>
+
 #include "machine.h"
 
 /* What a cold disk reads faster than it skips: between whole chunks, and between smaller ranges. */
@@ -22,13 +24,18 @@ typedef struct {
 
 extern DiskTurns disk_turns;
 
-INLINE void *take_turn(size_t *reads, uint64_t bytes) {
-    return disk_turns.take ? disk_turns.take(reads, bytes) : NULL;
-}
+typedef struct {
+    unsigned long long reads, bytes;
+    double seconds;
+} DiskUse;
 
-INLINE void end_turn(void *turn) {
-    if (turn) disk_turns.end(turn);
-}
+/* If a thread sets this, its reads are counted there and take no turn. */
+extern _Thread_local DiskUse *out_of_turn;
+
+void *take_turn(size_t *reads, uint64_t bytes);
+void end_turn(void *turn);
+
+double seconds_on(clockid_t clock);
 
 bool is_in_memory(int fd);
 

@@ -128,11 +128,7 @@ static void read_next_past_cache(Reading *reading, Job *job, size_t first) {
             break;
         stops[count - 1] = i + 1;
     }
-    if (reading->at_once)
-        count *= reading->is_begun =
-            begin_past_cache(&reading->room, reads, count, reading->bell, found);
-    else
-        count = read_past_cache(&reading->room, reads, count, found);
+    count = read_past_cache(&reading->room, reads, count, found);
     for (size_t n = 0, i = 0; n < count; n++)
         for (; i < stops[n]; i++) {
             chosen[i]->is_brought_in = true;
@@ -140,20 +136,10 @@ static void read_next_past_cache(Reading *reading, Job *job, size_t first) {
         }
 }
 
-bool begin_at_once(Reading *reading) {
-    Job *first = reading->jobs.at, *end = first + COUNT_OF(reading->jobs, Job), *cold = first;
-    while (cold < end && (cold->waiting || way_of(reading, cold) != PAST_CACHE)) cold++;
-    if (cold == end) return true;
-    if (!reading->bell) return false;
-    for (Job *job = first; job < end; job++) {
-        const Extent *extent = extents_of(reading) + job->first_extent;
-        if (job->waiting) continue;
-        if (way_of(reading, job) == THROUGH_CACHE && job->first_extent < job->stop_extent &&
-            !is_cached(job->held->fd, offset_of(job->held, *extent) + extent->length / 2))
-            return false;
-    }
-    read_next_past_cache(reading, cold, cold->first_extent);
-    return reading->is_cold = reading->is_begun;
+bool may_be_cached(Reading *reading) {
+    Job *job = reading->jobs.at, *end = job + COUNT_OF(reading->jobs, Job);
+    while (job < end && (job->waiting || way_of(reading, job) != PAST_CACHE)) job++;
+    return job == end;
 }
 
 static const uint8_t *give_up(Reading *reading, Job *job) {
@@ -167,18 +153,17 @@ const uint8_t *load(Reading *reading, Job *job, Extent extent, size_t number, vo
     reading->read_bytes += extent.length;
     if (patch) return memcpy(to, (const void *)(intptr_t)patch->detail, extent.length);
     const bool is_direct = number != SIZE_MAX && way_of(reading, job) == PAST_CACHE;
-    if ((number != SIZE_MAX || reading->at_once) && !extent.is_brought_in &&
+    if ((number != SIZE_MAX || reading->only_cached) && !extent.is_brought_in &&
         !job->held->in_memory) {
         /* Even asking the cache starts a read, which has had no turn. So one miss is enough. */
-        if ((!reading->is_cold || reading->at_once) && !is_direct &&
+        if ((!reading->is_cold || reading->only_cached) && !is_direct &&
             read_cached(job->held->fd, offset, extent.length, to))
             return to;
-        if (reading->at_once) return give_up(reading, job);
+        if (reading->only_cached) return give_up(reading, job);
         reading->is_cold = true, reading->has_filled |= !is_direct;
         (is_direct ? read_next_past_cache : bring_in_next)(reading, job, number);
     }
     const uint8_t *found = is_direct ? extents_of(reading)[number].bytes : NULL;
-    if (is_direct && !found && reading->at_once) return give_up(reading, job);
     if (number == job->first_extent && extents_of(reading)[number].is_brought_in)
         (is_direct ? note_read : forget_read)(key_of(reading, job));
     if (found) return found;

@@ -44,9 +44,8 @@ void want(Reading *reading, Job *job, Extent extent, bool damaged);
 /* Wants it unless it is in the local file, or has come from elsewhere. */
 void require(Reading *reading, Job *job, Extent extent);
 
-/* Once all jobs are planned, gives the disk the reads that go past the page cache, if there are any.
- * False if a read at once would only give up, after the disk's work. */
-bool begin_at_once(Reading *reading);
+/* Once all jobs are planned. False if the page cache is known to lack some of their bytes. */
+bool may_be_cached(Reading *reading);
 
 /* Of one that was required. `number` is its place among the extents, or SIZE_MAX for a table.
  * Returns where it lies, which is `to` unless the disk has put it elsewhere. It is wanted again if

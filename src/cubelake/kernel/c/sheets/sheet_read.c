@@ -144,7 +144,7 @@ static void plan_runs(Reading *reading, Job *job, const size_t *pieces, size_t c
             Extent table = table_of(reading, job, pieces[i], end ? job->stop_run : job->first_run);
             require(reading, job, table);
             FileRange range = range_of(job->held, table);
-            if (table.length && is_local(job->held, table) && !reading->at_once)
+            if (table.length && is_local(job->held, table) && !reading->only_cached)
                 add(reading, &reading->bytes, &range, sizeof range);
         }
     }
@@ -216,10 +216,10 @@ static void plan(Reading *reading, Job *job, const Taker *taker) {
     size_t count = COUNT_OF(reading->pieces, size_t);
     if (reading->lacks_section) return;
     job->by_table = 2 * spanned <= runs && bytes / runs * (runs - spanned) > WORTH_A_TABLE;
-    if (reading->at_once) {
+    if (reading->most_bytes) {
         uint64_t cost = MAX(job->by_table ? bytes / runs * spanned : bytes, count * SMALL_GAP);
-        if ((reading->gave_up = cost >= reading->at_once)) return;
-        reading->at_once -= cost;
+        if ((reading->gave_up = cost >= reading->most_bytes)) return;
+        reading->most_bytes -= cost;
     }
     job->first_extent = COUNT_OF(reading->extents, Extent);
     (job->by_table ? plan_runs : plan_chunks)(reading, job, reading->pieces.at, count);
@@ -378,7 +378,7 @@ static void plan_jobs(Reading *reading, const Taker *of_records, const Taker *of
     const Part *parts = reading->parts.at;
     for (size_t i = 0; reading->all_or_none && i < COUNT_OF(reading->parts, Part); i++)
         reading->gave_up |= parts[i].fate != WAITING &&
-                            (parts[i].held || (reading->at_once && !reading->partly));
+                            (parts[i].held || (reading->only_cached && !reading->partly));
     for (size_t i = 0; i < count && !reading->out_of_memory && !reading->gave_up; i++) {
         if (!jobs[i].waiting)
             try_to_plan(reading, jobs + i, jobs[i].sheet->tile_order ? of_cubes : of_records);
@@ -390,18 +390,14 @@ static void plan_jobs(Reading *reading, const Taker *of_records, const Taker *of
     for (size_t i = 0; i < count && !reading->out_of_memory && !reading->gave_up; i++)
         if (jobs[i].is_put_off)
             try_to_plan(reading, jobs + i, jobs[i].sheet->tile_order ? of_cubes : of_records);
-    if (reading->at_once && !reading->out_of_memory && !reading->gave_up)
-        reading->gave_up = !begin_at_once(reading);
+    if (reading->only_cached && !reading->out_of_memory && !reading->gave_up)
+        reading->gave_up = !may_be_cached(reading);
 }
 
 void run_jobs(Reading *reading, const Taker *of_records, const Taker *of_cubes) {
     Job *jobs = reading->jobs.at;
     size_t count = COUNT_OF(reading->jobs, Job);
-    if (reading->is_begun)
-        reading->is_begun = false, reading->gave_up = has_failed(reading->room);
-    else
-        plan_jobs(reading, of_records, of_cubes);
-    if (reading->is_begun) return;
+    plan_jobs(reading, of_records, of_cubes);
     for (size_t i = 0; i < count && !reading->out_of_memory && !reading->gave_up; i++)
         if (!jobs[i].waiting)
             execute(reading, jobs + i, jobs[i].sheet->tile_order ? of_cubes : of_records);

@@ -76,9 +76,9 @@ struct Reading {
     size_t patch_count;
     int64_t plane;
     uint64_t skipped_shards; /* a bit for each whose chunks another node cuts */
-    uint64_t at_once;        /* If set: the most bytes. It gives up rather than wait for a disk. */
+    uint64_t most_bytes;     /* If this is set, it gives up rather than read more. */
     bool all_or_none;        /* It reads nothing if any job wants bytes from elsewhere. */
-    int bell;                /* With this eventfd, a read at once may go past the page cache. */
+    bool only_cached;        /* It gives up rather than wait for a disk. */
     bool partly;             /* Despite all_or_none, it leaves out what is in other files. */
     bool spares_cache;       /* Not even a second read of a chunk goes through the page cache. */
 
@@ -87,7 +87,6 @@ struct Reading {
     uint64_t read_bytes;
     int64_t spare_bytes; /* that may yet be read only to save a seek */
     bool is_warm, is_cold, has_filled, gave_up, out_of_memory;
-    bool is_begun;  /* The disk has been given its reads, and no job has been run yet. */
     bool by_caller; /* It wants all its bytes, so that its caller chooses how to read them. */
     uint16_t rows[MOST_ROWS]; /* of the sheet, for each of the job's fields */
     Decoder *decoder;
@@ -105,8 +104,7 @@ void add_parts(Reading *reading, const int64_t *piece, const SealedVolume *held)
 /* Orders the parts, and groups them. */
 void make_jobs(Reading *reading);
 
-/* Sets every part's fate, and lists the bytes that those still WAITING want. If it leaves the
- * read `is_begun`, call it again once the room is settled. */
+/* Sets every part's fate, and lists the bytes that those still WAITING want. */
 void run_jobs(Reading *reading, const Taker *of_records, const Taker *of_cubes);
 
 /* Whether the piece starts in a shard that is left to another node. */
