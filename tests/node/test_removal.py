@@ -74,6 +74,12 @@ def test_only_removal_takes_fields_off_a_disk():
     assert releasing == {"node/storage/removal.py", "node/copies/cached.py"}
 
 
+def test_only_removal_hands_a_copy_to_the_cache():
+    """The cache may destroy whatever it is given."""
+    givers = {path for path in SOURCE.rglob("*.py") if ".move_in" in path.read_text()}
+    assert givers == {SOURCE / "node/storage/removal.py"}
+
+
 def test_expired_fields_are_freed_and_unnamed_ones_kept(disk):
     remover = Remover(disk, Settings())
     remover.release(Release(1, slices(2, 3), others=True, expired=slices(0, 1)))
