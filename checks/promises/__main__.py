@@ -43,6 +43,7 @@ def main() -> None:
 @click.option("--disks", default=1, show_default=True, help="Of each node.")
 @click.option("--machines", type=click.Choice(MACHINES), help="By default the seed chooses.")
 @click.option("--timers", type=click.Choice(TIMERS), help="By default the seed chooses.")
+@click.option("--cached", is_flag=True, help="Sites keep cached copies of sealed fields.")
 @click.option("--mirrored", is_flag=True, help="The workload of mirrors and maintenance instead.")
 @click.option("--tls", is_flag=True)
 @click.option("--isolate", is_flag=True, help="As root: also full disks and cuts inside a site.")
@@ -58,6 +59,7 @@ def run_command(
     disks: int,
     machines: Machines | None,
     timers: Timers | None,
+    cached: bool,
     mirrored: bool,
     tls: bool,
     isolate: bool,
@@ -69,7 +71,7 @@ def run_command(
     changes = dict(setting.partition("=")[::2] for setting in settings)
     shape = {"tls": tls, "catalog": catalog, "nodes": nodes}
     plan = Plan(seed, seconds, analysts, faults or KINDS, isolate, shape, changes)
-    plan.setup = Setup.draw(seed, machines, timers, disks)
+    plan.setup = Setup.draw(seed, machines, timers, disks, cached=cached)
     plan.workload = "mirrored" if mirrored else "plain"
     click.echo(plan.setup)
     _conclude(check_locally(folder, plan))

@@ -32,6 +32,8 @@ SHORT_TIMERS = {
 # By default these three hold repair and clean-up back. Without them, only the rule for deleting
 # protects the data.
 NO_BRAKES = {"repair_after": 4.0, "keep_aside": 5.0, "cleanup_share": 1.0}
+# Two sites keep every field. The third trims its copies as steps grow old.
+CACHED = {"cached_copies": [{"site": "kestrel"}, {"site": "orca"}, {"newest": 8}]}
 
 
 @dataclass(frozen=True)
@@ -39,10 +41,17 @@ class Setup:
     machines: Machines = "apart"
     timers: Timers = "short"
     disks: int = 1  # of each node. With more, each node is a machine.
+    cached: bool = False  # whether sites keep cached copies of the fields that they seal
 
     @classmethod
     def draw(
-        cls, seed: int, machines: Machines | None, timers: Timers | None, disks: int = 1
+        cls,
+        seed: int,
+        machines: Machines | None,
+        timers: Timers | None,
+        disks: int = 1,
+        *,
+        cached: bool = False,
     ) -> Self:
         """The seed chooses whatever is None."""
         dice = random.Random(f"{seed}/setup")
@@ -50,7 +59,7 @@ class Setup:
         (drawn_timers,) = dice.choices(TIMERS, weights=[4, 1, 3, 2])
         drawn_machines: Machines = dice.choice(MACHINES[1:]) if shares else "apart"
         machines = "apart" if disks > 1 else machines or drawn_machines
-        return cls(machines, timers or drawn_timers, disks)
+        return cls(machines, timers or drawn_timers, disks, cached)
 
     def settings(self) -> dict[str, Any]:
         changes: dict[Timers, dict[str, Any]] = {
@@ -59,11 +68,11 @@ class Setup:
             "default-brakes": SHORT_TIMERS,
             "default": {},
         }
-        return SETTINGS | changes[self.timers]
+        return SETTINGS | changes[self.timers] | (CACHED if self.cached else {})
 
     def __str__(self) -> str:
         layout = f"--disks {self.disks}" if self.disks > 1 else f"--machines {self.machines}"
-        return f"{layout} --timers {self.timers}"
+        return f"{layout} --timers {self.timers}" + " --cached" * self.cached
 
 
 def gather_disks(config: LakeConfig) -> None:

@@ -31,6 +31,7 @@ LIBRARIES = ("aiohttp.web", "eccodes", "numpy", "prometheus_client", "pyproj")  
 @click.option("--machines", help="`apart`, `shared` or `crowded`. By default the seed chooses.")
 @click.option("--timers", help="`short`, `unsealed`, `default-brakes` or `default`. Likewise.")
 @click.option("--disks", default=1, show_default=True, help="Of each node.")
+@click.option("--cached", is_flag=True, help="Sites keep cached copies of sealed fields.")
 @click.option("--mirrored", is_flag=True, help="The workload of mirrors and maintenance instead.")
 @click.option("--bug", help="Take out a fix, by the name of a function in bugs.py.")
 @click.option("--waits", is_flag=True, help="Time points and steps beside silent machines instead.")
@@ -45,6 +46,7 @@ def main(
     machines: Any,
     timers: Any,
     disks: int,
+    cached: bool,
     mirrored: bool,
     bug: str | None,
     waits: bool,
@@ -80,7 +82,7 @@ def main(
 
     def simulate(seed: int, folder: Path) -> Outcome:
         with contextlib.redirect_stdout(io.StringIO() if seeds > 1 else sys.stdout):
-            print(setup := Setup.draw(seed, machines, timers, disks))
+            print(setup := Setup.draw(seed, machines, timers, disks, cached=cached))
             return run.simulate(
                 seed, seconds, faults, setup, folder, "mirrored" if mirrored else "plain"
             )
@@ -94,7 +96,9 @@ def main(
             if seeds > 1:
                 verdict = "; ".join(outcome.broken) or "kept"
                 setup = (
-                    "--restarts" if restarts else Setup.draw(outcome.seed, machines, timers, disks)
+                    "--restarts"
+                    if restarts
+                    else Setup.draw(outcome.seed, machines, timers, disks, cached=cached)
                 )
                 click.echo(f"seed {outcome.seed}: {outcome.digest} {verdict} ({setup})")
             if outcome.broken or seeds == 1 or waits:

@@ -283,6 +283,17 @@ def test_disks(rules, sent, tmp_path):
     assert rules(gone, *disks) == {"dead bytes stay on disk"}
 
 
+def test_a_cached_copy_counts_as_none_and_goes_with_its_field(rules, sent, tmp_path):
+    (cache := tmp_path / "v1/cached").mkdir(parents=True)
+    (tmp_path / "volume").write_bytes(b"".join(m.grib for m in sent[:2]))
+    disks = [take_census(f"node-{number}", tmp_path) for number in range(2)]
+    (tmp_path / "volume").rename(cache / "1.data")
+    cached = take_census("node-2", tmp_path)
+    live, gone = download(50, sent[:2], final=True), download(120, gap="expired", final=True)
+    assert rules(live, *disks, cached) == {"copies are not restored"}
+    assert "dead bytes stay on disk" in rules(gone, cached)
+
+
 @pytest.fixture
 def disk_rules(rules, sent):
     """What is broken, if three nodes hold the live step and the first also holds `files`."""

@@ -25,7 +25,8 @@ BYTES_PER_LIVE_BYTE = 4
 BYTES_PER_STEP = 1024
 BYTES_PER_NODE = 1 << 20
 BYTES_PER_LARGE_BYTE = 1.01  # so that there is no room to hide a leak in
-OF_A_VOLUME = re.compile(r"(?:.*/)?v\d+/(?:volumes|series)/(\d+)[.-].*")
+OF_A_VOLUME = re.compile(r"(?:.*/)?v\d+/(?:volumes|series|cached)/(\d+)[.-].*")
+CACHED = re.compile(r"(?:.*/)?v\d+/cached/.*")  # Such a file counts as no copy.
 PAGE = 4096
 PINNED_PAGES = 3  # a file's last, and those of a small field that was damaged past recognition
 
@@ -87,8 +88,10 @@ def _copies(
     holders, sealed = defaultdict(list), Counter[int]()
     for stripe in stripes:
         sealed |= dict.fromkeys(stripe.volumes, stripe.copies)
-    freeable: set[int] = set()
+    freeable, copies = set[int](), Counter[int]()
     for census in censuses:
+        lasting = (file for file in census.files if not CACHED.fullmatch(file.path))
+        copies.update({found.digest for file in lasting for found in file.messages})
         freeable.update(digest for file in census.files for digest in _freeable(owed, file))
         for digest in census.digests():
             holders[digest].append(census.node)
@@ -96,7 +99,7 @@ def _copies(
         nodes, stream = holders[digest], history.streams[message.stream]
         where = f"{message.key} of stream {stream.id} at {stream.site} is on {nodes}"
         where += f", and sealed as well as {sealed[digest]} copies"
-        if digest in owed.live and max(len(nodes), sealed[digest]) < COPIES:
+        if digest in owed.live and max(copies[digest], sealed[digest]) < COPIES:
             yield Finding(Promise.SAVED, "copies are not restored", where)
         # A side stream shares pages with its main stream, and only in a pair may it expire alone.
         may_share = stream.gridspec and digest not in freeable
