@@ -25,7 +25,7 @@ def test_two_nodes_of_one_machine_are_too_few(down, is_restored):
         for name in ("a1", "a2", "b1")
     }
     nodes = SimpleNamespace(all=links, least_copies=2, holding=lambda _: list(links.values()))
-    view = SimpleNamespace(volumes={})
+    view = SimpleNamespace(overdue=None, volumes={})
     catalog = SimpleNamespace(view=view, sync=AsyncMock(return_value=view))
     locator = SimpleNamespace(layout_of=lambda _: SimpleNamespace(disks=list(links)))
     restoring = Restorer(catalog, nodes, locator, None).restore((2, 0, 0), (1, 0, 0))
