@@ -26,8 +26,8 @@ def holds_arrays(source: Any) -> bool:
 
 
 def is_xarrays(source: Any) -> bool:
-    xarray = sys.modules.get("xarray")
-    return bool(xarray and isinstance(source, xarray.Dataset | xarray.DataArray))
+    xarray = sys.modules.get("xarray")  # Another thread may still be importing it.
+    return any(isinstance(source, getattr(xarray, name, ())) for name in ("Dataset", "DataArray"))
 
 
 def _is_zarr(path: Path) -> bool:
