@@ -313,9 +313,10 @@ def test_slow_machines_get_nothing_refused_that_the_others_have_room_for(run, sh
 
 def test_waiting_for_machines_that_cannot_be_gone_round_is_no_load(run):
     site = Site(7, 6, 1)
+    run(site.offer(0.3 * site.capacity, 1))
     for machine in site.machines[:2]:
-        machine.stopped, machine.period = 0.6, 1.2
-    _, refused = run(site.offer(0.3 * site.capacity, 8))
+        machine.stopped, machine.period = 0.4, 0.7
+    _, refused = run(site.offer(0.35 * site.capacity, 8))
     assert not refused
 
 
