@@ -49,4 +49,4 @@ The slow node was stopped for 0.3 s of every 0.4.
 | Small basins' p99, which is 0.35 to 0.8 s | 2.8, 5.3, 5.0 | 3.4, 2.1, 1.6 | 2.0, 1.9, 1.7 | 3.8, 3.2, 1.2 |
 | Nodes' ms a request, which is about 26 | 32, 37, 37 | 42, 45, 47 | 49, 43, 48 | 47, 48, 43 |
 
-The five nodes that were left each used a whole core. So what remains here is [the cost of a rebuild](reads-round-a-machine.md), and basins that are no longer refused wait instead.
+The five nodes that were left used a whole core each, on average. So what remains here is [the cost of a rebuild](reads-round-a-machine.md), and basins that are no longer refused wait instead.

@@ -94,3 +94,9 @@ These are the nodes' ms with one of six dead, at 25 points or 5 small basins a s
 Only the second row stands clear of the noise. We expected 7 ms of the last, which saves two turns on threads. It gained nothing and gave the loop more to do, so it was taken out again. 147e50f9 still had it, and the trial at 70% was not repeated without it.
 
 A healthy point takes 11 to 12 ms. What is left to try is one call to each node, and one node that rebuilds for all its disks, which would make 3 calls of the 20.
+
+### Rebuilding on the least busy machine gains nothing
+
+A trace showed that a point which needs the dead node moves 2 to 5 MB between the others, over TLS. In a profile of those nodes' GIL, sending took 13%, and no other function of ours over 7%.
+
+We guessed that rebuilds went to the machines that were busiest already, and [priced a disk by its whole machine's work](reads-round-a-machine/least-busy-machine.patch). But they were even before: in two runs each, the busiest had 1.05 and 1.10 times the mean CPU time, and then 1.05 and 1.12.
