@@ -113,6 +113,26 @@ def a_site_that_is_cleared_before_it_closes_hands_over_its_mirrors_expiry(cluste
 
 
 @scene()
+def a_mirror_waits_for_a_closed_sites_rival_but_not_for_its_equal_bytes(cluster):
+    kestrel, orca, lynx = start(cluster)
+    kestrel.ingest(RUN.steps(DAYS) + ALONE.steps(DAYS))
+    for other in "kestrel", "orca":
+        cluster.links.cut("lynx", other)
+    lynx.ingest(RIVAL.steps(DAYS) + ALONE.steps(DAYS))
+    for other in "kestrel", "orca":
+        cluster.links.heal("lynx", other)
+    time.sleep(20)
+    with switched_off(cluster, kestrel):
+        for run in RUN, ALONE:
+            orca.mirror({"expver": run.expver}, "orca")
+        time.sleep(60)
+        mirrors = {one.selector["expver"]: one for one in orca.mirrors("orca")}
+        assert mirrors[ALONE.expver].lag < 10 and not mirrors[ALONE.expver].trouble
+        assert mirrors[RUN.expver].trouble and not mirrors[RUN.expver].caught_up
+        ALONE.check(everything(orca, ALONE), DAYS)
+
+
+@scene()
 def all_is_whole_wherever_others_have_the_fields(cluster):
     closing.PIECE_BYTES = 300
     kestrel, orca, lynx = with_a_copy(cluster)

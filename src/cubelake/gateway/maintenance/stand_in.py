@@ -93,7 +93,11 @@ class StandIn:
 
     async def _list_steps(self, call: ListSteps, body: memoryview) -> Listed:
         """So a copy or a mirror is held up only by a field that no other site can send."""
-        listed = list_steps((await self._catalog.current()).narrowed(call.steps.projects), call)
+        view = await self._catalog.current()
+        listed = list_steps(view.narrowed(call.steps.projects), call)
+        if offer := listed.offer:
+            runs = {one.run.name for one in offer.records}
+            offer.rivalled = b"".join(own for (run, _), own in view.rivals.items() if run in runs)
         return replace(listed, mark=str(self._account.closed_at))
 
     async def _exchange(self, call: TakeNews | FetchNews, body: memoryview) -> object:

@@ -51,6 +51,8 @@ class Offer(msgspec.Struct):
     grid_files: list[str]  # the names of those that its fields are placed by
     counts: StepCounts
     records: list[RunRecord]  # of its runs, without their orders
+    # Only of a site in maintenance: the packed moments at which it knows of rival versions.
+    rivalled: bytes | None = None
 
 
 class Listed(msgspec.Struct):

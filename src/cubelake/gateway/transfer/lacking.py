@@ -19,7 +19,8 @@ def lacking(view: View, offer: Offer, began: int, damaged: Set[int]) -> Offer:
     """Leaves out the versions that this site has, unless they lie in `damaged` volumes.
 
     It also leaves out what has gone since the entry `began`: versions that have expired here, and
-    keys that were released here and not saved again.
+    keys that were released here and not saved again. A site in maintenance has no bytes to
+    compare, so any version that is served here counts as its own, unless it knows of a rival.
     """
     steps = [part for one in offer.steps for part in _lacking(view, offer, one, began, damaged)]
     return replace(offer, steps=steps)
@@ -47,6 +48,9 @@ def _lacking(
     rows = {number: row for row, number in enumerate(here) if number is not None}
     shape = len(offered.variables), len(moments)
     had, released, held = np.zeros(shape, bool), np.zeros(shape, np.int64), []
+    any_will_do = np.full(len(moments), offer.rivalled is not None)
+    if offer.rivalled:
+        any_will_do &= ~np.isin(moments.sortable(), Moments.unpack(offer.rivalled).sortable())
     for stream, alike, steps in _held(view, list(rows), moments):
         columns = moments.sortable().searchsorted(stream.moments(steps).sortable())
         held.append((stream, steps, at := np.ix_(np.array([rows[n] for n in alike]), columns)))
@@ -54,6 +58,7 @@ def _lacking(
         for origin, own, logged in stream.versions_of(alike[0], steps):
             places = steps.searchsorted(own)
             same[places] = (logged == numbers[columns[places]]) & (origin == offered.origin)
+        same |= any_will_do[columns] & stream.are_live(steps)
         had[at] |= same & _are_settled(stream, alike[0], steps, began, damaged)
         released[at] = np.maximum(released[at], _releases(stream, alike[0], steps))
     for entry in np.unique(released[released > began]).tolist():
