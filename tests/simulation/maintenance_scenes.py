@@ -124,7 +124,7 @@ def a_mirror_waits_for_a_closed_sites_rival_but_not_for_its_equal_bytes(cluster)
     time.sleep(20)
     with switched_off(cluster, kestrel):
         for run in RUN, ALONE:
-            orca.mirror({"expver": run.expver}, "orca")
+            orca.mirror({"expver": run.expver, "param": "2t"}, "orca")  # A part has no checksum.
         time.sleep(60)
         mirrors = {one.selector["expver"]: one for one in orca.mirrors("orca")}
         assert mirrors[ALONE.expver].lag < 10 and not mirrors[ALONE.expver].trouble
