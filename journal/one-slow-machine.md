@@ -18,7 +18,7 @@ We reproduced these on one machine and in a model. That they caused the VMs' ref
 
 - A request with a slow wait gives up its turn and its place in the ration (`flow/siding.py`). At most a second's worth may do so.
 - Only a slow wait is hedged, or counts against a disk.
-- Every machine whose mean is slow is gone round, if the others can rebuild its shards.
+- Every machine whose mean is slow, and which is late for most of its time, is gone round, if the others can rebuild its shards.
 - If the median machine's own wait stays over 0.3 s, the site is busy, and the ration begins.
 
 ## The options, in a model
@@ -36,6 +36,22 @@ Its rebuilds are cheaper than real ones. Each cell is one run of 8 or 12 s, with
 | **And neither a rebuild nor a call's own work counts as a wait** | 1%, 0.7 | 0, 0.3 | 0, 0.7 | 1.05 |
 
 Stepping aside alone only trades refusals for waits. In the first column, the site is 98% busy once its rebuilds are counted.
+
+### Passing stalls
+
+The first version went round a machine after one stall. On a loaded computer, a site of 13 then rebuilt half of what it gathered, with no node down. Our model had lacked that case.
+Here every machine stalls for 0.1 to 0.3 s every few seconds, and helping a rebuild costs twice as much as above.
+
+| Refused; work for an answer | Stalls at 13 machines and 2 gateways, at 55% | 2 of 13 slow, at 35% |
+| --- | --- | --- |
+| Before this rule | 0; 1.19 | 43%; 2.6 |
+| The first version | 9%; 1.73 | 0; 1.9 |
+| Its wait must also exceed twice a rebuild's | 0; 1.19 | 14%; 2.4 |
+| Only calls that do not overlap count | 2%; 1.50 | 0; 1.8 |
+| It must be late for 35% of its time | 4%; 1.37 | 0; 1.9 |
+| **For half of it** | 0; 1.17 | 0; 1.95 |
+
+The next table is of the first version.
 
 ## Measured
 

@@ -336,3 +336,13 @@ def test_an_overload_is_soon_rationed_and_hedges_do_not_add_to_it(run):
     needed = len(waits) * READ * len(site.machines)
     assert sum(machine.worked for machine in site.machines) < 1.12 * needed
     assert max(waits[-int(2 * site.capacity) :]) < 1
+
+
+def test_a_passing_stall_does_not_have_its_machine_gone_round(run):
+    site = Site(13, 9, 2)
+    for number, machine in enumerate(site.machines):
+        machine.stopped, machine.period = 0.12 + 0.05 * (number % 5), 1.3 + 0.37 * number
+    waits, refused = run(site.offer(0.55 * site.capacity, 8))
+    assert not refused
+    needed = len(waits) * READ * len(site.machines)
+    assert sum(machine.worked for machine in site.machines) < 1.2 * needed

@@ -15,6 +15,9 @@ from cubelake.runtime import runtime
 
 SLOWER = 4
 WEIGHT, HALF_LIFE = 0.1, 1.0  # of a call, in its machine's mean
+# A machine that is late for less of its time only has stalls, which end before going round it pays.
+LATE_SHARE, SHARE_SPAN = 0.5, 2.0  # of about so many seconds in which it was called
+LONGEST_GAP = 0.2  # seconds before a call, for which that speaks too
 JUDGE_EVERY = 0.02  # seconds
 IN_USE_FOR = 3.0  # seconds from a machine's last call
 
@@ -23,6 +26,7 @@ IN_USE_FOR = 3.0  # seconds from a machine's last call
 class _Machine:
     calls: dict[Hashable, float] = field(default_factory=dict)  # when each is due, oldest first
     took: Decaying = field(default_factory=lambda: Decaying(HALF_LIFE))
+    late_share: float = 0.0
     ended: float = -math.inf  # its last call
 
     def wait(self, now: float) -> float:
@@ -50,6 +54,9 @@ class MachineWaits:
         took, before = max(0.0, now - machine.calls.pop(call)), machine.took.at(now)
         if finished or took > before:
             machine.took.set(before + WEIGHT * (took - before), now)
+        if (is_late := took > LEAST_DELAY) or finished:
+            weight = -math.expm1(-min(now - machine.ended, took + LONGEST_GAP) / SHARE_SPAN)
+            machine.late_share += weight * (is_late - machine.late_share)
         machine.ended = now
 
     def usual(self) -> float:
@@ -69,6 +76,8 @@ class MachineWaits:
         if (now := runtime().monotonic()) >= self._judged + JUDGE_EVERY:
             limit, self._judged = LEAST_DELAY + SLOWER * self.usual(), now
             self._slow = frozenset(
-                name for name, one in self._machines.items() if one.took.at(now) > limit
+                name
+                for name, one in self._machines.items()
+                if one.late_share > LATE_SHARE and one.took.at(now) > limit
             )
         return self._slow
