@@ -71,7 +71,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Refusing only the excess](refusing-only-the-excess.md) | Busy sites refuse a share of requests, and the same ones |
 | [One slow machine is no busy site](one-slow-machine.md) | Admission, hedges and routing all compare a wait with that at the median machine |
 | [A loop that never waits](a-loop-that-never-waits.md) | A node's disks read at the same time, and its limit is then the GIL |
-- [Reads without the GIL](reads-without-the-gil.md)
+| [Reads without the GIL](reads-without-the-gil.md) | A busy node is profiled, and its small reads move to the kernel's own threads |
 | [Simulations](simulations.md) | A log above the streams, hidden fields in place of deleted ones, and restarts that spread without agreement. **Partly replaced:** restarts are now [attempts](attempts.md) |
 | [Forgetting](forgetting.md) | All but the last thousand expired streams leave 16 bytes each |
 | [Lost fields](lost-fields.md) | Loss is found by reading, and a disk is hung when its reader uses no processor |
