@@ -40,15 +40,21 @@ from cubelake.local.ports import reserve_port
 ANALYSTS = 300
 
 
+def split(node: NodeConfig, each: int) -> Iterator[NodeConfig]:
+    """Into nodes of so many disks."""
+    for at in range(0, len(node.disks), each):
+        own = replace(node, port=reserve_port(), domain=node.name, disks=node.disks[at : at + each])
+        if each == 1:
+            yield replace(own, name=own.disks[0].name, data=own.disks[0].data, disks=[])
+        else:
+            yield replace(own, name=f"{node.name}-from-{at}")
+
+
 @contextlib.contextmanager
-def a_node_for_each_disk(cluster: LocalCluster) -> Iterator[None]:
+def smaller_nodes(cluster: LocalCluster, each: int) -> Iterator[None]:
     config, sites = cluster.config, {}
     for name, site in config.sites.items():
-        nodes = [
-            NodeConfig(disk.name, node.host, reserve_port(), disk.data, domain=node.name)
-            for node in site.nodes
-            for disk in node.all_disks()
-        ]
+        nodes = [part for node in site.nodes for part in split(node, each)]
         sites[name] = replace(site, nodes=nodes)
     save_config(replace(config, sites=sites), cluster.config_path)
     try:
@@ -91,7 +97,7 @@ def report(outcomes: list[Outcome], seconds: float) -> str:
 @click.argument("rates", nargs=-1, type=float)
 @click.option("--seconds", default=20.0, show_default=True, help="Of each trial.")
 @click.option("--only", type=click.Choice(list(SHARES)), help="One class, in place of the mix.")
-@click.option("--apart", is_flag=True, help="Serve the same disks with a node for each.")
+@click.option("--apart", default=0, metavar="N", help="Serve the same disks with a node for each N.")
 @click.option("--late/--quick", default=True, help="Whether reads are delayed.")
 @click.option("--lead-in", default=0, help="Steps that are written first.")
 @click.option("--ingest", default=40.0, show_default=True, help="Fields a second, of another run.")
@@ -100,7 +106,7 @@ def main(
     rates: list[float],
     seconds: float,
     only: str | None,
-    apart: bool,
+    apart: int,
     late: bool,
     lead_in: int,
     ingest: float,
@@ -109,7 +115,7 @@ def main(
     cluster.down()
     with contextlib.ExitStack() as stack:
         if apart:
-            stack.enter_context(a_node_for_each_disk(cluster))
+            stack.enter_context(smaller_nodes(cluster, apart))
         stack.callback(cluster.down)
         start(cluster, late=late)
         target = Target(str(folder))
