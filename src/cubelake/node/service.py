@@ -12,6 +12,7 @@ from cubelake import kernel
 from cubelake.config import DiskConfig, LakeConfig, NodeConfig
 from cubelake.errors import StorageFull, Unavailable
 from cubelake.flow.disk_queue import DiskQueue, take_turn
+from cubelake.flow.hedging import REBUILD_COST, HedgeBudget
 from cubelake.host.file_systems import unfit_for_data
 from cubelake.host.process import Background
 from cubelake.kernel.sheets import direct_counts
@@ -84,6 +85,7 @@ class Commons:
         self.credentials = Credentials.of(config, section.name)
         self.connections = Connections(self.credentials)
         self.deposit_memory, self.shared_work = DepositMemory(), SharedWork()
+        self.hedges = HedgeBudget(REBUILD_COST)
         self.budgets, self.mailbox = Budgets.of(config, section), Mailbox()
         self.sealing_memory = SealingMemory(self.budgets.sealing)
         self.field_memory = FieldMemory(self.budgets.open_steps, config.settings.piece_scale)
@@ -144,6 +146,7 @@ class DiskService:
             self._lender.lend,
             lambda: self.disk.format,
             commons.shared_work,
+            commons.hedges,
         )
         self.take_share()
         self._layers = LayerDecoder(self.disk, self._peers, self._reducers, threads)

@@ -69,9 +69,11 @@ class Peers:
         read_own: Callable[[ReadShards], Awaitable[Reply[bytes]]],
         site_format: Callable[[], int] = lambda: OLDEST_FORMAT,
         shared: SharedWork | None = None,
+        hedges: HedgeBudget | None = None,
     ) -> None:
+        """The last two are shared with the node's other disks."""
         self.own_name, self.site_format = own_name, site_format
-        self.hedges = HedgeBudget(REBUILD_COST)
+        self.hedges = hedges or HedgeBudget(REBUILD_COST)
         self.stragglers = Stragglers[tuple[str, str]](itemgetter(0))
         self.readers = RightOfWay()  # at this disk
         self.gathering, self.rebuilding = FairQueue(MOST_BYTES), FairQueue(MOST_BYTES)
