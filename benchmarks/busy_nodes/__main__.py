@@ -97,7 +97,7 @@ def report(outcomes: list[Outcome], seconds: float) -> str:
 @click.argument("rates", nargs=-1, type=float)
 @click.option("--seconds", default=20.0, show_default=True, help="Of each trial.")
 @click.option("--only", type=click.Choice(list(SHARES)), help="One class, in place of the mix.")
-@click.option("--apart", default=0, metavar="N", help="Serve the same disks with a node for each N.")
+@click.option("--apart", default=0, metavar="N", help="Run a node for each N of the disks.")
 @click.option("--late/--quick", default=True, help="Whether reads are delayed.")
 @click.option("--lead-in", default=0, help="Steps that are written first.")
 @click.option("--ingest", default=40.0, show_default=True, help="Fields a second, of another run.")

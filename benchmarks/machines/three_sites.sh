@@ -1,7 +1,7 @@
 #!/bin/bash
 # The steps of the mix at three sites, whose machines each have a gateway and a node of DISKS (8).
 # LAKE is the federation's folder, which every machine needs at that path. STORE holds a machine's
-# data, and LOGS its logs and records. YEARS (30) shortens the archive.
+# data, and LOGS its logs and records. YEARS (30) shortens the archive. NODES (1) share the disks.
 #
 #   describe HOST...    once: writes LAKE. Each site has a third of the hosts, in this order
 #   serve HOST          on each of those: starts its servers, and keeps its reads cold
@@ -15,7 +15,7 @@ archive=(--nside 32 --years "${YEARS:-30}")
 list() { local IFS=,; echo "[$*]"; }
 
 hosts_file() {
-  local each=$(($# / 3)) site host
+  local each=$(($# / 3)) site host first disks
   printf '%s\n' "config: $LAKE" "data: $STORE" "settings:"
   cubelake bench settings --nside 32 | sed -E 's/ ?--setting ([a-z_]+)=([0-9]+)/  \1: \2\n/g'
   echo "sites:"
@@ -23,7 +23,10 @@ hosts_file() {
     echo "  site$site:"
     printf '    %s\n' "gateways: $(list "${@:1:each}")" "catalog: $(list "${@:1:3}")" "nodes:"
     for host in "${@:1:each}"; do
-      echo "      - {host: $host, disks: $(list $(seq -f "$STORE/$host/%g" "${DISKS:-8}"))}"
+      for first in $(seq "${NODES:-1}"); do
+        disks=$(seq -f "$STORE/$host/%g" "$first" "${NODES:-1}" "${DISKS:-8}")
+        echo "      - {host: $host, disks: $(list $disks)}"
+      done
     done
     shift $each
   done
