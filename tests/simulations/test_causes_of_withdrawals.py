@@ -80,3 +80,13 @@ def test_a_rival_does_not_pull_a_reinstated_step_ahead_of_an_earlier_one():
         "withdraw members=1 params=167 days=3 site=lynx",
         seed=221119,
     )
+
+
+def test_an_expired_rival_does_not_overtake_a_withdrawal_of_its_other_fields():
+    assert_agree(
+        "ingest site=orca expires=1 partly;"
+        "part members=2 days=1 site=orca attempt=1 part=1 expires=1;"
+        "part members=1 days=1 site=orca attempt=1 part=0; withdraw members=1 days=1;"
+        "cut site=lynx; ingest site=lynx expires=2; heal; wait; wait",
+        seed=222338,
+    )

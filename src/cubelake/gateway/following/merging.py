@@ -276,12 +276,13 @@ def _first_for(
 def _expired_first(told: Told, circle: list[tuple[Log, Entry]]) -> tuple[Log, Entry] | None:
     """Returns the earliest of changes that wait for each other, if it is a step that has expired.
 
-    Nobody can read that, so no withdrawal has to make way for it.
+    Nobody can read that, so no withdrawal has to make way for it. Nor need the earliest wait for
+    later versions that have expired, since those can be passed over.
     """
     log, entry = min(circle, key=lambda change: change[1].saved_by or math.inf)
     has_run_out = entry.expired and not (entry.undone_by or entry.copied)
     is_first = has_run_out and entry.kind != "withdrawn" and told.is_gone(log, entry)
-    return (log, entry) if is_first else None
+    return (log, entry) if is_first or told.waits_only_for_expired(log, entry) else None
 
 
 def _haste(entry: Entry) -> tuple[bool, ...]:

@@ -56,6 +56,14 @@ class Told:
         ahead = (one.versions.ahead_of(log, by_clocks=by_clocks) for one in self._parts(log, entry))
         return next(filter(None, ahead), None)
 
+    def waits_only_for_expired(self, log: Log, entry: Entry) -> bool:
+        """Whether all that is in its way are versions which were never hidden, and are gone."""
+        return all(
+            turn.effect.version and not (turn.then or one.versions.readers(turn))
+            for one in self._parts(log, entry)
+            if (turn := one.versions.ahead_of(log, by_clocks=True))
+        )
+
     def is_next(self, log: Log, entry: Entry) -> bool:
         """Whether its log has no earlier change of any of its fields that is unheard."""
         effects = log.effects.get(entry.moment, ()) if entry.moment else ()

@@ -235,8 +235,10 @@ class Versions:
             self._join({copy.version, self._original_of(copy).version})
         self._bytes = {turn: turn.alike for turn in self._turns}
         by_round: dict[complex, set[VersionName]] = {}
+        staying = {self._bytes[turn] for turn in self._readable}  # These stand for no other bytes.
         for turn in (one for one in self._turns if one.effect.hides and one.effect.round):
-            by_round.setdefault(turn.effect.round, set()).add(turn.version)
+            if self._bytes[turn] not in staying:
+                by_round.setdefault(turn.effect.round, set()).add(turn.version)
         for group in by_round.values():
             self._join(group)
 
