@@ -1,5 +1,6 @@
 """What a higher attempt has replaced stays hidden, wherever it lay and whatever comes later."""
 
+from tests.simulation.scenes import failures_of
 from tests.simulations.test_model_histories import assert_agree
 
 FIRST, SECOND = "ingest days=4 site=lynx attempt=1", "ingest days=4 site=orca attempt=2"
@@ -66,3 +67,8 @@ def test_a_choice_is_refused_if_it_names_a_withdrawn_step_with_no_rival():
         "withdraw days=3; withdraw days=1/3 site=lynx",
         seed=221187,
     )
+
+
+def test_an_upload_that_lacks_a_silent_sites_field_takes_nothing_over():
+    failures = failures_of("tests.simulation.takeover_scenes")
+    assert failures and not any(failures.values()), failures

@@ -30,6 +30,7 @@ class _Reached(NamedTuple):
     """Some fields of a stream near new claims of one scope. The arrays go with `steps`."""
 
     stream: Stream
+    member: int
     variables: list[int]
     steps: Ints
     scope: Scope
@@ -51,15 +52,40 @@ class _Reached(NamedTuple):
 
 def overtaken(state: State, before: RunRecord, new: Claims, scopes: Scopes) -> list[FieldSelection]:
     """Returns the fields that new claims take from a lower attempt, even withdrawn ones."""
-    selections = []
-    for one in _reached(state, before, attempts.replacing(new), scopes):
+    selections, new = [], attempts.replacing(new)
+    reached = list(_reached(state, before, new, scopes))
+    halves = _half_taken(state, reached, new, scopes)
+    for one in reached:
         selections.append(one.selection(one.are_replaced))
         # What was withdrawn from a replaced step must not come back beside the new attempt.
         left = one.steps[(one.step_claimed > np.maximum(one.before, 0)) & ~one.are_replaced]
+        if times := halves.get(one.member):
+            left = left[~np.isin(one.stream.moments(left).sortable(), times)]
         for alike in one.stream.alike(one.variables) if one.scope.replaces_step else ():
             withdrawn = ranges_of(one.stream.in_state(WITHDRAWN, alike[0], left))
             selections.append(FieldSelection(one.stream.name, withdrawn, frozenset(alike)))
     return [one for one in selections if one.steps]
+
+
+def _half_taken(
+    state: State, reached: list[_Reached], new: Claims, scopes: Scopes
+) -> dict[int, list[complex]]:
+    """Returns each member's times at which an upload that could not ask here lacks a field.
+
+    It has not taken those steps over, whatever its own site found.
+    """
+    here, halves = state.tables.site, defaultdict[int, list[complex]](list)
+    unasked = [one for one in reached if one.scope.replaces_step and here not in one.scope.counted]
+    # This site's own claims name no site until they are stamped.
+    for one in unasked if set(new["site"].tolist()) - {0, attempts.code_of(here)} else ():
+        ranking = Ranking(new, scopes, one.stream.moments(one.steps))
+        is_lower = one.step_claimed > np.maximum(one.before, 0)
+        for alike in one.stream.alike(one.variables):
+            each = (ranking.of(state.tables.variables[number].variable) for number in alike)
+            for brought in {id(ranks): ranks for ranks in each}.values():
+                steps = one.stream.readable(alike[0], one.steps[is_lower & (brought == NO_NUMBER)])
+                halves[one.member] += one.stream.moments(steps).sortable().tolist()
+    return halves
 
 
 def keys_taken(
@@ -100,7 +126,9 @@ def _reached(state: State, before: RunRecord, new: Claims, scopes: Scopes) -> It
             for kind, numbers in groups.items():
                 (was, changed, claimed), scope = ranks[kind], scopes.get(code, Scope())
                 of_steps = rankings[-1].of_steps(kind[0])
-                yield _Reached(stream, numbers, steps, scope, was, changed, claimed, of_steps)
+                yield _Reached(
+                    stream, kind[0], numbers, steps, scope, was, changed, claimed, of_steps
+                )
 
 
 def hide_overtaken(
