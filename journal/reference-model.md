@@ -134,7 +134,7 @@ The goal of 5,000 that agree on the last commit **was missed**.
 | 162693, 163709 | A delivered step is also listed as unreachable | [The lake, later](bugs/1310-delivered-step-is-called-unreachable.md) |
 | 163188, 163984, 170073 | A closed site holds back events | [The lake, later](bugs/1311-closed-site-holds-back-events.md) |
 | 163925, 200137 | A closed site's equal bytes count as a rival | [The call is refused](bugs/1345-closed-sites-version-counts-as-a-rival.md) |
-| 151362 | A higher attempt's last part discards a waiting part, and is then refused | Nothing. We read the manual as the lake does, but the model's author has not judged it |
+| 151362 | A higher attempt's last part discards a waiting part, and is then refused | The model, in edf7247a |
 
 The model's author judged each of its changes from the manual.
 Two causes had the same form: what a subscriber has heard was read from something that could still change, an epoch or [an account's forecast](bugs/1343-returning-site-reorders-changes.md).
@@ -159,3 +159,27 @@ All of these have `--mirrors --maintenance`. The goal was 2,000 in a row that ag
 | 232334 | A returning mirror added a field to a step that had just expired | The model, in a6219cc2. A field that is new no longer counts as the step's other half |
 
 Seed 232911 agreed on a later commit before anything was fixed, since the timing had moved. A scene showed that the fault was still there.
+
+## More cuts
+
+The last two runs changed `drawing.py` in a copy. Every history had two or three sites and could be cut. The weights were 5 for a cut, 3.5 for a withdrawal, 1 for a release, 0.3 for `extend` and 0.2 for `declare`, and `partly` came twice as often. So their seeds do not play as they are.
+
+| Run, each with `--length 20` | Commit | Disagreed |
+| --- | --- | --- |
+| `--seeds 210000:211200` | c58878a0 | 1 of 1,200 |
+| `--seeds 211200:214200` | Shortly before 8b1d0b04 | 3 of 3,000 |
+| More cuts | 3297433e | 4 of 1,500 |
+| More cuts, other seeds | The source of a6a34a6e | 4 of 2,000 |
+
+| History | What happened | What changed |
+| --- | --- | --- |
+| 210144 | A repeat with `replace` outlived its expiry | [The lake](bugs/1450-three-histories-disagree.md) |
+| 211380, and one with more cuts | Reinstated steps came out of order | The lake: bugs [1501](bugs/1501-order-waits-for-a-second-copy.md) and [1503](bugs/1503-rival-pulls-a-reinstatement-ahead.md) |
+| 212269 | Equal bytes were withdrawn and told again | The lake, by the fix of bug 1311 |
+| 213145 | A copy missed a rival | [The lake](bugs/1502-copy-picks-one-rival.md) |
+| Three with more cuts | The lake refused what the manual refuses | The model, in a6a34a6e |
+| Two with more cuts | A subscriber missed new bytes, or heard an expired rival early | The lake: bugs [1504](bugs/1504-new-bytes-are-never-told.md) and [1505](bugs/1505-expired-rival-overtakes-a-withdrawal.md) |
+| Two with more cuts | The lake follows rules that the manual lacks | See [bug 1506](bugs/1506-two-rules-that-the-manual-lacks.md) |
+
+**The common cause.** Most of the lake's faults were in the merge of logs for subscribers. Its rules of order hold for one field, but it tells a whole change at a time, which has many. After a cut, two fields of one change can ask for opposite orders, and bugs 1500, 1503 and 1505 each broke such a circle at the wrong place.
+Telling a change in parts would end the circles, but a position would then have to name fields. We did not try that. With more cuts, a new fault of the lake still came about once in 1,200 histories, so more remain.
