@@ -38,7 +38,9 @@ def _choose_rivals(run: Run, named: list[Held]) -> list[Held]:
     rivalled = {
         a.key.step for a in named for b in kept if a.key == b.key and a.version != b.version
     }
-    if any(o.state == "withdrawn" and o.key.step not in rivalled for o in named) and run.either():
+    hidden = [one for one in named if one.state == "withdrawn" and one.key.step not in rivalled]
+    lasting = {one.key.day for one in hidden if one.least > run.now and not one.doubtful}
+    if lasting - {day for _, day in rivalled} or (hidden and run.either()):
         raise Refused("BadRequest")  # A withdrawn step is named too, unless it has expired.
     holders = Counter(one.key for one in run.live())
     chosen |= {(one.key, one.version) for one in live if holders[one.key] == 1}

@@ -279,7 +279,8 @@ def _check_whole_steps(before: Run, run: Run) -> None:
     """A member's step expires as a whole at each site. Across sites, see `due.expired_halves`."""
     for site in SITES:
         had = {one.key for one in before.live([site])}
-        left = had & {one.key for one in run.live([site])}  # A mirror may since have added others.
+        added = set(run.mirror.keys) - had if run.mirror and run.mirror.site == site else set()
+        left = {one.key for one in run.live([site])} - added
         gone = had - left
         if halves := [key for key in gone if any(key[::2] == other[::2] for other in left)]:
             raise Disagreement("half of a step expires", f"{site}: {sorted(halves)}")

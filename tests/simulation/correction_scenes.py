@@ -26,7 +26,8 @@ def a_field_that_replaces_nothing_keeps_its_own_expiry(cluster, how):
         orca.ingest(last.steps([0]), expires="20s", replace=True)
     last.check_readable(kestrel, [0])
     time.sleep(60)
-    assert not [*kestrel.download(last.request([0], site="orca"), partial=True).messages()]
+    where = {"site": "orca"} if how == "copy" else {}  # Its original stays at Lynx.
+    assert not [*kestrel.download(last.request([0], **where), partial=True).messages()]
 
 
 @scene()
@@ -37,3 +38,16 @@ def a_correction_that_is_sent_again_still_lengthens_its_whole_step(cluster):
         lynx.ingest(CORRECTED.steps([0], PARAMS[:1]), expires=expires, replace=True)
     time.sleep(60)
     FIRST.check_readable(lynx, [0], PARAMS[1:])
+
+
+@scene()
+def a_correction_inherits_a_mirrors_expiry_after_ten_seconds(cluster):
+    """The model has no clock, so it cannot bound the manual's "first few seconds"."""
+    _, orca, lynx = start(cluster)
+    orca.mirror({"expver": FIRST.expver}, "orca", "1y")
+    orca.ingest(FIRST.steps([0]), expires="1h")
+    time.sleep(10)
+    lynx.ingest(CORRECTED.steps([0]), expires="1h", replace=True)
+    (run,) = lynx.simulations().simulations
+    (held,) = (one for one in run.sites if one.site == "lynx")
+    assert held.first_expiry > time.time() + 300 * 86400
