@@ -9,13 +9,13 @@ import threading  # noqa: TID251 (the simulator has no TLS)
 from collections import deque
 from collections.abc import Callable, Sequence
 from typing import Any, cast
+from weakref import WeakKeyDictionary
 
 from cubelake.model.arrays import Buffer
 from cubelake.security.sessions import Session, Tls
 from cubelake.transport.connection import is_worn
-from cubelake.transport.slices import SharedSlices
+from cubelake.transport.slices import SLICE_BYTES, Senders, SharedSlices
 
-SLICE_BYTES = 256 << 10
 RECORD_BYTES = 16 << 10
 PEER_WAIT = 30.0  # for the handshake, and for room for each slice that is left at the close
 ANSWER_BYTES = 64 << 10  # to a peer's changes of keys, of which a sound one makes a few
@@ -35,6 +35,7 @@ class _Scratch(threading.local):
 
 
 _scratch = _Scratch()
+_senders = WeakKeyDictionary[asyncio.AbstractEventLoop, Senders]()
 
 
 def behind(tls: Tls | None, protocol: Factory, *, mutual: bool) -> Factory:
@@ -54,6 +55,7 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
         self._records, self._plain = _scratch.records, _scratch.plain
         self._loop = asyncio.get_running_loop()
         self._in_turn = shared.call_in_turn if shared else self._loop.call_soon
+        self._senders = _senders.setdefault(self._loop, Senders())
         self._settled = asyncio.Event()  # The handshake is done, or has failed.
         self._refusal: str | None = None
         self._unsent: deque[memoryview] = deque()
@@ -105,6 +107,7 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
             self._read_unanswered += nbytes
             if self._read_unanswered >= SLICE_BYTES:
                 self._answer_key_changes()
+            self._senders.note_read(nbytes)
         else:
             self._shake_hands(self._records[:nbytes])
         # The loop would read 8 MB from each socket in one turn, and a point needs a dozen turns.
@@ -227,7 +230,7 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
             self._encrypt(self._next_slice())
             if self._unsent:
                 self._send_due = True
-                self._loop.call_soon(self._send_on)
+                self._senders.call_soon(self._send_on)
         if self._closing and not self._unsent and not self._socket.is_closing():
             self._socket.write(self._session.farewell())
             self._socket.close()

@@ -1,9 +1,10 @@
-"""Lets many connections together take only a few slices in each turn of the event loop."""
+"""Shares the turns of the event loop among connections that read and send in slices."""
 
 import asyncio
 from collections import deque
 from collections.abc import Callable
 
+SLICE_BYTES = 256 << 10
 SLICES_A_TURN = 2
 
 
@@ -27,3 +28,27 @@ class SharedSlices:
             asyncio.get_running_loop().call_soon(self._take_turn)
         for go_on in due:
             go_on()
+
+
+class Senders:
+    """Connections with more to send. Each sends a slice a turn, or sooner for a slice that is read.
+
+    Else a gateway would draw an answer in over a dozen connections, while its client waits.
+    """
+
+    def __init__(self) -> None:
+        self._due: dict[Callable[[], None], asyncio.Handle] = {}  # the longest waiting first
+        self._read = 0  # bytes
+
+    def call_soon(self, send: Callable[[], None]) -> None:
+        self._due[send] = asyncio.get_running_loop().call_soon(self._call, send)
+
+    def note_read(self, size: int) -> None:
+        slices, self._read = divmod(self._read + size, SLICE_BYTES)
+        if slices and (send := next(iter(self._due), None)):
+            self._due[send].cancel()
+            self._call(send)
+
+    def _call(self, send: Callable[[], None]) -> None:
+        del self._due[send]
+        send()
