@@ -87,7 +87,7 @@ class FairQueue:
     def __init__(self, turns: int, each: float = math.inf) -> None:
         self.present = 0  # by weight, waiting or running
         self._turns = self._free = turns
-        self._each = each
+        self.each = each
         self._clock = 0.0  # in cost: what a subject that was always present would have had
         self._lines: dict[str, _Line] = {}
         self._next: list[tuple[float, int, _Line]] = []  # lines whose first may start
@@ -160,6 +160,6 @@ class FairQueue:
                 self._list(line)
 
     def _list(self, line: _Line) -> None:
-        if line.waiting and line.running < self._each and not line.listed:
+        if line.waiting and line.running < self.each and not line.listed:
             line.listed = True
             heapq.heappush(self._next, (line.waiting[0].finish, next(self._order), line))

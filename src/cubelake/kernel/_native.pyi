@@ -57,6 +57,18 @@ def series_tile(floats: Buffer, /) -> bytes: ...
 def decode_tile(
     tile: Buffer, out: NDArray[np.float64], rows: int, cells: int, spans: NDArray[np.int64], /
 ) -> None: ...
+def term_sums(
+    values: NDArray[np.float64],
+    width: int,
+    rows: NDArray[np.int64],
+    factors: NDArray[np.float64],
+    side: float,
+    limit: float,
+    bounds: NDArray[np.int64],
+    rounded: bool,
+    out: NDArray[np.float64],
+    /,
+) -> bool: ...
 def group_sums(
     values: NDArray[np.float64],
     width: int,

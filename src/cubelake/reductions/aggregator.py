@@ -11,7 +11,7 @@ from functools import partial
 import numpy as np
 
 from cubelake.errors import BadRequest
-from cubelake.kernel.group_sums import group_sums
+from cubelake.kernel.group_sums import group_sums, term_sums
 from cubelake.model.arrays import Flags, Floats, Ints, changes, lengths_from
 from cubelake.model.moments import iso_time
 from cubelake.model.reduction import EXCESSES, SPELLS, Comparison, Stage, branches, quantile_of
@@ -41,6 +41,7 @@ SLACK = "slack"  # how far packing may have moved a running total
 FLOAT_SLACK = 2.0**-20  # and how far a 32-bit float may have, as a share of it
 FLOAT_STEP = 2.0**-23  # between 32-bit floats, such as reference values, as a share of them
 SAME = 1e-12  # the share of a threshold within which a value counts as equal to it
+COMPARED_AT_ONCE = 1 << 16  # values, which stay in the cache
 
 _INGREDIENTS = {
     "sum": ("sum",),
@@ -66,6 +67,8 @@ _COMPARISONS = {
     "at_least": (np.greater_equal, -SAME),
     "at_most": (np.less_equal, SAME),
 }
+_UPWARDS = "above", "at_least"
+_FACTOR_IN_SUM = {"sum": "", "total": SECONDS, "excess": "", "degree_days": DAYS_LONG}
 _NO_LONGER_MEANS = {"sum", "total", "min", "max", "count", "std", "trend", *SPELLS, *EXCESSES}
 _NO_LONGER_RATES = {"sum", "total", "count", "fraction", "trend", *SPELLS, *EXCESSES}
 
@@ -97,6 +100,9 @@ class Aggregator:
     def fold(self, rows: States, starts: Ints, factors: Factors, more: Limits = ()) -> States:
         """A state for the rows from each of `starts` up to the next. NaN spreads."""
         values, limits = rows[VALUES][0], [*self.stage.thresholds, *more]
+        sums = self._one_sum(rows, np.arange(len(values)), starts, factors, rounded=False)
+        if sums is not None:
+            return {self.stage.statistics[0]: sums if sums[1].any() else sums[:1]}
         others = self.ingredients - {"squares", *SPELLS}
         single = {name: self._alone(name, values, factors, limits) for name in others}
         if COVER in rows:
@@ -140,6 +146,30 @@ class Aggregator:
         if self.stage.rising:
             _refuse_falls(self.stage.rising, found[0], rows, starts, factors)
         return self._rows(found, states.get(COVER))
+
+    def sum_in_place(self, rows: States, takes: Ints, starts: Ints, factors: Factors) -> States:
+        """As `compute` of the rows that `takes` names, without copying them. Empty if it cannot."""
+        sums = self._one_sum(rows, takes, starts, factors, rounded=True)
+        if sums is None:
+            return {}
+        return {VALUES: np.maximum(sums, 0, out=sums) if self.stage.from_zero else sums}
+
+    def _one_sum(
+        self, rows: States, takes: Ints, starts: Ints, factors: Factors, *, rounded: bool
+    ) -> Floats | None:
+        """The kernel's short cut, for a stage that is only a sum, a total or an excess."""
+        (name, *others), stage, values = self.stage.statistics, self.stage, rows[VALUES][0]
+        is_plain = not (others or self.keeps_inputs) and len(rows) == values.shape[1] == 1
+        if name not in _FACTOR_IN_SUM or stage.over != "time" or not is_plain:
+            return None
+        beyond = 0.0, 0.0
+        if name in EXCESSES:
+            [(how, limit)], values = stage.thresholds, self._compared(values)
+            beyond = 1 if how in _UPWARDS else -1, limit
+        factor = factors.get(_FACTOR_IN_SUM[name])
+        if factor is None or (name == "total" and not self._are_rates.all()):
+            factor = np.ones(len(takes))
+        return term_sums(values, takes, factor, starts, beyond, rounded=rounded)
 
     def _daily(self, values: Floats, starts: Ints, factors: Factors, quantile: float) -> Floats:
         """Each value's threshold from the base period. A series begins at each of `starts`."""
@@ -212,7 +242,7 @@ class Aggregator:
                 return np.stack(products([factor(WEIGHTS, self._are_means)], terms))
             case "excess" | "degree_days":
                 [(how, limit)], own = limits, self._compared(values)
-                values = own - limit if how in ("above", "at_least") else limit - own
+                values = own - limit if how in _UPWARDS else limit - own
                 np.maximum(values, 0, out=values)
                 if ingredient == "degree_days":
                     values *= factor(DAYS_LONG)
@@ -331,9 +361,14 @@ def component(which: str, degrees: Floats) -> Floats:
 def hits(values: Floats, thresholds: Limits) -> Floats:
     """1 where a value meets all thresholds, 0 where it does not, and NaN where it is missing."""
     tests = [(*_COMPARISONS[how], limit) for how, limit in thresholds]
-    each = [compare(values, limit + share * np.abs(limit)) for compare, share, limit in tests]
-    met = np.logical_and.reduce(each).astype(np.float64)
-    met[np.isnan(values)] = np.nan
+    met, step = np.empty(values.shape), 1 + COMPARED_AT_ONCE * len(values) // max(1, values.size)
+    for first in range(0, len(values), step):
+        part, each = slice(first, first + step), []
+        for compare, share, limits in tests:
+            limit = limits[part] if isinstance(limits, np.ndarray) else limits
+            each.append(compare(values[part], limit + share * np.abs(limit)))
+        met[part] = np.logical_and.reduce(each)
+        met[part][np.isnan(values[part])] = np.nan
     return met
 
 

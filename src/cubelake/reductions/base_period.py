@@ -55,8 +55,8 @@ class Samples:
         step = 1 + SORTED_AT_ONCE // self._rows.size
         for first in range(0, flat.shape[1], step):
             own = flat[:, first : first + step].T
-            series = np.full((len(own), len(values) + 1), np.nan)
-            series[:, :-1] = own
+            series = np.empty((len(own), len(values) + 1))
+            series[:, :-1], series[:, -1] = own, np.nan
             found[:, first : first + step] = _quantile(series.take(self._rows, 1), quantile).T
         early, late = found[self._early], found[self._late]
         return (early + (late - early) * self._share[:, None])[self._kinds].reshape(values.shape)
@@ -65,7 +65,11 @@ class Samples:
 def _quantile(samples: Floats, quantile: float) -> Floats:
     """Along the last axis, which it sorts. This is type 8 of Hyndman and Fan (1996)."""
     samples.sort()
-    count = samples.shape[-1] - np.isnan(samples).sum(-1, np.int32, keepdims=True)
+    count, lacking = (
+        np.full((*samples.shape[:-1], 1), samples.shape[-1]),
+        np.isnan(samples[..., -1]),
+    )
+    count[lacking] -= np.isnan(samples[lacking]).sum(-1, keepdims=True)
     place = (quantile * (count + 1 / 3) - 2 / 3).clip(0, np.maximum(count - 1, 0))
     low, high = (
         np.take_along_axis(samples, near(place).astype(int), -1) for near in (np.floor, np.ceil)

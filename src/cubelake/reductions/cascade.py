@@ -25,6 +25,8 @@ from cubelake.reductions.aggregator import (
 from cubelake.reductions.area import entries_of, fold_cells
 
 RUN_STEPS = 256  # Sealed fields are read for about this many steps at a time.
+DEEP_RUN_STEPS = 1024  # Where no area joins the cells, a deep stripe's chunks are read whole.
+COPIED_VALUES = 1 << 20  # at once, where a value is copied for each window that holds it
 
 Columns = tuple[int, int]  # [start, stop) of the cells that are read, or of the regions
 
@@ -128,6 +130,20 @@ class Cascade:
             for name, own in partial.states.items()
         }
         self.add(partial._replace(states=kept))
+
+    def feed_shared(self, inputs: Ints, takes: Ints, columns: Columns, rows: States) -> None:
+        """As `feed`, where a row may be several inputs. `takes` has each ascending one's row."""
+        step, aggregator = self._steps[0], self._aggregators[0]
+        ones = np.ones_like(inputs)
+        if step.stage.window and (whole := self._are_whole(step, inputs, ones)).any():
+            starts = changes(groups := step.groups_of(inputs[whole]))
+            factors = step.factors_of(inputs[whole])
+            if results := aggregator.sum_in_place(rows, takes[whole], starts, factors):
+                self.feed(groups[starts], columns, results, level=1)
+                inputs, takes = inputs[~whole], takes[~whole]
+        most = max(1, COPIED_VALUES // (columns[1] - columns[0]))
+        for part in (slice(first, first + most) for first in range(0, len(inputs), most)):
+            self.feed(inputs[part], columns, {n: own[:, takes[part]] for n, own in rows.items()})
 
     def add(self, partial: Partial) -> None:
         self._waiting[partial.level].append(partial)

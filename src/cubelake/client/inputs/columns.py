@@ -169,9 +169,9 @@ def _check_whole(column: Column, titles: list[str], units: list[str], rows: Body
                 f"column {at + 1} seems to hold the minutes of {column.title!r}. If so, write each"
                 f" coordinate in one cell, as 48°52'. {if_not}"
             )
-        sides = list(map(_SIDE.fullmatch, beside))
         says_side = re.search(_SIDE_TITLE.format(*own.hemispheres.lower()), told)
-        if says_side or (told != "region" and all(sides)):
+        if says_side or (told != "region" and all(map(_SIDE.fullmatch, beside))):
+            sides = map(_SIDE.fullmatch, beside)
             for row, cell, side in zip(rows, cells, sides, strict=True):
                 may_mirror = not side or side[own.hemispheres]
                 if may_mirror and is_angle(cell) and column.degrees(row) > 0:

@@ -137,7 +137,7 @@ def _ends_in_a_sum(points: list[list[float]]) -> bool:
 
 
 def _point(cells: list[str], columns: Columns) -> list[float]:
-    latitude, longitude = (column.degrees(cells) for column in columns)
+    latitude, longitude = columns[0].degrees(cells), columns[1].degrees(cells)
     if abs(latitude) <= 90 and abs(longitude) <= 360:
         return [latitude, longitude]
     hint = ""

@@ -34,14 +34,15 @@ from cubelake.node.calls import Read
 from cubelake.protocol.answer import Partials, frame_head
 from cubelake.protocol.job import PartialHead
 from cubelake.reductions import wire
-from cubelake.reductions.aggregator import VALUES
-from cubelake.reductions.cascade import RUN_STEPS, Cascade, Columns, Ground, Program
+from cubelake.reductions.aggregator import VALUES, seconds_a_value
+from cubelake.reductions.cascade import DEEP_RUN_STEPS, RUN_STEPS, Cascade, Columns, Ground, Program
 from cubelake.reductions.planning.kept import agreed_plan, is_among
 from cubelake.reductions.planning.portions import Portion, work_of
 
 PORTION_SECONDS = 0.1  # of work, after which other analysts get their turn
 SHORTEST_PORTION = 0.005
-PORTIONS_AT_ONCE = 6  # of one batch, which mostly lies on one node
+PORTIONS_AT_ONCE = 6  # of one batch of a map, or of a site with few threads
+MOST_PORTIONS_AT_ONCE = 12  # of any other batch. See journal/indices.md.
 # Of a portion, however few its steps. Their cubes then take 32 MB, and mostly lie in one shard.
 MOST_SEALED_CELLS = 1 << 19
 MOST_SEGMENTS = 40_000  # of regions, in one call. They take 1 MB, which the event loop encodes.
@@ -81,8 +82,15 @@ class _Flow:
         program = replace(self.program, ground=ground)
         return _Flow(self.grid, program, ranges, cells, self.variable, scaled(self.reads), blender)
 
+    def a_value(self, way: GridRead) -> float:
+        """The seconds for one column of one input. The windows that hold a field read it once."""
+        first = self.program.steps[0].stage if self.program.steps else None
+        if first and first.window:
+            return way.seconds / self.columns / first.window + seconds_a_value(first)
+        return way.seconds / self.columns
+
     def seconds(self, way: GridRead, part: Portion) -> float:
-        return way.seconds * len(part.rows) * (part.columns[1] - part.columns[0]) / self.columns
+        return self.a_value(way) * len(part.rows) * (part.columns[1] - part.columns[0])
 
 
 @dataclass(frozen=True, slots=True)
@@ -91,9 +99,10 @@ class _Work:
     batches: list[list[Portion]]
 
 
-def reducing_turns(section: SiteConfig) -> FairQueue:
+def reducing_turns(section: SiteConfig, threads: int) -> FairQueue:
     """Apart from those of plain reads, which must not wait behind statistics."""
-    each = max(PORTIONS_AT_ONCE, len(section.disks()))
+    disks = len(section.disks())
+    each = max(PORTIONS_AT_ONCE, min(disks * threads, MOST_PORTIONS_AT_ONCE), disks)
     return FairQueue(each + each // 2, each)
 
 
@@ -115,6 +124,8 @@ class Reducer:
         self._threads = threads
         self._plan, self._call, self._reads = plan, call, batches.reads
         self._turns = turns
+        is_map = any(read.places for read in self._reads.values())
+        self._at_once = PORTIONS_AT_ONCE if is_map else int(min(turns.each, MOST_PORTIONS_AT_ONCE))
         self._unsummed = 0  # values that were read since their fields have no block sums
         self._planned: tuple[ReductionInputs, asyncio.Future[_Work]] | None = None
 
@@ -124,7 +135,7 @@ class Reducer:
             self._planned[1].add_done_callback(note_seen)  # Its readers may all leave first.
         work, batch = await asyncio.shield(self._planned[1]), Batch()
         portions = work.batches[number] if number < len(work.batches) else []
-        at_once = asyncio.Semaphore(PORTIONS_AT_ONCE)
+        at_once = asyncio.Semaphore(self._at_once)
         await all_of([self._reduce(work.flows[p.flow], p, at_once, batch) for p in portions])
         return batch
 
@@ -185,8 +196,9 @@ class Reducer:
             if read.sealed > 0.5:
                 widest = MOST_SEALED_CELLS * read.values // max(1, way.values)
                 part = part._replace(band=min(part.band, widest))
-            run = 2 * RUN_STEPS * math.prod(own.stage.window or 1 for own in flow.program.steps)
-            return _smaller(part, way.seconds / flow.columns, most, run if read.sealed > 0.5 else 1)
+            steps = RUN_STEPS if flow.program.ground else DEEP_RUN_STEPS
+            run = 2 * steps * math.prod(own.stage.window or 1 for own in flow.program.steps)
+            return _smaller(part, flow.a_value(way), most, run if read.sealed > 0.5 else 1)
 
         async def reduce_portion(part: Portion, way: GridRead) -> Portion | None:
             seconds = flow.seconds(way, part)

@@ -105,7 +105,7 @@ class SiteReads:
         self._opened, self._turnstile = asyncio.Event(), Turnstile()
         self._batch_turns, self._message_turns = FairQueue(BATCH_TURNS), FairQueue(BATCH_TURNS)
         self._short_turns = FairQueue(BATCH_TURNS)  # so that none waits for a long answer's batch
-        turns = reducing_turns(section)
+        turns = reducing_turns(section, settings.threads)
         self._new_reducer = partial(Reducer, site_name, reader, settings, threads, turns=turns)
         self.handlers: Handlers = {
             OpenResult: self._open,

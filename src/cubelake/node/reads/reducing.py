@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator
 from itertools import pairwise
-from math import prod
 
 import msgspec
 import numpy as np
@@ -31,7 +30,7 @@ from cubelake.node.storage.disk import Disk
 from cubelake.reductions import wire
 from cubelake.reductions.aggregator import SLACK, VALUES, States
 from cubelake.reductions.blocks import split_segments
-from cubelake.reductions.cascade import RUN_STEPS, Cascade, Partial
+from cubelake.reductions.cascade import DEEP_RUN_STEPS, RUN_STEPS, Cascade, Partial
 from cubelake.transport import Reply
 
 CHUNK_VALUES = 1 << 20  # decoded at once
@@ -122,10 +121,10 @@ class Reducing:
         most = max(1, CHUNK_VALUES // len(cascade.ground.areas)) if cascade.ground else len(rows)
         # Sealed fields are read in runs of steps, so they are cut by cells before rows. Others
         # are not, since some packings can only be decoded whole.
-        steps = min(len(rows), most, RUN_STEPS if self._call.holders else 1)
-        # A value is copied for each window that holds it.
-        room = CHUNK_VALUES // prod(step.stage.window or 1 for step in self._job.steps)
-        band = min(cells, max(1, room // max(steps, 1)))
+        steps, room = RUN_STEPS if self._call.holders else 1, CHUNK_VALUES
+        if self._call.holders and not cascade.ground:
+            steps, room = DEEP_RUN_STEPS, 2 * CHUNK_VALUES
+        band = min(cells, max(1, room // max(1, min(len(rows), most, steps))))
         for chunk in _chunks(slices, rows, min(most, max(1, room // band))):
             for start, stop in pairwise([*range(0, cells, band), cells]):
                 part = ranges_between(ranges, start, stop).tobytes()
@@ -136,9 +135,11 @@ class Reducing:
                     lacking.append(expand(table_of(reply.value.lacking)).row)
                 for tile, body in zip(reply.value.tiles, reply.buffers, strict=True):
                     inputs, which = self._inputs_of(own := rows_of(tile.spans))
-                    states = {VALUES: kernel.values_of(body)[which][None, :, None]}
-                    states |= self._slack_of(own[which])
-                    cascade.feed(inputs, (first + start, first + stop), states)
+                    states = {VALUES: kernel.values_of(body)[None, :, None]} | self._slack_of(own)
+                    if isinstance(which, slice):
+                        cascade.feed(inputs, (first + start, first + stop), states)
+                    else:
+                        cascade.feed_shared(inputs, which, (first + start, first + stop), states)
             if cascade.unsettled > CHUNK_VALUES // 8:
                 cascade.settle()
         return np.concatenate(lacking)

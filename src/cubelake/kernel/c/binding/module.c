@@ -162,6 +162,24 @@ static PyObject *py_group_sums(PyObject *module, PyObject *args) {
     return PyBool_FromLong(exact);
 }
 
+static PyObject *py_term_sums(PyObject *module, PyObject *args) {
+    Py_buffer values, rows, factors, bounds, out;
+    Py_ssize_t width;
+    Terms terms;
+    int rounded;
+    if (!PyArg_ParseTuple(args, "y*ny*y*ddy*pw*", &values, &width, &rows, &factors, &terms.side,
+                          &terms.limit, &bounds, &rounded, &out))
+        return NULL;
+    terms.rows = rows.buf, terms.factors = factors.buf;
+    bool exact;
+    Py_BEGIN_ALLOW_THREADS
+    exact = term_sums(values.buf, width, &terms, bounds.buf, bounds.len / sizeof(int64_t) - 1,
+                      rounded, out.buf);
+    Py_END_ALLOW_THREADS
+    RELEASE(&values, &rows, &factors, &bounds, &out);
+    return PyBool_FromLong(exact);
+}
+
 static PyObject *py_series_tile(PyObject *module, PyObject *args) {
     Py_buffer floats;
     TileHeader header;
@@ -211,6 +229,7 @@ static PyMethodDef methods[] = {
     {"extract", py_extract, METH_VARARGS, NULL},
     {"decode_tile", py_decode_tile, METH_VARARGS, NULL},
     {"group_sums", py_group_sums, METH_VARARGS, NULL},
+    {"term_sums", py_term_sums, METH_VARARGS, NULL},
     {"region_sums", py_region_sums, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };

@@ -124,3 +124,41 @@ VECTORISED bool group_sums(const double *values, size_t width, const int64_t *bo
     }
     return true;
 }
+
+#define HELD_COLUMNS 512 /* whose sums stay in the first cache */
+
+INLINE bool add_terms(const double *restrict row, size_t width, double factor, double side,
+                      double limit, bool is_excess, double *restrict high, double *restrict low) {
+    int64_t failed = 0;
+    for (size_t i = 0; i < width; i++) {
+        double excess = side * (row[i] - limit);
+        double term = factor * (!is_excess ? row[i] : excess < 0 ? 0 : excess);
+        failed |= (fabs(add_to(low + i, add_to(high + i, term))) > 0) | (fabs(term) > LARGEST);
+    }
+    return !failed;
+}
+
+VECTORISED bool term_sums(const double *values, size_t width, const Terms *terms,
+                          const int64_t *bounds, size_t runs, bool rounded, double *out) {
+    const double side = terms->side, limit = terms->limit;
+    for (size_t run = 0; run < runs; run++)
+        for (size_t first = 0; first < width; first += HELD_COLUMNS) {
+            const size_t count = MIN(HELD_COLUMNS, width - first);
+            double high[HELD_COLUMNS], low[HELD_COLUMNS], *to = out + run * width + first;
+            for (size_t i = 0; i < count; i++) high[i] = low[i] = 0;
+            for (int64_t at = bounds[run]; at < bounds[run + 1]; at++) {
+                const double *row = values + terms->rows[at] * width + first;
+                const double factor = terms->factors[at];
+                if (side ? !add_terms(row, count, factor, side, limit, true, high, low)
+                         : !add_terms(row, count, factor, side, limit, false, high, low))
+                    return false;
+            }
+            for (size_t i = 0; i < count; i++) {
+                const double total = high[i] + low[i] * rounded;
+                to[i] = total == total ? total : NAN;
+            }
+            for (size_t i = 0; !rounded && i < count; i++)
+                to[runs * width + i] = low[i] == low[i] ? low[i] : 0;
+        }
+    return true;
+}

@@ -23,3 +23,14 @@ void region_sums(const double *values, size_t rows, size_t width, const Entries 
  * [RUN_TERMS][runs][width] and zeroed. NaN spreads. False if so few terms cannot hold some sum. */
 bool group_sums(const double *values, size_t width, const int64_t *bounds, size_t runs, bool squares,
               double *out);
+
+/* Input i is row `rows[i]` of the values, or its excess over the limit, times `factors[i]`. */
+typedef struct {
+    const int64_t *rows;
+    const double *factors;
+    double side, limit; /* 1 for an excess above the limit, -1 below it, and 0 for the values */
+} Terms;
+
+/* As group_sums(), in two planes that need not be zeroed, or with `rounded` in one. */
+bool term_sums(const double *values, size_t width, const Terms *terms, const int64_t *bounds,
+               size_t runs, bool rounded, double *out);
