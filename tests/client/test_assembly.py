@@ -9,7 +9,9 @@ import pytest
 from cubelake import Conflict, CubelakeError, Unavailable
 from cubelake.client.read.assembly import assemble
 from cubelake.client.read.download import download_bytes, download_file
-from cubelake.protocol.answer import End, Failure, Messages, Omission, frame_head
+from cubelake.kernel.tiles import float_tile
+from cubelake.model.slices import rows_of
+from cubelake.protocol.answer import End, Failure, Messages, Omission, Values, frame_head
 from tests.client.answers import cells, days, read, result_of, site_frames, variable
 
 T2 = variable()
@@ -26,6 +28,18 @@ def test_sites_and_streams_merge_in_time_order():
     assert series.values[:, 0].tolist() == [0, 1, 2, 3, 4]
     assert str(series.times[-1]) == "1990-01-05T00:00:00"
     assert series.sites == ["lynx", "orca"]
+
+
+@pytest.mark.parametrize("spans", [[0, 4], [0, 2, 2, 2], [0, 1, 1, 2, 3, 1], [2, 2, 1, 1, 0, 1]])
+def test_a_tile_may_span_series_between_which_another_sites_rows_lie(spans):
+    other = variable(expver="0002")
+    values = np.array([[0.0, 0], [1, 1], [10, 10], [11, 11]])
+    orca = site_frames("orca", [(other, days(0, 1), values[:2]), (T2, days(0, 1), values[2:])])[0]
+    lynx = site_frames("lynx", [(other, days(2), [[2, 2]]), (T2, days(2), [[12, 12]])])
+    tile = float_tile(values[rows_of(packed := np.array(spans).tobytes())])
+    frames = [orca, *lynx, frame_head(Values("orca", "h4", packed), len(tile)) + tile]
+    series = read(frames, End(["lynx", "orca"])).series()
+    assert sorted(one.values[:, 0].tolist() for one in series) == [[0, 1, 2], [10, 11, 12]]
 
 
 def test_fields_sort_by_variable_with_levels_by_size():

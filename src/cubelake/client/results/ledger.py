@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cubelake.errors import Conflict, CubelakeError, Unavailable
-from cubelake.model.arrays import Ints
+from cubelake.model.arrays import Ints, aranges
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moments
 from cubelake.model.slices import rows_of, spans_of, table_of
@@ -29,11 +29,27 @@ class Fragment(msgspec.Struct, frozen=True, eq=False, gc=False):
     own_keys: dict[str, str] | None = None  # under `join`, its values of the joined keys
 
 
+class _Places:
+    """Where a site's rows lie in a matrix of all sites."""
+
+    def __init__(self, of_rows: Ints) -> None:
+        self.of_rows = of_rows
+        self._leaps = np.flatnonzero(np.diff(of_rows) != 1) + 1
+
+    def of_spans(self, spans: Ints) -> Ints:
+        first, counts = spans.T
+        before, by_the_end = self._leaps.searchsorted([first + 1, first + counts]).tolist()
+        if before != by_the_end:
+            return table_of(spans_of(self.of_rows[aranges(first, counts)]), 2)
+        (moved := spans.copy())[:, 0] = self.of_rows[first]
+        return moved
+
+
 @dataclass(slots=True)
 class _Account:
     site_result: SiteResult
     matrices: dict[str, NDArray] = field(default_factory=dict)
-    places: dict[str, Ints] = field(default_factory=dict)  # of its rows, in a matrix of all sites
+    places: dict[str, _Places] = field(default_factory=dict)
     spans: dict[str, list[bytes]] = field(default_factory=dict)
     rows_received: int = 0
 
@@ -63,9 +79,8 @@ class Ledger:
         if account is None or frame.grid not in account.matrices:
             raise CubelakeError(f"{frame.site} sent rows of {frame.grid} that it never announced")
         account.spans.setdefault(frame.grid, []).append(frame.spans)
-        places = account.places.get(frame.grid)
-        spans = frame.spans if places is None else spans_of(places[rows_of(frame.spans)])
-        return account.matrices[frame.grid], table_of(spans, 2)
+        places, spans = account.places.get(frame.grid), table_of(frame.spans, 2)
+        return account.matrices[frame.grid], places.of_spans(spans) if places else spans
 
     def progress(self, frame: Values | Messages) -> tuple[int, int]:
         """Count a frame in, and return the fields received and announced so far."""
@@ -123,7 +138,7 @@ class Ledger:
         for own in self._deliveries():
             site, variable = own.site_result.site, own.series.variable
             places, matrix, cells = homes[site, variable.key["gridspec"]]
-            rows = own.rows if places is None else places[own.rows]
+            rows = places.of_rows[own.rows] if places else own.rows
             yield Fragment(variable, site, own.moments, rows, matrix, cells, own.series.own_keys)
 
     def _deliveries(self) -> Iterator[Delivery]:
@@ -144,10 +159,8 @@ class Ledger:
                 continue
             places = _series_order([account.site_result for account in accounts], grid)
             for account in accounts:
-                account.matrices[grid], account.places[grid] = (
-                    matrix,
-                    places[account.site_result.site],
-                )
+                account.matrices[grid] = matrix
+                account.places[grid] = _Places(places[account.site_result.site])
 
     def _check_cells_agree(self) -> None:
         """Each site has its own grid files, and one series cannot have two sets of cells."""
