@@ -60,8 +60,8 @@ The aim is at most twice the p99, and no refusal. `benchmarks/degraded_reads.py`
 One site had six nodes of four disks, 4+2 shards, two gateways, TLS and etcd, at nside 32. Each node and gateway had two vCPUs of a quiet machine of 32. The two commits took turns on the same lake.
 
 ```sh
-python benchmarks/degraded_reads.py lake orca-node-1 --least 110 --faults
-python benchmarks/degraded_reads.py lake orca-node-1 --capacity 179 --seconds 10
+python -m benchmarks.degraded_reads lake orca-node-1 --least 110 --faults
+python -m benchmarks.degraded_reads lake orca-node-1 --capacity 179 --seconds 10
 ```
 
 | 125 requests a second, three runs | Killed, 186f68c6 | Killed, 147e50f9 | Paused, 147e50f9 |
