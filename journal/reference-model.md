@@ -171,6 +171,8 @@ The last two runs changed `drawing.py` in a copy. Every history had two or three
 | More cuts | 3297433e | 4 of 1,500 |
 | More cuts, other seeds | The source of a6a34a6e | 4 of 2,000 |
 
+On real processes, all 100 of `--seeds 215000:215100` agreed on 9b21dde9. A first try had crashed, because a writer's thread met a half imported xarray. That commit is its fix.
+
 | History | What happened | What changed |
 | --- | --- | --- |
 | 210144 | A repeat with `replace` outlived its expiry | [The lake](bugs/1450-three-histories-disagree.md) |

@@ -92,7 +92,9 @@ def _take_over(run: Run, claim: Claim, hidden: list[Held]) -> None:
 def _mix(run: Run, claim: Claim, hidden: list[Held]) -> None:
     """By "Uploads behind a cut" in docs/attempts.md."""
     others = [one for one in run.held if one.key == claim.key and one.version != claim.version]
-    replaced = {one.site for one in others if one in hidden and one.rank < claim.saved_as}
+    restarts = (c.rank for c in run.claims if c.key == claim.key and c.kind == "restart")
+    restarted = max(restarts, default=0)
+    replaced = {o.site for o in others if o in hidden and restarted <= o.rank < claim.saved_as}
     unaware = set(SITES).difference(claim.known_at)
     is_uncompared = any(
         one.state == "expired" and one.is_numbered and one.saved_as < claim.rank
@@ -214,8 +216,9 @@ class _Step:
         if self.number is not None and (self.is_taken or not same):
             mine.saved_as = mine.saved_as if same else self.number
             renews = self.is_taken and not same
+            saved_as = self.number if any(o.key == key for o in self.changed) else mine.saved_as
             run.claims.append(
-                Claim(key, self.number, "numbered", self.side, version, mine.saved_as, renews)
+                Claim(key, self.number, "numbered", self.side, version, saved_as, renews)
             )
             for one in (mine, *same):
                 if one.rank <= self.number:

@@ -1,6 +1,6 @@
 # 1506. Behind a cut, the lake follows two rules that the manual lacks
 
-**Status.** Open. The model disagrees with both histories below.
+**Status.** Fixed, in the manual and the model.
 
 **Found by.** Random histories that were drawn with more cuts.
 
@@ -9,7 +9,7 @@
 
 In both, the lake ends as it would have with no cut. So we think that the manual should change, and not the lake.
 
-**Fix.** [A patch](1506-two-rules.patch) adds a sentence for each to the manual, and has the model follow them. Both histories then agree. It awaits a reader who did not write it.
+**Fix.** The manual has a sentence for each, and the model follows them. A reader who did not write the change found it formally weaker, but that it excuses no loss or wrong answer.
 
 **The histories**, for `--calls`:
 

@@ -72,3 +72,23 @@ def test_a_choice_is_refused_if_it_names_a_withdrawn_step_with_no_rival():
 def test_an_upload_that_lacks_a_silent_sites_field_takes_nothing_over():
     failures = failures_of("tests.simulation.takeover_scenes")
     assert failures and not any(failures.values()), failures
+
+
+def test_a_restart_or_a_choice_of_rivals_holds_behind_a_cut_as_without_one():
+    assert_agree(
+        "step members=2 params=167 days=1 site=lynx;"
+        "cut site=lynx;"
+        "restart members=2 days=1 site=orca attempt=7;"
+        "restart members=2 days=2 site=lynx attempt=9;"
+        "ingest members=2 params=165 days=1 site=lynx;"
+        "ingest members=2 params=167 days=1/2 site=orca attempt=10;"
+        "heal",
+        "ingest members=2 params=165 days=3 site=orca attempt=2;"
+        "cut site=lynx;"
+        "ingest members=2 params=165 days=3 site=lynx;"
+        "heal;"
+        "cut site=kestrel;"
+        "ingest members=2 params=165 days=3 site=kestrel attempt=2;"
+        "ingest members=2 params=165 days=3 site=orca attempt=3 partly;"
+        "heal",
+    )
