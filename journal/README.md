@@ -169,6 +169,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [The checks under the explicit rules](checks-under-the-explicit-rules.md) | Which tests and fault checks became weaker, and which demands were restored |
 | [The checks at the full site](checks-at-the-full-site.md) | What filled-in keys, the log's holders and the model's new sentences left weaker, by commit |
 | [The checks with mirrors and maintenance](checks-with-mirrors-and-maintenance.md) | Which changes to the model, the judge, the restart trial and other tests are weaker, by commit |
+| [The checks before the release](checks-before-the-release.md) | Which of the last changes to the model and the tests are weaker, and how they were narrowed |
 | [Checking mirrors and maintenance](checking-mirrors-and-maintenance.md) | The model and a second workload gain both, and what they found |
 | [Uploads behind a cut](uploads-behind-a-cut.md) | The rest of a half replaced step is listed as mixed, and nothing is hidden before its bytes are compared |
 | [When a claim may go](spent-claims.md) | Once no site remembers its steps, so that an operational run does not slow down |

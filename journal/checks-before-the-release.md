@@ -1,6 +1,6 @@
 # The checks before the release of 0.4
 
-A reader who wrote none of the lake read each commit from c58878a0 to LAST that changes the model, the judge or an existing line of any test.
+A reader who wrote none of the lake read each commit from c58878a0 to b2adc8ff that changes the model, the judge or an existing line of any test.
 Commits that only add tests are not listed. A new excuse, rest, warm-up or longer limit counts as weaker, however good its reason.
 
 ## The model

@@ -21,15 +21,22 @@ A reader who wrote none of the lake drew up this list from the brief and the man
 | | It follows restarts and reinstatements, and never its source's expiry | Model |
 | | It keeps steps for `expires`, brings back nothing that left the target, and saves nothing after its end | Model |
 | | It refills lost fields, keeps to projects and quotas, and stops with its token | Authors |
+| | It gives way to analysts on a narrow link | Authors |
 | Maintenance | The site serves and saves nothing. What only it has is listed as `maintenance`, and the rest is whole | Mirrored, model |
 | | It expires nothing, and applies the others' changes before it serves again | Model. Mirrored for corrections and withdrawals |
 | | Subscribers hear each change once, and go on meanwhile | Model. Mirrored for the first half |
 | | It takes no write while a site relies on its account | Mirrored, as an `all` that lacks a step. `--stopped`, `--still-closed` and rescues: authors |
 | Disks | A disk that hangs, fails, is emptied, set back or swapped affects only itself, and a site outlives a whole machine | Plain and mirrored, with `--disks` |
 | | A disk is added or removed without a restart | Authors |
+| Cached copies | They change no answer, even if they are damaged or their disk is down | Plain and mirrored, with `--cached` |
+| | They count as no copy, and are freed with their fields | Plain with `--cached`, by the census at the end. Within seconds: authors |
+| | They keep to their share, give way to any write, and hold only what a rule chooses | Authors |
+| Slow machines | One slow machine gets no request refused that the others have room for | Authors |
 | The log | After a power cut, a site serves without any disk that holds no log, and loses nothing | The simulator's `--restarts` |
 | Expiry | A request keeps its snapshot while its steps expire | Plain, away from faults. Through a gateway's restart: authors |
+| | A lower attempt stays out of a step for as long as any site remembers it | Model. Once steps are forgotten: authors |
 | Upgrades | Reads and plain ingest go on through a rolling upgrade from 0.3.0, and formats 1 to 4 open whole | `checks.upgrade` and `tests/compatibility` |
 | Other inputs | NetCDF and Zarr give xarray's bits, in any CF calendar | Authors |
+| | Only one time stamp has a period, among the sites that answer | Authors |
 | Statistics | Climate indices, box means and zonal means are those of the whole fields | Authors |
 | Usage | It counts each answered request, and tells an outsider nothing of a project | Authors |
