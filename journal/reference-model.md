@@ -172,6 +172,7 @@ The last two runs changed `drawing.py` in a copy. Every history had two or three
 | More cuts, other seeds | The source of a6a34a6e | 4 of 2,000 |
 
 On real processes, all 100 of `--seeds 215000:215100` agreed on 9b21dde9. A first try had crashed, because a writer's thread met a half imported xarray. That commit is its fix.
+All 2,500 of `--seeds 216000:218500` agreed on 9b21dde9 with the change of 209f7755.
 
 | History | What happened | What changed |
 | --- | --- | --- |
