@@ -3,7 +3,7 @@
 ## The problem
 
 Degree days, Rx5day and TX90p needed the whole series and xclim. For 5,000 assets over 30 years that is 438 MB of values, and 1.3 to 6 GB in the client.
-The target was five times faster, in under 500 MB. **The memory is met. The speed is met only for spells.**
+The target was five times faster, in under 500 MB. The memory was met at once, and the speed only for spells. A [second round](#the-second-round) took up the other three.
 
 ## How each fits the [one aggregator](one-aggregator.md)
 
@@ -41,6 +41,36 @@ So no work on the statistic can bring degree days to five times. Rx5day could ha
 | Bands a quarter as wide for a base period. The client's peak with three sites | 668 MB | 411 to 482 MB |
 
 Bands half as wide gave 551 MB. The narrow ones seemed to cost a quarter more time on the busy machine, and cost none on the idle one.
+
+## The second round
+
+Reading was not the floor. A profile showed nodes reading 256 steps of sheets that are 1,024 deep, as thousands of small ranges that each went through Python. One analyst also got only six of the site's twelve threads.
+
+Each change was switched on by itself, in three alternating rounds at a load of 60 to 80. Waits are noisy there, so the servers' CPU is given too. Every answer kept its bits.
+
+| Change | Degree days, s | CPU, s | Rx5day, s | CPU, s |
+| --- | --- | --- | --- | --- |
+| Before | 0.58, 0.59, 0.61 | 1.3 | 1.00, 1.04, 1.04 | 3.0 |
+| A kernel that sums windows and excesses in place | 0.46, 0.50, 0.57 | 1.2 | 0.72, 0.80, 0.91 | 1.8 |
+| Reads of 1,024 steps and fewer cells, in pieces twice as large | 0.32, 0.64, 0.28 | 0.8 | 0.86, 1.31, 1.53 | 2.8 |
+| Twelve portions at once | 0.46, 0.50, 0.55 | 1.3 | 1.24, 1.28, 1.29 | 3.6 |
+| All three | 0.46, 0.38, 0.30 | 0.8 | 0.57, 0.40, 0.37 | 1.2 |
+
+A point, an area mean, and a box's monthly means and yearly percentiles took as much CPU as before. A running mean of 30 days took twice as much at first, since its copies were made in narrow bands of cells. Made a few windows at a time, it takes as much as before.
+What twelve portions cost another analyst's statistics was not timed. The site still keeps a third of its turns for others.
+
+TX90p's thresholds are now compared in blocks that stay in the cache, and missing samples are counted only where there are any. That saved about 5% of its CPU, which is within the noise.
+It is bound by the two gateway threads that one analyst may use, and half of their time goes into gathering and sorting samples. A selection in C is the next step.
+
+The benchmark then gave this, on the shared machine at a load of 20 to 35:
+
+| Index | At the data, s | Extracting and xclim, s | Times faster | Against xclim's idle times above |
+| --- | --- | --- | --- | --- |
+| Heating degree days | 0.23, 0.19, 0.20 | 2.02, 1.87, 3.10 | 10.3 | 5.5 |
+| Rx5day | 0.34, 0.23, 0.27 | 3.19, 2.95, 3.13 | 11.7 | 5.1 |
+| TX90p | 1.33, 1.18, 1.37 | 16.2, 9.44, 11.3 | 8.5 | 4.9 |
+
+Load slows xclim more than the lake, so the fourth column flatters, and the last is the cautious one.
 
 ## Wrong guesses
 
