@@ -6,12 +6,15 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <linux/aio_abi.h>
+#include <stdarg.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -70,4 +73,17 @@ ssize_t preadv64v2(int fd, const struct iovec *to, int n, off64_t at, int flags)
     if (flags & RWF_NOWAIT && state && *state != SOUND && is_on_the_disk(fd))
         return errno = EAGAIN, -1;
     return fails(fd, 1) ? -1 : real(fd, to, n, at, flags);
+}
+
+/* Direct reads have no function of their own. Those of one call are all of one disk. */
+long syscall(long number, ...) {
+    static long (*real)(long, ...);
+    if (!real) real = dlsym(RTLD_NEXT, "syscall");
+    long a[6];
+    va_list given;
+    va_start(given, number);
+    for (int i = 0; i < 6; i++) a[i] = va_arg(given, long);
+    va_end(given);
+    if (number == SYS_io_submit && fails((*(struct iocb **)a[2])->aio_fildes, 1)) return -1;
+    return real(number, a[0], a[1], a[2], a[3], a[4], a[5]);
 }
