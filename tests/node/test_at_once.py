@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import os
+import socket
+import struct
 from collections import Counter
 from types import SimpleNamespace
 
@@ -12,7 +14,7 @@ import pytest
 from cubelake import kernel
 from cubelake.errors import Unavailable
 from cubelake.flow.disk_queue import DiskQueue
-from cubelake.kernel import sheets
+from cubelake.kernel import sheets, tasks
 from cubelake.node.calls import Read, Tiles
 from cubelake.node.reads.at_once import AtOnce, Progress
 from cubelake.node.reads.native import BULK_SHARE, MOST_TASKS, Mailbox, NativeReads
@@ -108,6 +110,25 @@ def test_a_task_cuts_copies_as_the_long_way_does_or_leaves_them_all_to_it(tmp_pa
         assert await is_cut(hung=disk._lock) and not await is_cut(hung=volume._lock)
         os.ftruncate(volume.fd, os.fstat(volume.fd).st_size // 2)
         assert not await is_cut()
+
+    asyncio.run(scene())
+
+
+def test_the_event_loop_does_not_wait_for_a_close():
+    """A socket that lingers over unread bytes stands in for a deleted file on a hung disk."""
+
+    async def scene():
+        assert Mailbox().handle
+        with socket.create_server(("127.0.0.1", 0)) as server:
+            sender, sent = socket.create_connection(server.getsockname()), 0
+            sender.setblocking(False)
+            with contextlib.suppress(BlockingIOError):
+                while True:
+                    sent += sender.send(bytes(1 << 20))
+            sender.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("2i", 1, 3600))
+            tasks.close_file(sender.detach())
+            with server.accept()[0] as receiver, receiver.makefile("rb") as stream:
+                assert len(stream.read()) == sent
 
     asyncio.run(scene())
 

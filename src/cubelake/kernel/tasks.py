@@ -20,3 +20,8 @@ def new_mailbox(bell: int) -> object:
 
 def empty_mailbox(mailbox: object) -> list[Ended]:
     return _native.empty_mailbox(mailbox)
+
+
+def close_file(fd: int) -> None:
+    """A thread that has made a mailbox leaves this to another, since it may wait for the disk."""
+    _native.close_file(fd)

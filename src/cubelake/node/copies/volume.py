@@ -14,7 +14,7 @@ from cubelake.host.buffers import PAGE
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.node import table
 from cubelake.node.copies.uncached import DirectWriter, are_large, read_range, whole_pages
-from cubelake.node.storage.files import punch_hole, sync_data, sync_folder, write_at
+from cubelake.node.storage.files import open_shared, punch_hole, sync_data, sync_folder, write_at
 from cubelake.node.table import (
     AT_COLUMN,
     AT_POSITION,
@@ -28,10 +28,6 @@ from cubelake.runtime import runtime
 
 def volume_files(folder: Path, number: int) -> tuple[Path, Path]:
     return folder / f"{number}.data", folder / f"{number}.table"
-
-
-def _open(path: Path) -> io.FileIO:
-    return io.FileIO(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+")
 
 
 @contextlib.contextmanager
@@ -52,7 +48,9 @@ class VolumeCopy:
     def __init__(self, folder: Path, number: int) -> None:
         self.number = number
         self._folder = folder
-        self._data, self._rows = map(_open, volume_files(folder, number))
+        self._data, self._rows = (
+            open_shared(path, os.O_CREAT) for path in volume_files(folder, number)
+        )
         self.fd: int = self._data.fileno()
         stored = self._rows.readall()
         entries, self.table_is_whole = table.decode_rows(stored, number)

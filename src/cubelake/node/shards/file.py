@@ -1,6 +1,5 @@
 """One shard's file: a header, the stripe's head, the shard's bytes, and a checksum a block."""
 
-import io
 import os
 import struct
 from collections.abc import Iterator
@@ -16,7 +15,7 @@ from cubelake.model.arrays import Buffer, Flags, Ints, aranges
 from cubelake.node.calls import LENGTH, OFFSET, ShardInfo
 from cubelake.node.copies.uncached import read_range, write_range
 from cubelake.node.shards.scattered import FEWEST_RANGES, ScatteredReader
-from cubelake.node.storage.files import write_at
+from cubelake.node.storage.files import open_shared, write_at
 from cubelake.runtime import runtime
 
 MAGIC = b"CLSHARD2"
@@ -87,7 +86,7 @@ class Shard:
     """Thread-safe. The file closes with the last reference, so no reader loses its descriptor."""
 
     def __init__(self, path: Path, stripe: int) -> None:
-        self._file = io.FileIO(path, "r+")
+        self._file = open_shared(path)
         self.fd = self._file.fileno()
         if hasattr(os, "posix_fadvise"):  # Reads announce their own ranges, and need no others.
             os.posix_fadvise(self.fd, 0, 0, os.POSIX_FADV_RANDOM)

@@ -3,12 +3,15 @@
 import ctypes
 import errno
 import fcntl
+import io
 import os
+import weakref
 from pathlib import Path
 from typing import IO
 
 from cubelake.errors import BadRequest
 from cubelake.flow.disk_queue import pace_sync, read_in_turns
+from cubelake.kernel.tasks import close_file
 from cubelake.model.arrays import Buffer
 from cubelake.runtime import runtime
 
@@ -97,3 +100,15 @@ class Anchor:
 def punch_hole(fd: int, offset: int, length: int) -> None:
     """Where the file system cannot, the space comes back when the whole file is deleted."""
     _libc.fallocate(fd, _PUNCH_HOLE_KEEP_SIZE, ctypes.c_int64(offset), ctypes.c_int64(length))
+
+
+def open_shared(path: Path, flags: int = 0) -> io.FileIO:
+    """To read and write. It closes with its last reference, but never on the event loop."""
+    fd = os.open(path, os.O_RDWR | flags, 0o600)
+    try:
+        file = io.FileIO(fd, "r+", closefd=False)
+    except OSError:
+        os.close(fd)
+        raise
+    weakref.finalize(file, close_file, fd).atexit = False
+    return file

@@ -27,6 +27,9 @@ struct Task {
 /* Takes it over. It returns the outcome if `address` is None, and else as kernel/tasks.py says. */
 PyObject *run_task(Task *task, PyObject *address);
 
+/* With the GIL. See kernel/tasks.py. */
+void close_file(int fd);
+
 /* For "O&": the emptied memory of a capsule from new_workspace(). */
 int workspace_in(PyObject *capsule, Growing **records);
 

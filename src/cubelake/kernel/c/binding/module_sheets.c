@@ -149,9 +149,7 @@ typedef struct {
 static void release_volume(PyObject *capsule) {
     HeldVolume *held = PyCapsule_GetPointer(capsule, NULL);
     for (size_t i = 0; i < VOLUME_TABLES; i++) PyBuffer_Release(held->tables + i);
-    Py_BEGIN_ALLOW_THREADS /* The last close of a deleted file frees its blocks. */
-    if (held->direct_fd >= 0) close(held->direct_fd);
-    Py_END_ALLOW_THREADS
+    if (held->direct_fd >= 0) close_file(held->direct_fd);
     PyMem_Free(held);
 }
 

@@ -27,7 +27,35 @@ static struct {
     bool has_called; /* A thread is on its way to the first task. */
 } pool = {PTHREAD_MUTEX_INITIALIZER, NULL, &pool.first};
 
+static _Thread_local bool is_event_loop;
+
 static void *work(void *unused);
+
+static bool start_thread(void *(*run)(void *), void *argument) {
+    pthread_t thread;
+    pthread_attr_t how;
+    pthread_attr_init(&how);
+    pthread_attr_setstacksize(&how, STACK_BYTES);
+    pthread_attr_setdetachstate(&how, PTHREAD_CREATE_DETACHED);
+    const bool has_started = !pthread_create(&thread, &how, run, argument);
+    pthread_attr_destroy(&how);
+    return has_started;
+}
+
+static void *close_now(void *fd) { return close((intptr_t)fd), NULL; }
+
+void close_file(int fd) {
+    Py_BEGIN_ALLOW_THREADS
+    if (!is_event_loop || !start_thread(close_now, (void *)(intptr_t)fd)) close(fd);
+    Py_END_ALLOW_THREADS
+}
+
+static PyObject *py_close_file(PyObject *module, PyObject *args) {
+    int fd;
+    if (!PyArg_ParseTuple(args, "i", &fd)) return NULL;
+    close_file(fd);
+    Py_RETURN_NONE;
+}
 
 /* Each thread calls the next, so the event loop wakes only one for all the calls of a bundle. */
 static void call_and_unlock(void) {
@@ -35,15 +63,7 @@ static void call_and_unlock(void) {
     Worker *idle = calls ? pool.idle : NULL;
     pool.has_called |= calls;
     if (idle) pool.idle = idle->next;
-    if (calls && !idle) {
-        pthread_t thread;
-        pthread_attr_t how;
-        pthread_attr_init(&how);
-        pthread_attr_setstacksize(&how, STACK_BYTES);
-        pthread_attr_setdetachstate(&how, PTHREAD_CREATE_DETACHED);
-        pool.has_called = !pthread_create(&thread, &how, work, NULL); /* Else a busy one comes. */
-        pthread_attr_destroy(&how);
-    }
+    if (calls && !idle) pool.has_called = start_thread(work, NULL); /* Else a busy one comes. */
     pthread_mutex_unlock(&pool.lock);
     if (idle) sem_post(&idle->called);
 }
@@ -102,7 +122,7 @@ static PyObject *py_new_mailbox(PyObject *module, PyObject *args) {
     if (!PyArg_ParseTuple(args, "i", &bell)) return NULL;
     Mailbox *mailbox = malloc(sizeof *mailbox);
     if (!mailbox) return PyErr_NoMemory();
-    *mailbox = (Mailbox){bell};
+    *mailbox = (Mailbox){bell}, is_event_loop = true;
     return PyCapsule_New(mailbox, "mailbox", NULL);
 }
 
@@ -129,6 +149,7 @@ static PyObject *py_empty_mailbox(PyObject *module, PyObject *capsule) {
 }
 
 PyMethodDef task_methods[] = {
+    {"close_file", py_close_file, METH_VARARGS, NULL},
     {"new_mailbox", py_new_mailbox, METH_VARARGS, NULL},
     {"empty_mailbox", py_empty_mailbox, METH_O, NULL},
     {NULL, NULL, 0, NULL},
