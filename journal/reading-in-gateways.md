@@ -23,7 +23,7 @@ The client's `progress` gave the time at which each quarter of the rows had come
 | With the old window of 20 MB | 53 | 174 | 233 | 351 | 365, 356, 340 |
 | With the wide window, and a slice sent for each one read | 50 | 224 | 306 | 388 | 356, 399, 415 |
 
-The first quarter took 200 ms, and each other one 55. [The wide window](streaming-basins.md#streaming-by-credits) has the entry gateway draw an answer in over about 40 connections.
+The last two rows also had the huge pages that are described below. Before, the first quarter took 200 ms, and each other one 55. [The wide window](streaming-basins.md#streaming-by-credits) has the entry gateway draw an answer in over about 40 connections.
 It read a dozen slices in a turn of its loop, and sent the client one. And the connections took turns by the slice, so all their batches ended late together, while only a whole batch can be sent on.
 The client's own 190 ms of decrypting therefore came after the gateway's work, and not beside it.
 
@@ -43,6 +43,19 @@ Over real TCP with 60 ms and 0.1% loss (`benchmarks/long_links/trial.sh DIR alon
 
 **The price** could have been longer turns of the loop for points. With 14 points, 2.3 small basins and a full one a second through one site, points' p90 was 53, 59, 70 and 71 ms, for 69, 57, 58 and 67 before.
 Basins gained nothing there: full ones' medians were 792, 578, 815 and 519 ms, for 601, 508, 767 and 729, at a load of about 90. Those answers were not checked.
+
+## Beside 238e1e2e
+
+Commit 32f33c60, on the busy machine at loads of 39 to 80. Its client drove both lakes. The final code was not timed on the quiet one.
+
+| ms | 238e1e2e | 32f33c60 | Ratio of medians | Aim |
+| --- | --- | --- | --- | --- |
+| A full basin's wait | 389, 351, 276 | 334, 344, 251 | 0.95 | |
+| A small one's | 67, 64, 62 | 64, 60, 53 | 0.93 | |
+| A point's | 15.7, 17.7, 18.6 | 14.6, 15.6, 15.8 | 0.88 | |
+| CPU of gateways and nodes: a full basin | 875, 889, 802 | 723, 731, 623 | **0.83** | 0.67 |
+| A small one | 133, 141, 149 | 131, 126, 127 | **0.90** | 0.67 |
+| A point | 29.1, 36.1, 35.5 | 27.6, 31.3, 30.6 | **0.86** | 0.33 |
 
 ## Where a point's CPU goes
 
