@@ -66,3 +66,37 @@ The slow node was stopped for 0.3 s of every 0.4.
 | Nodes' ms a request, which is about 26 | 32, 37, 37 | 42, 45, 47 | 49, 43, 48 | 47, 48, 43 |
 
 The five nodes that were left used a whole core each, on average. So what remains here is [the cost of a rebuild](reads-round-a-machine.md), and basins that are no longer refused wait instead.
+
+## Both aims are still missed
+
+These runs are of commit d63da222, on a quiet machine of 32 vCPUs.
+
+### A machine that is away
+
+The aim is twice the p99 and no refusal, at 70% of capacity. Each row is one run of `benchmarks.degraded_reads` at 125 requests a second, with phases of 10 s. No answer was wrong.
+
+| | Points' p99 in s: before; during; after | Small basins' | Refused during it, of 1,265 | After it, of 1,292 |
+| --- | --- | --- | --- | --- |
+| Killed | 0.15; 0.50; 0.35 | 1.4; 13; 8.6 | 0 | 10 |
+| Cut off | 0.13; 0.76; 0.43 | 2.4; 11; 8.6 | 0 | 13 |
+| Paused | 0.49; 1.26; 0.51 | 19; 18; 7.7 | 95 | 58 |
+| All six restarted in turn | 0.20; 1.29; 1.59 | 1.6; 15; 6.6 | 11 | 85 |
+
+Fewer are refused than [the earlier 9 to 15%](reads-round-a-machine.md#at-70-of-capacity-the-aim-is-missed), but basins wait instead, full ones for up to 25 s. The restarts may have run on into the last phase.
+That rate is 70% of a capacity that we did not measure again. The two gateways used 0.9 cores each with no fault, and basins piled up before the pause, so the true share was probably near 90%.
+
+### Beyond capacity
+
+`python -m benchmarks.busy_nodes LAKE 100 500 --seconds 12 --ingest 1` had four nodes and 12 gateways. The commit took turns with itself less this rule. At 100 a second, both answered all, at the same cost.
+
+| At 500 a second, three runs | Without the rule | With it |
+| --- | --- | --- |
+| Points answered a second | 77, 141, 151 | 141, 106, 121 |
+| Basins | 1.8, 5.6, 5.3 | 8.0, 8.0, 8.7 |
+| Points' p50, s | 0.75, 0.28, 0.24 | 0.28, 0.23, 0.36 |
+| Their p99 | 3.4, 1.8, 2.0 | 2.0, 2.8, 3.3 |
+| The generator was late by up to | 4.5, 2.7, 2.7 | 2.1, 3.1, 4.2 |
+| Nodes' ms an answer | 51, 40, 40 | 50, 50, 49 |
+
+**The model's gain did not show, and the rule may cost a fifth of the points.** The host held up the first run of each. The waits include the generator's lateness, so they say little of the lake.
+More basins were let in. We also suspect that the busiest of four machines passes for slow, and is gone round. Next: several generators, and no going round of an answering machine while the site refuses requests.
