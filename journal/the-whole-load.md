@@ -159,3 +159,8 @@ The trial keeps the 180 nodes, which space asks for, and has 180 writers on 60 V
 - These disks had 21 GB free. The fullest stood at 89 to 100% while the mean was 41%, and in the first eight minutes gateways turned 37 uploads back, in the four that we read because a node was full. Clients sent them again. A stripe's room is half of such a disk, so this says nothing about disks of 20 TB.
 
 The trial took 415 core-hours, of which about 125 were spent waiting between two of our commands. More VMs on the same hosts would not answer the question, so we did not try a third time.
+
+## The second question a third time
+
+A node now reads on the kernel's own threads, and a gateway tells a slow machine from a busy site. Does a node for each machine now carry as much as a node for each disk, and what does one machine's power loss cost at a rate that is held?
+One machine has too few cores for the first, and cannot show the second. The trial takes the same 39 VMs of six cores, and twelve generators.
