@@ -1,6 +1,6 @@
 # A loop that never waits
 
-**This removed one cause of [the collapse on 39 machines](the-whole-load.md#power-loss-at-300-disks), but [they still miss their rate](the-whole-load.md#the-second-question-again). A node is now bound by its GIL, at about one core.**
+**This removed one cause of [the collapse on 39 machines](the-whole-load.md#power-loss-at-300-disks), but [they still miss their rate](the-whole-load.md#the-second-question-again). A node was then bound by its GIL, at about one core.** [Reads without the GIL](reads-without-the-gil.md) have replaced it.
 
 ## The problem
 
