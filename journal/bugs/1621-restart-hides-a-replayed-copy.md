@@ -1,20 +1,13 @@
-# 1621. Behind a cut, a restart hides a copy that its own attempt has replayed
+# 1621. A replay and a restart behind a cut are told as a new step
 
-**Status.** Open. The field stays readable, with the same bytes.
+**Status.** Fixed.
 
-**Found by.** Reading 0d2b2847, which lets the model accept this under a mirror. The model already accepted it without one.
+**Found by.** An independent reading of the model's change for seed 231813.
 
-**How it shows.**
+**How it showed.** Behind a cut, an attempt sent bytes that the silent site had, and then restarted that range. The site hid its copy on its return, and subscribers heard `step`, `withdrawn`, `step`. Without the cut, the copy stays and they hear one step.
 
-1. Orca saves a field with no attempt, and is cut off.
-2. Attempt 2 sends the same bytes to Lynx, and then calls `restart` for that time.
-3. The link returns.
+**Cause.** The site took both facts at once, and so applied the restart first.
 
-| | With no cut | With the cut |
-| --- | --- | --- |
-| Sites that have the field | Orca and Lynx | Lynx |
-| A subscriber hears | `step` | `step`, `withdrawn`, `step` |
+**Fix.** It takes them in the order in which they were made. If no site can reach the uploading one to compare the bytes, the restart still hides the copy.
 
-So equal bytes are announced twice. And the field then lasts only as long as the upload to Lynx asked, whatever Orca's expiry was.
-
-**Cause.** Not traced. Orca seems to obey the restart without counting the replay, which would have made its copy attempt 2's.
+**Tests.** `tests/simulation/replay_scenes.py`.

@@ -196,13 +196,18 @@ def news_since(record: RunRecord, seen: Versions, most: int | None = None) -> Ru
 def in_turns(news: RunRecord, seen: Versions) -> Iterator[RunRecord]:
     """Parts news into the pieces that a site would have taken, had it heard each fact at once.
 
-    A fact's stamp is above all that its site had heard. A piece has an attempt's claims, or orders
-    of one kind.
+    A fact's stamp is above all that its site had heard. A piece has an attempt's uploads, its
+    restarts, or orders of one kind.
     """
-    claims, facts = claims_in(news.claims), list[tuple[float, str, complex | str]]()
+    claims, facts = claims_in(news.claims), list[tuple[float, str, object]]()
     for site in news.seen:
         is_new = (claims["site"] == attempts.code_of(site)) & (claims["stamp"] > seen.get(site, 0))
-        facts += [(at, site, rank) for at, rank in claims[is_new][["stamp", "rank"]].tolist()]
+        new = zip(
+            claims[is_new][["stamp", "rank"]].tolist(),
+            attempts.is_restart(claims[is_new]).tolist(),
+            strict=True,
+        )
+        facts += [(at, site, (rank, restarts)) for (at, rank), restarts in new]
     for site, given in given_between(news.orders, seen, news.seen).items():
         facts += [(order.stamp, site, order.kind) for order in given]
     for (stamp, *kind), (_, *following) in itertools.pairwise(sorted(facts, key=itemgetter(0))):

@@ -27,9 +27,9 @@ from cubelake.gateway.simulations.selecting import selections_of
 from cubelake.host.process import Background
 from cubelake.model.moments import Moments
 from cubelake.runtime import runtime
-from cubelake.simulations import kept_digests
+from cubelake.simulations import attempts, kept_digests
 from cubelake.simulations.attempts import Attempt
-from cubelake.simulations.record import RunName, RunRecord, in_turns
+from cubelake.simulations.record import RunName, RunRecord, Versions, in_turns, news_since
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 
@@ -70,15 +70,17 @@ class Learner:
         """Leaves the record as it is if the news cannot be taken yet.
 
         Subscribers have gone on during a maintenance, so the site must log its changes in the order
-        in which they were made.
+        in which they were made. So it does where it can if a replay may spare fields a restart.
         """
         view = self._catalog.view
-        if view.maintenance.serves or not view.streams_of_run(news.run.name):
+        seen, is_returning = view.record(news.run).seen, not view.maintenance.serves
+        keeps_order = is_returning or (view.format >= 5 and _restarts_late(news, seen))
+        if not (keeps_order and view.streams_of_run(news.run.name)):
             return await self._learn(news)
-        for piece in in_turns(news, view.record(news.run).seen):
+        for piece in in_turns(news, seen):
             await self._learn(piece)
             if self._catalog.view.record(news.run).lacks(piece.seen):
-                return
+                return None if is_returning else await self._learn(news)
 
     async def _learn(self, news: RunRecord) -> None:
         silent = set[str]()
@@ -179,6 +181,17 @@ class Learner:
         ]
         kept = self._catalog.view.kept_digests(asked.span.run.name)
         return readable | kept_digests.look_up(kept, labels)
+
+
+def _restarts_late(news: RunRecord, seen: Versions) -> bool:
+    """Whether an unheard restart follows an unheard upload whose fields it would not hide."""
+    claims = attempts.claims_in(news_since(news, seen).claims)
+    are_restarts = attempts.is_restart(claims)
+    uploads = attempts.chosen(claims, ~are_restarts)
+    return any(
+        ((uploads["stamp"] < one["stamp"]) & (uploads["rank"] >= one["rank"])).any()
+        for one in attempts.chosen(claims, are_restarts)
+    )
 
 
 def _work_of(call: Brought) -> float:

@@ -1,0 +1,9 @@
+"""Replays behind a cut."""
+
+from tests.simulation.scenes import failures_of
+
+
+def test_each_scene():
+    failures = failures_of("tests.simulation.replay_scenes")
+    assert failures
+    assert not {name: why for name, why in failures.items() if why}
