@@ -90,3 +90,13 @@ def test_an_expired_rival_does_not_overtake_a_withdrawal_of_its_other_fields():
         "cut site=lynx; ingest site=lynx expires=2; heal; wait; wait",
         seed=222338,
     )
+
+
+def test_a_restart_does_not_bring_a_copy_ahead_of_what_it_corrects():
+    calls = (
+        "mirror days=1/3/4 site=kestrel; ingest days=3/4 site=orca;"
+        "ingest days=1/3 site=kestrel attempt=1; ingest days=1/3 site=kestrel replace;"
+        "copy days=3/4 site=lynx; restart days=3/4 site=lynx attempt=2;"
+        "restart days=4 site=lynx attempt=1 onwards"
+    )
+    assert_agree(calls.replace("days=", "members=1 days="), seed=234768)

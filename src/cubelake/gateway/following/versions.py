@@ -68,9 +68,11 @@ class Versions:
         if len(self._by_log) < 2 or not (own := self.next_in(log)):
             return None
         turns = {other: self.next_in(other) for other in self._by_log}
-        for other, turn in turns.items() if own.effect.is_ordered else ():
+        for other, turn in turns.items() if (cause := own.effect.cause) else ():
             while turn and turn.effect.act == Act.COPY and turn.version == own.version:
-                turns[other] = turn = turn.then  # An order holds for copies, whenever heard.
+                if not own.effect.is_ordered and turn.last.effect.cause != cause:
+                    break
+                turns[other] = turn = turn.then  # The change holds for this copy, whenever heard.
         logged = (one for one in turns.values() if one and not one.is_to_come)
         ahead = [one for one in logged if self._precedes(one, own, by_clocks)]
         return min(ahead, key=self._place, default=None)
