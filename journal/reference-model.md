@@ -142,21 +142,25 @@ Histories of 20 calls found a new fault of the lake about once in 800, so more p
 
 ## More histories with mirrors and maintenance
 
-All of these have `--mirrors --maintenance`. The goal was 2,000 in a row that agree.
+All of these have `--mirrors --maintenance`. The goal was 2,000 in a row that agree. **It was missed**, and more faults probably remain.
 
 | Seeds | Commit | Disagreed |
 | --- | --- | --- |
 | 230000:231000 | Just before 83eaa024, with its rule for subscribers | 0 of 1,000 |
 | 231000:233000 | bc23e472, with the change of 3af26fc5 | 6 of 2,000 |
+| 233000:235000 | Just before a6219cc2, with its change and 6644e8c7's | 2 of 2,000 |
+| 235000:235300 | Just before 178e7131, with its change and the fix of bug 1621 | 0 of 300 |
 
 | Seed | What happened | What changed |
 | --- | --- | --- |
 | 231306 | A withdrawal after a reinstatement was not told | [The lake](bugs/1520-withdrawal-after-a-reinstatement-is-not-told.md) |
 | 232911 | A release handed over too short an expiry | [The lake](bugs/1521-release-forgets-a-mirrors-expiry.md) |
 | 231414 | A correction did not inherit what a mirror was about to add | The model, in 446e9b5f |
-| 231813 | A mirror copied back the bytes that a restart had hidden | The model, in 0d2b2847 |
+| 231813 | A mirror copied back the bytes that a restart had hidden | The model, in 0d2b2847, and later [the lake](bugs/1621-restart-hides-a-replayed-copy.md) |
 | 232122 | A mirror copied an overdue step before its returning site expired it | The model, in a6219cc2. It now allows either outcome |
 | 232334 | A returning mirror added a field to a step that had just expired | The model, in a6219cc2. A field that is new no longer counts as the step's other half |
+| 233390 | A mirror waited for a closed site's equal bytes | [The lake](bugs/1522-mirror-waits-for-equal-bytes.md) |
+| 234768 | A correction's copy was told too early | [The lake](bugs/1523-copy-overtakes-what-it-corrects.md) |
 
 Seed 232911 agreed on a later commit before anything was fixed, since the timing had moved. A scene showed that the fault was still there.
 
