@@ -164,3 +164,43 @@ The trial took 415 core-hours, of which about 125 were spent waiting between two
 
 A node now reads on the kernel's own threads, and a gateway tells a slow machine from a busy site. Does a node for each machine now carry as much as a node for each disk, and what does one machine's power loss cost at a rate that is held?
 One machine has too few cores for the first, and cannot show the second. The trial takes the same 39 VMs of six cores, and twelve generators.
+
+**For finished runs it now answers everything at 500,000 an hour, also through a machine's power loss. The waits are still missed, and a running simulation still brings refusals.**
+No value was wrong. The rows are single runs, in this order, on one lake. The links had MTU 9000, and `bench evict` ran beside every node. Plain TCP was not measured, and a node for each disk was not run again.
+
+| Source | An hour | Seconds | A simulation is running | Refused |
+| --- | --- | --- | --- | --- |
+| 74036fa0 | 250,000 | 50 | Yes | 7.5%, three quarters of them in the first 10 s |
+| 74036fa0 | 500,000 | 60 | Yes | 10% |
+| d63da222 | 500,000 | 70 | Yes | 38% |
+| That with [three rules in turn](the-whole-load/three-rules-in-turn.patch) | 458,000 | 270 | No, since its generator was late and did not run | 1.7% |
+| The same | 500,000 | 180 | Yes | 21% |
+| 51df51d2 | 500,000 | 140 | No | None of 19,372 |
+
+The earlier trials had refused 51 to 82% with a running simulation. They had other VMs, so this is no alternating comparison. Here too, hosts took up to 3.4 cores from single VMs. We do not know why the third row is worse than the second.
+
+**We guessed that going round slow machines kept the refusals going, and the trial did not bear that out.** The patch changed the rule every 30 s.
+
+| Share refused in each span | Every slow machine is gone round | None is | Only the worst |
+| --- | --- | --- | --- |
+| Finished runs | 0, 6.5, 0% | 0, 0, 0.1% | 0, 0, 8.4% |
+| A running one | 12, 27% | 10, 44% | 21, 12% |
+
+The refusals follow [spells in which all of the site's reads stall](bugs/1640-a-sites-reads-stall-together.md), under each rule. So the rule stays as it is. In the first three runs, the p99 of the side load's steps was 24 to 51 s.
+
+### The power cuts
+
+At 70 s of the last row, the VM with a site's first gateway, an etcd member and a holder of its log lost power for 30 s. No request was refused.
+
+| Seconds: p50; p99 | Points | Small basins | Full basins |
+| --- | --- | --- | --- |
+| The 70 s before | 0.15; 0.41 | 0.45; 1.35 | 1.5; 4.4 |
+| The 70 s from the cut | 0.21; 1.13 | 0.54; 2.64 | 1.7; 13.3 |
+| The target p99, which a fault may double | 0.25 | 0.6 | 2 |
+
+One of 1,794 receipts said `replayed`, which the benchmark counts as wrong. A step whose first answer was lost gets that, but we did not trace this one.
+
+Then all 13 VMs of that site lost power for 8 s, at the same rate, with eight generators at the other sites. Requests were refused for about 14 s, each naming the site, and none afterwards. That is by the records of six generators.
+
+The promise check's workload (`--seed 3601`, 130 s) ran across that cut. It found nothing against the five promises in 10,398 calls, 3,171 steps and 10,122 events. No census was taken.
+**It failed its rule for progress**: two minutes after the fault, the site still [reported missing copies](bugs/1641-upkeep-waits-after-a-power-cut.md). We kept the VMs until that had cleared. The trial took 235 core-hours.
