@@ -46,6 +46,35 @@ Commit 627fc012 alternated with it three times. One `read_cpu.py` and its client
 A point [had taken 0.70](cost-of-a-point.md#beside-238e1e2e) at b4f88464. Since then [a node's loop waits for no disk](a-loop-that-never-waits.md), which may cost the difference, but the two were not alternated.
 Requests that never repeat a selection were not timed again.
 
+## Beside 238e1e2e again
+
+Commit f90c12e1 alternated with it three times by the same method, after [more work on reading](reading-in-gateways.md). Each lake was loaded once, and started anew for each run.
+No answer was wrong, and the host kept the vCPUs waiting for 2.4 s a run at most. The manual has these figures.
+
+| ms | 238e1e2e | f90c12e1 | Ratio of medians | Aim |
+| --- | --- | --- | --- | --- |
+| CPU of reading: a point | 45.7, 50.7, 62.5 | 37.7, 35.6, 40.7 | **0.74** | 0.33 |
+| A small basin | 255, 257, 265 | 200, 195, 213 | **0.78** | 0.67 |
+| A full basin, of only three a run | 1,292, 1,272, 1,378 | 1,053, 1,043, 1,247 | **0.81** | 0.67 |
+| The mix, with half of its plans and 38% of its verdicts prepared | 58.8, 60.7, 69.8 | 48.0, 48.7, 54.7 | **0.80** | 0.5 |
+| Ingest and upkeep, apart: a point | 14.5, 15.4, 17.2 | 17.6, 19.9, 18.1 | **1.18** | |
+| A small basin | 71, 69, 72 | 77, 83, 89 | **1.18** | |
+| A full basin | 401, 363, 424 | 421, 385, 467 | **1.05** | |
+| The mix | 14.9, 18.4, 16.7 | 19.1, 16.8, 22.9 | **1.14** | |
+| The mix's total | 73.8, 79.1, 86.4 | 67.1, 65.5, 77.6 | 0.85 | |
+| The median wait in those runs: a point | 21.5, 22.0, 28.2 | 18.9, 20.7, 21.3 | 0.94 | |
+| A small basin | 94, 89, 94 | 78, 83, 83 | 0.88 | |
+| A full basin | 411, 390, 450 | 395, 364, 434 | 0.96 | |
+| The wait for a single request, with no simulation running: a point | 20.2, 19.3, 21.5 | 17.1, 21.4, 20.0 | 0.99 | |
+| A small basin | 90, 82, 98 | 83, 87, 87 | 0.97 | |
+| A full basin | 391, 401, 433 | 396, 328, 377 | 0.94 | |
+
+**Every aim for CPU is still missed,** and the mix's ratio is worse than the 0.70 above. **Ingest and upkeep cost more** in eleven pairs of twelve. We did not find out why.
+A single full basin is no longer slower. But the two versions' ranges overlap for all three single requests, so those show no gain.
+
+A cold point made 100, 101 and 101 disk reads, where the aim is 100. A small basin made 342, 291 and 403, where it is 400, and a full one 772, 844 and 898.
+The trials over real TCP were not repeated at this commit.
+
 ## Over real TCP
 
 Commit 6dd13115, two small changes before 627fc012. The host kept the vCPUs waiting for 2,456 s in all during the first run, which includes loading the lake, and then for 25 and 48.
