@@ -196,5 +196,6 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Climate indices at the data](indices.md) | Windows, spells and base periods are stages of the one aggregator. Only spells are five times faster than xclim |
 | [Breaking mirrors and maintenance](breaking-mirrors-and-maintenance.md) | Trials on real processes, two promise checks, and one result that is not explained |
 | [Breaking version 0.4](breaking-the-release.md) | Two wrong answers, the trials that found none, and which changes to the checks were weaker |
+| [Breaking native reads](breaking-native-reads.md) | What faults and sanitizers did to native reads, cached copies and packed notes, and three bugs that stay open |
 | [Version 0.4](fourth-release.md) | Installs, upgrades and old clients, each run behind the manual's figures, and where small float fields' bytes go |
 | [Reading in the gateways and the client](reading-in-gateways.md) | Why a lone full basin had become slower, where a point's CPU goes, and four ideas that gained nothing |
