@@ -18,7 +18,7 @@ None of these is a loss or a wrong value.
 
 ## The judge asks too much
 
-A sound lake can still fail these rules of progress. Each mend that we know is a new excuse, so none is made.
+A sound lake can still fail these rules. Each mend that we know is a new excuse, so none is made.
 The three expected failures in `tests/promises/test_judge_open.py` stay for that reason. Two of them ask for the opposite of tests that pass.
 
 | Seeds | Rule | What happened |
@@ -29,6 +29,9 @@ The three expected failures in `tests/promises/test_judge_open.py` stay for that
 | 8103 on b20dba0d, of 60 s with `--disks 2` | Too few calls are served | A token was shown three times, each to one fixed gateway. One had no power, and one was on another lake's disks |
 | 1302700, 1302810, 1302908, 1303426, 1303701 | A hung disk costs more than seconds | [A second fault](bugs/409-hung-disk-delays-calls.md) took the time |
 | 1303710 | A site does not recover from being full | [The check's own limit](bugs/121-full-site-never-frees.md) |
+| 3511 on 2366304f, on real processes with `--disks 3` | The same | Twelve disks took 92 s to fill. The steps whose expiry should make room expired at 74 to 77 s, so lasting steps took that room, and the site was rightly full |
+| 3503 on 64af9220, on real processes with `--cached --disks 3` | Space does not come back | Four disks each had a shard and a cached copy of the same large fields, and the limit has room for one copy. Of 1,105 cached fields, none was dead or kept twice. Without the cache's files the census passes |
+| 5000211 on 70eff3df, of 40 s with `--cached --mirrored` | Files of a volume outlive its fields | After a power cut, a cached copy's data file was empty. Reads noticed, and used the stripe. Its table of 4 KiB stayed, since a cache is not scrubbed |
 
 ## Fixed
 
@@ -66,6 +69,17 @@ The three expected failures in `tests/promises/test_judge_open.py` stay for that
 | 0e9a9f9b | 4900401 to 4900410, with `--mirrored` and link faults alone | 1 |
 | 28d253f8 | 4900501 to 4900513, of 25 s | 0 |
 | 28d253f8 | 4900601 to 4900613, of 30 s, with `--mirrored` | 1 |
+| Just before dc446775 | 5000001, of 30 s, with `--cached` | 0 |
+| 70eff3df | 5000101 to 5000108, of 30 s, with `--cached` | 0 |
+| 70eff3df | 5000201 to 5000212, of 40 s, with `--cached --mirrored` | 1 |
+| 2366304f | 5200001 to 5200005, of 30 s | 0 |
+| 2366304f | 5200201 to 5200212, of 30 s, with `--mirrored` | 0 |
+| 178e7131 | 5300001 to 5300018 | 0 |
+| 178e7131 | 5300201 to 5300226, with `--mirrored` | 0 |
+| 178e7131 | 5300301 to 5300320, with `--mirrored` and link faults alone | 0 |
+| 178e7131 | 5300501 to 5300517 without 5300516, with `--cached --mirrored` | 0 |
+
+The final source, 178e7131, had 80 seeds. They were of only 25 s, and most were of the cheaper mirrored workload, since the machine was full. Seeds that were still running when a batch was stopped are not counted.
 
 The 108 seeds of 0e9a9f9b were short, with 723 faults and 115,973 calls in all. The first eight of each batch had 40 s, or 60 s with `--mirrored`. The rest had 25 s or 30 s, since the machine was full.
 

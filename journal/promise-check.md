@@ -790,3 +790,28 @@ They had three or four analysts and no `--isolate`, on a machine whose load was 
 
 Only the last two runs, and 26 simulated seeds, came after the three small fixes of bd0aa7cf. Those two had seven kinds of fault: kills of processes and of sites, pauses, empty and old disks, and both kinds of cut link.
 No run in this table, and no batch of seeds, has the later c06a1974.
+
+## The runs before the release of 0.4
+
+These came after the runs above. Every run on real processes is listed, and no seed ran twice. **The final source is 178e7131.**
+All had short timers, four to eight analysts, and three or four cores of a machine whose load was 30 to 110. None had `--isolate`, since `nft` was not installed. Runs from 3503 on have the kernel's own threads for reads.
+
+| Seed | Commit | Lake | Seconds | Faults | Calls | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3501 | d09790a8 | `--mirrored`, etcd, three disks a node | 150 | 39 | 3,233 | Passed |
+| 3502 | dc446775, before its rebase | `--cached`, embedded | 150 | 34 | 5,947 | Passed |
+| 3503 | 64af9220 | `--cached`, etcd, three disks, volumes of 64 KiB | 150 | 25 | 4,382 | **Failed** on space |
+| 3504 | d63da222 | Embedded, TLS, shared, volumes of 64 KiB | 150 | 39 | 5,771 | Passed |
+| 3505 | 70eff3df | etcd, three disks, volumes of 64 KiB, eight faults of disks and processes | 120 | 20 | 5,156 | Passed |
+| 3511 | 2366304f | etcd, three disks, volumes of 64 KiB | 120 | 30 | 8,104 | **Failed** on recovery from `fill-site` |
+| 3521 | 178e7131 | etcd, three disks, volumes of 64 KiB | 90 | 16 | 2,375 | Passed |
+| 3522 | 178e7131 | Embedded, TLS, shared | 90 | 24 | 3,056 | Passed |
+| 3523 | 178e7131 | `--mirrored`, `--cached`, etcd, shared | 90 | 23 | 1,493 | Passed |
+| 3524 | 178e7131 | `--mirrored`, embedded, three disks | 90 | 23 | 2,341 | Passed |
+
+No run lost a field or gave a wrong answer. In both failures [the check asks too much](open-seeds.md#the-judge-asks-too-much), and we did not change it.
+In 3503 one job of sealing also reported "a shard was damaged as it was written", before any fault had damaged a file at that site. We did not trace that.
+Cached copies served at least 2,700 fields in each of 3502 and 3503. [Open seeds](open-seeds.md#batches) has the simulator's batches, and [another page](checks-before-the-release.md) judges the changes to the checks.
+
+We also ran 28 scripts that each reproduce a bug of 238e1e2e, once each and once with their controls. All passed: seven on sites and maps with the source of 3502, and the rest on f8662b8c.
+R and NCO were not installed, so the script for them only looked for virtual datasets.
