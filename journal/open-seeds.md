@@ -75,11 +75,13 @@ The three expected failures in `tests/promises/test_judge_open.py` stay for that
 | 2366304f | 5200001 to 5200005, of 30 s | 0 |
 | 2366304f | 5200201 to 5200212, of 30 s, with `--mirrored` | 0 |
 | 178e7131 | 5300001 to 5300018 | 0 |
-| 178e7131 | 5300201 to 5300226, with `--mirrored` | 0 |
+| 178e7131 | 5300101 to 5300106, with link faults alone | 0 |
+| 178e7131 | 5300201 to 5300230, with `--mirrored` | 0 |
 | 178e7131 | 5300301 to 5300320, with `--mirrored` and link faults alone | 0 |
-| 178e7131 | 5300501 to 5300517 without 5300516, with `--cached --mirrored` | 0 |
+| 178e7131 | 5300501 to 5300524, with `--cached --mirrored` | 0 |
+| 178e7131 | 5300601 to 5300606, with `--cached --mirrored` and link faults alone | 0 |
 
-The final source, 178e7131, had 80 seeds. They were of only 25 s, and most were of the cheaper mirrored workload, since the machine was full. Seeds that were still running when a batch was stopped are not counted.
+The final source, 178e7131, had 104 seeds. They were of only 25 s, and most were of the cheaper mirrored workload, since the machine was full. Seeds that were still running when a batch was stopped are not counted.
 
 The 108 seeds of 0e9a9f9b were short, with 723 faults and 115,973 calls in all. The first eight of each batch had 40 s, or 60 s with `--mirrored`. The rest had 25 s or 30 s, since the machine was full.
 
