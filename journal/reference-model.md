@@ -190,3 +190,8 @@ All 2,500 of `--seeds 216000:218500` agreed on 9b21dde9 with the change of 209f7
 
 **The common cause.** Most of the lake's faults were in the merge of logs for subscribers. Its rules of order hold for one field, but it tells a whole change at a time, which has many. After a cut, two fields of one change can ask for opposite orders, and bugs 1500, 1503 and 1505 each broke such a circle at the wrong place.
 Telling a change in parts would end the circles, but a position would then have to name fields. We did not try that. With more cuts, a new fault of the lake still came about once in 1,200 histories, so more remain.
+
+## The final source
+
+On 178e7131, all 5,000 of `--seeds 250000:255000` agreed. With `--mirrors --maintenance`, one of the 600 of `--seeds 257000:257600` disagreed: the lake [refused a late part](bugs/1642-late-part-is-refused-in-maintenance.md).
+Several changes to the model came before these runs, and some of them allow more than it did.
