@@ -7,6 +7,11 @@ from collections.abc import Container
 class Layout(ABC):
     disks: tuple[str, ...]  # all that the catalog places the volume on; a read can go to any
 
+    @property
+    @abstractmethod
+    def spare(self) -> int:
+        """How many of its disks it can lose. One that it is still moving to does not count."""
+
     @abstractmethod
     def lacking(self, sound: Container[str]) -> int:
         """What is lacking: how many more disks it needs, if only these count.

@@ -1,12 +1,12 @@
 """A site's disks as one gateway sees them at one moment."""
 
 import statistics
-from collections import Counter
 from collections.abc import Container, Mapping
 from dataclasses import dataclass, replace
 from functools import cached_property
 
 from cubelake.layout.base import Layout
+from cubelake.layout.spreading import Breadth, Location, failure_domains, fatal_domain
 
 # Seconds of a disk's silence. Both are far shorter than a reboot, which `repair_after` allows for.
 WAITED_FOR = 30.0  # after which work that needs no rebuilding goes on without it
@@ -32,6 +32,11 @@ class DiskHealth:
     stripe_bytes: int = 0  # the size of the stripes for which it keeps that room, if it does
     node: str = ""  # the process that serves it, and any other disks of its machine
     capacity: int = 0  # bytes, used or not; 0 until it has answered
+    host: str = ""
+
+    @property
+    def location(self) -> Location:
+        return Location(self.domain, self.host, self.node or self.name, self.name)
 
     @property
     def for_ingest(self) -> int:
@@ -66,6 +71,20 @@ class SiteHealth:
     @cached_property
     def names_up(self) -> frozenset[str]:
         return frozenset(disk.name for disk in self._up)
+
+    @cached_property
+    def breadth(self) -> Breadth:
+        return Breadth.of(self.disks.values())
+
+    @cached_property
+    def domains(self) -> Mapping[str, str]:
+        """The failure domain that counts for each disk, once those that drain have left."""
+        locations = {name: disk.location for name, disk in self.disks.items()}
+        return failure_domains(locations, [n for n, d in self.disks.items() if not d.draining])
+
+    @cached_property
+    def staying_domains(self) -> frozenset[str]:
+        return frozenset(self.domains[n] for n, disk in self.disks.items() if not disk.draining)
 
     @cached_property
     def replacements(self) -> Mapping[str, str]:
@@ -125,24 +144,21 @@ class SiteHealth:
 
     def is_crowded(self, layout: Layout) -> bool:
         """Whether one domain has more of it than it could lose, though the site has another."""
-        held = Counter(self.disks[name].domain for name in layout.disks if name in self.disks)
-        if not 0 < layout.margin(layout.disks) < max(held.values(), default=0):
-            return False
-        return len({one.domain for one in self.disks.values() if not one.draining}) > 1
+        return self._fatal_domain(layout) is not None
+
+    def _fatal_domain(self, layout: Layout) -> str | None:
+        held = (self.domains[name] for name in layout.disks if name in self.disks)
+        return fatal_domain(held, layout.spare) if len(self.staying_domains) > 1 else None
 
     def crowding(self, layout: Layout) -> list[str]:
         """If a domain has more of it than it could lose: all disks there but those that may stay.
 
-        That comes of disks that were moved, or of a repair while the other domains were down.
+        That comes of a site that has changed, or of a repair while the other domains were down.
         """
-        spare = layout.margin(layout.disks)
-        holders = [self.disks[name] for name in layout.disks if name in self.disks]
-        for domain, count in Counter(disk.domain for disk in holders).most_common(1):
-            if 0 < spare < count:
-                # Only whole copies may share a domain.
-                needed = 2 if spare == len(layout.disks) - 1 else len(layout.disks)
-                if len({one.domain for one in self.disks.values() if not one.draining}) >= needed:
-                    stay = [disk for disk in holders if disk.domain == domain][:spare]
-                    there = (disk for disk in self.disks.values() if disk.domain == domain)
-                    return [disk.name for disk in there if disk not in stay]
-        return []
+        domain = self._fatal_domain(layout)
+        may_share = layout.margin(layout.disks) == len(layout.disks) - 1  # Only whole copies may.
+        if domain is None or not (may_share or len(self.staying_domains) >= len(layout.disks)):
+            return []
+        there = [name for name, own in self.domains.items() if own == domain]
+        stay = [name for name in layout.disks if name in there and self.is_staying(name)]
+        return [name for name in there if name not in stay[: layout.spare]]

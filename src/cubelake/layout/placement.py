@@ -8,27 +8,20 @@ On hard disks a request calls every copy, so a run's lanes share machines, each 
 import math
 import statistics
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Sequence
-from typing import NamedTuple, Protocol, TypeVar
+from collections.abc import Callable, Collection, Sequence
+from typing import NamedTuple
 
 import xxhash
 
 from cubelake.errors import StorageFull, Unavailable
 from cubelake.layout.health import DiskHealth, SiteHealth
+from cubelake.layout.spreading import Breadth, spread
 
 STAY_VOLUMES = 64  # full ones for which a disk stays in a replica set, on average
 MOST_OF_FREE = 0.25  # It stays for less where that would take more of a disk's free space.
 LEAST_ROOM = 0.8  # of the median disk's share of free space
 MOST_CROWDING = 2  # times a disk's fair share of the open volumes
 MOST_TOGETHER = 8  # open volumes beyond its fair share that a machine takes, to keep a run together
-
-
-class InDomain(Protocol):
-    @property
-    def domain(self) -> str: ...
-
-
-T = TypeVar("T", bound=InDomain)
 
 
 class Predecessor(NamedTuple):
@@ -62,17 +55,23 @@ def choose_disks(
     `beside` has the disks of volumes that will be read together with it.
     """
     up, copies = health.up(), policy.copies
-    least_domains = min(policy.least_copies, _count_domains(health.disks.values()))
+    least = health.breadth.for_copies(policy.least_copies)._replace(disks=policy.least_copies)
 
     def suffice(disks: list[DiskHealth]) -> bool:
-        return len(disks) >= policy.least_copies and _count_domains(disks) >= least_domains
+        return Breadth.of(disks).covers(least)
 
-    if not suffice(up):
+    if not (answering := Breadth.of(up)).covers(least):
         where = ", all in one failure domain" if len(up) >= policy.least_copies else ""
-        raise Unavailable(f"{len(up)} nodes of {policy.site} answer{where}, too few to save a step")
+        raise Unavailable(
+            f"{answering.nodes} nodes of {policy.site} answer{where}, too few to save a step"
+        )
     roomy = [disk for disk in up if disk.for_ingest > size]
-    if len(roomy) < min(copies, len(up)) or not suffice(roomy):
-        raise StorageFull(f"{policy.site} is full: only {len(roomy)} of its nodes have disk space")
+    with_room, due = Breadth.of(roomy), answering.for_copies(copies)
+    if with_room.nodes < due.nodes or with_room.disks < due.disks or not with_room.covers(least):
+        raise StorageFull(
+            f"{policy.site} is full: only {with_room.nodes} of its nodes have disk space"
+            + (f", on {len(roomy)} disks" if len(roomy) > with_room.nodes else "")
+        )
     replica_set = _replica_set(policy, after, roomy, writing) if after else []
     near = _on_same_machines(beside, roomy, writing) if beside else set()
 
@@ -82,9 +81,12 @@ def choose_disks(
         return disk.draining, disk.lag, seniority, disk.name not in near, load
 
     roomy.sort(key=rank)
+    # A draining disk is used only if a copy would otherwise be lacking, or lack a node of its own.
+    staying = Breadth.of(disk for disk in health.disks.values() if not disk.draining)
     for candidates in ([disk for disk in roomy if not disk.draining], roomy):
         chosen = spread([disk for disk in candidates if disk.writable], [], copies)
-        if len(chosen) == copies and suffice(chosen):
+        has_its_nodes = Breadth.of(chosen).nodes >= min(copies, staying.nodes)
+        if len(chosen) == copies and has_its_nodes and suffice(chosen):
             break
     if not suffice(chosen):
         chosen = spread(roomy, [], copies)
@@ -117,19 +119,6 @@ def choose_replacements(
 def rendezvous(disk: DiskHealth, *seed: object) -> float:
     """Each disk has the least for a share of the seeds that follows its free space."""
     return -math.log(dice(*seed, disk.name)) / disk.free
-
-
-def spread(candidates: Sequence[T], beside: Sequence[T], wanted: int) -> list[T]:
-    """So many of the first candidates, each in a failure domain of its own if possible."""
-    chosen = list(beside)
-    for apart in (True, False):
-        for one in candidates:
-            if len(chosen) >= len(beside) + wanted:
-                break
-            shares_domain = any(one.domain == other.domain for other in chosen)
-            if one not in chosen and not (apart and shares_domain):
-                chosen.append(one)
-    return chosen[len(beside) :]
 
 
 def _replica_set(
@@ -166,10 +155,6 @@ def _on_same_machines(
         for disk, beyond in own
         if beyond <= 0 and excess[disk.node] < MOST_TOGETHER and disk.room >= least_room
     }
-
-
-def _count_domains(disks: Iterable[DiskHealth]) -> int:
-    return len({disk.domain for disk in disks})
 
 
 def dice(*seed: object) -> float:

@@ -21,6 +21,10 @@ class ReplicatedLayout(Layout):
     disks: tuple[str, ...]
     copies: int  # that it should have. It has more disks while it moves.
 
+    @property
+    def spare(self) -> int:
+        return min(len(self.disks), self.copies) - 1
+
     def margin(self, sound: Container[str]) -> int:
         return sum(name in sound for name in self.disks) - 1
 

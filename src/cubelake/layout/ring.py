@@ -18,7 +18,7 @@ from typing import NamedTuple
 
 from cubelake.layout.health import DiskHealth, SiteHealth
 from cubelake.layout.placement import dice, rendezvous
-from cubelake.layout.sealed import SealedLayout, StripeCode, domains_of, fit_among, with_room
+from cubelake.layout.sealed import SealedLayout, StripeCode, fit_among, with_room
 
 # Of a series. A hard disk seeks to each, so it gets one. Flash reads many in one call, but a lost
 # disk's stripes must still have shards all over the site.
@@ -68,7 +68,7 @@ def choose_shard_disks(
         < code.shards
     ):
         return None
-    ring, domains, fit = _Ring(health), domains_of(health), fit_among(roomy.values())
+    ring, domains, fit = _Ring(health), health.domains, fit_among(roomy.values())
     held = [
         Counter(disks[shard] for disks in series.earlier if shard < len(disks))
         for shard in range(code.shards)

@@ -8,7 +8,8 @@ from typing import NamedTuple
 
 from cubelake.layout.base import Layout
 from cubelake.layout.health import WAITED_FOR, DiskHealth, SiteHealth
-from cubelake.layout.placement import LEAST_ROOM, spread
+from cubelake.layout.placement import LEAST_ROOM
+from cubelake.layout.spreading import spread
 from cubelake.node.calls import SPARE_FROM
 
 MOST_DATA_SHARDS = 10  # A repair reads this many bytes for each that it makes.
@@ -43,7 +44,7 @@ def site_code(health: SiteHealth, copies: int, size: int = 0) -> StripeCode:
 
     A disk that is only briefly down still counts, and is waited for.
     """
-    domains = domains_of(health)
+    domains = health.domains
     staying = [disk for name, disk in health.disks.items() if health.is_staying(name)]
     code = code_for(len({domains[disk.name] for disk in staying}), copies)
     while True:
@@ -65,6 +66,10 @@ class SealedLayout(Layout):
     @property
     def code(self) -> StripeCode:
         return StripeCode(self.data_shards, len(self.disks) - self.data_shards)
+
+    @property
+    def spare(self) -> int:
+        return self.code.parity
 
     def lacking(self, sound: Container[str]) -> int:
         return sum(name not in sound for name in self.disks)
@@ -103,7 +108,7 @@ class SealedLayout(Layout):
         return _filled(kept, self.disks)
 
     def may_move(self, health: SiteHealth, giver: str, taker: str) -> bool:
-        domains = domains_of(health)
+        domains = health.domains
         if taker in self.disks or not all(map(health.is_up, (*self.disks, taker))):
             return False
         others = {domains[name] for name in self.disks if name != giver}
@@ -135,12 +140,6 @@ def fit_among(disks: Collection[DiskHealth]) -> set[str]:
     return {disk.name for disk in disks if disk.room >= least_room and not disk.lag}
 
 
-def domains_of(health: SiteHealth) -> dict[str, str]:
-    """A site that is all one domain can survive only the loss of nodes."""
-    is_one = len({disk.domain for disk in health.disks.values()}) == 1
-    return {name: name if is_one else disk.domain for name, disk in health.disks.items()}
-
-
 def _apart(
     health: SiteHealth,
     candidates: list[DiskHealth],
@@ -151,7 +150,7 @@ def _apart(
     """Only whole copies may share a domain."""
     if code.data == 1:
         return [disk.name for disk in spread(candidates, beside, wanted)]
-    domains, chosen = domains_of(health), list[str]()
+    domains, chosen = health.domains, list[str]()
     taken = {domains[disk.name] for disk in beside}
     for disk in candidates:
         if len(chosen) < wanted and domains[disk.name] not in taken:

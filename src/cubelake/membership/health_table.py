@@ -73,5 +73,6 @@ class HealthTable:
             for_sealing=vitals.for_sealing if vitals else 0,
             stripe_bytes=vitals.stripe_bytes if vitals else 0,
             node=node.section.name,
+            host=node.section.host,
             capacity=vitals.used + spare if vitals else 0,
         )

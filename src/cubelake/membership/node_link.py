@@ -9,9 +9,10 @@ from typing import NamedTuple, TypeVar
 from cubelake.config import NodeConfig, Settings
 from cubelake.errors import Unavailable
 from cubelake.flow.decay import Decaying
+from cubelake.layout.spreading import Location
 from cubelake.membership.lines import Lines
 from cubelake.membership.link import Link
-from cubelake.node.calls import SourceNode, Vitals, addressee
+from cubelake.node.calls import KEEPING_THE_LOG, SourceNode, Vitals, addressee
 from cubelake.protocol.formats import OLDEST_FORMAT
 from cubelake.runtime import runtime
 
@@ -100,6 +101,10 @@ class NodeLink(Link):
     def domain(self, domain: str) -> None:
         self._domain = domain
         self.on_change(self)
+
+    @property
+    def location(self) -> Location:
+        return Location(self._domain, self.section.host, self.section.name, self.name)
 
     @property
     def vitals(self) -> Vitals | None:
@@ -200,6 +205,11 @@ class NodeLink(Link):
     @property
     def writable(self) -> bool:
         return self.up and runtime().monotonic() > self._shunned_until
+
+    @property
+    def fails_to_log(self) -> bool:
+        """Whether it answers, but cannot sync the catalog's entries, as when its disk is full."""
+        return bool(self.up and self.vitals and KEEPING_THE_LOG in self.vitals.failures)
 
     @property
     def lag(self) -> float:

@@ -18,6 +18,7 @@ from cubelake.flow.machine_waits import MachineWaits
 from cubelake.flow.stragglers import Stragglers
 from cubelake.host.process import Background
 from cubelake.layout import SiteHealth
+from cubelake.layout.spreading import Breadth, domains_of_nodes
 from cubelake.membership.belonging import FORKED, UNPROVEN
 from cubelake.membership.clocks import SiteClock
 from cubelake.membership.health_table import HealthTable
@@ -107,8 +108,9 @@ class Nodes:
         for name, before in list(self._sections.items()):
             if name not in sections or not _is_same_process(before, sections[name]):
                 self._remove(before)
+        domains = domains_of_nodes(site)
         for section in site.nodes:
-            self._link(section, site.domain_of(section))
+            self._link(section, domains[section.name])
         self._machines = {one.name: site.machine_of(one) for one in site.processes()}
         self._note_change()
 
@@ -340,9 +342,11 @@ class Nodes:
 
     @kept_until_a_change
     def _are_too_few_up(self) -> bool:
-        domains = {node.domain for node in self.all.values()}
-        answering = {node.domain for node in self.up()}
-        return len(self.up()) < self.copies or len(answering) < min(self.least_copies, len(domains))
+        site, answering = Breadth.of(self.all.values()), Breadth.of(self.up())
+        least = site.for_copies(self.least_copies)
+        return not answering.covers(
+            least._replace(nodes=min(self.copies, site.nodes), disks=self.copies)
+        )
 
     async def look_for_restarts(self) -> None:
         await look_for_restarts(self.down())

@@ -553,6 +553,7 @@ class Contents(Call[bytes]):
 
 # The catalog's log
 
+KEEPING_THE_LOG = "keeping the log"  # a job in `Vitals.failures`
 JOURNAL_FAILED = "the node's journal failed"  # begins the error of a disk that is full or failing
 
 

@@ -70,6 +70,7 @@ class Journal:
         self.claim: StoreClaim | None = None
         self._moved_at = -math.inf  # when that replaced another store's
         self.resets = 0
+        self.failure: str | None = None  # of the last attempt to save a record
         self._opened_as = self._path.resolve(), folder.stat().st_dev
         self.restored = True  # from a copy, and so perhaps older, until the next checkpoint
         found = self._files()  # Opening the database makes a write-ahead log, if it has none.
@@ -133,12 +134,23 @@ class Journal:
     def save(self, generation: int, index: int, kind: str, body: bytes = b"") -> None:
         row = (index, generation, kind, _checksum(index, generation, kind, body), body)
         with self._lock:
-            if not self._is_stamped:  # A copy of any record must show as a copy.
-                self._stamp()
-            pace_sync()
-            self._run("INSERT OR REPLACE INTO records VALUES (?, ?, ?, ?, ?)", *row)
+            try:
+                if not self._is_stamped:  # A copy of any record must show as a copy.
+                    self._stamp()
+                pace_sync()
+                self._run("INSERT OR REPLACE INTO records VALUES (?, ?, ?, ?, ?)", *row)
+            except Unavailable as error:
+                self.failure = str(error)
+                raise
+            self.failure = None
             if kind != FENCE:
                 self.highest = max(self.highest, index)
+
+    def probe(self) -> None:
+        """After a failure, finds out whether records can be saved again."""
+        if self.failure:
+            with self._lock, contextlib.suppress(Unavailable):
+                self.save(0, self.floor, FLOOR)
 
     def trim(self, index: int, era: int = 0) -> None:
         with self._lock:

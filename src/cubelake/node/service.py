@@ -239,6 +239,8 @@ class DiskService:
             self.watchdog.probe(self.disk.root)
         with contextlib.suppress(OSError):
             self.disk.measure_spare()
+        if self._journal:
+            self._journal.probe()
 
     def stop(self) -> None:
         self.background.cancel()
@@ -292,6 +294,7 @@ class DiskService:
         logged, (era_seen, era) = self.journal.highest, self.journal.era
         room, lead = self._room(), self._expiry_lead
         counts_direct = self._is_first and runtime().shows_cache
+        of_log = {calls.KEEPING_THE_LOG: why} if (why := self.journal.failure) else {}
         return calls.Vitals(
             incarnation=self._incarnation + self.journal.resets + self._restorations,
             clock=runtime().wall_time(),
@@ -306,7 +309,7 @@ class DiskService:
             restored=self.journal.restored,
             era=era,
             era_seen=era_seen,
-            failures=self.background.failures.current(),
+            failures=self.background.failures.current() | of_log,
             serial=self.label.serial,
             lake=self.label.lake,
             aside=self.disk.aside_bytes,

@@ -11,11 +11,14 @@ may have been set back together with the store, and a snapshot of a disk leaves 
 """
 
 from collections.abc import Iterable, Sequence
-from typing import NamedTuple
-
-from cubelake.layout.placement import InDomain
+from typing import NamedTuple, Protocol
 
 NAMES_SHOWN = 8
+
+
+class InDomain(Protocol):
+    @property
+    def domain(self) -> str: ...
 
 
 class Quorum(NamedTuple):

@@ -19,7 +19,7 @@ from cubelake.config import Settings, SiteConfig
 from cubelake.errors import Conflict, Unavailable
 from cubelake.flow.tasks import abandon
 from cubelake.layout.health import WAITED_FOR
-from cubelake.layout.placement import spread
+from cubelake.layout.spreading import Breadth, spread
 from cubelake.membership.belonging import FORKED
 from cubelake.membership.link import look_for_restarts
 from cubelake.membership.node_link import NodeLink, lag_limit
@@ -83,14 +83,24 @@ class LogReplicas:
 
         def is_fit(node: NodeLink) -> bool:
             may_return = node.name in view.log_holders and node.silent_for() < self._patience
-            return (node.up or may_return) and node.name not in view.draining
+            works = (node.up or may_return) and not node.fails_to_log
+            return works and node.name not in view.draining
 
-        down = [(node, is_fit(node)) for node in self._nodes.down()]
-        grounds = site, view.log_holders, frozenset(view.draining), self._nodes.up(), down
+        unfit = [node for node in self._nodes.all.values() if not is_fit(node)]
+        grounds = site, view.log_holders, self._nodes.up(), unfit
         if grounds != self._wanted[0]:  # Choosing among 1,000 disks takes 5 ms.
             nodes = list(self._nodes.all.values())
             self._wanted = grounds, choose_holders(site, nodes, view.log_holders, is_fit)
         return self._wanted[1]
+
+    def missing_copies(self) -> int:
+        """Counts the holders that cannot sync, and one more if they could lie further apart."""
+        view, nodes = self._view(), self._nodes.all
+        named = [nodes[name] for name in view.log_holders if name in nodes]
+        staying = Breadth.of(node for node in self._nodes.up() if node.name not in view.draining)
+        is_crowded = Breadth.of(named).domains < staying.for_copies(self._nodes.log_quorum).domains
+        failing = sum(node.fails_to_log for node in self.holders())
+        return failing + bool(view.log_holders and is_crowded)
 
     def highest(self) -> int:
         """An index that the store must have reached, unless it has lost entries."""

@@ -89,6 +89,7 @@ class Reporter:
         janitors: list[Janitor | Presence] = [janitor, *presences]
         disks = {node: disk for disk, node in self._nodes.by_disk.items()}
         missing = view.missing_copies({d for n, d in disks.items() if n.up}, self._nodes.copies)
+        missing += self._catalog.log_replicas.missing_copies()
         staying = {disk for node, disk in disks.items() if node.name not in view.draining}
         live, unsealed = view.live_bytes(), self._catalog.view.unsealed_bytes()
         losses, (end, holder) = _worst_losses(janitors), self._first_certificate_end()
@@ -148,10 +149,16 @@ class Reporter:
         )
 
     def _repairs_waiting(self, janitors: list[Janitor | Presence]) -> int:
-        """Each node that is up, but that no janitor has looked at yet, counts as one."""
+        """Each node that is up, but that no janitor has looked at yet, counts as one.
+
+        So does each disk that is yet to become a holder of the log.
+        """
         up = {node.name for node in self._nodes.up()}
         unwatched = sum(len(up.intersection(one.unwatched)) for one in janitors)
-        return sum(one.repairs_waiting for one in janitors) + unwatched + len(self._nodes.blank())
+        site = self._gateways.config.sites[self._gateways.site]
+        wanted = up.intersection(self._catalog.log_replicas.wanted_holders(site))
+        for_log = len(wanted.difference(self._catalog.view.log_holders)) + len(self._nodes.blank())
+        return sum(one.repairs_waiting for one in janitors) + unwatched + for_log
 
     def _links(self) -> list[LinkStatus]:
         """Leaves out a silent gateway of another site, if that site has enough others."""
@@ -237,7 +244,7 @@ class Reporter:
         return NodeStatus(
             name=node.name,
             up=node.up and disk is not None,
-            domain=node.domain,
+            domain=node.section.domain or node.domain,
             draining=node.name in view.draining,
             volumes=len(placed),
             used_bytes=vitals.used if vitals else 0,

@@ -19,6 +19,7 @@ from cubelake.gateway.upkeep import decisions
 from cubelake.gateway.upkeep.caching import Caching
 from cubelake.gateway.upkeep.catalog.checkpointing import Checkpointer
 from cubelake.gateway.upkeep.catalog.overdue import look_for_overdue_steps
+from cubelake.gateway.upkeep.crowding import CrowdingSearch
 from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.reclaim import Reclaimer
 from cubelake.gateway.upkeep.repair import Repairer
@@ -65,6 +66,7 @@ class Janitor:
         self.repairer = Repairer(
             catalog, nodes, gateways, locator, reader, requests, scheduler, strays
         )
+        self._crowding = CrowdingSearch(nodes, locator, self.repairer, background)
         self._view: View | None = None
         self._standings = Standings(nodes)
         self._unasked: set[str] = set()  # disks whose nodes have not said what they need
@@ -84,6 +86,7 @@ class Janitor:
         if not self._on_duty:
             self._view = None
             self._unchecked.clear()
+            self._crowding.stand_down()
             self.sealer.stand_down()
             self.repairer.stand_down()
             self.scheduler.clear()
@@ -92,6 +95,7 @@ class Janitor:
         if view is not self._view:
             self._take_over(view)
         await self._watch_nodes(view)
+        self._crowding.look(view)
         self.repairer.survey.look()
         await self._watch_volumes(view)
         if self._gateways.siblings_agree():
@@ -154,7 +158,8 @@ class Janitor:
     @property
     def repairs_waiting(self) -> int:
         owes_checkpoint = self._view is not None and self._checkpointer.is_owed
-        return len(self.scheduler.repairs) + len(self._asking) + owes_checkpoint
+        owes_search = self._view is not None and self._crowding.is_owed
+        return len(self.scheduler.repairs) + len(self._asking) + owes_checkpoint + owes_search
 
     @property
     def losses(self) -> Losses:
@@ -191,7 +196,7 @@ class Janitor:
         self._view, self._standings = view, Standings(self._nodes)
         self._unseen_volume, self._unseen_entry = view.next_volume, view.index + 1
         self._open = set(view.open_volumes)
-        self.repairer.short |= dict.fromkeys(view.volumes)  # Disks may have moved between domains.
+        self.repairer.short |= dict.fromkeys(view.volumes)
         self._background.spawn(self._find_expired(view))
         self.sealer.take_over()
         self.scheduler.reclaims.add(view.empty_stripes())
@@ -313,7 +318,7 @@ class Janitor:
             crowded.discard(number)
             if layout and decisions.is_short(layout, health):
                 short[number] = None
-                if health.crowding(layout):
+                if health.is_crowded(layout):
                     crowded.add(number)
                 if spare.difference(layout.disks) and number not in repairs:
                     repairs.add([number], urgent=True)

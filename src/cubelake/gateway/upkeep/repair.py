@@ -19,7 +19,7 @@ from cubelake.gateway.upkeep.sealing.repair import StripeRepairer
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.gateway.upkeep.survey import LossSurvey
 from cubelake.layout import ReplicatedLayout, SealedLayout
-from cubelake.layout.placement import spread
+from cubelake.layout.spreading import spread
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
@@ -76,7 +76,10 @@ class Repairer:
             health = self._nodes.health()
             if decisions.is_short(layout, health) or health.is_crowded(layout):
                 self.short[number] = None
-            return await self.stripes.repair(number, layout)
+            is_done = await self.stripes.repair(number, layout)
+            if self._locator.layout_of(number) != layout:  # The site may have changed meanwhile.
+                self.short[number] = None
+            return is_done
         for record in decisions.growth(self._catalog.view, number, layout, self._nodes.health()):
             if isinstance(record, Place):
                 added = record.disks[len(layout.disks) :]

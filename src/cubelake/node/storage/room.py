@@ -8,6 +8,7 @@ from collections import Counter
 from typing import NamedTuple
 
 from cubelake.config import LakeConfig, NodeConfig, SiteConfig
+from cubelake.layout.spreading import domains_of_nodes
 from cubelake.node.calls import SEALING_ROOM, SPARE_FROM
 
 STRIPES_A_DISK = 32  # A stripe has at most this fraction of a disk's size in GRIB.
@@ -71,12 +72,12 @@ def _repair_share(site: SiteConfig, node: NodeConfig) -> float:
     A site with a spare failure domain can take over any one domain's data. Without one, a lost
     disk's shards can go only to the other disks of its own domain.
     """
-    disks = Counter[str]()
+    disks, domains = Counter[str](), domains_of_nodes(site)
     for one in site.nodes:
-        disks[site.domain_of(one)] += len(one.all_disks())
+        disks[domains[one.name]] += len(one.all_disks())
     if len(disks) == 1:  # Each disk then counts as a domain.
         return 1 / disks.total() if disks.total() >= SPARE_FROM else 0.0
     if len(disks) >= SPARE_FROM:
         return 1 / len(disks)
-    own = disks[site.domain_of(node)]
+    own = disks[domains[node.name]]
     return 1 / own if own >= LEAST_DISKS else 0.0

@@ -19,11 +19,15 @@ class Checkpointer:
 
     @property
     def is_owed(self) -> bool:
-        return self.owed > 0 or self._holders != self._catalog.view.log_holders
+        return self.owed > 0 or self._holders != self._working_holders()
+
+    def _working_holders(self) -> tuple[str, ...]:
+        nodes, named = self._nodes.all, self._catalog.view.log_holders
+        return tuple(name for name in named if not (name in nodes and nodes[name].fails_to_log))
 
     async def take_if_due(self) -> None:
-        if self._holders != self._catalog.view.log_holders:  # A new one lacks the earlier entries.
-            self._holders = self._catalog.view.log_holders
+        if self._holders != self._working_holders():  # A new one lacks the earlier entries.
+            self._holders = self._working_holders()
             self.owed += 1
         catalog, began, owed = self._catalog, runtime().monotonic(), self.owed
         routine = began > self._rests_until and (

@@ -20,7 +20,7 @@ from cubelake.layout.ring import (
     Series,
     choose_shard_disks,
 )
-from cubelake.layout.sealed import StripeCode, domains_of, site_code
+from cubelake.layout.sealed import StripeCode, site_code
 from cubelake.membership.nodes import Nodes
 from cubelake.model.run_names import simulation_keys
 from cubelake.node.calls import SEALING_ROOM
@@ -167,7 +167,7 @@ class Round:
         self.refused_bytes = min(self.refused_bytes, size)
         self.obstacle = f"fewer than {code.shards} nodes are up and have room"
         up = {one.name for one in self.health.up() if one.writable and not one.draining}
-        domains = domains_of(self.health)  # Only whole copies may share one.
+        domains = self.health.domains  # Only whole copies may share one.
         are_up = len(up if code.data == 1 else {domains[name] for name in up}) >= code.shards
         room_is_coming = self._backlog.jobs or self.view.empty_stripes()
         if are_up and not room_is_coming and not self.alarm:

@@ -2,7 +2,7 @@
 
 import asyncio
 import copy
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -17,6 +17,7 @@ from cubelake.gateway.writing.placing.placement import choose_nodes
 from cubelake.layout.depth import is_whole_layers, room_for_a_layer, shared_lane_bytes
 from cubelake.layout.placement import Predecessor
 from cubelake.layout.sealed import site_code
+from cubelake.layout.spreading import Breadth
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
@@ -55,6 +56,7 @@ class Column:
 class OpenVolume:
     disks: dict[str, NodeLink]
     after: Predecessor | None
+    first_size: int = 0  # of the field for which its disks were chosen
     number: int = 0  # until the catalog has opened it
     opening: asyncio.Task[None] = field(init=False)
     columns: dict[Identity, Column] = field(default_factory=dict)
@@ -110,13 +112,21 @@ class Writing:
 class Standard:
     """The nodes that a new volume could get now, which an open one must be as good as."""
 
-    def __init__(self, catalog: Replica, nodes: Nodes, settings: Settings) -> None:
-        self._catalog, self._nodes = catalog, nodes
+    def __init__(
+        self,
+        catalog: Replica,
+        nodes: Nodes,
+        settings: Settings,
+        choose: Callable[[int], dict[str, NodeLink]],
+    ) -> None:
+        """`choose` returns the disks of a new volume for a field of that size."""
+        self._catalog, self._nodes, self._choose = catalog, nodes, choose
         self.health = nodes.health()
         self.volume_bytes = self.health.volume_bytes(settings.volume_bytes)
         copies, draining = nodes.copies, catalog.view.draining
         writable = [node for node in nodes.by_disk.values() if node.writable]
-        self._copies = min(copies, len(writable))
+        self._most = Breadth.of(writable).for_copies(copies)
+        self._least = self.health.breadth.for_copies(nodes.least_copies)
         self._allowed = {node for node in writable if node.free}
         kept = {node for node in self._allowed if node.name not in draining}
         if quick := quickest(kept, copies):
@@ -131,9 +141,19 @@ class Standard:
                 volume.number not in self._catalog.view.open_volumes
                 or volume.has_restarted_node()
                 or self._nodes.answering(volume.disks) != volume.disks
-                or len(volume.nodes) < self._copies
                 or not self._allowed.issuperset(volume.nodes)
+                or self._is_too_narrow(volume)
             )
+
+    def _is_too_narrow(self, volume: OpenVolume) -> bool:
+        """Whether a new volume would lie further apart, or be refused for lack of such disks."""
+        breadth = Breadth.of(volume.nodes)
+        if breadth.covers(self._most) and breadth.covers(self._least):
+            return False
+        try:
+            return not breadth.covers(Breadth.of(self._choose(volume.first_size).values()))
+        except (Unavailable, StorageFull):
+            return True
 
 
 def quickest(nodes: set[NodeLink], domains: int) -> set[NodeLink]:
@@ -155,7 +175,7 @@ class Volumes:
         self._sources: dict[Source, Writing] = {}
         self._open: set[OpenVolume] = set()
         self._opening: set[OpenVolume] = set()
-        self._standard = Standard(catalog, nodes, settings)
+        self._standard = Standard(catalog, nodes, settings, self.choose_nodes)
         self._paces: dict[Source, WriterPace] = {}
 
     async def volume_for(self, source: Source, variable: Identity, size: int) -> OpenVolume:
@@ -224,7 +244,7 @@ class Volumes:
         if self._nodes.health() is self._standard.health:
             self._standard = copy.copy(self._standard)  # which has judged no volume yet
         else:
-            self._standard = Standard(self._catalog, self._nodes, self._settings)
+            self._standard = Standard(self._catalog, self._nodes, self._settings, self.choose_nodes)
 
     def retire_before(self, number: int) -> None:
         for volume in self._open:
@@ -290,7 +310,7 @@ class Volumes:
     def _begin_volume(self, size: int, after: Predecessor | None, beside: set[str]) -> OpenVolume:
         disks = self.choose_nodes(size, after, [v.number for v in self._open if v.retired], beside)
         incarnations = {node: node.vitals.incarnation for node in disks.values() if node.vitals}
-        volume = OpenVolume(disks, after, incarnations=incarnations)
+        volume = OpenVolume(disks, after, size, incarnations=incarnations)
         volume.opening = asyncio.create_task(self._record(volume))
         volume.opening.add_done_callback(note_seen)  # Its upload may have ended.
         self._opening.add(volume)
