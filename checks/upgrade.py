@@ -37,7 +37,7 @@ from cubelake.local import LocalCluster
 from cubelake.node.shards.file import DamagedShard, Shard
 from cubelake.protocol.formats import NEWEST_FORMAT
 
-RELEASES = {1: "5a6c5d5", 2: "5957533", 3: "69555ef5", 4: "238e1e2e"}  # by format
+RELEASES = {1: "5a6c5d5", 2: "5957533", 3: "69555ef5", 4: "238e1e2e", 5: "00f00b94"}  # by format
 SITES = ("kestrel", "lynx")
 SETTLE_WAIT, REWRITE_WAIT = 120.0, 600.0
 BOX = {"type": "boundingbox", "points": [[10, 10], [40, 60]]}

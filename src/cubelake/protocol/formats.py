@@ -4,8 +4,8 @@ A site moves to a newer format only once all its processes read it. See docs/for
 """
 
 FIRST_FORMAT = 1  # A stored lake may have it, and is migrated before it serves.
-OLDEST_FORMAT = 4  # in which a site serves, and processes speak
-NEWEST_FORMAT = 5
+OLDEST_FORMAT = 5  # in which a site serves, and processes speak
+NEWEST_FORMAT = 6
 
 # The history of an old disk that an operator has vouched for: no era contradicts it.
 VOUCHED = (1, 0)

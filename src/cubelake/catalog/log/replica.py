@@ -27,7 +27,7 @@ from cubelake.catalog.log.log_replicas import LogReplicas
 from cubelake.catalog.log.rebuilding import rebuild_store, replay, snapshot
 from cubelake.catalog.log.tenure import Tenure
 from cubelake.catalog.log.waiting import Waiter, WaitingLine, answer_all, still_waiting
-from cubelake.catalog.older_formats import format_needed
+from cubelake.catalog.older_formats import format_needed, upgrades_to_serve
 from cubelake.catalog.records import Record
 from cubelake.catalog.rules.apply import HalfApplied, apply_entry
 from cubelake.catalog.rules.maintenance import REFUSED, refusal
@@ -317,8 +317,7 @@ class Replica:
 
     def _opening(self) -> list[Record]:
         """Returns the records that begin this gateway's first entry. They migrate an old lake."""
-        era = records.BeginEra(new_era())
-        return [era] if self.format >= OLDEST_FORMAT else [records.Upgrade(OLDEST_FORMAT), era]
+        return [*upgrades_to_serve(self.format), records.BeginEra(new_era())]
 
     async def _decide(self, batch: Batch) -> list[int]:
         """Gets the batch into the log, and returns the outcome of each record."""

@@ -20,6 +20,7 @@ from cubelake.catalog.eras import Era, new_era
 from cubelake.catalog.log.log_replicas import longest_history
 from cubelake.catalog.log.rebuilding import new_generation, replay
 from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.older_formats import upgrades_to_serve
 from cubelake.catalog.rules import apply as rules
 from cubelake.catalog.rules import overdue
 from cubelake.catalog.rules.maintenance import allow_for_lost_period
@@ -46,7 +47,6 @@ from cubelake.model.slices import expand, slices_at, table_of
 from cubelake.node import table
 from cubelake.node.calls import Contents, Fetch, Inventory, LogDump
 from cubelake.node.table import AT_COLUMN, AT_POSITION, ENTRY_WIDTH, LENGTH
-from cubelake.protocol.formats import NEWEST_FORMAT, OLDEST_FORMAT
 from cubelake.runtime import runtime
 from cubelake.simulations.record import RunRecord, of_unknown_project
 from cubelake.transport import Credentials, Peer, Reply
@@ -138,8 +138,8 @@ async def survey(config: LakeConfig, gateway: str, catalog: Replica, nodes: Node
     ]
     doubt = catalog.log_replicas.doubt_rebuild(catalog.log_replicas.standings_of(heard), state)
     proven = doubt is None and state.index >= history.known
-    if state.tables.format < OLDEST_FORMAT:
-        rules.apply(state, records.Upgrade(OLDEST_FORMAT))
+    for upgrade in upgrades_to_serve(state.tables.format):
+        rules.apply(state, upgrade)
     inventories = await asyncio.gather(*[n.control.ask(Inventory(), CALL_WAIT) for n in heard])
     findings = Findings(
         state,
@@ -152,8 +152,7 @@ async def survey(config: LakeConfig, gateway: str, catalog: Replica, nodes: Node
         held=dict(zip(heard, map(set, inventories), strict=True)),
     )
     if not findings.whole:
-        is_upgraded = all(node.reads_format >= NEWEST_FORMAT for node in heard)
-        findings.may_lack_maintenance = is_upgraded and len(config.sites) > 1
+        findings.may_lack_maintenance = len(config.sites) > 1
         findings.stripes = await find_stripes(findings.view, findings.held)
         await _find_unrecorded(findings)
     return findings
@@ -195,8 +194,6 @@ async def install(store: LogStore, findings: Findings, now: float, spared_until:
         _spare_steps(findings, now, spared_until)
         state.tables.found = rescued.with_digests(state.tables.found, findings.saved)
     if findings.may_lack_maintenance:
-        if state.tables.format < NEWEST_FORMAT:  # That entry may be lost as well.
-            rules.apply(state, records.Upgrade(NEWEST_FORMAT))
         allow_for_lost_period(state.tables)
     for name in sorted(one for one in findings.runs if not View(state).recorded_owners(one)):
         rules.apply(state, records.Learn(RunRecord(of_unknown_project(name), reserved=True)))
