@@ -36,7 +36,8 @@ from cubelake.transport.server import Handlers
 
 RECORD_EVERY = 60.0  # seconds, so that a mirror's lag outlasts a restart
 SIBLING_WAIT = 1.0
-REVOKED = "the token that ordered it was revoked: order it again, or end it"
+REVOKED = "the token that ordered it was revoked, or lost its rights: order it again, or end it"
+UNTOLD = "the members of its project can see why"
 
 
 class Progress(msgspec.Struct):
@@ -147,7 +148,7 @@ class Mirrors:
     def in_account(self, account: View, reader: Identity) -> list[Mirror]:
         """Returns the mirrors of a site in maintenance, as far as it had recorded them."""
         stopped = {
-            name: Progress(row.changed, trouble=f"{site_of(name)} is in maintenance")
+            name: Progress(row.changed, trouble=_in_maintenance(name))
             for name, row in account.mirrors.items()
         }
         return self._shown(account, reader, [stopped])[0]
@@ -159,11 +160,13 @@ class Mirrors:
         for name, row in sorted(view.mirrors.items()):
             mirror = self._describe(view, row, [own[name] for own in heard if name in own])
             longest = max(longest, mirror.lag)
+            if mirror.trouble and not _sees_as_much(reader, row.order.owner):
+                is_general = mirror.trouble in (REVOKED, _in_maintenance(name))
+                mirror.trouble = mirror.trouble if is_general else UNTOLD
             if self._may_see(view, reader, row, mirror.simulations):
                 shown.append(mirror)
             elif reader.role == "admin" and reader.site in (None, mirror.site):
                 mirror.selector, mirror.simulations, mirror.left = None, [], 0
-                mirror.trouble = mirror.trouble and "the members of its project can see why"
                 shown.append(mirror)
         return shown, longest
 
@@ -198,9 +201,7 @@ class Mirrors:
     ) -> bool:
         """A member's selector may name a secret, until its runs show that it does not."""
         steps, holders = steps_of(row.order), self._means.summaries.holders
-        if reader.sees is None or (
-            steps.projects is not None and {*steps.projects} <= {*reader.sees}
-        ):
+        if _sees_as_much(reader, row.order.owner):
             return True
         if not (simulations and all(map(view.narrowed(reader.sees).may_see, simulations))):
             return False
@@ -283,6 +284,14 @@ class Mirrors:
         progress = self._progress().items()
         if times := [(name, one.changed, one.caught_up) for name, one in progress if one.caught_up]:
             await self._catalog.propose(NoteMirrored(times))
+
+
+def _sees_as_much(reader: Identity, owner: Identity) -> bool:
+    return reader.sees is None or (owner.sees is not None and {*owner.sees} <= {*reader.sees})
+
+
+def _in_maintenance(mirror: str) -> str:
+    return f"{site_of(mirror)} is in maintenance"
 
 
 async def _ask_sibling(link: GatewayLink) -> dict[str, Progress]:
