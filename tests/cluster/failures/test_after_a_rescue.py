@@ -1,6 +1,7 @@
 """What an operator finds after doing as the manual says about a rescue."""
 
 import contextlib
+import gzip
 import os
 import time
 from pathlib import Path
@@ -8,6 +9,7 @@ from pathlib import Path
 import pytest
 
 import cubelake
+from cubelake import grib
 from cubelake.cli.operating.moving import tell_gateways
 from cubelake.config import save_config
 from cubelake.grib.messages.sections import only_field
@@ -85,12 +87,18 @@ def test_found_files_are_not_opened_by_another_site(make_cluster, run_cli, tmp_p
     lose_entries(cluster, index)
     run_cli("rescue", cluster.config_path, GATEWAY, "--accept-loss", found := tmp_path / "found")
     orca, files = cluster.up().connect("orca"), list(found.iterdir())
-    cluster.links.heal("kestrel", "orca")
+    cluster.links.cut("kestrel", "orca")
     writer = orca.with_token(orca.issue_token("bo", "write", "orca")["token"])
+    joined = b"".join(path.read_bytes() for path in files)
+    (packed := tmp_path / "renamed.gz").write_bytes(gzip.compress(joined))
+    for source in files, joined, packed:  # Orca has not heard of the rescue.
+        with pytest.raises(cubelake.BadRequest, match="rescue has lost"):
+            writer.ingest(source)
+    cluster.links.heal("kestrel", "orca")
 
     def refusal():
         try:
-            writer.ingest(files, dry_run=True)
+            writer.ingest(list(grib.scan(joined)), dry_run=True)
         except cubelake.BadRequest as error:
             return str(error)
 

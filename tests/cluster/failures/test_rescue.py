@@ -13,6 +13,7 @@ from cubelake.catalog.entries import encode_entry
 from cubelake.catalog.stores import open_store
 from cubelake.gateway.writing.committing.steps import appends_for
 from cubelake.gateway.writing.fields import UploadedField
+from cubelake.grib.messages.gaps import RESCUE_LABEL
 from tests.cluster.failures.test_recovery import FOUR, ONE, RUN, THREE, TWO, forget_catalog
 from tests.lake import PARAMS, Simulation, eventually, is_mended, volume_files
 
@@ -79,7 +80,7 @@ def test_lost_steps_are_handed_over_and_their_numbers_are_not_used_again(
     found = sorted((tmp_path / "found").iterdir())
     assert [path.read_bytes() for path in found] == [
         b"".join(RUN.field(day, param) for param in PARAMS for day in (3, 4)),
-        other.steps([0]),
+        b"".join(RESCUE_LABEL + other.field(0, param) for param in PARAMS),
     ]
     cluster.up()
     RUN.check_readable(lake, range(3))

@@ -19,8 +19,8 @@ def lake(make_module_cluster):
     return lake
 
 
-def writer_of(lake, subject, site):
-    return lake.with_token(lake.issue_token(subject, "write", site)["token"])
+def writer_of(lake, subject, site, role="write"):
+    return lake.with_token(lake.issue_token(subject, role, site)["token"])
 
 
 def test_a_restart_hides_nothing_at_a_site_that_its_token_may_not_write(lake):
@@ -37,6 +37,33 @@ def test_a_restart_hides_nothing_at_a_site_that_its_token_may_not_write(lake):
         with pytest.raises(cubelake.Forbidden, match="belongs to model"):
             hide()
     run.check_readable(lake, range(3))
+
+
+def test_a_sites_admin_hides_nothing_at_another_site_but_frees_its_own_copy(lake):
+    run, admin = Simulation("r010"), writer_of(lake, "operator", "orca", "admin")
+    writer_of(lake, "model", "lynx").ingest(run.steps([0, 1]), "lynx", expires="1y")
+    with pytest.raises(cubelake.Forbidden, match="belongs to model"):
+        run.restart(admin, 0, 2, "orca")
+    admin.copy(run.request([0]), "orca")
+    with pytest.raises(cubelake.Forbidden, match="belongs to model"):
+        admin.withdraw({"expver": run.expver}, "not its own")
+    admin.release(run.request([0]), site="orca")
+    run.check_readable(lake, [0, 1])
+
+
+def test_a_stranger_may_repeat_a_runs_schedule_but_not_change_it(lake):
+    run, stranger = Simulation("r011"), writer_of(lake, "stranger", "orca")
+    writer_of(lake, "model", "lynx").ingest(run.steps([0, 1, 3]), "lynx", schedule="1d")
+    stranger.ingest(run.steps([4]), "orca", schedule="1d")
+    for declare in (
+        lambda: stranger.declare({"expver": run.expver}, "irregular"),
+        lambda: stranger.ingest(run.steps([5]), "orca", schedule="irregular"),
+    ):
+        with pytest.raises(cubelake.Forbidden, match="belongs to model"):
+            declare()
+    assert not lake.download(run.request([5]), partial=True)
+    with pytest.raises(cubelake.Incomplete):
+        lake.download(run.request([]) | {"date": "all"})
 
 
 def test_a_second_writer_at_the_runs_only_site_corrects_its_variable(lake):
@@ -77,6 +104,32 @@ def test_behind_a_cut_the_owner_restarts_a_run_and_a_stranger_does_not(make_clus
     eventually(lambda: not orca.download(run.request([0, 1]), partial=True).partial)
     run.check_readable(orca, [0])
     new.check_readable(orca, [1])
+
+
+def begun_on_both_sides_of_a_cut(make_cluster, run):
+    cluster = make_cluster(sites=["orca", "lynx"], nodes=1, copies=1)
+    orca, lynx = cluster.connect("orca"), cluster.connect("lynx")
+    ana, bo = writer_of(orca, "ana", "orca"), writer_of(lynx, "bo", "lynx")
+    cluster.links.cut("orca", "lynx")
+    ana.ingest(run.steps([0, 1]))
+    bo.ingest(run.steps([2]))
+
+    def heal():
+        cluster.links.heal("orca", "lynx")
+        eventually(lambda: all(one["up"] for at in (orca, lynx) for one in at.status()["links"]))
+
+    return orca, ana, bo, heal
+
+
+def test_neither_of_two_writers_who_began_a_run_apart_hides_the_others_steps(make_cluster):
+    admin, ana, bo, heal = begun_on_both_sides_of_a_cut(make_cluster, run := Simulation())
+    heal()
+    for writer in bo, ana:
+        with pytest.raises(cubelake.Forbidden, match="ana and bo, who began it apart"):
+            run.restart(writer, 0, 2)
+    run.check_readable(ana, range(3))
+    run.restart(admin, 2, 2)
+    assert len(ana.download(run.request(range(3)), partial=True).messages()) == 4
 
 
 def test_a_run_with_no_recorded_writer_belongs_to_the_writers_of_its_sites():

@@ -161,12 +161,17 @@ def forget(state: State, names: list[str]) -> None:
         open_names(state, {stream.simulation for stream in gone})
 
 
+def is_unused(state: State, number: int) -> bool:
+    """Whether no step, saved or waiting, has had that variable."""
+    if state.tables.variables[number].latest or state.streams_of[number]:
+        return False
+    return number not in state.staged_fields()["variable"]
+
+
 def forget_if_misdescribed(state: State, number: int, variable: Variable) -> bool:
     """A dry run or a refused upload must not settle a variable's units. True if it has gone."""
     known = state.tables.variables[number]
-    if known.latest or quantity_of(known.variable) == quantity_of(variable):
-        return False
-    if state.streams_of[number] or number in state.staged_fields()["variable"]:
+    if quantity_of(known.variable) == quantity_of(variable) or not is_unused(state, number):
         return False
     _forget_variables(state, {number: known.variable})  # An upload with this number cannot commit.
     return True

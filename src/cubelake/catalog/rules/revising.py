@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from cubelake.catalog.records import Relabel
 from cubelake.catalog.rules import scheduling
+from cubelake.catalog.rules.forgetting import is_unused
 from cubelake.catalog.rules.relabelling import relabel
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import Streams
@@ -21,8 +22,10 @@ def finish_staged(tables: Tables, step: str, streams: list[str]) -> None:
 
 
 def redescribe(state: State, number: int, variable: Variable) -> None:
-    """The first description by this release replaces that of an older one."""
+    """Replaces the description of an older release, and one that no saved field has."""
     tables, known = state.tables, state.tables.variables[number]
+    if tables.format >= 6 and variable != known.variable and is_unused(state, number):
+        tables.variables[number] = replace(known, variable=variable.with_shared_texts())
     if number in tables.outdated:
         tables.outdated.remove(number)
         tables.variables[number] = replace(known, variable=variable.with_shared_texts())

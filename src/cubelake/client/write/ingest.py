@@ -45,8 +45,14 @@ def ingest(
             target = options.target("files")
             spool.limit(STATED_IN_MEMORY)
 
+    def note_rescued() -> None:
+        nonlocal options, target
+        options = replace(options, has_rescued=True)
+        target = options.target("files")
+
     try:
-        for (name, base, lead), field in survey(flatten(sources), options.overrides, spool, see):
+        found = survey(flatten(sources), options.overrides, spool, see, note_rescued)
+        for (name, base, lead), field in found:
             fields.add(options.stream or name, base, lead, field)
         if not fields.count:
             raise BadGrib("nothing to ingest: no file or message was given")

@@ -48,12 +48,14 @@ class WriteOptions:
     replace: bool = False
     dry_run: bool = False
     has_stated: bool = False  # fields that state their own names
+    has_rescued: bool = False  # fields from a file that a rescue saved
 
     def target(self, mode: Literal["files", "step"]) -> str:
         if (self.part is None) != (self.of is None):
             raise BadRequest("part= and of= go together")
         needs_cf = self.has_stated or CALENDAR_KEY in map(canonical_key, self.overrides)
         switches = {"replace": self.replace, "dry_run": self.dry_run, "cf": needs_cf}
+        switches["rescued"] = self.has_rescued and self.project is None
         return target(
             "/v1/ingest",
             site=self.site,

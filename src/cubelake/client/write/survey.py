@@ -39,12 +39,13 @@ def survey(
     overrides: Mapping[str, str],
     spool: Spool,
     see: Callable[[Buffer], None] = lambda field: None,
+    on_rescue_label: Callable[[], None] = lambda: None,
 ) -> Iterator[tuple[StepName, Kept]]:
     """Each field's step, and where to find its bytes again, in the order given."""
     queue: list[tuple[StepName | _Found, Kept]] = []
     unknown = put_off_bytes = 0
     for source in sources:
-        for found, kept in _fields(source, spool):
+        for found, kept in _fields(source, spool, on_rescue_label):
             see(found.field)
             step = found.name(grib.glance, overrides)
             if step is None:
@@ -80,12 +81,14 @@ def _named(
             yield from run
 
 
-def _fields(source: Path | Buffer, spool: Spool) -> Iterator[tuple[_Found, Kept]]:
+def _fields(
+    source: Path | Buffer, spool: Spool, on_rescue_label: Callable[[], None]
+) -> Iterator[tuple[_Found, Kept]]:
     path = source if isinstance(source, Path) else None
     try:
         on_disk = path and path.is_file() and not grib.is_compressed(path)  # a pipe is no file
         status = path.stat() if path and on_disk else None
-        for offset, length, fields in grib.locate(source):
+        for offset, length, fields in grib.locate(source, on_rescue_label):
             for field in fields:
                 found = _Found(path, offset, field)
                 if path and status and len(field) == length:

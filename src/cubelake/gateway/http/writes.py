@@ -66,6 +66,7 @@ class IngestQuery(AtSite):
     dry_run: bool = False
     schedule: str | None = None
     project: str | None = None
+    rescued: bool = False  # The fields are from a file that a rescue saved.
     cf: bool = False  # Release 0.3 refuses it, and would misname the fields that come with it.
 
 
@@ -137,11 +138,10 @@ async def reinstate(request: web.Request) -> web.Response:
 @routes.post("/v1/schedules")
 async def declare(request: web.Request) -> web.Response:
     writer = authorize(request, "write")
-    permit = functools.partial(tokens.require, writer, "write")
     order = await read_body(request, Declaration)
     steps, schedule = steps_named(order.simulation, writer), order.schedule
     text = schedule if isinstance(schedule, str) else msgspec.json.encode(schedule).decode()
-    return reply(await request.app[GATEWAY].declarer.declare(steps, text, permit))
+    return reply(await request.app[GATEWAY].declarer.declare(steps, text, writer))
 
 
 @routes.post("/v1/publications")
@@ -189,6 +189,7 @@ def _terms(request: web.Request, query: IngestQuery, writer: tokens.Identity) ->
         query.dry_run,
         is_open and writer.sees != (),
         is_open,
+        has_rescued=query.rescued,
         writer=writer,
     )
 

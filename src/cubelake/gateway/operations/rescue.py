@@ -24,6 +24,7 @@ from cubelake.catalog.older_formats import upgrades_to_serve
 from cubelake.catalog.rules import apply as rules
 from cubelake.catalog.rules import overdue
 from cubelake.catalog.rules.maintenance import allow_for_lost_period
+from cubelake.catalog.simulations.recording import take_news
 from cubelake.catalog.state import rescued
 from cubelake.catalog.state.hiding_codes import ranges_of
 from cubelake.catalog.state.indexed import State
@@ -36,6 +37,7 @@ from cubelake.errors import BadRequest, Conflict, Unavailable
 from cubelake.flow.tasks import answers_from
 from cubelake.gateway.storage import open_storage
 from cubelake.gateway.upkeep.sealing.finding import FoundStripe, find_stripes, unrecorded_in
+from cubelake.grib.messages.gaps import RESCUE_LABEL
 from cubelake.host.process import Background
 from cubelake.membership.gateways import Memory, Recollect
 from cubelake.membership.node_link import NodeLink
@@ -169,7 +171,7 @@ async def save_unrecorded(findings: Findings, folder: Path) -> int:
         with (folder / f"volume-{number}.grib").open("wb") as file:
             for node, places in copies.items():
                 done |= await _copy_fields(
-                    node, number, sorted(places.keys() - done.keys()), file, holders, findings.runs
+                    node, number, sorted(places.keys() - done.keys()), file, holders, findings
                 )
             file.flush()
             runtime().fsync(file.fileno())
@@ -196,7 +198,8 @@ async def install(store: LogStore, findings: Findings, now: float, spared_until:
     if findings.may_lack_maintenance:
         allow_for_lost_period(state.tables)
     for name in sorted(one for one in findings.runs if not View(state).recorded_owners(one)):
-        rules.apply(state, records.Learn(RunRecord(of_unknown_project(name), reserved=True)))
+        # Not by `rules.apply`, which turns all news down while the site is in maintenance.
+        take_news(state, records.Learn(RunRecord(of_unknown_project(name), reserved=True)))
     if not await store.restore(0, Checkpoint(new_generation(), state.index, state.pack()), 0):
         raise Conflict("the catalog came back meanwhile, so it was left as it is")
 
@@ -305,14 +308,14 @@ async def _copy_fields(
     places: list[tuple[int, int]],
     file: BinaryIO,
     holders: bytes,
-    runs: set[str],
+    findings: Findings,
 ) -> dict[tuple[int, int], bytes]:
     """Writes the messages that the node has intact to the file. Returns their digests, by place.
 
-    It adds their default names to `runs`.
+    It adds their default names to the findings, and labels each one that may be private.
     """
     copied: dict[tuple[int, int], bytes] = {}
-    at = 0
+    at, view = 0, findings.view
     while asked := places[at : at + FETCH_FIELDS]:
         slices = slices_at([(volume, *place) for place in asked])
         reply = await node.bulk.call(Fetch(slices.tobytes(), holders), timeout=CALL_WAIT)
@@ -321,10 +324,12 @@ async def _copy_fields(
         for place, length, size in zip(
             found, entries[:, LENGTH], table.sizes(entries), strict=True
         ):
-            file.write(message := reply.body[offset : offset + length])
-            copied[place] = table.digest(message)
+            message, is_open = reply.body[offset : offset + length], False
             with contextlib.suppress(BadRequest):  # No upload would take it either.
-                runs.add(simulation_name(grib.describe_stored(message).variable))
+                findings.runs.add(name := simulation_name(grib.describe_stored(message).variable))
+                is_open = view.project_by_keys(name) == "" and not view.projects_known
+            file.writelines([message] if is_open else [RESCUE_LABEL, message])
+            copied[place] = table.digest(message)
             offset += size
         at += asked.index(found[-1]) + 1 if found else len(asked)
     return copied

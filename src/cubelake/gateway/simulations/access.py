@@ -1,13 +1,14 @@
-"""Who may read a run, and who may hide its fields.
+"""Who may read a run, and who may change what its readers get.
 
 Every run has an owner: its project, or else its first writer. An open run that began before first
-writers were recorded belongs to the writers of the sites that had it then.
+writers were recorded belongs to the writers of the sites that had it then. One that several
+writers began, each unaware of the others, belongs to none of them alone.
 """
 
 from collections.abc import Iterable
 
 from cubelake.catalog.records import Owner
-from cubelake.errors import Forbidden
+from cubelake.errors import Forbidden, Unavailable
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.model.field import GRID_STREAM_PREFIX
 from cubelake.protocol.api import Access
@@ -33,42 +34,49 @@ def owners_of(record: RunRecord) -> frozenset[str]:
 def is_owner(record: RunRecord, caller: Identity) -> bool:
     if record.run.project:
         return is_member(caller.sees, record.run.project)
-    owners, names = owners_of(record), {SUBJECT + caller.subject}
-    names.update(SITE + site for site in record.sites if caller.site in (None, site))
-    return caller.role == "admin" or not owners or not owners.isdisjoint(names)
-
-
-async def _writes_wherever_it_is(spreader: Spreader, record: RunRecord, caller: Identity) -> bool:
-    """Such a writer may hide an open run's fields."""
-    if record.run.project:
-        return False
-    if caller.site is None:
-        return True
-    own = {caller.site}
-    return record.sites <= own and (await spreader.fetch(record.run)).sites <= own
+    owners = owners_of(record)
+    sites = {one.removeprefix(SITE) for one in owners if one.startswith(SITE)}
+    subjects = {one.removeprefix(SUBJECT) for one in owners if one.startswith(SUBJECT)}
+    return subjects <= {caller.subject} and (not sites or caller.site in sites)
 
 
 async def require_owner(
-    spreader: Spreader, runs: Iterable[RunName], caller: Identity | None
+    spreader: Spreader, runs: Iterable[RunName], caller: Identity | None, *, is_local: bool = False
 ) -> None:
-    """Raises Forbidden unless the caller may act as the runs' owner. None is the lake itself."""
-    if caller is None or caller.sees is None:
+    """Raises unless the caller may hide the runs' fields, declare them, or change their grid.
+
+    A caller of None is the lake itself. A change `is_local` if it stays within the caller's site,
+    as a grid file's always does. That site's admin may make it, whoever owns an open run.
+    """
+    if caller is None or caller.sees is None or not (named := set(runs)):
         return
-    named = sorted(set(runs))
-    has_grid_file = any(run.name.startswith(GRID_STREAM_PREFIX) for run in named)
-    for record in await spreader.look_up(named):
-        if is_owner(record, caller):
-            continue
-        if not has_grid_file and await _writes_wherever_it_is(spreader, record, caller):
-            continue
+    grid_files = {run for run in named if run.name.startswith(GRID_STREAM_PREFIX)}
+    records, silent = await spreader.look_up(sorted(named))
+    for record in (one for one in records if not is_owner(one, caller)):
         if record.run.project:
             raise Forbidden("only the writers of its project may change a simulation")
-        owners = (
-            one.replace(SITE, "the writers of ", 1) if one.startswith(SITE) else one[len(SUBJECT) :]
-            for one in sorted(owners_of(record))
-        )
-        raise Forbidden(
-            f"{record.run.name!r} belongs to {' and '.join(owners)}. Only its owner or an admin"
-            " may change its grid file, or hide its fields while it is at sites that your token"
-            " may not write. Nothing was changed: ask one of them, or share runs in a project"
-        )
+        is_regridded = record.run not in named - grid_files
+        if caller.role == "admin" and (is_local or is_regridded):
+            continue
+        if grid_files or record.sites - {caller.site}:
+            raise _refusal(record)
+        if silent:
+            raise Unavailable(
+                f"{record.run.name!r} is not yours, and {silent[0]} cannot be asked whether it has"
+                " any of it. Nothing was changed: try again later, or ask the run's owner"
+            )
+
+
+def _refusal(record: RunRecord) -> Forbidden:
+    owners = [
+        one.replace(SITE, "the writers of ", 1) if one.startswith(SITE) else one[len(SUBJECT) :]
+        for one in sorted(owners_of(record))
+    ]
+    is_shared = len(owners) > 1 and any(one.startswith(SUBJECT) for one in record.writers)
+    return Forbidden(
+        f"{record.run.name!r} belongs to {' and '.join(owners)}"
+        + (", who began it apart. Only" if is_shared else ". Only its owner or")
+        + " an admin of the whole lake may hide its fields or declare its schedule while it is at"
+        " sites that your token may not write. Its grid file is for them or the site's admin to"
+        " change. Nothing was changed: ask one of those, or share runs in a project"
+    )

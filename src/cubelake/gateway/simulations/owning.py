@@ -103,6 +103,9 @@ class Registry:
     async def require_owner(self, runs: list[RunName], caller: Identity | None) -> None:
         await require_owner(self._spreader, runs, caller)
 
+    async def look_up(self, runs: list[RunName]) -> list[RunRecord]:
+        return (await self._spreader.look_up(runs))[0] if runs else []
+
     async def owners_elsewhere(self, names: list[str]) -> Holders:
         """Returns the owners of these default names, at the sites that can be asked."""
         asked = self._asker.others if names else []

@@ -1,8 +1,5 @@
 """`declare`: finds the simulations that a writer names, and adds a schedule to their records."""
 
-import contextlib
-from collections.abc import Callable
-
 import msgspec
 from msgspec.structs import replace
 
@@ -10,6 +7,7 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.errors import BadRequest, Forbidden, NotFound, Unavailable
 from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.routes import Routes
+from cubelake.gateway.simulations.access import require_owner
 from cubelake.gateway.simulations.amending import check_one_is_meant
 from cubelake.gateway.simulations.calls import StepQuery
 from cubelake.gateway.simulations.selecting import is_foreign, select
@@ -24,6 +22,7 @@ from cubelake.query.parse.schedules import SchedulePart, read_schedule
 from cubelake.query.schedules.steps import unpack_set
 from cubelake.query.schedules.wording import describe
 from cubelake.query.selection import Axis, KeyValues
+from cubelake.security import tokens
 from cubelake.simulations import schedules
 from cubelake.simulations.record import RunName, RunRecord
 from cubelake.transport import Call
@@ -48,7 +47,7 @@ class Declarer:
         self._routes, self._spreader = routes, spreader
         self.handlers: Handlers = {FindSchedules: self._find_here}
 
-    async def declare(self, steps: StepQuery, text: str, permit: Callable[[str], None]) -> Declared:
+    async def declare(self, steps: StepQuery, text: str, caller: tokens.Identity) -> Declared:
         """A site that cannot be reached learns of it later. Doing it twice is safe."""
         read_schedule(text)
         keys = _keys_of(steps)
@@ -59,7 +58,8 @@ class Declarer:
             by_run.setdefault(one.run, []).append(one)
         for run in by_run:
             holders = [site for site, own in found.items() if any(one.run == run for one in own)]
-            _check_permitted_at_any(holders, permit)
+            tokens.require(caller, "write", caller.site if caller.site in holders else holders[0])
+        await require_owner(self._spreader, by_run, caller)
         orders = {
             run: self._order(run, own, keys, _within_name(steps.name, own, _read_for(own, text)))
             for run, own in sorted(by_run.items())
@@ -162,14 +162,6 @@ def _within_name(
 
 def _simulations_in(held: list[Scheduled]) -> dict[str, dict[str, str]]:
     return {one.run.name: simulation_keys(one.variable) for one in held}
-
-
-def _check_permitted_at_any(sites: list[str], permit: Callable[[str], None]) -> None:
-    """Whoever may write a simulation at one site could give a schedule with its steps there."""
-    for site in sites[1:]:
-        with contextlib.suppress(Forbidden):
-            return permit(site)
-    permit(sites[0])
 
 
 def _after(order: schedules.Order, one: Scheduled) -> tuple[Variable, bytes]:

@@ -17,11 +17,19 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.older_formats import as_written_in, format_needed
 from cubelake.catalog.records import AddFacts, Learn
 from cubelake.errors import Unavailable
-from cubelake.flow.tasks import all_of, answers_from
+from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.asking import Asker
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes
-from cubelake.simulations.record import RunName, RunRecord, Versions, is_behind, is_news, news_since
+from cubelake.simulations.record import (
+    RunName,
+    RunRecord,
+    Versions,
+    is_behind,
+    is_news,
+    merge,
+    news_since,
+)
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 
@@ -101,22 +109,24 @@ class Spreader:
         told = await answers_from(asked, lambda site: self.relay(runs, self._nodes.site, site))
         return [site for site in asked if site not in told]
 
-    async def look_up(self, runs: Sequence[RunName]) -> list[RunRecord]:
-        """Returns the records. It asks the other sites for those that have not come here yet.
+    async def look_up(self, runs: Sequence[RunName]) -> tuple[list[RunRecord], list[str]]:
+        """Returns runs' sites, writers and schedules as any site knows them, and who is silent.
 
         A grid file has no record, and stands for the runs whose cells it places at this site.
         """
-        view, here = await self._catalog.current(), self._nodes.site
+        view = await self._catalog.current()
         runs = [one for run in runs for one in sorted(view.runs_placed_by(run.name)) or [run]]
-        if unknown := [run for run in runs if not view.record(run).sites]:
-            await answers_from(self._asker.others, lambda site: self.relay(unknown, site, here))
-        return [self._catalog.view.record(run) for run in runs]
-
-    async def fetch(self, run: RunName) -> RunRecord:
-        """Returns the record with all that any site knows. Raises Unavailable if one is silent."""
-        here = self._nodes.site
-        await all_of([self.relay([run], site, here) for site in self._asker.others])
-        return self._catalog.view.record(run)
+        known = [view.record(run) for run in runs]
+        call = FetchNews([(one.run, one.seen) for one in known if not one.run.project])
+        asked = self._asker.others if call.copies else []
+        answers = await answers_from(asked, lambda site: self._asker.ask(site, call))
+        for answer in answers.values():
+            known += [msgspec.msgpack.decode(news, type=RunRecord) for news, _ in answer]
+        found = {run: RunRecord(run) for run in runs}
+        for one in known:
+            told = RunRecord(one.run, one.sites, schedule=one.schedule, writers=one.writers)
+            found[one.run] = merge(found[one.run], told)
+        return list(found.values()), [site for site in asked if site not in answers]
 
     async def relay(self, runs: Sequence[RunName], source: str, target: str) -> None:
         await relay(self._asker.ask, runs, source, target)

@@ -51,7 +51,7 @@ class Releaser:
             named = [one for row in found.rows for one in row.named]
             if not any(one.expires or one.holding.state == "released" for one in named):
                 raise NotFound(f"{done.site} has no live {described(target.steps)}")
-            await require_owner(self._spreader, found.runs, caller)
+            await require_owner(self._spreader, found.runs, caller, is_local=True)
             target.permit(done.site)
             pairs = await verifier.find_keepers(found)
             for site in sorted({kept.site for own, kept in pairs if kept.expires < own.expires}):

@@ -1,6 +1,7 @@
 """Saves an upload at this site."""
 
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from dataclasses import replace
 from functools import cache, partial
 
 from cubelake import grib
@@ -17,7 +18,7 @@ from cubelake.gateway.writing import deposits
 from cubelake.gateway.writing.balance import Intake
 from cubelake.gateway.writing.committing.calendars import by_calendar, refuse_a_second_calendar
 from cubelake.gateway.writing.committing.commit import Committer, Order
-from cubelake.gateway.writing.committing.declaring import declare, schedules_of
+from cubelake.gateway.writing.committing.declaring import admit_schedule, declare, schedules_of
 from cubelake.gateway.writing.committing.found_files import with_found_files
 from cubelake.gateway.writing.committing.grid_files import accept_grid_files, admit_grid_files
 from cubelake.gateway.writing.committing.originals import Original
@@ -75,6 +76,7 @@ class Ingest:
             Upload, catalog, nodes, reader, settings, upload_threads, background, volumes
         )
         self._admit_grid_files = partial(admit_grid_files, catalog, registry)
+        self._admit_schedule = partial(admit_schedule, catalog, registry)
         self._find_owners = partial(find_owners, catalog, registry, summaries)
         self._new_parts = partial(
             Parts, catalog, nodes, reader, committer, restorer, self._find_owners
@@ -112,12 +114,15 @@ class Ingest:
             declared = [
                 (parts_in(one), own) for one, own in calendars.items() if schedule is not None
             ]
+            if upload.is_from_a_rescue:
+                terms = replace(terms, has_rescued=True)
             if not originals:
                 terms = with_found_files(self._catalog.view, fields, terms)
-            if not terms.dry_run:
-                await self._admit_grid_files(fields, terms)
+            await self._admit_grid_files(fields, terms)
             terms = await with_project_that_waits(self._catalog, fields, terms)
             owners = await self._find_owners(fields, terms)
+            for parts, own in declared:
+                await self._admit_schedule(parts, own, owners, terms.writer)
             if terms.part is not None:  # It would wait for the others, and be refused only then.
                 refuse_twins(self._catalog.view, fields)
             opened = opened_by(self._catalog.view, fields, terms, owners)

@@ -18,7 +18,12 @@ from cubelake.errors import StorageFull, TooLarge, Unavailable
 from cubelake.flow.tasks import abandon, all_of
 from cubelake.flow.threads import Threads
 from cubelake.gateway.reading.fetching.reader import FieldReader
-from cubelake.gateway.writing.committing.units import described_otherwise, refuse_other_units
+from cubelake.gateway.writing.committing.owners import refuse_an_outsider
+from cubelake.gateway.writing.committing.units import (
+    described_otherwise,
+    left_over_otherwise,
+    refuse_other_units,
+)
 from cubelake.gateway.writing.copying import Copying, MayLeave
 from cubelake.gateway.writing.deposits import Deposited, is_stand_in
 from cubelake.gateway.writing.fields import Terms, UploadedField
@@ -134,6 +139,7 @@ class Upload:
         uploads: Collection["Upload"],
     ) -> None:
         self.began = runtime().monotonic()
+        self.is_from_a_rescue = False  # whether it has the label of a file that a rescue saved
         self._catalog, self._nodes, self._reader = catalog, nodes, reader
         self._settings, self._upload_threads = settings, upload_threads
         self._background, self._volumes, self._terms = background, volumes, terms
@@ -157,6 +163,7 @@ class Upload:
         async for chunk in chunks:
             await self._take(splitter.feed(chunk))
         splitter.finish()
+        self.is_from_a_rescue = splitter.has_rescue_label
         return await self._finish_receiving()
 
     async def receive_named(self, fields: AsyncIterator[Named]) -> list[UploadedField]:
@@ -439,7 +446,13 @@ class Upload:
         headers = {one.variable: one.header for one in self._received}
         described = {id(one.header.variable): one.header.variable for one in self._received}
         stated = [own for own in described.values() if own.cell_methods is not None]
-        other = {own.identity for own in described_otherwise(self._catalog.view, stated)}
+        view, terms = self._catalog.view, self._terms
+        variables = [header.variable for header in headers.values()]
+        streams = {terms.stream or one.header.stream for one in self._received}
+        refuse_an_outsider(view, variables, streams, terms)
+        other = {own.identity for own in described_otherwise(view, stated)}
+        if not terms.dry_run:
+            other.update(own.identity for own in left_over_otherwise(view, variables))
         new = [
             header
             for identity, header in headers.items()
@@ -450,6 +463,7 @@ class Upload:
                 h.grid.name: h.grid for h in new if h.grid.name not in self._catalog.view.grids
             }
             await self._catalog.propose(Define([h.variable for h in new], list(grids.values())))
+            refuse_an_outsider(self._catalog.view, variables, streams, terms)
         refuse_other_units(self._catalog.view, stated)
         return [
             UploadedField(

@@ -9,6 +9,8 @@ from collections.abc import Iterator
 from cubelake.grib.messages.files import READ_BYTES
 from cubelake.grib.messages.sections import END
 
+# A rescue writes this before a field that may be private. It has the form of an HTTP boundary.
+RESCUE_LABEL = b"--cubelake-rescued-give-its-project--\n"
 _OTHER_FORMATS = {
     rb"\x1f\x8b\x08": "gzip data (decompress it, or ingest it as a file named *.gz)",
     rb"BZh[1-9]1AY": "bzip2 data (decompress it, or ingest it as a file named *.bz2)",
@@ -59,6 +61,10 @@ class Gap:
             self._tail = (self._tail + piece)[-3:]
             if len(self._start) < _KEPT_BYTES:
                 self._start = _PADDING.sub(rb"\1" * 8, self._start + piece)[:_KEPT_BYTES]
+
+    @property
+    def has_rescue_label(self) -> bool:
+        return RESCUE_LABEL in self._start
 
     def fault(self, after: int = 0) -> str | None:
         """Why it may not be skipped. `after` is the length of the message that follows it."""

@@ -2,7 +2,7 @@
 
 import os
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 from cubelake.errors import BadGrib
@@ -29,6 +29,7 @@ class Splitter:
 
     def __init__(self, name: str = "") -> None:
         self._name = name
+        self.has_rescue_label = False  # before any message so far
         self._opening = b""
         self._fed = 0
         self._found = 0  # messages, in this file of an archive
@@ -54,6 +55,7 @@ class Splitter:
             with self._placing_errors():
                 for message in self._cut(view):
                     fields = standalone(message)
+                    self.has_rescue_label |= self._gap.has_rescue_label
                     yield self._offset, len(message), fields
                     self._found += 1
                     self._offset += len(message)
@@ -156,7 +158,9 @@ def scan(source: Source) -> Iterator[Buffer]:
         yield from fields
 
 
-def locate(source: Source) -> Iterator[tuple[int, int, list[Buffer]]]:
+def locate(
+    source: Source, on_rescue_label: Callable[[], None] = lambda: None
+) -> Iterator[tuple[int, int, list[Buffer]]]:
     """The offset, length and fields of every message. Scanning those bytes gives those fields."""
     files = files_within(source) if isinstance(source, str | os.PathLike) else [("", [source])]
     for name, chunks in files:
@@ -164,3 +168,5 @@ def locate(source: Source) -> Iterator[tuple[int, int, list[Buffer]]]:
         for chunk in chunks:
             yield from splitter.messages(chunk)
         splitter.finish()
+        if splitter.has_rescue_label:
+            on_rescue_label()

@@ -1,17 +1,19 @@
 """Records a writer's schedule for the variables of its upload."""
 
 from collections import defaultdict
-from collections.abc import Sequence, Set
-from functools import cache
+from collections.abc import Iterable, Sequence, Set
+from functools import cache, reduce
 
 import numpy as np
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import AddFacts
 from cubelake.catalog.view import View
+from cubelake.gateway.simulations.owning import Registry
 from cubelake.gateway.writing.committing.owners import Owners
 from cubelake.gateway.writing.fields import UploadedField
 from cubelake.membership.nodes import Nodes
+from cubelake.model.arrays import Ints
 from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.model.moments import DAY
 from cubelake.model.run_names import simulation_name
@@ -22,8 +24,39 @@ from cubelake.query.parse.spelling import fold
 from cubelake.query.schedules.declared import SIBLING_KEYS, Declarations, Output
 from cubelake.query.schedules.wording import describe
 from cubelake.query.selection import KeyValues
+from cubelake.security.tokens import Identity
 from cubelake.simulations import schedules
 from cubelake.simulations.record import RunName, RunRecord
+
+
+async def admit_schedule(
+    catalog: Replica,
+    registry: Registry,
+    parts: list[SchedulePart],
+    fields: list[UploadedField],
+    owners: Owners,
+    writer: Identity | None,
+) -> None:
+    """Before the commit. Any writer may repeat what a run's owner has declared."""
+    if writer is None or writer.sees is None:
+        return
+    view, days = catalog.view, _days_of(fields)
+
+    def is_recorded(orders: list[schedules.Order], variable: Variable) -> bool:
+        declared = reduce(
+            Declarations.merge, (one.for_variable(variable) for one in orders), Declarations()
+        )
+        return declared.already_hold(declarations_for(parts, variable, 0.0), days)
+
+    def changed_among(records: Iterable[RunRecord]) -> list[RunName]:
+        known = ((one.run, schedules.orders_in(one.schedule)) for one in records)
+        return [run for run, own in known if not all(is_recorded(own, one) for one in news[run])]
+
+    news = _redeclared(view, parts, fields, owners, is_repeat=False)
+    records = (view.record(run) for run in news if not run.project)
+    begun = (one for one in records if one.sites or one.run.name in owners.elsewhere)
+    latest = await registry.look_up(changed_among(begun))
+    await registry.require_owner(changed_among(latest), writer)
 
 
 async def declare(
@@ -35,11 +68,34 @@ async def declare(
     *,
     is_repeat: bool,
 ) -> None:
+    view, sent = catalog.view, {field.variable for field in fields}
+    for run, variables in _redeclared(view, parts, fields, owners, is_repeat=is_repeat).items():
+        is_alone = _is_all_there_is(view, run, sent, nodes.site)
+        selectors = _selectors(variables, parts, {*SIBLING_KEYS, *SOFT_KEYS} if is_alone else set())
+        issued = schedules.next_issue(view.record(run).schedule, nodes.now())
+        orders = [schedules.Order(issued, keys, parts) for keys in selectors]
+        schedules.check_room(view.record(run).schedule, orders)
+        facts = RunRecord(run, schedule=schedules.pack(orders))
+        await catalog.propose(AddFacts(facts, nodes.site, nodes.now(), False))
+
+
+def _days_of(fields: list[UploadedField]) -> Ints:
+    return np.unique([field.moment[0] // DAY for field in fields])
+
+
+def _redeclared(
+    view: View,
+    parts: list[SchedulePart],
+    fields: list[UploadedField],
+    owners: Owners,
+    *,
+    is_repeat: bool,
+) -> dict[RunName, list[Variable]]:
     """A schedule that holds on its days changes nothing, since a job gives it with every step.
 
     Nor does one that was given before, if the upload `is_repeat` and saved nothing.
     """
-    view, days = catalog.view, np.unique([field.moment[0] // DAY for field in fields])
+    days = _days_of(fields)
 
     @cache
     def is_known(packed: bytes, own: Declarations) -> bool:
@@ -57,14 +113,7 @@ async def declare(
         variable, owner = view.variable(number), view.owner_by_name(samples[number].stream)
         project = owner.project if owner else owners.project_of(samples[number])  # A part waits.
         by_run[RunName(simulation_name(variable), project)].append(variable)
-    for run, variables in by_run.items():
-        is_alone = _is_all_there_is(view, run, samples.keys(), nodes.site)
-        selectors = _selectors(variables, parts, {*SIBLING_KEYS, *SOFT_KEYS} if is_alone else set())
-        issued = schedules.next_issue(view.record(run).schedule, nodes.now())
-        orders = [schedules.Order(issued, keys, parts) for keys in selectors]
-        schedules.check_room(view.record(run).schedule, orders)
-        facts = RunRecord(run, schedule=schedules.pack(orders))
-        await catalog.propose(AddFacts(facts, nodes.site, nodes.now(), False))
+    return by_run
 
 
 def _is_all_there_is(view: View, run: RunName, sent: Set[int], site: str) -> bool:

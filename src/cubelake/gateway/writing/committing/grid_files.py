@@ -35,7 +35,7 @@ async def admit_grid_files(
             )
         if view.stream(stream):
             await registry.require_owner([RunName(stream)], terms.writer)
-    if terms.projects is not None:
+    if terms.projects is not None and not terms.dry_run:
         for version in _versions(changed):
             await catalog.propose(AcceptGridFile(version, [], anew=True))
 

@@ -1,7 +1,7 @@
 """Which project an upload's simulations belong to, and whether its writer may add to them."""
 
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field, replace
 
 from cubelake.catalog.log.replica import Replica
@@ -15,7 +15,8 @@ from cubelake.gateway.simulations.calls import Run
 from cubelake.gateway.simulations.owning import Holders, Registry, check_may_begin
 from cubelake.gateway.writing.committing.staged import waiting_bytes
 from cubelake.gateway.writing.fields import Terms, UploadedField, by_run
-from cubelake.model.field import GRID_FILE_KEY
+from cubelake.model.field import GRID_FILE_KEY, Variable
+from cubelake.model.run_names import simulation_name
 from cubelake.security.tokens import NO_PROJECT, Projects, is_member
 from cubelake.simulations import doubt
 from cubelake.simulations.record import RunName, RunRecord, of_unknown_project
@@ -139,6 +140,23 @@ async def find_owners(
         await registry.prepare(run)
     owners.check(catalog.view)
     return owners
+
+
+def refuse_an_outsider(
+    view: View, variables: Iterable[Variable], streams: Iterable[str], terms: Terms
+) -> None:
+    """Comes before an upload is described or compared, which would tell of a project's run."""
+    if terms.projects is None or not view.has_projects:
+        return
+    names = {simulation_name(one) for one in variables if GRID_FILE_KEY not in one.key}
+    taken = {view.project_by_keys(name) or "" for name in names}
+    taken.update((view.owner_by_name(name) or OPEN).project for name in streams)
+    _require_member(taken, terms)
+
+
+def _require_member(projects: set[str], terms: Terms) -> None:
+    if not all(is_member(terms.projects, project) for project in projects):
+        raise Forbidden(NOT_OPEN if terms.waives_projects else NOT_YOURS)
 
 
 def refuse_if_taken(taken: dict[str, str], terms: Terms) -> None:
@@ -321,8 +339,7 @@ def _is_published(view: View, name: str, project: str, runs: set[SingleRun]) -> 
 
 def _choose(projects: set[str], terms: Terms, name: str) -> str:
     """The upload's project. `projects` already have its name or keys; "" is open data."""
-    if not all(is_member(terms.projects, project) for project in projects):
-        raise Forbidden(NOT_OPEN if terms.waives_projects else NOT_YOURS)
+    _require_member(projects, terms)
     wanted = projects | ({terms.project} if terms.project else set())
     if len(wanted) > 1:
         whose = " and ".join(f"of {one}" if one else "open to all" for one in sorted(projects))

@@ -1,6 +1,6 @@
 """The catalog describes a variable once, so all its fields need the same units and method."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict
@@ -12,6 +12,14 @@ def described_otherwise(view: View, variables: list[Variable]) -> Iterator[Varia
     for own in variables:
         number = view.numbers.get(own.identity)
         if number is not None and quantity_of(view.variable(number)) != quantity_of(own):
+            yield own
+
+
+def left_over_otherwise(view: View, variables: Iterable[Variable]) -> Iterator[Variable]:
+    """Those that a dry run or a refused upload has described in other words."""
+    for own in variables:
+        number = view.numbers.get(own.identity)
+        if number is not None and not view.streams_of(number) and view.variable(number) != own:
             yield own
 
 
