@@ -11,9 +11,11 @@ from cubelake.gateway.simulations.amending import Target
 from cubelake.gateway.simulations.calls import StepQuery
 from cubelake.gateway.simulations.lost_fields import LostFields
 from cubelake.gateway.simulations.spreading import Spreader
+from cubelake.gateway.transfer.keeping import MirrorExpiries
 from cubelake.gateway.versions.gathering import Gatherer
 from cubelake.gateway.versions.holdings import HoldingsServer
 from cubelake.gateway.versions.releasing import Releaser
+from cubelake.gateway.versions.whole_steps import RestServer
 from cubelake.gateway.versions.withdrawing import Withdrawer
 from cubelake.gateway.writing.committing.originals import note_copies
 from cubelake.gateway.writing.committing.steps import appends_for, number_steps
@@ -73,7 +75,10 @@ class Lake:
         asker = SimpleNamespace(others=sorted(self.sites.keys() - {site.name}), ask=self._ask)
         spreader, gatherer = Spreader(catalog, nodes, None, asker), Gatherer(routes, threads)
         servers = spreader, HoldingsServer(catalog, reader, site.name), LostFields(catalog, reader)
-        self._handlers[site.name] = {k: v for one in servers for k, v in one.handlers.items()}
+        rest = RestServer(catalog, site.name, MirrorExpiries(nodes.now, 0.0, lambda _: False))
+        self._handlers[site.name] = {
+            k: v for one in (*servers, rest) for k, v in one.handlers.items()
+        }
         withdrawer = Withdrawer(catalog, nodes, gatherer, spreader, threads, Settings())
         return SimpleNamespace(withdrawer=withdrawer, releaser=Releaser(nodes, gatherer, spreader))
 

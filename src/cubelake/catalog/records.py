@@ -338,6 +338,21 @@ class MirrorBasis(NamedTuple):
     entry: int
 
 
+class Correction(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """Fields that have replaced others, and must outlast them. See rules/corrections.py."""
+
+    id: int
+    fields: tuple[FieldSelection, ...]
+    sites: tuple[str, ...]  # that held any of their runs
+    expires: float  # that the writer asked for, or 0
+
+
+class ConfirmCorrection(Record):
+    """Every site has hidden the old fields, and the correction has taken up their expiries."""
+
+    id: int
+
+
 class Commit(Record):
     appends: list[Append]
     lengthen: list[Lengthen]
@@ -362,6 +377,8 @@ class Commit(Record):
     replayed: tuple[FieldSelection, ...] = ()  # which it found saved. They must still be readable.
     repeated: tuple[FieldSelection, ...] = ()  # as in Repeats, with its copies of other sites'
     mirror: MirrorBasis | None = None  # It must still hold. See rules/mirroring.py.
+    mirrors_seen: int | None = None  # Its steps have the expiry of every order up to this entry.
+    correction: Correction | None = None
 
 
 class Withdraw(Record):
@@ -668,6 +685,7 @@ AnyRecord = (
     | EndMirror
     | NoteMirrored
     | KeepMirrored
+    | ConfirmCorrection
     | Publish
     | SetQuota
     | AcceptGridFile

@@ -7,7 +7,7 @@ from itertools import product
 import numpy as np
 
 from cubelake.catalog.eras import Era
-from cubelake.catalog.records import MirrorBasis, MoveCursor, NoteRivals, Reach
+from cubelake.catalog.records import Correction, MirrorBasis, MoveCursor, NoteRivals, Reach
 from cubelake.catalog.rules import filling, mirroring
 from cubelake.catalog.simulations import (
     cursors,
@@ -127,6 +127,11 @@ class View(ProjectView):
     def has_noted(self, rivals: NoteRivals) -> bool:
         noted = Moments.unpack(self._tables.rivals.get((rivals.name, rivals.site), b""))
         return bool(np.isin(Moments.unpack(rivals.found).sortable(), noted.sortable()).all())
+
+    @property
+    def corrections(self) -> Mapping[int, Correction]:
+        """Those that some site has yet to confirm."""
+        return self._tables.corrections
 
     # Mirrors
 

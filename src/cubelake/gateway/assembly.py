@@ -46,7 +46,7 @@ from cubelake.gateway.simulations.answering import Answerer
 from cubelake.gateway.simulations.comparing import Comparer
 from cubelake.gateway.simulations.learning import Learner
 from cubelake.gateway.simulations.lost_fields import LostFields
-from cubelake.gateway.simulations.outlasting import Outlaster
+from cubelake.gateway.simulations.outlasting import Confirmer, Outlaster
 from cubelake.gateway.simulations.owning import Registry
 from cubelake.gateway.simulations.publishing import Publisher
 from cubelake.gateway.simulations.reconciling import Reconciler
@@ -57,6 +57,7 @@ from cubelake.gateway.storage import open_storage
 from cubelake.gateway.transfer.copying import Copier
 from cubelake.gateway.transfer.feeds import Means
 from cubelake.gateway.transfer.grid_files import GridFileComparer
+from cubelake.gateway.transfer.keeping import MirrorExpiries
 from cubelake.gateway.transfer.mirrors import RECORD_EVERY, Mirrors
 from cubelake.gateway.transfer.source import CopySource
 from cubelake.gateway.transfer.target import Drawer
@@ -77,6 +78,7 @@ from cubelake.gateway.usage.reporting import UsageReporter
 from cubelake.gateway.versions.gathering import Gatherer
 from cubelake.gateway.versions.holdings import HoldingsServer
 from cubelake.gateway.versions.releasing import Releaser
+from cubelake.gateway.versions.whole_steps import RestServer
 from cubelake.gateway.versions.withdrawing import Withdrawer
 from cubelake.gateway.writing.committing.commit import Committer
 from cubelake.gateway.writing.committing.restoring import Restorer
@@ -160,7 +162,12 @@ class Gateway:
         volumes = Volumes(catalog, nodes, gateways, settings)
         restorer = Restorer(catalog, nodes, locator, volumes)
         outlaster = Outlaster(catalog, asker)
-        committer = Committer(catalog, nodes, reader, comparer, spreader, restorer, outlaster)
+        self._confirmer = Confirmer(catalog, gateways, asker, spreader)
+        self.access = Access(catalog, nodes, gateways, routes, credentials)
+        self._mirrored = MirrorExpiries(nodes.now, settings.default_expiry, self.access.is_revoked)
+        committer = Committer(
+            catalog, nodes, reader, comparer, spreader, restorer, outlaster, self._mirrored
+        )
         self.ingest = Ingest(
             catalog,
             nodes,
@@ -185,10 +192,17 @@ class Gateway:
         self._janitor = Janitor(
             section, catalog, nodes, gateways, locator, reader, requests, settings, background
         )
-        self.access = Access(catalog, nodes, gateways, routes, credentials)
         self.token_lister = TokenLister(catalog, nodes, gateways, routes, self.access)
         means = Means(
-            catalog, gateways, routes, summaries, drawer, nodes.now, self._damaged_volumes
+            catalog,
+            gateways,
+            routes,
+            summaries,
+            drawer,
+            nodes.now,
+            self._damaged_volumes,
+            self._mirrored,
+            nodes.clock.surely_passed,
         )
         self.mirrors = Mirrors(means, asker, background, self.access.is_revoked)
         self.tally = Tally(Path(config.locate(name).section.data), nodes.now)
@@ -225,6 +239,7 @@ class Gateway:
             HoldingsServer(catalog, reader, site, self.mirrors.keep_steps),
             LostFields(catalog, reader),
             outlaster,
+            RestServer(catalog, site, self._mirrored),
             grid_files,
             self.declarer,
             self.publisher,
@@ -249,6 +264,7 @@ class Gateway:
             HoldingsServer(catalog, reader, site),
             LostFields(catalog, reader),
             Outlaster(catalog, asker),
+            RestServer(catalog, site, self._mirrored),
             Declarer(catalog, self.nodes, routes, spreader),
             Publisher(catalog, routes, spreader),
             Summarizer(catalog, site),
@@ -299,6 +315,7 @@ class Gateway:
         repeat(self._cursors.pass_on, 2 * beat)
         repeat(self._reconciler.look_for_rivals, 2 * beat)
         repeat(self._reconciler.recheck_rivals, 10 * beat)
+        repeat(self._confirmer.confirm_corrections, 2 * beat)
         repeat(self.mirrors.keep_running, beat)
         repeat(self.mirrors.keep_steps_early, 10 * beat)
         repeat(self.mirrors.record_progress, RECORD_EVERY)

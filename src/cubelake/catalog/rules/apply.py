@@ -70,6 +70,8 @@ def apply(state: State, record: r.AnyRecord) -> int:
         case r.KeepMirrored():
             if mirroring.note_kept(tables, record):
                 commits.lengthen(state, *record.lengthen)
+        case r.ConfirmCorrection():
+            tables.corrections.pop(record.id, None)
         case r.AdvanceMaintenance():
             maintenance.advance(tables, record, state.index)
         case r.AccountPiece() | r.RelyOnAccount() | r.Defer() | r.EndAccount():

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from cubelake.catalog import records as r
 from cubelake.catalog.frozen import migration
-from cubelake.catalog.rules import filling, mirroring, revising, scheduling, staging
+from cubelake.catalog.rules import corrections, filling, mirroring, revising, scheduling, staging
 from cubelake.catalog.rules.forgetting import forgotten_steps
 from cubelake.catalog.simulations import (
     elsewhere,
@@ -56,6 +56,7 @@ def lengthen(state: State, *records: r.Lengthen) -> bool:
 
 
 def expire(state: State, now: float) -> None:
+    corrections.keep_due_steps(state, now)
     resaved.keep_due_steps(state, now)
     kept_since = min(
         (entry for _, entry in state.tables.kept_snapshots.values()), default=state.index
@@ -94,7 +95,9 @@ def commit(state: State, record: r.Commit) -> bool:
         tables.streams[append.stream].note_mirrored(append.mirrored)
     for append in record.appends if record.unchecked else ():
         tables.streams[append.stream].note_unchecked(append.after + 1, record.at)
-    if record.mirror:
+    if record.correction:
+        tables.corrections[record.correction.id] = record.correction
+    if record.mirror and tables.format < 6:
         mirroring.note_saved(state, record.mirror)
     resaved.note(state, record.resaved)
     _fill_volumes(state, record)
@@ -177,6 +180,8 @@ def _may_commit(state: State, record: r.Commit, completed: list[tuple[str, float
     ):
         return False  # It may have been released, to a site that keeps its old expiry.
     if record.mirror and not mirroring.still_holds(state, record.mirror):
+        return False
+    if record.mirrors_seen is not None and mirroring.any_ordered_since(tables, record.mirrors_seen):
         return False
     if record.asked and elsewhere.inquirers(tables, *record.asked):
         return False

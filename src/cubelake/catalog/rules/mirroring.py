@@ -43,7 +43,12 @@ def note_progress(tables: Tables, record: NoteMirrored) -> None:
             tables.mirrors[name] = replace(known, caught_up=caught_up)
 
 
+def any_ordered_since(tables: Tables, entry: int) -> bool:
+    return any(row.changed > entry for row in tables.mirrors.values())
+
+
 def note_saved(state: State, basis: MirrorBasis) -> None:
+    """Only format 5 notes this."""
     known = state.tables.mirrors[basis.id]
     state.tables.mirrors[basis.id] = replace(known, saved=(*known.saved, state.index))
 

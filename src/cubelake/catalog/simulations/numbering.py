@@ -54,6 +54,11 @@ def side_stream_name(simulation: str, number: int) -> str:
     return f"{simulation}.side{number}"
 
 
+def without_side(stream: str) -> str:
+    side = _SIDE_STREAM.fullmatch(stream)
+    return side[1] if side else stream
+
+
 def streams_of(state: State, simulation: str) -> Streams:
     """Returns a simulation's streams. A side stream's own name gives that stream alone."""
     if streams := state.by_simulation.get(simulation):

@@ -53,4 +53,4 @@ class MirrorRow(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
     ordered_at: float
     caught_up: float | None = None  # as last noted
     kept: int = -1  # It has extended the steps that were there after this entry.
-    saved: tuple[int, ...] = ()  # the later entries in which it saved steps itself
+    saved: tuple[int, ...] = ()  # in format 5, the later entries in which it saved steps itself

@@ -257,6 +257,11 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         own = sequences if variable is None else self.steps_of(variable, sequences)
         return self.unhidden(variable, own[self.are_live(own)])
 
+    def unfreed(self, variable: int | None, sequences: Ints) -> Ints:
+        """The steps that can be read, or are withdrawn without having been freed."""
+        own = self.without_withdrawals().readable(variable, sequences)
+        return own[~np.isin(own, list(self.freed))] if self.freed else own
+
     def left_over(self, variable: int, as_of: int | None) -> Iterator[tuple[Leftover, Ints]]:
         """Yields each note on the variable that holds, with those of its steps that can be read."""
         for one in self.leftovers:

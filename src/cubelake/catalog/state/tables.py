@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from cubelake.catalog.eras import Era
-from cubelake.catalog.records import NoteInquiry, NoteRepeat
+from cubelake.catalog.records import Correction, NoteInquiry, NoteRepeat
 from cubelake.catalog.state.maintenance import Account, Maintenance
 from cubelake.catalog.state.rescued import Overdue
 from cubelake.catalog.state.simulation_rows import (
@@ -108,6 +108,7 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     maintenance: Maintenance = Maintenance()
     accounts: dict[str, Account] = {}  # of other sites
     overdue: Overdue | None = None
+    corrections: dict[int, Correction] = {}  # that are not confirmed yet, by id
 
     def snapshot(self) -> "Tables":
         """A copy that later entries leave alone."""

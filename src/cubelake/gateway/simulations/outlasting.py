@@ -1,6 +1,7 @@
 """Makes a saved correction last as long as the fields that it hid, at whatever site.
 
 Those may have been extended or copied while it was being saved, so each site is asked afterwards.
+Until all have answered, the catalog keeps the correction: see catalog/rules/corrections.py.
 An extension that comes later still finds the correction: see `Amender.extend`.
 """
 
@@ -11,15 +12,17 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import Commit, Lengthen
-from cubelake.catalog.state.hiding_codes import SUPERSEDED, ranges_of
+from cubelake.catalog.records import OPEN, Commit, ConfirmCorrection, Correction, Lengthen
+from cubelake.catalog.state.hiding_codes import SUPERSEDED, ranges_of, sequences_in
 from cubelake.catalog.state.spans import HIDDEN
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
 from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.asking import Asker
-from cubelake.gateway.simulations.answering import has_run
+from cubelake.gateway.simulations.answering import has_run, known_writers
 from cubelake.gateway.simulations.calls import Run
+from cubelake.gateway.simulations.spreading import Spreader
+from cubelake.membership.gateways import Gateways
 from cubelake.model.arrays import Ints
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moments
@@ -62,8 +65,8 @@ class Outlaster:
             moments, latest = Moments.unpack(own.moments), np.max([one[place] for one in told], 0)
             if latest.any():
                 corrected.append(own._replace(moments=moments[latest > 0].pack()))
-            for number, stream in _streams_with(view, own, HIDDEN):
-                steps = stream.readable(number, stream.steps_at(moments))
+            for number, stream in _streams_with(view, own):
+                steps = stream.unfreed(number, stream.steps_at(moments))
                 records += _lengthenings(stream, steps, latest[_places(stream, steps, moments)])
         await self._propose(records)
         if expires and corrected:  # Only now is it known which steps had a field corrected.
@@ -83,7 +86,7 @@ class Outlaster:
         for keys in call.keys:
             moments = Moments.unpack(keys.moments)
             latest = np.zeros(len(moments))
-            for number, stream in _streams_with(view, keys, 0):
+            for number, stream in _streams_with(view, keys):
                 if len(steps := _corrected(stream, number, moments)):
                     places = _places(stream, steps, moments)
                     latest[places] = np.maximum(latest[places], _expiries(stream, steps))
@@ -98,13 +101,57 @@ class Outlaster:
             await self._catalog.propose(Commit([], list(unique.values()), {}))
 
 
-def _streams_with(view: View, keys: Keys, left_out: int) -> Iterator[tuple[int, Stream]]:
+class Confirmer:
+    """Finishes the corrections whose uploads could not, as after a cut or a crash."""
+
+    def __init__(
+        self, catalog: Replica, gateways: Gateways, asker: Asker, spreader: Spreader
+    ) -> None:
+        self._catalog, self._gateways, self._asker = catalog, gateways, asker
+        self._spreader, self._outlaster = spreader, Outlaster(catalog, asker)
+        self._waiting: set[int] = set()  # at its last look. Newer ones are left to their uploads.
+
+    async def confirm_corrections(self) -> None:
+        view = self._catalog.view
+        if self._catalog.ready and self._gateways.leads() and view.maintenance.stage == "over":
+            due = [one for name, one in view.corrections.items() if name in self._waiting]
+            self._waiting, silent = set(view.corrections), set[str]()
+            for correction in due:
+                if silent.isdisjoint(correction.sites):
+                    silent |= await self._confirm(correction)
+
+    async def _confirm(self, correction: Correction) -> set[str]:
+        """Returns the sites that it must still wait for."""
+        view, others = self._catalog.view, self._asker.others
+        keys = [*_keys_in(view, correction)]
+        runs = {Run(simulation_name(v), None, one.project) for one in keys for v in one.variables}
+        asked = {*known_writers(view, runs, others), *correction.sites}.intersection(others)
+        records = sorted({run.of_record for run in runs})
+        silent = asked.intersection(await self._spreader.spread(records) if records else ())
+        if not silent:
+            silent.update(await self._outlaster.outlast(keys, correction.expires, sorted(asked)))
+        if not silent:
+            await self._catalog.propose(ConfirmCorrection(correction.id))
+        return silent
+
+
+def _keys_in(view: View, correction: Correction) -> Iterator[Keys]:
+    """Leaves out the fields that have gone, as after a withdrawal with `free`."""
+    for one in correction.fields:
+        stream, steps = view.stream(one.stream), sequences_in(one.steps)
+        if stream and len(steps := steps[stream.are_live(steps)]):
+            project = (view.owner_by_name(stream.name) or OPEN).project
+            variables = [view.variable(number) for number in sorted(one.variables or ())]
+            yield Keys(project, variables, stream.moments(steps).pack())
+
+
+def _streams_with(view: View, keys: Keys) -> Iterator[tuple[int, Stream]]:
     """Yields each variable's number here, with each stream that may have its keys."""
     ends = Moments.unpack(keys.moments).ends()
     for variable in keys.variables:
         number = view.numbers.get(variable.identity)
         if number is not None and has_run(view, Run(simulation_name(variable), None, keys.project)):
-            for stream in view.streams_of(number).reaching(*ends, left_out):
+            for stream in view.streams_of(number).reaching(*ends, 0):
                 yield number, stream
 
 

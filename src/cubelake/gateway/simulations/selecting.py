@@ -17,7 +17,7 @@ from cubelake.catalog.view import View
 from cubelake.catalog.views.fields import asked_of, is_asked
 from cubelake.errors import BadRequest
 from cubelake.gateway.simulations.calls import Place, StepCounts, StepQuery
-from cubelake.model.arrays import Ints, distinct, without
+from cubelake.model.arrays import Flags, Ints, distinct, without
 from cubelake.model.calendars import Calendar
 from cubelake.model.moments import Moments, time_key
 from cubelake.model.run_names import run_name, simulation_keys, simulation_name
@@ -50,6 +50,10 @@ class Chosen(NamedTuple):
     def unexpired(self) -> Ints:
         """The steps that can be read, or are only withdrawn."""
         return self.stream.without_withdrawals().readable(self.sample, self.steps)
+
+    @property
+    def unfreed(self) -> Ints:
+        return self.stream.unfreed(self.sample, self.steps)
 
     @property
     def other_steps(self) -> Ints:
@@ -255,9 +259,13 @@ def _steps_of(request: Request, streams: dict[str, Stream], held: _Held) -> list
     for (name, timing, timespan), numbers in held.items():
         stream = streams[name]
         steps = stream.steps_between(*bounds(timing.calendar))
-        if (asked := request.mask(timing, stream.moments(steps))) is not None:
-            steps = steps[asked]
-        leads = stream.moments(steps).lead
-        in_parts = [leads_of_part(timespan, part, leads) for part in request.parts]
-        chosen += held_in(stream, numbers, steps[np.any(in_parts, axis=0)])
+        steps = steps[are_asked(request, timing, timespan, stream.moments(steps))]
+        chosen += held_in(stream, numbers, steps)
     return chosen
+
+
+def are_asked(request: Request, timing: Timing, timespan: str | None, moments: Moments) -> Flags:
+    """Whether the request asks for such a variable's field at each of the moments."""
+    in_parts = [leads_of_part(timespan, part, moments.lead) for part in request.parts]
+    asked: Flags = np.any(in_parts, axis=0)
+    return asked if (mask := request.mask(timing, moments)) is None else asked & mask

@@ -25,6 +25,7 @@ from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.simulations import selecting
 from cubelake.gateway.simulations.calls import StepQuery
 from cubelake.gateway.transfer.calls import ListSteps, Offer
+from cubelake.gateway.transfer.keeping import MirrorExpiries
 from cubelake.gateway.transfer.lacking import hidden_since, lacking
 from cubelake.gateway.transfer.rounds import END_OF_TIME
 from cubelake.gateway.transfer.target import Drawer, Offers, Pass
@@ -54,6 +55,8 @@ class Means:
     drawer: Drawer
     now: Callable[[], float]
     damaged: Callable[[], Mapping[int, int]]  # the lost fields that upkeep has found, by volume
+    expiries: MirrorExpiries
+    surely_passed: Callable[[], float | None]
     _looking: asyncio.Lock = field(default_factory=asyncio.Lock)
     _looked_at: float = -math.inf
 

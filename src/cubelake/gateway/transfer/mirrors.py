@@ -2,19 +2,17 @@
 
 import asyncio
 import contextlib
-import functools
 from collections.abc import Callable
 from datetime import date
 from typing import Any
 
 import msgspec
 
-from cubelake.catalog.eras import Mark
 from cubelake.catalog.records import EndMirror, NoteMirrored, OrderMirror
 from cubelake.catalog.rules.mirroring import MOST_MIRRORS, given_before
 from cubelake.catalog.state.simulation_rows import MirrorRow
 from cubelake.catalog.view import View
-from cubelake.errors import BadRequest, Forbidden, NotFound, TooLarge, Unavailable
+from cubelake.errors import BadRequest, Forbidden, NotFound, TooLarge
 from cubelake.flow.fair_queue import FairQueue
 from cubelake.flow.tasks import all_of, answers_from
 from cubelake.gateway.other_sites.asking import Asker
@@ -23,14 +21,14 @@ from cubelake.gateway.simulations.amending import check_one_is_meant
 from cubelake.gateway.simulations.calls import Amend, StepQuery
 from cubelake.gateway.simulations.selecting import Chosen
 from cubelake.gateway.transfer.feeds import Feed, Means
-from cubelake.gateway.transfer.keeping import keeping
+from cubelake.gateway.transfer.keeping import EVERY_ENTRY, keeping, steps_of
 from cubelake.gateway.transfer.target import sources_of
 from cubelake.host.process import Background, Pacer
 from cubelake.membership.gateways import GatewayLink
 from cubelake.protocol.mirrors import Mirror, MirrorOrder, site_of
 from cubelake.query import parse_request
 from cubelake.runtime import runtime
-from cubelake.security.tokens import Identity, Projects
+from cubelake.security.tokens import Identity
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 
@@ -85,7 +83,6 @@ class Mirrors:
         self._gateways, self._asker = means.gateways, asker
         self._background, self._is_revoked = background, is_revoked
         self._running: dict[str, tuple[Running, asyncio.Task[Any]]] = {}
-        self._looked: dict[str, Mark] = {}  # how far it has looked for each one's steps to extend
         self.handlers: Handlers = {TellProgress: self._tell}
 
     # Orders
@@ -236,29 +233,21 @@ class Mirrors:
                 self._running[name] = running, self._background.repeat(running.mirror, 1.0)
 
     async def keep_steps(self) -> None:
-        """Extends the steps that others have saved. It comes before each expiry."""
+        """Extends the steps that were here when each order was given.
+
+        It also comes before each expiry, since the gateway that took an order may have died.
+        """
         pacer = Pacer()
         for name in list((await self._catalog.current()).mirrors):
             view = self._catalog.view
             row = view.mirrors.get(name)
-            if not row or self._is_revoked(row.order.owner) or self._has_lapsed(row.order):
+            if not row or row.kept == EVERY_ENTRY or view.maintenance.stage != "over":
                 continue
-            if view.maintenance.stage == "over" and self._may_have_new_steps(row):
-                expires, mark = self._means.drawer.expiry(row.order.expires), view.mark()
-                record = keeping(
-                    view, row, self._fitted_by(self._catalog.view, row, row.kept), expires
-                )
-                if record.lengthen or row.saved:
+            if expires := self._means.expiries.of_order(row.order):
+                record = keeping(view, row, self._fitted_by(view, row, row.kept), expires)
+                if record.lengthen or row.saved or record.entry == EVERY_ENTRY:
                     await self._catalog.propose(record)
-                self._looked[name] = mark
                 await pacer.rest()
-        self._looked = {n: at for n, at in self._looked.items() if n in self._catalog.view.mirrors}
-
-    def _may_have_new_steps(self, row: MirrorRow) -> bool:
-        view, mark = self._catalog.view, self._looked.get(row.order.id)
-        if not (mark and view.has_passed(mark)) or row.changed > mark.entry:
-            return True
-        return bool(view.streams_changed_since(mark.entry))
 
     def _sites(self, row: MirrorRow) -> list[str]:
         """A site that the selector names may have left the lake."""
@@ -267,13 +256,9 @@ class Mirrors:
         return [site for site in self._asker.others if not named or site in named]
 
     def _has_lapsed(self, order: OrderMirror) -> bool:
-        """Whether its `expires` is a date that has passed."""
-        try:
-            with contextlib.suppress(Unavailable):
-                self._means.drawer.expiry(order.expires)
-        except BadRequest:
-            return True
-        return False
+        """Whether its `expires` is a date that has passed, by the clock that expires fields."""
+        now = self._means.surely_passed()
+        return now is not None and not self._means.expiries.of_order(order, now)
 
     async def keep_steps_early(self) -> None:
         """So that listings and forecasts of free space do not count on the shorter expiries."""
@@ -296,17 +281,6 @@ def _in_maintenance(mirror: str) -> str:
 
 async def _ask_sibling(link: GatewayLink) -> dict[str, Progress]:
     return await link.small.ask(TellProgress(), SIBLING_WAIT)
-
-
-def steps_of(order: OrderMirror) -> StepQuery:
-    return _parsed(order.selector, order.owner.sees)
-
-
-@functools.lru_cache(2 * MOST_MIRRORS)
-def _parsed(selector: bytes, projects: Projects) -> StepQuery:
-    if isinstance(given := msgspec.json.decode(selector), str):
-        return StepQuery(given, projects=projects)
-    return StepQuery(request=parse_request(given), projects=projects)
 
 
 def _has_relative_dates(selector: dict[str, Any]) -> bool:

@@ -81,7 +81,7 @@ class Gatherer:
     async def _look(
         self, calls: Mapping[str, SelectHoldings], needs_all: bool
     ) -> tuple[dict[str, Holdings], dict[str, Holdings]]:
-        named = await self._ask_all(calls)
+        named = await self.ask_all(calls)
         keys = (
             (one.run, one.fields.variables, one.fields.packed_moments) for one in _all_in(named)
         )
@@ -91,11 +91,11 @@ class Gatherer:
             _stated_in(named),
         )
         if needs_all:
-            return named, await self._ask_all(dict.fromkeys(self.sites, find))
+            return named, await self.ask_all(dict.fromkeys(self.sites, find))
         return named, await answers_from(self.sites, lambda site: self.ask(site, find))
 
-    async def _ask_all(self, calls: Mapping[str, Call[Holdings]]) -> dict[str, Holdings]:
-        async def ask(site: str) -> Holdings:
+    async def ask_all(self, calls: Mapping[str, Call[R]]) -> dict[str, R]:
+        async def ask(site: str) -> R:
             try:
                 return await self.ask(site, calls[site])
             except Unavailable as error:

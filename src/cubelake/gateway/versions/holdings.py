@@ -1,5 +1,6 @@
 """This site's versions of some fields, as other sites are told of them."""
 
+import itertools
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 
@@ -9,10 +10,10 @@ from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import OPEN, Release
 from cubelake.catalog.simulations.obeying import record_for
-from cubelake.catalog.state.hiding_codes import KINDS, Hiding, ranges_of
+from cubelake.catalog.state.hiding_codes import KINDS, Hiding, ranges_of, sequences_in
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
-from cubelake.errors import Conflict, Forbidden
+from cubelake.errors import Conflict, Forbidden, Unavailable
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations import selecting
 from cubelake.gateway.simulations.answering import has_run
@@ -77,7 +78,21 @@ class HoldingsServer:
         """A release is turned down if its steps last longer than their keepers were told."""
         if self._extend_mirrored and isinstance(call.record, Release):
             await self._extend_mirrored()
+            _refuse_unconfirmed(self._catalog.view, call.record)
         return bool(await self._catalog.propose(call.record))
+
+
+def _refuse_unconfirmed(view: View, release: Release) -> None:
+    for correction in view.corrections.values():
+        for one, other in itertools.product(correction.fields, release.fields):
+            if (
+                one.stream == other.stream
+                and np.isin(sequences_in(one.steps), sequences_in(other.steps)).any()
+            ):
+                raise Unavailable(
+                    "nothing was released, since a correction among those fields must first hear"
+                    " from every site how long the old ones were to last: try again later"
+                )
 
 
 def selected(view: View, site: str, call: SelectHoldings) -> Holdings:

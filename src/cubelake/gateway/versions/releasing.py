@@ -6,14 +6,10 @@ See catalog/rules/releasing.py for why releases that race never free the last co
 import asyncio
 import itertools
 from collections import defaultdict
-from collections.abc import Iterable
 from operator import attrgetter
 
-import numpy as np
-
-from cubelake.catalog.records import Keep, Lengthen, NoteSameBytes, Release
+from cubelake.catalog.records import Keep, NoteSameBytes, Release
 from cubelake.catalog.simulations import same_bytes
-from cubelake.catalog.state.hiding_codes import ranges_of
 from cubelake.errors import BadRequest, Conflict, Forbidden, NotFound, Unavailable
 from cubelake.flow.tasks import all_of
 from cubelake.gateway.simulations.access import require_owner
@@ -71,14 +67,18 @@ class Releaser:
         for own, kept in pairs:
             by_keeper[kept.site].append(kept._replace(expires=own.expires))
         for keeper, copies in by_keeper.items():
-            keep = Keep(table.selections_of(copies), found.found_at[keeper], _expiries(copies))
+            keep = Keep(
+                table.selections_of(copies), found.found_at[keeper], table.expiries_of(copies)
+            )
             calls.append(self._gatherer.ask(keeper, LogMove(keep)))
         calls += (self._gatherer.ask(keeper, LogMove(note)) for keeper, note in _notes(pairs))
         if not all(await all_of(calls)):
             return False
         released = [own for own, _ in pairs]
         fields = table.selections_of(released)
-        release = Release(fields, found.selected_at[site], self._nodes.now(), _expiries(released))
+        release = Release(
+            fields, found.selected_at[site], self._nodes.now(), table.expiries_of(released)
+        )
         return await self._gatherer.ask(site, LogMove(release))
 
 
@@ -164,18 +164,6 @@ def _refusal(lone: Copy, silent: set[str]) -> Conflict | Unavailable:
         f"nothing was released, since no site but {lone.site} has a sound copy of every field in"
         f" {lone}. Use `copy` first, or `withdraw` with `free` if it is no longer wanted"
     )
-
-
-def _expiries(copies: Iterable[Copy]) -> list[Lengthen]:
-    steps = defaultdict(list)
-    for one in copies:
-        if one.expires:
-            steps[one.holding.stream, one.expires].append(one.sequence)
-    return [
-        Lengthen(stream, first, last, expires)
-        for (stream, expires), own in steps.items()
-        for first, last in ranges_of(np.unique(own))
-    ]
 
 
 def _finish(done: Released, pairs: list[Pair]) -> None:

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from cubelake.catalog.records import Lengthen
 from cubelake.catalog.simulations.obeying import record_for
 from cubelake.catalog.state.hiding_codes import ranges_of, sequences_in
 from cubelake.gateway.simulations.calls import Place
@@ -155,6 +156,24 @@ def selections_of(copies: Iterable[Copy]) -> tuple[FieldSelection, ...]:
         )
         for (holding, codes), own in steps.items()
     )
+
+
+def expiries_of(copies: Iterable[Copy]) -> list[Lengthen]:
+    """Of one site's copies."""
+    return lengthenings(((one.holding.stream, one.sequence), one.expires) for one in copies)
+
+
+def lengthenings(expiries: Iterable[tuple[tuple[str, int], float]]) -> list[Lengthen]:
+    """Takes each step's stream and sequence, with its expiry."""
+    steps = defaultdict(list)
+    for (stream, sequence), expires in expiries:
+        if expires:
+            steps[stream, expires].append(sequence)
+    return [
+        Lengthen(stream, first, last, expires)
+        for (stream, expires), own in steps.items()
+        for first, last in ranges_of(np.unique(own))
+    ]
 
 
 def summarize(copies: Iterable[Copy]) -> list[Changed]:

@@ -1,6 +1,7 @@
 """`withdraw` and `reinstate`. Each makes one order in a run's record, which every site obeys."""
 
 import asyncio
+import contextlib
 
 from msgspec.structs import replace
 
@@ -13,13 +14,14 @@ from cubelake.flow.workshop import Workshop
 from cubelake.gateway.simulations.access import require_owner
 from cubelake.gateway.simulations.amending import Target, described
 from cubelake.gateway.simulations.spreading import Spreader
-from cubelake.gateway.versions import choosing, table
+from cubelake.gateway.versions import choosing, table, whole_steps
 from cubelake.gateway.versions.calls import FieldState
 from cubelake.gateway.versions.choosing import Chosen
 from cubelake.gateway.versions.gathering import Gathered, Gatherer
 from cubelake.gateway.versions.table import Copy, Row
 from cubelake.gateway.versions.twins import refuse_twins
 from cubelake.membership.nodes import Nodes
+from cubelake.model.moments import Moment
 from cubelake.protocol.api import Changed, Reinstated, Reinstatement, Withdrawal, Withdrawn
 from cubelake.protocol.snapshot import is_unheard, parse_snapshot, snapshot_text
 from cubelake.security.tokens import Identity
@@ -52,7 +54,7 @@ class Withdrawer:
         sites = self._gatherer.sites_named(target)
         found, marks, rank = await self._look(target, sites, asked.as_of, caller)
         rows = found.rows
-        named, done = await self._threads.run(_plan_withdrawal, rows, sites, asked.free)
+        named, copies, done = await self._threads.run(_plan_withdrawal, rows, sites, asked.free)
         if not done.steps:
             raise _not_found(target)
         done.snapshot = asked.as_of or snapshot_text(marks)
@@ -62,7 +64,12 @@ class Withdrawer:
         if not asked.dry_run and (done.hidden or asked.free):
             as_of = tuple((site, Mark.parse(mark).entry) for site, mark in marks.items())
             order = Order("withdrawn", (), reason, done.free_at or 0.0, rank, as_of=as_of)
-            await self._give(order, named)
+            rest = await whole_steps.rest_of(self._gatherer, copies)
+            kept = {one.step for one in copies if rest.forbids_freeing(one)}
+            freed, spared = await self._threads.run(_apart, named, kept)
+            await asyncio.gather(
+                self._give(order, freed), self._give(replace(order, free_at=0.0), spared)
+            )
         return done
 
     async def reinstate(
@@ -76,7 +83,7 @@ class Withdrawer:
         for is_first_look in True, False:
             found, marks, rank = await self._look(target, sites, as_of, caller)
             as_of = as_of or snapshot_text(marks)
-            named, older, done = await self._threads.run(_plan_reinstatement, found, sites, as_of)
+            copies, older, done = await self._threads.run(_plan_reinstatement, found, sites, as_of)
             done.sites = [site for site in self._gatherer.sites if site in done.sites]
             _permit(target, found.rows, done.sites, frees=False)
             if asked.dry_run:
@@ -84,7 +91,11 @@ class Withdrawer:
             if not (older and is_first_look):
                 break
             await self._give(Order("withdrawn", (), rank=0), older)
+        named = await self._threads.run(table.fields_by_record, copies)
+        await whole_steps.keep_returning(self._gatherer, copies)
         await self._give(Order("reinstated", (), rank=rank), named)
+        with contextlib.suppress(Unavailable):  # Their steps may have been extended meanwhile.
+            await whole_steps.keep_returning(self._gatherer, copies)
         return done
 
     async def _look(
@@ -134,19 +145,30 @@ def _not_found(target: Target) -> NotFound:
     return NotFound(f"{target.site or 'the lake'} has no live {described(target.steps)}")
 
 
-def _plan_withdrawal(rows: list[Row], sites: list[str], free: bool) -> tuple[Named, Withdrawn]:
+def _plan_withdrawal(
+    rows: list[Row], sites: list[str], free: bool
+) -> tuple[list[Copy], list[Copy], Withdrawn]:
+    """Returns the versions that it names, all their copies if it frees them, and the receipt."""
     chosen = choosing.to_withdraw(rows, sites, free=free)
     hidden = _copies_of(chosen, "shown")
     freed = _copies_of(chosen, "withdrawn", "superseded", "released") if free else []
     meant = table.summarize([*hidden, *freed, *_meant(rows)])
     sources, holders = _names_in(meant)
     done = Withdrawn(sum(one.steps for one in meant), sources, holders, table.summarize(hidden))
-    return table.fields_by_record(one for _, own in chosen for one in own), done
+    return [one for _, own in chosen for one in own], [*hidden, *freed] if free else [], done
+
+
+def _apart(named: list[Copy], steps: set[tuple[str, Moment]]) -> tuple[Named, Named]:
+    """Returns the fields outside those steps, and then the others."""
+    return (
+        table.fields_by_record(one for one in named if one.step not in steps),
+        table.fields_by_record(one for one in named if one.step in steps),
+    )
 
 
 def _plan_reinstatement(
     found: Gathered, sites: list[str], snapshot: str
-) -> tuple[Named, Named, Reinstated]:
+) -> tuple[list[Copy], Named, Reinstated]:
     """Returns the fields that come back, those withdrawn before format 5, and the receipt."""
     rows = found.rows
     copies = _copies_of(choosing.to_reinstate(rows, sites), "withdrawn")
@@ -155,7 +177,7 @@ def _plan_reinstatement(
     sources, holders = _names_in(shown + table.summarize(_meant(rows)))
     done = Reinstated(sum(one.steps for one in shown), sources, holders, shown, snapshot)
     older = (one for one in copies if one.holding.hidden_by and not one.holding.hidden_by.rank)
-    return table.fields_by_record(copies), table.fields_by_record(older), done
+    return copies, table.fields_by_record(older), done
 
 
 def _copies_of(chosen: Chosen, *states: FieldState) -> list[Copy]:

@@ -123,6 +123,10 @@ class Ingest:
             owners = await self._find_owners(fields, terms)
             for parts, own in declared:
                 await self._admit_schedule(parts, own, owners, terms.writer)
+            if terms.replace and not terms.stream:
+                named = await self.committer.name_corrections(fields, owners, terms.upload)
+                if named != fields:
+                    fields, owners = named, await self._find_owners(named, terms)
             if terms.part is not None:  # It would wait for the others, and be refused only then.
                 refuse_twins(self._catalog.view, fields)
             opened = opened_by(self._catalog.view, fields, terms, owners)

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import AddFacts, Commit, Reach
+from cubelake.catalog.records import AddFacts, Commit, ConfirmCorrection, Reach
 from cubelake.catalog.simulations.elsewhere import LONGEST_TURN
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
@@ -19,7 +19,8 @@ from cubelake.gateway.simulations.lost_fields import LOST
 from cubelake.gateway.simulations.outlasting import Outlaster
 from cubelake.gateway.simulations.selecting import selections_of
 from cubelake.gateway.simulations.spreading import Spreader
-from cubelake.gateway.writing.committing import correcting
+from cubelake.gateway.transfer.keeping import MirrorExpiries
+from cubelake.gateway.writing.committing import correcting, inheriting
 from cubelake.gateway.writing.committing.originals import (
     Original,
     OriginalGone,
@@ -88,6 +89,11 @@ class Order:
         keeps = self.terms.replace and self.terms.expires is None and not self.completes
         return 0.0 if keeps or self.terms.mirror else self.expires
 
+    @property
+    def asked_expiry(self) -> float:
+        """0 if the writer gave none."""
+        return self.expires if self.terms.expires else 0.0
+
     def charge(self, view: View, site: str, new: list[UploadedField]) -> dict[str, int]:
         """No waiting part keeps out a step that has waited too, or one of its own stream."""
         streams = {one.stream for one in new} if view.staged else ()
@@ -151,8 +157,9 @@ class Committer:
         spreader: Spreader,
         restorer: Restorer,
         outlaster: Outlaster,
+        mirrors: MirrorExpiries | None = None,
     ) -> None:
-        self._outlaster = outlaster
+        self._outlaster, self._mirrors = outlaster, mirrors
         self._catalog, self._nodes, self._reader = catalog, nodes, reader
         self._comparer, self._spreader, self._restorer = comparer, spreader, restorer
 
@@ -194,6 +201,17 @@ class Committer:
         receipt.steps = planned_receipts(self._catalog.view, decision.sorting)
         return receipt
 
+    async def name_corrections(
+        self, fields: list[UploadedField], owners: Owners, upload: int
+    ) -> list[UploadedField]:
+        """A correction stays under the name of the field that it replaces."""
+        runs = owners.by_run(self._catalog.view, fields)
+        keys = {run: [one.key for one in own] for run, own in runs.items()}
+        others = await self._comparer.look_elsewhere(keys, afresh=True, saving=False)
+        view = await self._catalog.current()
+        correcting.check_answered(view, runs, others, upload)
+        return inheriting.under_old_names(view, fields, others)
+
     def _is_first_here(self, order: Order) -> bool:
         """Whether the upload begins a run at this site, which has others to tell of that."""
         view = self._catalog.view
@@ -219,7 +237,7 @@ class Committer:
         refuse_if_taken(others.taken, terms)
         view = await catalog.current() if terms.may_replace else catalog.view
         if terms.replace:
-            correcting.check_answered(view, runs, others)
+            correcting.check_answered(view, runs, others, terms.upload)
         seen, names = view.index, dict.fromkeys(run.of_record for run in runs)
         names |= dict.fromkeys(RunName(run.name) for run in order.owners.begins)
         records_seen = [(name, view.record_changed(name)) for name in names]
@@ -366,6 +384,8 @@ class Committer:
         untold = await self._spreader.spread(news) if news else []
         if order.terms.replace:
             await self._outlast(order, decision, untold)
+            if record.correction:
+                await self._catalog.propose(ConfirmCorrection(record.correction.id))
         counts = replayed + Counter({step: len(members) for step, members in steps.items()})
         counts.update(sorting.gone.values())
         receipt.steps = receipts(
@@ -387,13 +407,9 @@ class Committer:
         )
         retried = correcting.corrected_before(view, runs, dict(decision.sorting.replayed))
         keys = correcting.keys_of(view, runs, {*decision.replacement.expiries, *retried})
-        expires = order.expires if order.terms.expires else 0.0
-        silent = await self._outlaster.outlast(keys, expires, asked)
+        silent = await self._outlaster.outlast(keys, order.asked_expiry, asked)
         if unconfirmed := sorted({*silent, *untold}.intersection(asked)):
-            raise Unavailable(
-                f"the correction is saved, but {', '.join(unconfirmed)} did not confirm it, and may"
-                " keep the old fields for longer: send it to this site again"
-            )
+            raise correcting.unconfirmed(unconfirmed)
 
     def _orders_given(self, run: RunName) -> int:
         return len(self._catalog.view.record(run).orders.get(self._nodes.site, ()))
@@ -436,6 +452,12 @@ class Committer:
         record.facts, record.records_seen = decision.replacement.facts, decision.records_seen
         if steps and self._comparer.others:
             record.asked = decision.asked
+        if self._mirrors:
+            inheriting.add_mirrors_expiries(record, steps, order.owners, view, self._mirrors)
+        if order.terms.replace and view.format >= 6 and (old := decision.replacement.expiries):
+            record.correction = correcting.correction_of(
+                old, steps, decision.sorting.replayed, decision.others.holders, order.asked_expiry
+            )
         add_checksums_and_sizes(record.appends, steps)
         add_parts(record.appends, steps, order.parts_in(view))
         if view.format >= 5:

@@ -4,27 +4,54 @@ import itertools
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
 
+from cubelake.catalog.records import Correction
 from cubelake.catalog.state.indexed import Saved
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.gateway.simulations.answering import known_writers
-from cubelake.gateway.simulations.calls import Key, Run
+from cubelake.gateway.simulations.calls import Key, Place, Run
 from cubelake.gateway.simulations.comparing import Elsewhere
 from cubelake.gateway.simulations.outlasting import REPLACED, Keys
+from cubelake.gateway.simulations.selecting import selections_of
+from cubelake.gateway.writing.committing.steps import Step
 from cubelake.gateway.writing.fields import UploadedField
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moments
+from cubelake.runtime import runtime
 from cubelake.simulations.orders import code_of
 
 
-def check_answered(view: View, runs: Collection[Run], others: Elsewhere) -> None:
+def check_answered(view: View, runs: Collection[Run], others: Elsewhere, upload: int = 0) -> None:
     """Only a holder knows which bytes it has for a key, and until when."""
     heard_of = others.writers.intersection(others.silent)
     if sites := sorted(heard_of.union(known_writers(view, runs, others.silent))):
+        if view.steps_of_upload(upload):
+            raise unconfirmed(sites)
         raise Unavailable(
             f"nothing was corrected, since {', '.join(sites)} cannot be asked, and may hold the old"
             " fields: try again later"
         )
+
+
+def unconfirmed(sites: list[str]) -> Unavailable:
+    return Unavailable(
+        f"the correction is saved, but {', '.join(sites)} did not confirm it. It takes effect there"
+        " once the site can be reached. For a receipt, send it to this site again"
+    )
+
+
+def correction_of(
+    corrected: Collection[Key],
+    steps: dict[Step, list[UploadedField]],
+    replayed: list[tuple[UploadedField, Saved]],
+    holders: set[str],
+    expires: float,
+) -> Correction:
+    """A repeated field is part of it if it has replaced a rival."""
+    places = {one.key: step for step, own in steps.items() for one in own}
+    places |= {one.key: (saved.stream.name, saved.sequence) for one, saved in replayed}
+    fields = selections_of(Place(*places[key], key[0]) for key in corrected if key in places)
+    return Correction(runtime().random.getrandbits(63), fields, tuple(sorted(holders)), expires)
 
 
 def corrected_before(
