@@ -41,12 +41,10 @@ def a_correction_that_is_sent_again_still_lengthens_its_whole_step(cluster):
 
 
 @scene()
-def a_correction_inherits_a_mirrors_expiry_after_ten_seconds(cluster):
-    """The model has no clock, so it cannot bound the manual's "first few seconds"."""
+def a_correction_inherits_a_mirrors_expiry_at_once(cluster):
     _, orca, lynx = start(cluster)
     orca.mirror({"expver": FIRST.expver}, "orca", "1y")
     orca.ingest(FIRST.steps([0]), expires="1h")
-    time.sleep(10)
     lynx.ingest(CORRECTED.steps([0]), expires="1h", replace=True)
     (run,) = lynx.simulations().simulations
     (held,) = (one for one in run.sites if one.site == "lynx")

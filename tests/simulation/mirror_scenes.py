@@ -419,7 +419,7 @@ def a_silent_site_holds_up_only_its_own_fields(cluster, how):
     time.sleep(10)
     (mirror,) = lynx.mirrors("lynx")
     assert held(lynx) == fields(RUN, [1])
-    assert (mirror.lag > 10) == ("kestrel" in (mirror.trouble or "")) == holds
+    assert mirror.lag > 10 and "kestrel" in mirror.trouble  # A stranger may have begun the run.
 
 
 @scene("cut", "pause")

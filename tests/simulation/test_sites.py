@@ -14,6 +14,7 @@ from tests.simulation.scenes import failures_of
         "expiry_scenes",
         "twin_scenes",
         "correction_scenes",
+        "lasting_scenes",
     ],
 )
 def test_each_scene(module):

@@ -1,7 +1,8 @@
 """What one mirror draws from one other site. Each site has its own feed, so none holds up another.
 
 A feed keeps nothing that must last. It begins by comparing all that the site offers with this
-site's catalog, and from then on asks only for what is new there, or has been hidden here.
+site's catalog, and from then on asks only for what is new there, or has been hidden here. Now
+and then it compares everything again, so that nothing rests on its having noticed every change.
 """
 
 import asyncio
@@ -15,7 +16,7 @@ from msgspec.structs import replace
 
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import MirrorBasis
+from cubelake.catalog.records import Commit, MirrorBasis
 from cubelake.catalog.state.simulation_rows import MirrorRow
 from cubelake.errors import BadRequest, Conflict, CubelakeError, Incomplete, Unavailable
 from cubelake.flow.fair_queue import FairQueue
@@ -27,6 +28,7 @@ from cubelake.gateway.simulations.calls import StepQuery
 from cubelake.gateway.transfer.calls import ListSteps, Offer
 from cubelake.gateway.transfer.keeping import MirrorExpiries
 from cubelake.gateway.transfer.lacking import hidden_since, lacking
+from cubelake.gateway.transfer.other_names import OtherNames
 from cubelake.gateway.transfer.rounds import END_OF_TIME
 from cubelake.gateway.transfer.target import Drawer, Offers, Pass
 from cubelake.gateway.writing.committing.originals import OriginalGone
@@ -35,12 +37,11 @@ from cubelake.model.arrays import distinct
 from cubelake.model.moments import Moment, Moments
 from cubelake.protocol.api import Copied, CopyPosition
 from cubelake.runtime import runtime
-from cubelake.security.tokens import is_member
 
 LOOK_PAUSE = 0.5  # seconds after a pass that found nothing new
 RETRY_PAUSE = 2.0  # at least, before what could not be copied is tried again
 RETRY_SHARE = 0.1  # of the time, at most, goes on tries that copy nothing
-LONGEST_PAUSE = 600.0  # between looks for lost fields that the site did not have
+LONGEST_PAUSE = 600.0  # between passes over everything
 MOST_OVERTAKEN = 3  # rounds in a row, before the pass begins anew
 
 
@@ -57,19 +58,6 @@ class Means:
     damaged: Callable[[], Mapping[int, int]]  # the lost fields that upkeep has found, by volume
     expiries: MirrorExpiries
     surely_passed: Callable[[], float | None]
-    _looking: asyncio.Lock = field(default_factory=asyncio.Lock)
-    _looked_at: float = -math.inf
-
-    async def look(self) -> float:
-        """Returns a time before which this gateway has all that its site was told.
-
-        Another gateway may be the one that hears of a new run. Feeds share each look.
-        """
-        async with self._looking:
-            if not 0 <= (now := self.now()) - self._looked_at < LOOK_PAUSE / 2:
-                await self.catalog.current()
-                self._looked_at = now
-            return self._looked_at
 
 
 @dataclass
@@ -82,7 +70,6 @@ class Feed:
     trouble: str | None = None  # that stopped its last pass
     left_out: str | None = None  # why its passes have gone on without some steps
     passes: list["FeedPass"] = field(default_factory=list)  # that are running
-    has_offered: bool = False  # any step, whatever its summary says
     _mark: str | None = None  # of the site's catalog, up to which the passes have come
     _own_mark: Mark | None = None  # of this site's, as the last of them began
     _caught_up: float | None = None
@@ -97,41 +84,17 @@ class Feed:
 
     def hindrance(self) -> str | None:
         is_absent = self.site in self.means.catalog.view.sites_in_maintenance
-        if self._may_hold() and not (is_absent or self.means.gateways.partners(self.site)):
+        if not (is_absent or self.means.gateways.partners(self.site)):
             return f"the site {self.site} cannot be reached"
         return self.trouble or self.left_out
 
-    def _may_hold(self) -> bool:
-        summaries, name, request = self.means.summaries, self.steps.name, self.steps.request
-        if request:
-            return summaries.may_hold(self.site, request, self.steps.projects)
-        assert name is not None
-        own_entry = summaries.heard(self.site).own_entry
-        if self.has_offered or summaries.holders.begun_since(self.site, own_entry):
-            return True  # A run that its summary lacks may have any name.
-        view, projects = self.means.catalog.view, self.steps.projects
-        return summaries.holds(self.site, name, projects) or any(
-            summaries.holders.streams(self.site, run) or view.is_written_at(run, self.site)
-            for run in (name, name.rpartition("_")[0])  # The second is without a forecast's start.
-            if any(is_member(projects, owner) for owner in view.recorded_owners(run))
-        )
-
     async def _follow(self) -> None:
         while True:
-            try:
-                pause = await self._advance(await self.means.look())
-            except Unavailable as error:
-                self.trouble, pause = str(error), RETRY_PAUSE
-            await asyncio.sleep(pause)
+            await asyncio.sleep(await self._advance())
 
-    async def _advance(self, looked_at: float) -> float:
-        """Moves `caught_up` only to a time from before its evidence. Returns how long to pause."""
-        # A site announces a run by its keys. Only the site itself knows a name that a writer chose.
-        is_asked = self._may_hold() or (self.steps.name and self.means.gateways.partners(self.site))
-        work = await self._pass(self._mark) if is_asked else None
-        if not work or (work.is_cut_off and not self._may_hold()):
-            self.trouble, self._caught_up = None, looked_at
-            return LOOK_PAUSE
+    async def _advance(self) -> float:
+        """Moves `caught_up` only to a time before the site answered. Returns how long to pause."""
+        work = await self._pass(self._mark)
         if work.trouble:
             self.trouble = work.trouble
             return work.retry_pause()
@@ -143,14 +106,14 @@ class Feed:
         return 0.0 if work.done.fields else LOOK_PAUSE
 
     async def _mend(self) -> None:
-        """Goes over everything again while any step is left out or lost. New steps do not wait."""
-        pause, tried, since, tried_at = RETRY_PAUSE, dict[int, int](), 0.0, 0.0
+        """Goes over everything again, soon if a step is left out or lost. New steps do not wait."""
+        pause, tried, since, tried_at = RETRY_PAUSE, dict[int, int](), 0.0, runtime().monotonic()
         while True:
             await asyncio.sleep(pause)
             pause, omissions, now = RETRY_PAUSE, self._omissions, runtime().monotonic()
             if (losses := self._losses()) != tried:
                 tried, since, tried_at = losses, now, now
-            is_due = losses and now >= tried_at + min(tried_at - since, LONGEST_PAUSE)
+            is_due = now >= tried_at + min(tried_at - since if losses else math.inf, LONGEST_PAUSE)
             if self._mark and (self.left_out or is_due):
                 work = await self._pass(None)
                 pause, tried_at = work.retry_pause(), now
@@ -216,11 +179,12 @@ class FeedPass(Pass):
             )
             listed = await self._means.routes.ask(feed.site, call, expected=2.0)
             self.mark, self.left_out = self.mark or listed.mark, listed.left_out or self.left_out
-            feed.has_offered |= bool(listed.offer or listed.left_out)
             if not (offer := listed.offer):
                 return {}
             self.done.left = max(self.done.left, offer.left)
             await self._means.catalog.current()
+            if lengthen := self._other_names(offer).lengthenings():
+                await self._keep(Commit([], lengthen, {}, mirror=self._basis(offer)))
             if self._lacking(offer).steps:
                 self._round = offer.simulation, []
                 return {feed.site: offer}
@@ -236,9 +200,17 @@ class FeedPass(Pass):
         if most and len(steps) > most:
             offer = replace(offer, until=steps[most - 1])
         self._round, self._most_steps = (offer.simulation, steps[:most]), most and 2 * most
-        entry = self._means.catalog.view.index
-        basis = MirrorBasis(self._feed.mirror.order.id, offer.simulation, entry)
-        return {self._feed.site: offer}, basis
+        return {self._feed.site: offer}, self._basis(offer)
+
+    def _basis(self, offer: Offer) -> MirrorBasis:
+        view, own = self._means.catalog.view, self._feed.mirror
+        if not (row := view.mirrors.get(own.order.id)) or row.changed != own.changed:
+            raise OriginalGone("the mirror was changed during the copy")
+        return MirrorBasis(own.order.id, offer.simulation, view.index)
+
+    async def _keep(self, record: Commit) -> None:
+        if not await self._means.catalog.propose(record):
+            raise OriginalGone("the mirror was changed, or its run released, during the copy")
 
     async def recover(self, error: CubelakeError, failures: int) -> None:
         (simulation, steps), self._most_steps = self._round, 1
@@ -256,7 +228,11 @@ class FeedPass(Pass):
 
     def _lacking(self, offer: Offer) -> Offer:
         view, damaged = self._means.catalog.view, self._means.damaged()
-        return lacking(view, offer, self._feed.mirror.began, damaged.keys())
+        early = self._other_names(offer).went_early
+        return lacking(view, offer, self._feed.mirror.began, damaged.keys(), early)
+
+    def _other_names(self, offer: Offer) -> OtherNames:
+        return OtherNames(self._means.catalog.view, self._feed.mirror, offer, self._means.expiries)
 
     def _go_past(self, simulation: str, step: Moment | None) -> None:
         """With None, it goes on to the next simulation."""

@@ -1,7 +1,7 @@
 """Which fields of an offer a mirror is to draw. No I/O, and no Python for each field."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Set
+from collections.abc import Callable, Iterator, Set
 
 import numpy as np
 from msgspec.structs import replace
@@ -14,16 +14,18 @@ from cubelake.model.arrays import Flags, Ints
 from cubelake.model.moments import Moment, Moments
 from cubelake.model.slices import VOLUME
 
+WentEarly = Callable[[Stream, Ints], Flags]  # of expired steps. See other_names.py.
 
-def lacking(view: View, offer: Offer, began: int, damaged: Set[int]) -> Offer:
+
+def lacking(view: View, offer: Offer, began: int, damaged: Set[int], early: WentEarly) -> Offer:
     """Leaves out the versions that this site has, unless they lie in `damaged` volumes.
 
     It also leaves out what has gone since the entry `began`: versions that have expired here, and
     keys that were released here and not saved again. A site in maintenance has no bytes to
     compare, so any version that is served here counts as its own, unless it knows of a rival.
     """
-    steps = [part for one in offer.steps for part in _lacking(view, offer, one, began, damaged)]
-    return replace(offer, steps=steps)
+    parts = (_lacking(view, offer, one, began, damaged, early) for one in offer.steps)
+    return replace(offer, steps=[part for own in parts for part in own])
 
 
 def hidden_since(view: View, entry: int) -> dict[str, Moment]:
@@ -41,7 +43,7 @@ def hidden_since(view: View, entry: int) -> dict[str, Moment]:
 
 
 def _lacking(
-    view: View, offer: Offer, offered: Offered, began: int, damaged: Set[int]
+    view: View, offer: Offer, offered: Offered, began: int, damaged: Set[int], early: WentEarly
 ) -> Iterator[Offered]:
     moments, numbers = Moments.unpack(offered.moments), np.array(offered.numbers)
     here = (view.numbers.get(offer.variables[theirs].identity) for theirs in offered.variables)
@@ -51,14 +53,15 @@ def _lacking(
     any_will_do = np.full(len(moments), offer.rivalled is not None)
     if offer.rivalled:
         any_will_do &= ~np.isin(moments.sortable(), Moments.unpack(offer.rivalled).sortable())
-    for stream, alike, steps in _held(view, list(rows), moments):
+    for stream, alike, steps in held_with(view, list(rows), moments):
         columns = moments.sortable().searchsorted(stream.moments(steps).sortable())
         held.append((stream, steps, at := np.ix_(np.array([rows[n] for n in alike]), columns)))
         same = np.zeros(len(steps), bool)
         for origin, own, logged in stream.versions_of(alike[0], steps):
             places = steps.searchsorted(own)
             same[places] = (logged == numbers[columns[places]]) & (origin == offered.origin)
-        same |= any_will_do[columns] & stream.are_live(steps)
+        same |= any_will_do[columns] & (live := stream.are_live(steps))
+        same[~live] &= ~early(stream, steps[~live])
         had[at] |= same & _are_settled(stream, alike[0], steps, began, damaged)
         released[at] = np.maximum(released[at], _releases(stream, alike[0], steps))
     for entry in np.unique(released[released > began]).tolist():
@@ -71,7 +74,7 @@ def _lacking(
         yield offered.only([offered.variables[row] for row in own_rows], wanted[own_rows[0]])
 
 
-def _held(
+def held_with(
     view: View, variables: list[int], moments: Moments
 ) -> Iterator[tuple[Stream, list[int], Ints]]:
     """Yields this site's fields with those keys, whatever has become of them."""
@@ -87,16 +90,16 @@ def _held(
 def _are_settled(
     stream: Stream, variable: int, steps: Ints, began: int, damaged: Set[int]
 ) -> Flags:
-    """Whether each field is served and not in doubt, or has expired since that entry."""
+    """Whether each field is served and not in doubt, or was until it expired since that entry."""
     live = stream.are_live(steps)
-    settled = live & (stream.codes_at(variable, steps) % KINDS == SHOWN)
-    for at in np.flatnonzero(settled).tolist() if damaged else ():
+    settled: Flags = stream.codes_at(variable, steps) % KINDS == SHOWN
+    for at in np.flatnonzero(settled & live).tolist() if damaged else ():
         address = stream.address(variable, int(steps[at]))
         settled[at] = not (address and address[VOLUME] in damaged)
     if stream.lifetimes and not live.all():
-        settled[~live] = stream.lifetimes.may_have_expired_since(steps[~live], began)
-        settled &= _releases(stream, variable, steps) == 0  # Its step expires a moment later.
-    return settled
+        settled[~live] &= stream.lifetimes.may_have_expired_since(steps[~live], began)
+        return settled
+    return settled & live
 
 
 def _releases(stream: Stream, variable: int, steps: Ints) -> Ints:
