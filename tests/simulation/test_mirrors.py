@@ -5,7 +5,7 @@ import pytest
 from tests.simulation.scenes import failures_of
 
 
-@pytest.mark.parametrize("module", ["mirror_scenes", "usage_scenes"])
+@pytest.mark.parametrize("module", ["mirror_scenes", "copied_run_scenes", "usage_scenes"])
 def test_each_scene(module):
     failures = failures_of(f"tests.simulation.{module}")
     assert failures

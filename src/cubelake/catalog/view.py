@@ -1,7 +1,7 @@
 """The one way to read the catalog. Its tables and indexes are known only inside this folder."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from itertools import product
 
 import numpy as np
@@ -123,6 +123,10 @@ class View(ProjectView):
     def rivals(self) -> Mapping[tuple[str, str], bytes]:
         """By default name and site, the packed moments at which that site has other bytes."""
         return self._tables.rivals
+
+    def rivals_of(self, names: Container[str]) -> list[NoteRivals]:
+        noted = self._tables.rivals.items()
+        return [NoteRivals(name, site, packed) for (name, site), packed in noted if name in names]
 
     def has_noted(self, rivals: NoteRivals) -> bool:
         noted = Moments.unpack(self._tables.rivals.get((rivals.name, rivals.site), b""))

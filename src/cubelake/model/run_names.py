@@ -91,5 +91,5 @@ def words_for(choices: Mapping[str, Sequence[str]]) -> list[set[str]]:
         {_UNSAFE.sub("-", SIMULATION_KEYS[key].format(one)).lower() for one in values}
         | {one for one in values if key == "realization" and one.startswith("r")}
         for key, values in choices.items()
-        if values and key in SIMULATION_KEYS and key not in ("domain", "type")
+        if values and key in _OF_ALL_RUNS and key not in ("domain", "type")
     ]

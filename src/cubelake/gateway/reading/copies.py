@@ -4,6 +4,7 @@ See journal/reading-copies-once.md.
 """
 
 import functools
+from collections.abc import Collection
 from typing import NamedTuple
 
 import msgspec
@@ -29,7 +30,8 @@ class Copied(NamedTuple):
     slices: dict[str, Ints]  # by grid, of the rows that are left to read
 
 
-def copied_in(view: View, plan: Plan, nearer: Nearer) -> Copied:
+def copied_in(view: View, plan: Plan, nearer: Nearer, placed: Collection[str] = ()) -> Copied:
+    """Each grid that is `placed` by a file keeps one row, so that the sites' cells are compared."""
     result, found = plan.site_result, {}
     alike: dict[object, CopiedSeries] = {}
     for place, (series, (number, name)) in enumerate(zip(result.series, plan.sources, strict=True)):
@@ -47,6 +49,13 @@ def copied_in(view: View, plan: Plan, nearer: Nearer) -> Copied:
                 versions = _versions(stream, number, timeline)
                 alike[kind] = CopiedSeries(versions, _rows_within(timeline, spans))
             found[place] = alike[kind]
+    for grid in placed:
+        on_it = (at for at in found if result.series[at].variable.key["gridspec"] == grid)
+        if (first := next(on_it, None)) is not None and found[first].skipped is None:
+            rest = np.arange(
+                1, len(Moments.unpack(result.timelines[result.series[first].timeline]))
+            )
+            found[first] = CopiedSeries(found[first].versions, spans_of(rest) if len(rest) else b"")
     return Copied(found, _slices_left(plan, found))
 
 

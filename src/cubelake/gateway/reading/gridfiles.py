@@ -1,6 +1,7 @@
 """The coordinates of unstructured grids, read from a snapshot's newest grid file and kept."""
 
 import asyncio
+import contextlib
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -10,7 +11,7 @@ from cubelake import geometry
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.view import View
 from cubelake.config import Settings
-from cubelake.errors import BadRequest
+from cubelake.errors import BadRequest, Unavailable
 from cubelake.flow.threads import Threads
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.reading.planning.plan import Plan, Planner
@@ -22,6 +23,11 @@ from cubelake.model.field import GridSpec
 from cubelake.model.moments import Moments
 from cubelake.node.calls import Read
 from cubelake.query import parse_request
+from cubelake.query.completeness.gaps import LOST
+
+
+class GridFileLost(Unavailable):
+    """Its disks may return, or it may be sent again."""
 
 
 class GridFile(NamedTuple):
@@ -74,6 +80,14 @@ class GridFiles:
                 del self._kept[other]
         return found
 
+    async def usable(
+        self, grid: GridSpec, as_of: int | None, simulations: Iterable[str]
+    ) -> GridFile | None:
+        """As `find`, but None if the site has no file for them, or has lost it."""
+        with contextlib.suppress(BadRequest, GridFileLost):
+            return await self.find(grid, as_of, simulations)
+        return None
+
     def _require_accepted(self, grid: GridSpec, lead: int, simulations: Iterable[str]) -> None:
         """Someone outside a project may have given the file before the project's fields came."""
         view, stream = self._catalog.view, gridfields.stream_of(grid.name)
@@ -106,7 +120,13 @@ class GridFiles:
     async def _read(self, plan: Plan, grid: GridSpec, step: int) -> GridFile:
         fanout = self._reader.fanout(Read("messages", b""), grid.size * 2e-8, bulk=True)
         messages: list[Buffer] = []
-        for reply in (await fanout.read(plan.slices[grid.name])).insist().replies:
+        fetched = (await fanout.read(plan.slices[grid.name])).insist(LOST)
+        if fetched.gaps:
+            raise GridFileLost(
+                f"{self._site_name} has lost its grid file for {grid.name}: send it again with"
+                " `cubelake ingest --grid FILE`"
+            )
+        for reply in fetched.replies:
             lengths = np.frombuffer(b"".join(tile.lengths for tile in reply.value.tiles), "<i8")
             messages += [
                 reply.body[end - n : end] for n, end in zip(lengths, lengths.cumsum(), strict=True)

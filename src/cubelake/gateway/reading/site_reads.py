@@ -147,7 +147,8 @@ class SiteReads:
             history.orders = call.reread.orders if call.reread else history.orders
             copied: dict[int, CopiedSeries] = {}
             if call.nearer:
-                copied, plan.slices = copied_in(view, plan, call.nearer)
+                placed = await self._placed_by_files(view, plan) if call.request.feature else []
+                copied, plan.slices = copied_in(view, plan, call.nearer, placed)
             if call.want != "keys" and not call.names_only:
                 batches = await self._batcher.divide(plan, call, view.as_of)
             else:  # A lazy view places its cells by these.
@@ -179,6 +180,10 @@ class SiteReads:
         self._opened = asyncio.Event()
         held = {grid: encoded.digest for grid, encoded in batches.held_cells.items()}
         return Reply(opened(count, 0, batches.gaps, held_cells=held))
+
+    async def _placed_by_files(self, view: View, plan: Plan) -> list[str]:
+        usable, runs = self.grid_files.usable, plan.past.names
+        return [name for name in plan.slices if await usable(view.grids[name], view.as_of, runs)]
 
     async def _view_for(self, as_of: str | None, reread: Reread | None) -> View:
         view = await self._view(reread.mark if reread else as_of)

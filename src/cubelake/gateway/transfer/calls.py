@@ -5,6 +5,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from cubelake.catalog.records import NoteRivals
 from cubelake.gateway.simulations.calls import Place, StepCounts, StepQuery
 from cubelake.model.arrays import Flags
 from cubelake.model.field import GridSpec, Variable
@@ -53,12 +54,15 @@ class Offer(msgspec.Struct):
     records: list[RunRecord]  # of its runs, without their orders
     # Only of a site in maintenance: the packed moments at which it knows of rival versions.
     rivalled: bytes | None = None
+    rivals: list[NoteRivals] = []  # that the site has noted of its runs
 
 
 class Listed(msgspec.Struct):
     offer: Offer | None
     mark: str  # of the site's catalog
     left_out: str | None = None  # why a mirror is not offered some steps
+    # For a mirror: the grids whose files may be new to it, each with a project that it places.
+    grid_files: list[tuple[GridSpec, str]] = []
 
 
 class ListSteps(Call[Listed]):

@@ -18,7 +18,7 @@ from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Commit, MirrorBasis
 from cubelake.catalog.state.simulation_rows import MirrorRow
-from cubelake.errors import BadRequest, Conflict, CubelakeError, Incomplete, Unavailable
+from cubelake.errors import BadRequest, Conflict, CubelakeError, Forbidden, Incomplete, Unavailable
 from cubelake.flow.fair_queue import FairQueue
 from cubelake.flow.tasks import all_of
 from cubelake.gateway.other_sites.routes import Routes
@@ -32,8 +32,10 @@ from cubelake.gateway.transfer.other_names import OtherNames
 from cubelake.gateway.transfer.rounds import END_OF_TIME
 from cubelake.gateway.transfer.target import Drawer, Offers, Pass
 from cubelake.gateway.writing.committing.originals import OriginalGone
+from cubelake.grib.grids.gridfields import stream_of
 from cubelake.membership.gateways import Gateways
 from cubelake.model.arrays import distinct
+from cubelake.model.field import GridSpec
 from cubelake.model.moments import Moment, Moments
 from cubelake.protocol.api import Copied, CopyPosition
 from cubelake.runtime import runtime
@@ -143,6 +145,7 @@ class Feed:
         self.passes.append(work)
         try:
             await self.means.drawer.run(work)
+            await work.bring_grid_files()
         except CubelakeError as error:
             work.trouble, work.is_cut_off = str(error), isinstance(error, Unavailable)
         finally:
@@ -164,6 +167,7 @@ class FeedPass(Pass):
         self.left_out: str | None = None
         self.is_cut_off = False
         self._feed, self._means, self._since, self._again = feed, means, since, again
+        self._grid_files: list[tuple[GridSpec, str]] = []  # as in Listed
         self._most_steps: int | None = None  # of the next round
         self._round = "", list[Moment]()  # the simulation and the steps of the last one
 
@@ -179,6 +183,7 @@ class FeedPass(Pass):
             )
             listed = await self._means.routes.ask(feed.site, call, expected=2.0)
             self.mark, self.left_out = self.mark or listed.mark, listed.left_out or self.left_out
+            self._grid_files = listed.grid_files or self._grid_files
             if not (offer := listed.offer):
                 return {}
             self.done.left = max(self.done.left, offer.left)
@@ -190,6 +195,20 @@ class FeedPass(Pass):
                 return {feed.site: offer}
             self.done.left -= sum(len(one.variables) * len(one.sequences) for one in offer.steps)
             self._go_past(offer.simulation, offer.until)
+
+    async def bring_grid_files(self) -> None:
+        feed, drawer = self._feed, self._means.drawer
+        is_absent = feed.site in self._means.catalog.view.sites_in_maintenance
+        for grid, project in self._grid_files:
+            if is_absent and self._means.catalog.view.stream(stream_of(grid.name)):
+                continue  # That site has no bytes to compare.
+            try:
+                async with feed.turns.turn(self.analyst):
+                    await drawer.bring_grid_file(
+                        feed.site, grid, project, self.analyst, lambda: bool(feed.turns.waiting)
+                    )
+            except (Conflict, Forbidden, Incomplete) as error:
+                self.left_out = str(error)
 
     def choose(self, offers: Offers) -> tuple[Offers, MirrorBasis]:
         offer, most = self._lacking(offers[self._feed.site]), self._most_steps

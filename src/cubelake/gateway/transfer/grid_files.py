@@ -1,9 +1,11 @@
 """Makes sure that a copy's cells lie where those of its original do."""
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.errors import BadRequest, Conflict
+from cubelake.catalog.records import AcceptGridFile
+from cubelake.errors import Conflict
 from cubelake.gateway.other_sites.routes import Routes
-from cubelake.gateway.reading.gridfiles import GridFiles
+from cubelake.gateway.reading.gridfiles import GridFile, GridFiles
+from cubelake.grib.grids.gridfields import stream_of, version_name
 from cubelake.model.field import GridSpec
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
@@ -13,6 +15,7 @@ class DigestGridFile(Call[str | None]):
     """Asks for the digest of the site's newest file for the grid, or None if it has none."""
 
     grid: GridSpec
+    runs: list[str] = []  # by their default names. Their projects must have accepted the file.
 
 
 class GridFileComparer:
@@ -20,24 +23,30 @@ class GridFileComparer:
         self._catalog, self._routes, self._files = catalog, routes, files
         self.handlers: Handlers = {DigestGridFile: self._digest}
 
-    async def has_alike(self, site: str, grid: GridSpec) -> bool:
-        """Whether this site has a file for the grid. Raises Conflict if that site's differs."""
+    async def adopt(self, site: str, grid: GridSpec, project: str) -> bool:
+        """Lets the project use this site's file for the grid. False if it has none, or has lost it.
+
+        Raises Conflict if that site's differs.
+        """
         call, here = DigestGridFile(grid), self._routes.here
-        if not (own := await self._routes.ask(here, call, expected=2.0)):
+        if not (own := await self._find(call)):
             return False
-        if await self._routes.ask(site, call, expected=2.0) not in (None, own):
+        if (theirs := await self._routes.ask(site, call, expected=2.0)) not in (None, own.digest):
             raise Conflict(
                 f"{here} has another grid file for {grid.name} than {site}, and would place the"
                 " copy's cells elsewhere. Give both the same one, with `cubelake ingest --grid FILE"
                 " --replace-grid`"
             )
+        version = version_name(stream_of(grid.name), own.step * 3600)
+        accepting = self._catalog.view.projects_accepting(version)
+        if theirs and project and accepting is not None and project not in accepting:
+            await self._catalog.propose(AcceptGridFile(version, [project]))
         return True
 
     async def _digest(self, call: DigestGridFile, body: memoryview) -> str | None:
+        return file.digest if (file := await self._find(call)) else None
+
+    async def _find(self, call: DigestGridFile) -> GridFile | None:
         with self._catalog.pinned():
             await self._catalog.current()
-            try:
-                file = await self._files.find(call.grid, None, ())
-            except BadRequest:
-                return None
-        return file.digest if file else None
+            return await self._files.usable(call.grid, None, call.runs)

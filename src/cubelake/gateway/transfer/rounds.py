@@ -69,6 +69,10 @@ class Round:
         self._catalog, self._reader, self._ingest = catalog, reader, ingest
         self._links, self._offers, self._terms, self._done = links, offers, terms, done
         self._simulation = next(iter(offers.values())).simulation
+        self._rivals = {
+            site: [(one.site, set(Moments.unpack(one.found).pairs())) for one in offer.rivals]
+            for site, offer in offers.items()
+        }
         self._size = planning.field_bytes(offers)
         ahead = AHEAD_BYTES // max(self._size, planning.READ_BYTES)
         self._room = asyncio.Semaphore(max(LEAST_AHEAD, ahead))
@@ -145,9 +149,14 @@ class Round:
         if not (pairs := pairs + batch.present):
             raise AllExpired
         originals += [
-            Original(one.site, one.version, self._offers[one.site].records) for one, _ in pairs
+            Original(one.site, one.version, self._offers[one.site].records, self._rivals_of(one))
+            for one, _ in pairs
         ]
         return [one for _, one in pairs]
+
+    def _rivals_of(self, one: Wanted) -> tuple[str, ...]:
+        noted = self._rivals[one.site]
+        return tuple(site for site, moments in noted if one.moment in moments)
 
     async def _messages(self, batch: Batch) -> AsyncIterator[Named]:
         arrived, reads = dict[tuple[str, Place], memoryview](), iter(batch.reads)

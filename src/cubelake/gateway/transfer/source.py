@@ -33,7 +33,7 @@ from cubelake.gateway.transfer.calls import (
 )
 from cubelake.grib.grids import gridfields
 from cubelake.model.arrays import Buffer
-from cubelake.model.field import key_text
+from cubelake.model.field import GridSpec, key_text
 from cubelake.model.moments import Moment
 from cubelake.model.run_names import simulation_name
 from cubelake.model.slices import ROW, VOLUME, Address, rows_of, slices_at
@@ -154,7 +154,32 @@ def list_steps(view: View, call: ListSteps) -> Listed:
 
     offers = (_first_offer(view, call, chosen, refuse) for chosen in _chosen(view, call))
     listed.offer = next(filter(None, offers), None)
+    if call.is_mirror and not call.after:
+        listed.grid_files = _grid_files(view, call)
     return listed
+
+
+def _grid_files(view: View, call: ListSteps) -> list[tuple[GridSpec, str]]:
+    """A file may come, or be replaced, long after the fields that it places."""
+    entry, files = _entry_of(view, call.since), set[tuple[str, str]]()
+    streams = ((grid, view.stream(gridfields.stream_of(grid))) for grid in view.grids)
+    changed = {grid for grid, stream in streams if stream and stream.changed > entry}
+    for one in selecting.select(view, call.steps) if changed else ():
+        if len(one.readable) and _may_copy(view, call, one):
+            numbers = one.variables or one.stream.schema.variables.tolist()
+            grids = changed.intersection(view.variable(n).key["gridspec"] for n in numbers)
+            files.update((grid, _project_of(view, one.stream.source)) for grid in grids)
+    return [
+        (view.grids[grid], project)
+        for grid, project in sorted(files)
+        if _is_used(view, gridfields.stream_of(grid), project)
+    ]
+
+
+def _entry_of(view: View, since: str | None) -> int:
+    """A mark from a history that the site has lost passes over nothing."""
+    mark = since and Mark.parse(since)
+    return mark.entry if mark and view.has_passed(mark) else -1
 
 
 def _first_offer(
@@ -186,9 +211,7 @@ def _chosen(view: View, call: ListSteps) -> Iterable[list[Chosen]]:
 
 
 def _not_passed(view: View, call: ListSteps) -> Iterator[list[Chosen]]:
-    """A mark from a history that the site has lost passes over nothing."""
-    mark, first = call.since and Mark.parse(call.since), call.after[0] if call.after else ""
-    entry = mark.entry if mark and view.has_passed(mark) else -1
+    entry, first = _entry_of(view, call.since), call.after[0] if call.after else ""
     if entry >= 0 and not (call.again or view.streams_changed_since(entry)):
         return
 
@@ -239,6 +262,7 @@ def _offer_of(view: View, groups: list[Chosen], left: int, chosen: list[Chosen])
         [file for file in map(gridfields.stream_of, grids) if _is_used(view, file, project)],
         selecting.count(view, chosen),
         [replace(view.record(run), withdrawals={}, orders={}) for run in sorted(runs)],
+        rivals=view.rivals_of({run.name for run in runs}),
     )
 
 

@@ -20,6 +20,7 @@ from cubelake.gateway.transfer.rounds import Round
 from cubelake.gateway.writing.fields import Terms
 from cubelake.gateway.writing.ingest import Ingest
 from cubelake.grib.grids.gridfields import FOR_GOOD, stream_of
+from cubelake.model.field import GridSpec
 from cubelake.model.moments import Moment
 from cubelake.protocol.api import Copied
 from cubelake.query import Schedule
@@ -135,16 +136,19 @@ class Drawer:
         for site, offer in offers.items():
             grids = {stream_of(name): grid for name, grid in offer.grids.items()}
             for name in offer.grid_files:
-                had_any = self._catalog.view.stream(name)  # It may have been withdrawn.
-                if had_any and await self._grid_files.has_alike(site, grids[name]):
-                    continue
-                listed = await self._routes.ask(
-                    site, ListSteps(StepQuery(name), None), expected=2.0
-                )
-                if listed.offer:
-                    await self._learn(file := {site: listed.offer})
-                    terms = Terms(FOR_GOOD, projects=_terms(offers, None).projects)
-                    await self._round(file, terms, analyst, Copied(self._routes.here), is_awaited)
+                await self.bring_grid_file(site, grids[name], offer.project, analyst, is_awaited)
+
+    async def bring_grid_file(
+        self, site: str, grid: GridSpec, project: str, analyst: str, is_awaited: Callable[[], bool]
+    ) -> None:
+        """Raises Conflict if this site has another one."""
+        if await self._grid_files.adopt(site, grid, project):
+            return
+        call = ListSteps(StepQuery(stream_of(grid.name)), None)
+        if offer := (await self._routes.ask(site, call, expected=2.0)).offer:
+            await self._learn(file := {site: offer})
+            terms = Terms(FOR_GOOD, projects=(project,) if project else ())
+            await self._round(file, terms, analyst, Copied(self._routes.here), is_awaited)
 
     async def _declare(self, offers: Offers) -> None:
         """What was declared before records were kept is only with the source's variables."""

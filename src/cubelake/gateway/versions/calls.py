@@ -4,10 +4,10 @@ from typing import Literal
 
 import msgspec
 
-from cubelake.catalog.records import Keep, NoteSameBytes, Release
+from cubelake.catalog.records import Keep, NoteRivals, NoteSameBytes, Release
 from cubelake.catalog.state.hiding_codes import Ranges
 from cubelake.gateway.simulations.calls import Place, StepQuery
-from cubelake.model.field import Variable
+from cubelake.model.field import GridSpec, Variable
 from cubelake.simulations.orders import Fields, OrderName
 from cubelake.simulations.record import RunName, Versions
 from cubelake.transport import Call
@@ -44,6 +44,8 @@ class Holdings(msgspec.Struct):
     keys: dict[str, dict[str, str]] = {}  # of each run that has not expired, by its default name
     stated: list[Variable] = []  # the CF variables among those selected
     twins: list[Twin] = []  # of those that were asked for
+    rivals: list[NoteRivals] = []  # that it has noted of the selected runs
+    grids: list[tuple[str, GridSpec]] = []  # of each of those runs, if a file must place the cells
 
 
 class SelectHoldings(Call[Holdings]):

@@ -5,6 +5,7 @@ from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from typing import TypeVar
 
+from cubelake.catalog.records import NoteRivals
 from cubelake.catalog.simulations.obeying import record_for
 from cubelake.errors import BadRequest, Unavailable
 from cubelake.flow.tasks import all_of, answers_from
@@ -23,7 +24,7 @@ from cubelake.gateway.versions.calls import (
     Twin,
 )
 from cubelake.gateway.versions.table import Copy, Row, live, rows_of
-from cubelake.model.field import Variable
+from cubelake.model.field import GridSpec, Variable
 from cubelake.simulations.record import RunName, Versions
 from cubelake.transport import Call
 
@@ -37,8 +38,10 @@ class Gathered:
     runs: list[RunName]  # the records of the named fields
     selected_at: dict[str, str]  # the marks of the sites that were asked for the selector
     found_at: dict[str, str]  # and of all that answered for its keys
-    stated: list[Variable]  # These two are as in Holdings.
+    stated: list[Variable]  # The rest are as in Holdings.
     twins: list[Twin]
+    rivals: list[NoteRivals]
+    grids: list[tuple[str, GridSpec]]
 
 
 class Gatherer:
@@ -73,7 +76,10 @@ class Gatherer:
         )
         runs = sorted({record_for(*one.run) for one in _all_in(named)})
         twins = [twin for own in found.values() for twin in own.twins]
-        return Gathered(rows, runs, _marks_of(named), _marks_of(found), _stated_in(named), twins)
+        rivals = [note for own in named.values() for note in own.rivals]
+        grids = [grid for own in named.values() for grid in own.grids]
+        marks_seen = _marks_of(named), _marks_of(found)
+        return Gathered(rows, runs, *marks_seen, _stated_in(named), twins, rivals, grids)
 
     async def ask(self, site: str, call: Call[R], seconds: float = 2.0) -> R:
         return await self._routes.ask(site, call, expected=seconds)

@@ -29,6 +29,7 @@ from cubelake.gateway.versions.calls import (
     SelectHoldings,
 )
 from cubelake.gateway.versions.twins import readable_twins
+from cubelake.geometry import needs_coordinates
 from cubelake.model.arrays import Ints, distinct
 from cubelake.model.field import GRID_FILE_KEY
 from cubelake.model.moments import Moments, ends_of
@@ -105,7 +106,16 @@ def selected(view: View, site: str, call: SelectHoldings) -> Holdings:
     holdings = _describe(view, site, chosen, mark)
     numbers = sorted({number for one in holdings for number in one.variables.values()})
     stated = [own for own in map(view.variable, numbers) if own.cell_methods is not None]
-    return Holdings(str(view.mark()), holdings, [], selecting.run_keys(view, chosen), stated)
+    found = Holdings(str(view.mark()), holdings, [], selecting.run_keys(view, chosen), stated)
+    found.rivals = view.rivals_of({one.run.name for one in holdings})
+    placed = {name for name, grid in view.grids.items() if needs_coordinates(grid)}
+    grids = {
+        (one.run.name, view.variable(number).key["gridspec"])
+        for one in (holdings if placed else ())
+        for number in one.variables.values()
+    }
+    found.grids = [(run, view.grids[name]) for run, name in sorted(grids) if name in placed]
+    return found
 
 
 def with_keys(view: View, site: str, call: FindHoldings) -> Holdings:

@@ -4,6 +4,7 @@ See catalog/rules/releasing.py for why releases that race never free the last co
 """
 
 import asyncio
+import functools
 import itertools
 from collections import defaultdict
 from operator import attrgetter
@@ -11,11 +12,12 @@ from operator import attrgetter
 from cubelake.catalog.records import Keep, NoteSameBytes, Release
 from cubelake.catalog.simulations import same_bytes
 from cubelake.errors import BadRequest, Conflict, Forbidden, NotFound, Unavailable
-from cubelake.flow.tasks import all_of
+from cubelake.flow.tasks import all_of, answers_from
 from cubelake.gateway.simulations.access import require_owner
 from cubelake.gateway.simulations.amending import Target, described
-from cubelake.gateway.simulations.calls import Place
+from cubelake.gateway.simulations.calls import Place, Tell
 from cubelake.gateway.simulations.spreading import Spreader
+from cubelake.gateway.transfer.grid_files import DigestGridFile
 from cubelake.gateway.versions import table
 from cubelake.gateway.versions.calls import DigestFields, LogMove
 from cubelake.gateway.versions.gathering import DIGESTS_A_CALL, Gathered, Gatherer
@@ -74,6 +76,9 @@ class Releaser:
         calls += (self._gatherer.ask(keeper, LogMove(note)) for keeper, note in _notes(pairs))
         if not all(await all_of(calls)):
             return False
+        for keeper in by_keeper:  # Its readers must go on hearing of a rival that is silent.
+            if rivals := [note for note in found.rivals if note.site != keeper]:
+                await self._gatherer.ask(keeper, Tell(rivals=rivals))
         released = [own for own, _ in pairs]
         fields = table.selections_of(released)
         release = Release(
@@ -93,6 +98,7 @@ class Verifier:
         """Pairs each named field that can be read with a sound copy at another site, or raises."""
         silent, pairs = set(self._gatherer.sites) - found.found_at.keys(), []
         waiting = {own: _others(row, own) for row in found.rows for own in live(row.named, "shown")}
+        await self._drop_misplaced(found, waiting)
         while waiting:
             if lone := [own for own, others in waiting.items() if not others]:
                 raise _refusal(lone[0], silent)
@@ -103,6 +109,21 @@ class Verifier:
                     pairs.append((own, kept))
                     del waiting[own]
         return pairs
+
+    async def _drop_misplaced(self, found: Gathered, keepers: dict[Copy, list[Copy]]) -> None:
+        """A copy is of no use at a site that cannot place its cells as the releasing site does."""
+        for run, grid in found.grids:
+            own = [one for one in keepers if one.holding.run.name == run and keepers[one]]
+            sites = sorted({copy.site for one in own for copy in (one, *keepers[one])})
+            ask = functools.partial(self._gatherer.ask, call=DigestGridFile(grid, [run]))
+            if not (own and (digest := await ask(own[0].site))):
+                continue
+            digests = await answers_from(sites, ask)
+            for one in own:
+                alike = [copy for copy in keepers[one] if digests.get(copy.site) == digest]
+                if not alike:
+                    raise _misplaced(one, keepers[one][0].site, grid.name, {*sites} - {*digests})
+                keepers[one] = alike
 
     async def _verify(self, copies: list[Copy], silent: set[str]) -> None:
         """Adds the sites that fail to `silent`."""
@@ -152,6 +173,15 @@ def _permit_extension(target: Target, site: str) -> None:
             f"nothing was released, since {site}'s copy expires sooner, and {error}. Ask a writer"
             " there to `extend` it"
         ) from None
+
+
+def _misplaced(own: Copy, keeper: str, grid: str, silent: set[str]) -> Conflict | Unavailable:
+    if silent:
+        return _refusal(own, silent)
+    return Conflict(
+        f"nothing was released, since {keeper} does not have {own.site}'s grid file for {grid}."
+        " Use `copy` again, or give both sites the same one with `cubelake ingest --grid FILE`"
+    )
 
 
 def _refusal(lone: Copy, silent: set[str]) -> Conflict | Unavailable:

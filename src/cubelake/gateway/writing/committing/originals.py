@@ -33,6 +33,7 @@ class Original(NamedTuple):
     site: str
     version: Version
     records: list[RunRecord]  # as that site had them when it listed the field
+    rivals: tuple[str, ...] = ()  # the sites that it knew to have other bytes for the step
 
 
 def still_stand(
@@ -45,7 +46,8 @@ def still_stand(
     for run, fields in runs.items():
         standing, gone = set(), defaultdict(list)
         for one in fields:
-            site, version, _ = originals[one]
+            site, version, *_ = originals[one]
+            _refuse_unasked_rivals(view, one, originals[one], others)
             if site in others.silent:
                 raise Unavailable(f"{site} cannot be reached")
             if others.versions.get((one.key, site)) == version:
@@ -69,6 +71,19 @@ def lack_hidings(view: View, others: Elsewhere) -> bool:
         is_behind(seen, record.urgent) or given_between(record.orders, seen, record.seen)
         for record, seen in records
     )
+
+
+def _refuse_unasked_rivals(
+    view: View, one: UploadedField, original: Original, others: Elsewhere
+) -> None:
+    """This site would serve the copy as if it had no rival. Those that answer are compared."""
+    for site in original.rivals:
+        is_another = others.versions.get((one.key, site), original.version) != original.version
+        if site in others.silent or (is_another and site not in others.digests.get(one.key, ())):
+            raise Conflict(
+                f"{key_of(view, one)} cannot be copied, since {site} holds other bytes for that"
+                " step. Withdraw one of the two, with `site`, once it is back in service"
+            )
 
 
 def _refuse_other_bytes(
