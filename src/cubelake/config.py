@@ -14,7 +14,13 @@ FORMAT_VERSION = 1
 # Earlier releases refuse a key that they do not know, and read the same file during an upgrade.
 # So these and `written` are saved among `routes`, where they look up only their own.
 # A comment would not outlive a tool that rewrites the file.
-BY_SITE = {"revisions": "revision of ", "moves": "catalog move of ", "new_sites": "new site "}
+NUMBERED = {
+    "revisions": "revision of ",
+    "moves": "catalog move of ",
+    "new_sites": "new site ",
+    "secrets": "secret ",
+    "authorities": "authority ",
+}
 WRITTEN = "written at"
 TIME_KEYS = "date", "time", "step", "year", "month"
 
@@ -243,6 +249,9 @@ class LakeConfig(Section):
     revisions: dict[str, int] = {}
     moves: dict[str, int] = {}  # by site, the revision with which its catalog last moved
     new_sites: dict[str, int] = {}  # 1 for each site that is yet to be created
+    # Digests of all that the lake has had, with rising numbers: see federation/replaced.py.
+    secrets: dict[str, int] = {}
+    authorities: dict[str, int] = {}
     written: int = 0  # when `federation init` last changed it, in seconds since 1970
 
     @property
@@ -348,7 +357,7 @@ def _migrated(document: object) -> object:
 
 def _with_revisions(document: object) -> object:
     if isinstance(document, dict) and isinstance(routes := document.get("routes"), dict):
-        for name, prefix in BY_SITE.items():
+        for name, prefix in NUMBERED.items():
             for key in [key for key in routes if str(key).startswith(prefix)]:
                 revision = msgspec.convert(routes.pop(key), int, strict=False)
                 document.setdefault(name, {})[key.removeprefix(prefix)] = revision
@@ -359,9 +368,9 @@ def _with_revisions(document: object) -> object:
 def save_config(config: LakeConfig, path: Path) -> None:
     config.check_cache_rules()
     routes = dict(config.routes)
-    for name, prefix in BY_SITE.items():
+    for name, prefix in NUMBERED.items():
         routes |= {prefix + site: str(number) for site, number in getattr(config, name).items()}
     if config.written:
         routes[WRITTEN] = str(config.written)
-    saved = msgspec.structs.replace(config, routes=routes, written=0, **{n: {} for n in BY_SITE})
+    saved = msgspec.structs.replace(config, routes=routes, written=0, **{n: {} for n in NUMBERED})
     write_whole(path, msgspec.yaml.encode(saved))

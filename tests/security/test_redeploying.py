@@ -77,6 +77,27 @@ def fetch(folder, **configs):
         (installed / f"{host}.yaml").write_text(text)
 
 
+@pytest.mark.parametrize("name", ["secret", "tls"])
+def test_a_restored_folder_brings_back_nothing_that_was_replaced(tmp_path, name):
+    out, text = tmp_path / "out", hosts(orca=site(list("abc")))
+
+    def replace():
+        shutil.rmtree(out / name) if name == "tls" else (out / name).unlink()
+        return (init(tmp_path, text).bundles["a"] / "lake.yaml").read_text()
+
+    missed_it = (init(tmp_path, text).bundles["a"] / "lake.yaml").read_text()
+    shutil.copytree(out, tmp_path / "backup")
+    running = replace()
+    shutil.rmtree(out)
+    (tmp_path / "backup").rename(out)
+    fetch(tmp_path, a=missed_it, b=running)
+    before = {path: path.read_bytes() for path in out.rglob("*") if path.is_file()}
+    with pytest.raises(BadRequest, match=f"old backup.*`{name}`"):
+        init(tmp_path, text)
+    assert before == {path: path.read_bytes() for path in out.rglob("*") if path.is_file()}
+    assert replace() == (init(tmp_path, text).bundles["a"] / "lake.yaml").read_text()
+
+
 def test_a_fetched_config_brings_no_text_into_a_unit(tmp_path):
     bundle = init(tmp_path, text := hosts(orca=site(list("abc")))).bundles["a"]
     fetch(tmp_path, a=(bundle / "lake.yaml").read_text().replace("/var/lib", "/etc /var/lib"))

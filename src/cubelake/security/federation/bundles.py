@@ -30,6 +30,7 @@ from cubelake.security.federation.earlier import (
     sites_so_far,
 )
 from cubelake.security.federation.layout import Process, lay_out
+from cubelake.security.federation.replaced import require_latest, with_latest
 from cubelake.security.keys import encode_keys, keys_file
 from cubelake.security.tls import TlsFiles
 
@@ -79,6 +80,7 @@ def next_config(
     """Changes nothing. Only the site `moving` may get another store for its catalog."""
     if not earlier:
         return replace(lay_out(description, {}), new_sites=dict.fromkeys(description.sites, 1))
+    require_latest(folder, earlier)
     known = sites_so_far(folder, earlier)
     config = lay_out(description, known)
     require_folders_kept(description, known, config)
@@ -104,6 +106,7 @@ def write_federation(
         write_private(secret_path, tokens.new_secret())
     secret = secret_path.read_bytes().strip()
     tokens.write_folder_token(folder, secret, ADMIN_LIFETIME)
+    config = with_latest(folder, earlier, config)
     save_config(config, config_path)
 
     by_host = defaultdict(list)

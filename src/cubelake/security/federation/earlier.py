@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from cubelake.config import LakeConfig, SiteConfig, load_config, save_config
 from cubelake.errors import BadRequest
 from cubelake.security.federation.description import Host
+from cubelake.security.federation.replaced import joined
 
 INSTALLED, REMOVED = "installed", "removed-sites.yaml"
 
@@ -24,7 +25,12 @@ def running_config(folder: Path) -> LakeConfig | None:
         return None
     created = {name for one in configs for name in one.sites if name not in one.new_sites}
     latest = max(configs, key=lambda one: one.serial)
-    return replace(latest, new_sites={name: 1 for name in latest.sites if name not in created})
+    return replace(
+        latest,
+        new_sites={name: 1 for name in latest.sites if name not in created},
+        secrets=joined(one.secrets for one in configs),
+        authorities=joined(one.authorities for one in configs),
+    )
 
 
 def sites_so_far(folder: Path, earlier: LakeConfig) -> dict[str, SiteConfig]:
