@@ -51,6 +51,11 @@ class ProjectView(SimulationView):
     def is_published(self, project: str, run: SingleRun) -> bool:
         return run.is_published(self.record(RunName(run.name, project)))
 
+    def published_names(self, default_name: str) -> frozenset[str]:
+        """Of the run with these keys. None count if two projects have used them."""
+        owners = self.recorded_owners(default_name)
+        return self.record(RunName(default_name, owners[0] if len(owners) == 1 else "")).published
+
     def recorded_owners(self, default_name: str) -> list[str]:
         """The projects that have saved steps under these keys, as far as records have come here."""
         records = self._tables.runs.get(default_name, {}).values()

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from operator import add, attrgetter
 from pathlib import Path
 from typing import NamedTuple
@@ -19,6 +19,8 @@ from cubelake.protocol.usage import DAYS_KEPT
 log = logging.getLogger(__name__)
 DAY, SAVE_EVERY = 86400, 30.0  # seconds
 ROOM_A_DAY, ROOM_A_REPORT = 20_000, 50_000  # as in Sums
+PUBLISHED_STARTS = "_"  # after a forecast's default name, it stands for those starts alone
+Published = Callable[[str], Collection[str]]  # gives the published names of a default name
 _STREAM = attrgetter("stream")
 
 
@@ -71,13 +73,15 @@ class Sums:
 class Tally:
     """Its memory has only the requests since it last saved."""
 
-    def __init__(self, folder: Path, now: Callable[[], float]) -> None:
-        self._folder, self._now = folder, now
+    def __init__(
+        self, folder: Path, now: Callable[[], float], published: Published = lambda name: ()
+    ) -> None:
+        self._folder, self._now, self._published = folder, now, published
         self._unsaved, self._using_files = Sums(ROOM_A_DAY), asyncio.Lock()
 
     def count(self, analyst: str, results: list[SiteResult], sent: int, crossed: int) -> None:
         """Divides an answer's bytes among its runs, by how many series each has in it."""
-        if series := _series_by_run(results):
+        if series := _series_by_run(results, self._published):
             runs, total = tuple(sorted(series)), sum(series.values())
             shares = [tuple(n * series[run] // total for run in runs) for n in (sent, crossed)]
             self._unsaved.add(Row(analyst, runs, 1, *shares))
@@ -131,22 +135,24 @@ def _read(path: Path) -> Counts:
         return Counts([], is_whole=False)
 
 
-def _series_by_run(results: list[SiteResult]) -> Counter[Run]:
+def _series_by_run(results: list[SiteResult], published: Published) -> Counter[Run]:
     """It runs Python for each stream, and none for each series."""
     counts = Counter[Run]()
     for result in results:
         series = result.series
         samples = dict(zip(map(_STREAM, series), series, strict=True))
         for stream, count in Counter(map(_STREAM, series)).items():
-            counts[_run_of(samples[stream])] += count
+            counts[_run_of(samples[stream], published)] += count
     return counts
 
 
-def _run_of(series: SeriesRows) -> Run:
-    """An operational forecast counts as one run, whatever its starts."""
+def _run_of(series: SeriesRows, published: Published) -> Run:
+    """An operational forecast counts as one run, but its published starts are kept apart."""
     variable = series.variable
     if series.own_keys:
         variable = replace(variable, key=variable.key | series.own_keys)
     name = simulation_name(variable)
     is_start = is_operational_forecast(variable) and series.stream.startswith(name + "_")
+    if is_start and series.stream in published(name):
+        return Run(name + PUBLISHED_STARTS, name)
     return Run(name if is_start else series.stream, name)

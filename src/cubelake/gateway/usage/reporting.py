@@ -6,15 +6,17 @@ import itertools
 import msgspec
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.simulations.publications import SingleRun
+from cubelake.catalog.records import Owner
 from cubelake.catalog.view import View
 from cubelake.errors import BadRequest
 from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.asking import Asker
-from cubelake.gateway.usage.counting import Row, Tally
+from cubelake.gateway.usage.counting import PUBLISHED_STARTS, Row, Run, Tally
 from cubelake.membership.gateways import Gateways
+from cubelake.model.run_names import base_in_name
 from cubelake.protocol.usage import DAYS_KEPT, Usage, Use
 from cubelake.security.tokens import Identity, Projects, is_member
+from cubelake.simulations.record import RunName
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 
@@ -46,8 +48,8 @@ class UsageReporter:
         counts = await answers_from(sites, lambda site: self._asker.ask(site, call, SIBLING_WAIT))
         lacking = [site for site in sites if site not in counts]
         lacking += [name for own in counts.values() for name in own.lacking]
-        names = await asyncio.to_thread(_default_names, counts)
-        shown = _shown(await self._catalog.current(), names, reader.sees)
+        runs = await asyncio.to_thread(_runs_in, counts)
+        shown = _shown(await self._catalog.current(), runs, reader.sees)
         by_run, by_project, by_analyst = await asyncio.to_thread(_add_up, counts, shown)
         analysts = [
             one for one in by_analyst if reader.role == "admin" or one.name == reader.subject
@@ -67,33 +69,46 @@ class UsageReporter:
         return found
 
 
-def _default_names(counts: dict[str, SiteCounts]) -> set[str]:
-    return {run.default_name for own in counts.values() for row in own.rows for run in row.runs}
+def _runs_in(counts: dict[str, SiteCounts]) -> set[Run]:
+    return {run for own in counts.values() for row in own.rows for run in row.runs}
 
 
-def _shown(view: View, default_names: set[str], projects: Projects) -> dict[str, str]:
+def _shown(view: View, runs: set[Run], projects: Projects) -> dict[Run, str]:
     """Returns the runs that the reader may see, each with its project if the reader is in that.
 
     A run whose owner this site does not know may be any project's.
     """
     shown = {}
-    for name in default_names:
+    for run in runs:
+        name = run.default_name
         owners = {*view.recorded_owners(name), *view.forgotten_projects(name)}
         own = [one for one in owners if is_member(projects, one)]
-        are_open = (one in own or view.is_published(one, SingleRun(name, None)) for one in owners)
+        are_open = (one in own or _is_published(view, one, run) for one in owners)
         if projects is None or (owners and all(are_open)):
-            shown[name] = max(own, default="")
+            shown[run] = max(own, default="")
     return shown
 
 
-def _add_up(counts: dict[str, SiteCounts], shown: dict[str, str]) -> list[list[Use]]:
+def _is_published(view: View, project: str, run: Run) -> bool:
+    """Each start of an operational forecast is published by itself, with its names."""
+    names = view.record(RunName(run.default_name, project)).published
+    if any(base_in_name(one, run.default_name) is not None for one in names):
+        return _name_of(run) != run.name or view.owner_by_name(run.name) == Owner(project, True)
+    return bool(names)
+
+
+def _name_of(run: Run) -> str:
+    return run.default_name if run.name == run.default_name + PUBLISHED_STARTS else run.name
+
+
+def _add_up(counts: dict[str, SiteCounts], shown: dict[Run, str]) -> list[list[Use]]:
     """Returns the use by run, project and analyst. A request counts once in each that it is of."""
     tables: list[dict[str, Use]] = [{}, {}, {}]
     for site, row in ((site, row) for site, own in counts.items() for row in own.rows):
         met = {}
         for run, size, crossed in zip(row.runs, row.bytes, row.site_bytes, strict=True):
-            if run.default_name in shown:
-                names = run.name, shown[run.default_name], row.analyst
+            if run in shown:
+                names = _name_of(run), shown[run], row.analyst
                 for table, name in itertools.compress(zip(tables, names, strict=True), names):
                     use = table.setdefault(name, Use(name))
                     use.bytes, use.site_bytes = use.bytes + size, use.site_bytes + crossed
