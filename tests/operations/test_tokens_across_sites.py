@@ -70,3 +70,18 @@ def test_a_token_of_a_removed_site_is_listed_while_it_works(make_cluster, ask):
     works = ask(cluster, FIRST, "GET", "/v1/sites", token=token).status == 200
     install(cluster, before)  # So that all of the cluster is found when it is stopped.
     assert [one["subject"] for one in listed] == ["ana"] and works
+
+
+def test_a_token_that_was_issued_behind_a_cut_is_soon_listed_everywhere(make_cluster):
+    cluster = make_cluster(sites=SITES, nodes=1)
+    kestrel, orca = map(cluster.connect, SITES)
+    cluster.links.cut(*SITES)
+    issued = kestrel.issue_token("ana", "read")["id"]
+
+    def is_listed_without_kestrel():
+        cluster.links.heal(*SITES)
+        time.sleep(3)
+        cluster.links.cut(*SITES)
+        return issued in [one["id"] for one in orca.tokens()["tokens"]]
+
+    eventually(is_listed_without_kestrel)

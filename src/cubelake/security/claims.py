@@ -8,7 +8,7 @@ import jwt
 
 from cubelake.config import Grant, SignInConfig
 from cubelake.errors import Forbidden, Unauthorized
-from cubelake.security.tokens import ROLES, Identity, Role, is_subject
+from cubelake.security.tokens import ROLES, SIGN_IN, Identity, Role, is_subject
 
 # Public keys only: with a shared one, anyone who can check a token could also make one.
 ALGORITHMS = [kind + bits for kind in ("RS", "PS", "ES") for bits in ("256", "384", "512")]
@@ -50,7 +50,39 @@ def verify(config: SignInConfig, keys: Sequence[jwt.PyJWK], site: str, token: st
         projects,
         signed_in=True,
         project_roles=(*roles,),
+        earned=(*sorted({_mark(config, grant) for grant in grants}),),
     )
+
+
+def is_still_granted(config: SignInConfig | None, identity: Identity) -> bool:
+    """Whether the sign-in that a token goes back to, if any, could still make that token.
+
+    A token of an earlier release does not say which grants it came from, so any may serve.
+    """
+    if not identity.origin.id.startswith(SIGN_IN):
+        return True
+    if config is None:
+        return False
+    earned, site = identity.earned, identity.site or ""
+    grants = [one for one in config.grants if not earned or _mark(config, one) in earned]
+    if any(one.role == "admin" and one.site is None for one in grants):
+        return True
+
+    def is_given(project: str | None, role: Role) -> bool:
+        fitting = (one for one in grants if project is None or project in one.projects)
+        return any(ROLES.index(_role_at(one, site)) >= ROLES.index(role) for one in fitting)
+
+    least: Role = "admin" if identity.issuers else "read"
+    needed = [(None, identity.role), *((one, least) for one in (None, *identity.projects))]
+    needed += [pair for pair in identity.project_roles if pair[0] in identity.projects]
+    return identity.sees is not None and all(is_given(*pair) for pair in needed)
+
+
+def _mark(config: SignInConfig, grant: Grant) -> str:
+    """Stands for whom the grant matches, whatever it gives them."""
+    return hashlib.sha256(ascii((config.issuer, grant.claim, grant.value)).encode()).hexdigest()[
+        :12
+    ]
 
 
 def _signed_claims(config: SignInConfig, keys: Sequence[jwt.PyJWK], token: str) -> Claims:

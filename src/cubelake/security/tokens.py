@@ -26,6 +26,8 @@ KNOWN_TOKENS = 10_000  # whose signatures a gateway remembers having checked
 MOST_ISSUERS = 20  # in the chain of admins behind a token
 READING_LIFETIME = 86400.0
 FOLDER_TOKEN_ID = "token.id"  # a file beside the secret, which names the operator's admin token
+FOLDER_SUBJECT = "admin"
+SIGN_IN = "sign-in:"  # and a subject stand for the ids of all that subject's sign-ins
 MOST_PROJECTS = 50  # of a token, which has to fit in a header
 NO_PROJECT = "-"  # as an upload's project, it says that open data is meant
 Projects = tuple[str, ...] | None  # whose simulations a caller may see. None for all
@@ -56,6 +58,21 @@ class Identity(msgspec.Struct, frozen=True, omit_defaults=True):
     project_roles: tuple[tuple[str, Role], ...] = ()
     issuers: tuple[Issuer, ...] = ()  # the admin who issued it, that one's issuer, and so on
     sees_all: bool = False  # whether it reads for an admin of every site
+    # Marks of the grants that its sign-in matched, or the sign-in of its first issuer.
+    earned: tuple[str, ...] = ()
+
+    @property
+    def origin(self) -> Issuer:
+        """The token or sign-in that this one goes back to, which may be itself."""
+        return self.issuers[-1] if self.issuers else self.as_issuer()
+
+    def as_issuer(self) -> Issuer:
+        """A sign-in has one id for all its tokens, since its client renews any that is refused."""
+        own_id = SIGN_IN + self.subject if self.signed_in else self.id
+        return Issuer(self.subject, self.site, own_id, 0.0)
+
+    def as_stored_in(self, site_format: int) -> "Identity":
+        return self if site_format >= 6 else msgspec.structs.replace(self, earned=())
 
     def for_reading(self, now: float) -> "Identity":
         """Sees the same, for a while, and ends with this one, whose id it has."""
@@ -116,6 +133,7 @@ def issue(
     issued: float = 0.0,
     projects: Sequence[str] = (),
     issuers: tuple[Issuer, ...] = (),
+    earned: tuple[str, ...] = (),
 ) -> str:
     """A token that every site accepts for `lifetime` seconds.
 
@@ -138,14 +156,22 @@ def issue(
         )
     now = time.time() if now is None else now
     identity = Identity(subject, role, site, _new_id(secret), now + lifetime, issued, own)
-    return sign(secret, msgspec.structs.replace(identity, issuers=issuers))
+    return sign(secret, msgspec.structs.replace(identity, issuers=issuers, earned=earned))
 
 
 def write_folder_token(folder: Path, secret: bytes, lifetime: float) -> None:
     """Gives the operator's folder a fresh admin token, and names it for the gateways."""
-    admin = issue(secret, "admin", "admin", lifetime=lifetime)
-    (folder / FOLDER_TOKEN_ID).write_text(verify(secret, admin, 0.0).id)
-    write_private(folder / "token", admin.encode())
+    path, now = folder / FOLDER_TOKEN_ID, time.time()
+    serial = max(serial_of(path.read_text()) + 1 if path.exists() else 0, int(now * 1000))
+    admin = Identity(FOLDER_SUBJECT, "admin", None, f"{_new_id(secret)}-{serial}", now + lifetime)
+    path.write_text(admin.id)
+    write_private(folder / "token", sign(secret, admin).encode())
+
+
+def serial_of(token_id: str) -> int:
+    """It rises with each of a folder's tokens. It is 0 for others, and for earlier releases'."""
+    serial = token_id.partition("-")[2]
+    return int(serial) if serial.isdecimal() else 0
 
 
 def sign(secret: bytes, identity: Identity) -> str:
@@ -154,7 +180,7 @@ def sign(secret: bytes, identity: Identity) -> str:
 
 def may_be_signed_with(secret: bytes, identity: Identity) -> bool:
     """False for a token of a secret that has been replaced. Earlier releases' ids do not tell."""
-    drawn, mark = identity.id[:DRAWN_DIGITS], identity.id[DRAWN_DIGITS:]
+    drawn, mark = identity.id[:DRAWN_DIGITS], identity.id[DRAWN_DIGITS:].partition("-")[0]
     return identity.signed_in or mark in ("", _mark(secret, drawn))
 
 

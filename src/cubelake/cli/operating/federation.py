@@ -97,10 +97,15 @@ def revoke(
     if (token_id is None) == (subject is None):
         raise click.UsageError("give either --id or --subject")
     with open_lake(lake, site) as admin:
-        unreached = admin.revoke(id=token_id, subject=subject, keep_issued=keep_issued)["unreached"]
+        done = admin.revoke(id=token_id, subject=subject, keep_issued=keep_issued)
         click.echo("Revoked." + " So is any token that was issued with it." * (not keep_issued))
-        for name in unreached:
-            warning = f"{name} cannot be reached, and accepts the token until it is back."
+        for one in done.get("of_unknown_issuer", ()):
+            click.echo(f"So is token {one['id']} of {one['subject']!r}, whose issuer is unknown.")
+        for name in done["unreached"]:
+            if name in admin.sites:
+                warning = f"{name} cannot be reached, and accepts the token until it is back."
+            else:
+                warning = f"{name} cannot be reached. Deploy to its machine before it is back."
             click.echo(warning, err=True)
         # No error: a subject may be blocked before it signs in, and some tokens are not listed.
         key, value = ("id", token_id) if subject is None else ("subject", subject)

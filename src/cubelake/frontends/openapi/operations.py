@@ -1,7 +1,7 @@
 """Every route of the native API, with the types that its handler reads and writes."""
 
 from dataclasses import dataclass
-from typing import Any, TypedDict
+from typing import Any, NotRequired, TypedDict
 
 from cubelake.frontends.conversion.orders import MEDIA
 from cubelake.frontends.formats import FORMATS
@@ -22,7 +22,7 @@ from cubelake.gateway.http.simulations import SimulationsQuery
 from cubelake.gateway.http.usage import UsageQuery
 from cubelake.gateway.http.writes import AtSite, IngestQuery, PermitQuery
 from cubelake.protocol import api
-from cubelake.protocol.access import SignIn, TokenList
+from cubelake.protocol.access import ListedToken, SignIn, TokenList
 from cubelake.protocol.answer import CONTENT_TYPE
 from cubelake.protocol.deposits import Permit
 from cubelake.protocol.maintenance import MaintenanceOrder, MaintenanceReceipt
@@ -59,6 +59,7 @@ class Revoked(TypedDict):
     """`unreached` sites are told when they return."""
 
     unreached: list[str]
+    of_unknown_issuer: NotRequired[list[ListedToken]]  # that ended with a revoked admin
 
 
 @dataclass(frozen=True)

@@ -14,7 +14,7 @@ from cubelake.errors import BadRequest, CubelakeError, Incomplete, NotFound
 from cubelake.frontends.conversion.orders import MEDIA, Product
 from cubelake.frontends.delivery import caller, projects_of, read_order, send, span_asked
 from cubelake.frontends.polytope.jobs import Jobs, QueuedRequest
-from cubelake.gateway.http.common import GATEWAY, note_failure, reply
+from cubelake.gateway.http.common import GATEWAY, note_failure, reply, welcome
 
 JOBS = web.AppKey("polytope_jobs", Jobs)
 COLLECTIONS = ["cubelake", "destination-earth", "ecmwf-mars"]  # Any name reaches the whole lake.
@@ -119,6 +119,7 @@ async def download(request: web.Request) -> web.StreamResponse:
     await (access := request.app[GATEWAY].access).catch_up()
     # The key ends with the token that asked, and with its bearer's place in a project.
     request.app[JOBS].find(job.id, projects=access.identify(job.token).sees)
+    welcome(request)
     return await send(request, job.outcome, span_asked(request, job.outcome.size))
 
 

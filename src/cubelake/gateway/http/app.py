@@ -17,7 +17,9 @@ from cubelake.gateway.http import (
     usage,
     writes,
 )
+from cubelake.gateway.http.anonymous import AnonymousConnections
 from cubelake.gateway.http.common import (
+    ANONYMOUS,
     GATEWAY,
     MOST_JSON_BYTES,
     catch_up_first,
@@ -73,7 +75,7 @@ async def close_if_worn(request: web.Request, response: web.StreamResponse) -> N
 def make_app(gateway: Gateway) -> web.Application:
     middlewares = [observe, answer_errors, catch_up_first]
     app = web.Application(middlewares=middlewares, client_max_size=MOST_JSON_BYTES)
-    app[GATEWAY] = gateway
+    app[GATEWAY], app[ANONYMOUS] = gateway, AnonymousConnections()
     app.on_response_prepare.extend([add_request_id, ask_for_bbr, close_if_worn])
     for module in (reads, simulations, writes, copies, mirrors, usage, events, operations):
         app.add_routes(module.routes)

@@ -12,6 +12,7 @@ from aiohttp.typedefs import Handler
 from cubelake.errors import BadRequest, CubelakeError, TooLarge, Unauthorized, Unavailable
 from cubelake.flow.workshop import analyst
 from cubelake.gateway.assembly import Gateway
+from cubelake.gateway.http.anonymous import AnonymousConnections
 from cubelake.gateway.http.bodies import decode_json
 from cubelake.gateway.reading.arrival import Arrival, arrival
 from cubelake.protocol.moves import MOVE_PATH
@@ -20,6 +21,7 @@ from cubelake.security.tokens import Identity, Role
 
 T = TypeVar("T")
 GATEWAY = web.AppKey("gateway", Gateway)
+ANONYMOUS = web.AppKey("anonymous", AnonymousConnections)
 MOST_JSON_BYTES = 64 << 20
 MOST_JSON_MARKS = 3_500_000  # a vertex has three
 MOST_JSON_MEMBERS = 1_000_000  # a station in GeoJSON has six or more
@@ -75,10 +77,16 @@ async def catch_up_first(request: web.Request, handler: Handler) -> web.StreamRe
             arrived.close()
 
 
+def welcome(request: web.Request) -> None:
+    """The caller has shown a token or a key, so its connection may stay."""
+    request.app[ANONYMOUS].admit(request.get_extra_info("peername"))
+
+
 def identify(request: web.Request, token: str | None) -> Identity:
     if token is None:
         raise Unauthorized(NO_TOKEN)
     identity = request.app[GATEWAY].access.identify(token)
+    welcome(request)
     if (behind := _behind.get()) and request.path not in FOR_REPAIRS:
         raise Unavailable(behind)
     _caller.set((token, identity))

@@ -19,6 +19,7 @@ from cubelake.gateway.http.common import (
     note,
     read_body,
     reply,
+    welcome,
 )
 from cubelake.gateway.operations.access import revocation_name
 from cubelake.gateway.operations.metrics import render_without_catalog
@@ -122,6 +123,7 @@ async def move_catalog(request: web.Request) -> web.Response:
     key = derive(gateway.credentials.secret, order.label(gateway.site_name)).hex()
     if not hmac.compare_digest(shown.encode(), key.encode()):
         raise refusal
+    welcome(request)
     note(stage=order.stage, store=order.store)
     await obey_move(gateway.catalog, order)
     return reply(order)
@@ -210,6 +212,7 @@ async def issue_token(request: web.Request) -> web.Response:
         issued=await gateway.access.record_issue(order.subject, confined),
         projects=order.projects,
         issuers=gateway.access.issuers_for(admin),
+        earned=admin.earned,
     )
     identity = tokens.verify(secret, token, 0.0)
     await confirm(request)  # The token's own entry may have come after the admin's revocation.
@@ -250,4 +253,9 @@ async def revoke(request: web.Request) -> web.Response:
     gateway = request.app[GATEWAY]
     await gateway.token_lister.require_revocable(admin, order.id, order.subject)
     unreached = await gateway.access.revoke(admin.site, order.id, order.subject, order.keep_issued)
+    if not order.keep_issued:
+        older = await gateway.token_lister.end_older_tokens(admin, order.id, order.subject)
+        unreached += [site for site in older.unreached if site not in unreached]
+        if older.tokens:
+            return reply({"unreached": unreached, "of_unknown_issuer": older.tokens})
     return reply({"unreached": unreached})

@@ -2,13 +2,13 @@
 
 A subject's revocations have rising numbers, and a token carries a number just above the last one
 that its gateway knew. So no clock decides which tokens a revocation ends. The operator's token is
-made without a gateway. It is named in a file that is deployed, and revoked by its id.
+made without a gateway. It is named in a file that is deployed, and has a serial number of its own.
 """
 
 import asyncio
 import functools
 import math
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from pathlib import Path
 
 import msgspec
@@ -21,16 +21,18 @@ from cubelake.errors import Forbidden, Unauthorized, Unavailable
 from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.host.process import Background
-from cubelake.membership.gateways import Gateways
+from cubelake.membership.gateways import GatewayLink, Gateways
 from cubelake.membership.nodes import Nodes
 from cubelake.security import tokens
+from cubelake.security.claims import is_still_granted
 from cubelake.security.provider import Provider, check_config
-from cubelake.security.tokens import KNOWN_TOKENS, Identity, Issuer
+from cubelake.security.tokens import FOLDER_SUBJECT, KNOWN_TOKENS, SIGN_IN, Identity, Issuer
 from cubelake.transport import Call, Credentials
 from cubelake.transport.server import Handlers
 
-SIGN_IN = "sign-in:"
-FOLDER_SUBJECT = "admin"
+LAST_FOLDER_TOKEN = "folder-token"  # The revocations hold the highest revoked serial by this name.
+UNKNOWN_ISSUER = "?"  # in place of the id of the admin who issued a token before format 5
+GATEWAY_WAIT = 3.0
 
 
 class MergeRevocations(Call[None]):
@@ -38,7 +40,7 @@ class MergeRevocations(Call[None]):
 
 
 class NameFolderToken(Call[str]):
-    """Asks for the id of the admin token that was last deployed to the site."""
+    """Asks for the id of the admin token that was last deployed to the gateway's machine."""
 
     def needs_format(self) -> int:
         return 5
@@ -50,9 +52,9 @@ def revocation_name(scope: str | None, token_id: str | None, subject: str | None
     return name if scope is None else f"site:{scope}/{name}"
 
 
-def listed_id(identity: Identity) -> str:
-    """A sign-in has one id for all its tokens, since its client renews any that is refused."""
-    return SIGN_IN + identity.subject if identity.signed_in else identity.id
+def has_unknown_issuer(identity: Identity) -> bool:
+    origin = identity.origin
+    return not (origin.id.startswith(SIGN_IN) or origin[:2] == (FOLDER_SUBJECT, None))
 
 
 def _blockers(scope: str | None, subject: str) -> list[str]:
@@ -154,15 +156,34 @@ class Access:
         return provider.identify(token) if provider else self._signed(token)
 
     def _require_unrevoked(self, identity: Identity) -> None:
+        if not is_still_granted(self._gateways.config.sign_in, identity):
+            raise Unauthorized(
+                f"the token has ended, since {identity.origin.subject!r} lost a grant"
+            )
         if self.is_revoked(identity):
             raise Unauthorized(f"the token of {identity.subject!r} was revoked")
 
     def is_revoked(self, identity: Identity) -> bool:
-        revoked = self._catalog.view.revoked
+        return self._has_ended(identity, lambda: identity.id == self._folder_token_id())
+
+    def has_lost_its_rights(self, owner: Identity) -> bool:
+        """For what was ordered with a token, and outlasts its lifetime and further deploys."""
+        if tokens.serial_of(owner.id):
+            return self._has_ended(owner, lambda: True)
+        return self.is_revoked(owner)
+
+    def _has_ended(self, identity: Identity, was_deployed: Callable[[], bool]) -> bool:
+        revoked, sign_in = self._catalog.view.revoked, self._gateways.config.sign_in
+        if not (self.is_of_secret(identity) and is_still_granted(sign_in, identity)):
+            return True
+        is_newer = tokens.serial_of(identity.id) > revoked.get(LAST_FOLDER_TOKEN, -1.0)
+        for scope in {None, identity.origin.site} if has_unknown_issuer(identity) else ():
+            if issued_by_name(revocation_name(scope, UNKNOWN_ISSUER, None)) in revoked:
+                return True
         for scope in {None, identity.site}:
             names = _blockers(scope, identity.subject)[: 2 if identity.signed_in else 1]
             since = max(revoked.get(name, -1.0) for name in names)
-            if identity.issued <= since and identity.id != self._folder_token_id():
+            if identity.issued <= since and not (is_newer and was_deployed()):
                 return True
             if revocation_name(scope, identity.id, None) in revoked:
                 return True
@@ -188,7 +209,7 @@ class Access:
 
     def issuers_for(self, admin: Identity) -> tuple[Issuer, ...]:
         """Returns the issuers of a token that this admin issues now."""
-        issuer = Issuer(admin.subject, admin.site, listed_id(admin), 0.0)
+        issuer = admin.as_issuer()
         return (issuer._replace(after=self._last_revocation_of(issuer)), *admin.issuers)
 
     def _last_revocation_of(self, issuer: Issuer) -> float:
@@ -222,7 +243,7 @@ class Access:
     async def revoke(
         self, scope: str | None, token_id: str | None, subject: str | None, keep_issued: bool
     ) -> list[str]:
-        """Returns the sites that could not be told yet. They are told when they return."""
+        """Returns the sites that could not be told yet, and any gateways that had to be asked."""
         nodes, name = self._nodes, revocation_name(scope, token_id, subject)
         # Sign-ins and older tokens carry a time. Each clock was read at most a round trip ago.
         latest = nodes.now() + max((node.round_trip for node in nodes.up()), default=0.0)
@@ -231,15 +252,32 @@ class Access:
         blocked = subject or (token_id or "").removeprefix(SIGN_IN)
         earlier.append(readmission_name(revocation_name(scope, None, blocked)))
         names = [name] if keep_issued else [name, issued_by_name(name)]
+        news, silent = dict[str, float](), dict[str, str]()
         if name == revocation_name(None, None, FOLDER_SUBJECT):
-            call, routes = NameFolderToken(), self._routes
-            ids = await answers_from(
-                routes.sites, lambda site: routes.ask(site, call, expected=1.0)
-            )
-            deployed = {self._folder_token_id(), *ids.values()} - {""}
-            names += [revocation_name(None, one, None) for one in sorted(deployed)]
+            deployed, silent = await self._deployed_tokens()
+            names += [revocation_name(None, one, None) for one in sorted(deployed - {""})]
+            news[LAST_FOLDER_TOKEN] = float(max(map(tokens.serial_of, deployed)))
         when = await self._after_revocations(earlier, latest)
-        return await self._announce(dict.fromkeys(names, when))
+        untold = await self._announce(news | dict.fromkeys(names, when))
+        return untold + sorted(gateway for gateway, site in silent.items() if site not in untold)
+
+    async def _deployed_tokens(self) -> tuple[set[str], dict[str, str]]:
+        """Returns the ids that the gateways' machines have, and each silent gateway's site."""
+
+        async def ask(link: GatewayLink) -> str:
+            return await link.small.ask(NameFolderToken(), GATEWAY_WAIT)
+
+        sites = {link: site for site, own in self._gateways.by_site.items() for link in own}
+        ids = await answers_from(list(sites), ask)
+        silent = {link.name: site for link, site in sites.items() if link not in ids}
+        return {self._folder_token_id(), *ids.values()}, silent
+
+    async def revoke_of_unknown_issuer(self, scopes: set[str | None], ids: list[str]) -> list[str]:
+        """Ends all such tokens in these scopes, and those ids. Returns the untold sites."""
+        names = [revocation_name(scope, UNKNOWN_ISSUER, None) for scope in scopes]
+        names += [revocation_name(None, one, None) for one in ids]
+        names += [*map(issued_by_name, names)]
+        return await self._announce(dict.fromkeys(sorted(names), self._nodes.now()))
 
     async def readmit(self, scope: str | None, subject: str) -> list[str]:
         """Lets a revoked subject sign in again. Returns the sites that could not be told yet."""

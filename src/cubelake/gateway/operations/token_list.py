@@ -6,17 +6,17 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import NoteToken
 from cubelake.errors import Forbidden
 from cubelake.flow.tasks import answers_from
-from cubelake.gateway.operations.access import Access, listed_id
+from cubelake.gateway.operations.access import Access
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes
 from cubelake.protocol.access import ListedToken, TokenList
-from cubelake.security.tokens import Identity, is_member
+from cubelake.security.tokens import FOLDER_SUBJECT, Identity, is_member
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 
 SIBLING_WAIT = 1.0
-SPREAD_EVERY = 300.0  # seconds, for the sites that were silent when a token was issued
+SPREAD_EVERY = 1.0  # seconds, for the sites that were silent when a token was issued
 
 
 class SiteTokens(msgspec.Struct):
@@ -44,6 +44,7 @@ class TokenLister:
     ) -> None:
         self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
         self._routes, self._access = routes, access
+        self._told: dict[str, tuple[int, set[str]]] = {}  # by site: its generation, and ids
         self.handlers: Handlers = {ListSiteTokens: self._of_site, ListSignIns: self._sign_ins}
         self.handlers[NoteTokens] = lambda call, body: self._note(call.tokens)
 
@@ -57,14 +58,27 @@ class TokenLister:
 
     async def _tell(self, tokens: list[Identity]) -> None:
         others = [site for site in self._routes.sites if tokens and site != self._routes.here]
-        await answers_from(others, lambda s: self._routes.ask(s, NoteTokens(tokens), expected=1.0))
+        await answers_from(others, lambda site: self._tell_site(site, tokens))
+
+    async def _tell_site(self, site: str, tokens: list[Identity]) -> None:
+        """Sends each entry once, and again once that site's catalog is another."""
+        reported = (one.presence and one.presence.applied for one in self._gateways.partners(site))
+        generation = max((applied[0] for applied in reported if applied), default=0)
+        if site not in self._told or self._told[site][0] != generation:
+            self._told[site] = generation, set()
+        told = self._told[site][1]
+        if news := [token for token in tokens if token.id not in told]:
+            await self._routes.ask(site, NoteTokens(news), expected=1.0)
+            told.update(token.id for token in news)
 
     async def _note(self, tokens: list[Identity]) -> None:
         known = {one.id for one in (await self._catalog.sync()).issued_tokens}
         passed = self._nodes.clock.surely_passed() or 0.0
         for token in tokens:
             if token.id not in known and token.expires > passed:
-                await self._catalog.propose(NoteToken(token, passed))
+                await self._catalog.propose(
+                    NoteToken(token.as_stored_in(self._catalog.format), passed)
+                )
 
     async def list_for(self, admin: Identity) -> TokenList:
         """The unexpired tokens that this admin could revoke."""
@@ -79,13 +93,32 @@ class TokenLister:
     async def require_revocable(self, admin: Identity, id: str | None, subject: str | None) -> None:
         """Raises Forbidden if a site's admin names working tokens, and can revoke none of them."""
         known = (await self._unexpired())[0] if admin.site else []
-        named = [one for one in known if id in (one.id, listed_id(one)) or one.subject == subject]
+        named = [
+            one for one in known if id in (one.id, one.as_issuer().id) or one.subject == subject
+        ]
         sites = {one.site for one in named if not self._access.is_revoked(one)}
         if sites and admin.site not in sites:
             raise Forbidden(
                 f"{admin.subject!r} may revoke only tokens that are confined to {admin.site!r}."
                 " Nothing was revoked: ask an admin of the whole lake"
             )
+
+    async def end_older_tokens(
+        self, admin: Identity, id: str | None, subject: str | None
+    ) -> TokenList:
+        """If an admin has been revoked, ends the tokens that do not say who issued them."""
+        known = (await self._unexpired())[0]
+        admins = [one.as_issuer() for one in known if one.role == "admin"]
+        admins += [issuer for one in known for issuer in one.issuers]
+        scopes = {one.site for one in admins if one.id == id or one.subject == subject}
+        scopes |= {None} if subject == FOLDER_SUBJECT else set()
+        if not (scopes := {one for one in scopes if admin.site in (None, one)}):
+            return TokenList([], [])
+        older = (one for one in known if not (one.issuers or one.signed_in))
+        within = (one for one in older if not scopes.isdisjoint((None, one.site)))
+        ended = {one.id: one for one in within if not self._access.is_revoked(one)}
+        untold = await self._access.revoke_of_unknown_issuer(scopes, list(ended))
+        return TokenList([self._listed(one, admin) for one in ended.values()], untold)
 
     async def _unexpired(self) -> tuple[list[Identity], list[str]]:
         """The tokens, and the sites and gateways that could not be asked for theirs."""
@@ -101,7 +134,7 @@ class TokenLister:
         projects = [name for name in token.projects if is_member(admin.sees, name)]
         return ListedToken(
             token.subject,
-            listed_id(token),
+            token.as_issuer().id,
             token.role,
             token.site,
             projects,

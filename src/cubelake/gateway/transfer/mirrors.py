@@ -104,7 +104,8 @@ class Mirrors:
             raise Forbidden("only the writers of its project may mirror a simulation")
         selector = msgspec.json.encode(asked.selector, order="sorted")
         name = f"{here}-{runtime().random_name(6)}"
-        record = OrderMirror(name, selector, asked.expires, writer, self._means.now())
+        owner = writer.as_stored_in(self._catalog.format)
+        record = OrderMirror(name, selector, asked.expires, owner, self._means.now())
         if not given_before(self._catalog.view.mirrors, record):
             check_one_is_meant(steps, (one.keys for one in found.values()))
         await self.keep_steps()  # by the order as it was

@@ -1,0 +1,39 @@
+"""Whatever acts for someone who has signed in ends when they lose the grant."""
+
+import pytest
+
+from cubelake.config import Grant, save_config
+from tests.provider import GRANTS, Provider
+from tests.security.test_issuers import token_from, works
+
+
+@pytest.fixture(scope="module")
+def provider(tmp_path_factory):
+    with Provider(tmp_path_factory.mktemp("provider")) as provider:
+        yield provider
+
+
+def test_a_views_token_a_mirror_and_issued_tokens_end_with_their_grant(make_cluster, provider):
+    provider.serve(cluster := make_cluster(sites=["orca", "lynx"], nodes=1, copies=1))
+    lake = cluster.connect("orca")
+    pia, max, ada = (lake.with_token(provider.token(user)) for user in ("pia", "max", "ada"))
+    for_views, (deputy, _) = pia.read_only(), token_from(ada, "deputy", "admin")
+    reader, _ = token_from(deputy, "reader", "read")
+    max.mirror({"expver": "0001"}, "orca")
+
+    def working_after_demoting(team):
+        """Another team gets its rights, so that some grant still gives them."""
+        config = cluster.config
+        [old] = [one for one in GRANTS if one.value == team]
+        heir = Grant(claim="team", value="new", role=old.role, site=old.site, projects=old.projects)
+        kept = [one for one in GRANTS if one is not old]
+        config.sign_in.grants = [*kept, heir, Grant(claim="team", value=team)]
+        save_config(config, cluster.config_path)
+        cluster.reload()
+        is_mirroring = "lost its rights" not in (lake.mirrors("orca")[0].trouble or "")
+        return works(for_views), is_mirroring, works(deputy), works(reader)
+
+    assert working_after_demoting("analysts") == (True, True, True, True)
+    assert working_after_demoting("p1") == (False, True, True, True)
+    assert working_after_demoting("modellers") == (True, False, True, True)
+    assert working_after_demoting("admins") == (True, True, False, False)
