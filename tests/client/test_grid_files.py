@@ -192,12 +192,27 @@ def test_only_its_owner_moves_an_open_runs_cells(writers, tmp_path):
     owner.ingest(field(21), set=keys, grid=csv_file(tmp_path), project="-")
     with pytest.raises(cubelake.Forbidden, match="belongs to grid-member"):
         outsider.add_grid(csv_file(tmp_path, 1), field(21), replace=True)
+    with pytest.raises(cubelake.Forbidden, match="belongs to grid-member"):
+        other = csv_file(tmp_path, 1)
+        outsider.ingest(
+            field(21), set={"case": "second"}, grid=other, replace_grid=True, project="-"
+        )
+    assert not list(owner.keys({"case": "second"}))
     [name] = {key["gridspec"] for key in owner.keys({"case": "first"})}
     with pytest.raises(cubelake.Forbidden, match="belongs to grid-member"):
         outsider.withdraw(gridfields.stream_of(name), "to give another")
     assert cells_of(owner, "first") == INSIDE.tolist()
     owner.add_grid(csv_file(tmp_path, 1), field(21), replace=True)
     assert cells_of(owner, "first") != INSIDE.tolist()
+
+
+def test_a_projects_netcdf_is_readable_on_a_grid_that_an_outsider_brought(writers):
+    (_, member, outsider), (y, x) = writers, np.mgrid[:5, :6].astype(float)
+    places = {"lat": (("y", "x"), 44 + y + x / 10), "lon": (("y", "x"), x + y / 10)}
+    for writer, project, model in (outsider, "-", "theirs"), (member, "gridded", "ours"):
+        ocean = xr.Dataset({"tos": (("y", "x"), x)}, places, {"source_id": model})
+        writer.ingest(ocean, project=project)
+    assert len(member.extract({"model": "ours", "feature": BOX}).series()[0].index) == 30
 
 
 def test_an_outsider_cannot_move_a_projects_cells(writers, tmp_path):

@@ -304,10 +304,12 @@ class Lake:
         in_grib = [one for one in sources if not holds_arrays(one)] if grid else []
         is_other_grid = False
 
-        def save_grids(replace: bool) -> None:
+        def save_grids(replace: bool, dry_run: bool = False) -> None:
             if grid and in_grib:
-                self.add_grid(grid, in_grib, site, replace=replace)
-            arrays.save_grid_files(replace=replace)
+                from cubelake.client.write.grids import add_grid
+
+                add_grid(self, grid, in_grib, options.site, replace, dry_run)
+            arrays.save_grid_files(replace=replace, dry_run=dry_run)
 
         def once_read() -> None:
             nonlocal is_other_grid
@@ -317,6 +319,7 @@ class Lake:
             except Conflict:
                 if not (is_other_grid := replace_grid):
                     raise
+                save_grids(replace=True, dry_run=True)  # Any refusal comes before the fields.
 
         options = WriteOptions(
             site=self._gateways.site_named(site),

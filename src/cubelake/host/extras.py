@@ -9,7 +9,7 @@ from cubelake.errors import CubelakeError
 
 # The smallest extra of pyproject.toml that brings each module. Servers need them all.
 EXTRAS = {
-    **dict.fromkeys(["xarray", "netCDF4", "zarr"], "xarray"),
+    **dict.fromkeys(["xarray", "netCDF4", "h5py", "zarr"], "xarray"),
     **dict.fromkeys(["openpyxl", "pandas", "pyarrow"], "tables"),
     **dict.fromkeys(["shapefile", "shapely", "pyproj", "scipy"], "geo"),
     **dict.fromkeys(["eccodes", "backports"], "grib"),

@@ -11,6 +11,7 @@ import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
+from cubelake.client.inputs.links import refuse_hdf5_links, refuse_store_links
 from cubelake.errors import BadRequest
 
 Region = tuple[slice, ...]
@@ -130,8 +131,10 @@ def _open(given: Any, stack: contextlib.ExitStack) -> Source:
     if isinstance(given, xr.Dataset):
         return Source(given)
     if isinstance(given, Path) and given.is_dir():
+        refuse_store_links(given)
         store = xr.open_dataset(given, engine="zarr", decode_cf=False, cache=False)
         return Source(stack.enter_context(store))
+    refuse_hdf5_links(given)
     if isinstance(given, Path):
         file, size = netCDF4.Dataset(given.absolute()), given.stat().st_size
     else:

@@ -66,6 +66,9 @@ def _read_csv(path: Path) -> dict[str, Any]:
 def _read_netcdf(path: Path, grid: GridSpec) -> list[Floats]:
     import netCDF4
 
+    from cubelake.client.inputs.links import refuse_hdf5_links
+
+    refuse_hdf5_links(path)
     with netCDF4.Dataset(path) as file:
         stated = str(getattr(file, "uuidOfHGrid", "")).replace("-", "").lower()
         wanted = grid.parameters.get("uuid", "")

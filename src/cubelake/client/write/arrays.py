@@ -37,15 +37,15 @@ class Arrays:
         for source in sources:
             yield from self.fields_of(source) if holds_arrays(source) else [source]
 
-    def save_grid_files(self, *, replace: bool = False) -> None:
+    def save_grid_files(self, *, replace: bool = False, dry_run: bool = False) -> None:
         """The site keeps one that it has, unless a file was named. Then it raises Conflict."""
         for grid in self._reader.grid_files() if self._reader else ():
             from cubelake.client.write.grids import save_columns
 
             if (uuid := grid.keys["uuidOfHGrid"]) not in self._saved_grids:
                 how = replace if self._grid_file else None
-                save_columns(self._lake, self._site, grid.keys, grid.columns, how)
-                self._saved_grids.add(uuid)
+                save_columns(self._lake, self._site, grid.keys, grid.columns, how, dry_run)
+                self._saved_grids.update([] if dry_run else [uuid])
 
     def fields_of(self, source: Any) -> Iterator[bytes]:
         with naming_extras("grib,xarray"):

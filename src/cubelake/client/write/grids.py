@@ -1,5 +1,7 @@
 """Saves a grid file at a site, for the unstructured grids of some fields."""
 
+import contextlib
+import weakref
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Protocol
@@ -21,8 +23,17 @@ class GridStore(Protocol):
     def ingest(self) -> Callable[..., Any]: ...
 
 
+# The versions that each client has sent again, which a job need not do with every step.
+_sent = weakref.WeakKeyDictionary[GridStore, set[tuple[str, str, int]]]()
+
+
 def add_grid(
-    lake: GridStore, path: Path, sources: Iterable[Path | Buffer], site: str, replace: bool
+    lake: GridStore,
+    path: Path,
+    sources: Iterable[Path | Buffer],
+    site: str,
+    replace: bool,
+    dry_run: bool = False,
 ) -> list[str]:
     """Returns the grids' names. Saves nothing unless the file fits them all."""
     fields: dict[str, list[bytes]] = {}
@@ -34,7 +45,7 @@ def add_grid(
     if not fields:
         raise BadRequest(f"no field is on an unstructured grid, so none needs {path}")
     for name, messages in fields.items():
-        _save_version(lake, site, name, messages, replace, str(path))
+        _save_version(lake, site, name, messages, replace, str(path), dry_run)
     return list(fields)
 
 
@@ -44,31 +55,49 @@ def save_columns(
     grid: Mapping[str, Any],
     columns: Sequence[Floats],
     replace: bool | None,
+    dry_run: bool = False,
 ) -> None:
     """`grid` has the keys that a FieldWriter takes. With `replace` None, any saved file will do."""
     like = grib.FieldWriter("like", grid, {}).field(columns[0], None)
     name = grib.describe_stored(like).grid.name
-    if replace is None and any(lake.keys(gridfields.selector(name) | {"site": site})):
-        return
-    _save_version(lake, site, name, gridfields.to_fields(like, columns), bool(replace), "this one")
+    if replace is not None or (version := _latest_version(lake, site, name)) is None:
+        messages = gridfields.to_fields(like, columns)
+        _save_version(lake, site, name, messages, bool(replace), "this one", dry_run)
+    elif (site, name, version) not in (sent := _sent.setdefault(lake, set())):
+        with contextlib.suppress(Conflict):  # A project uses only a file that a member has sent.
+            _save(lake, site, name, gridfields.to_fields(like, columns), version, dry_run)
+        sent.update([] if dry_run else [(site, name, version)])
+
+
+def _latest_version(lake: GridStore, site: str, name: str) -> int | None:
+    saved = lake.keys(gridfields.selector(name) | {"site": site})
+    return max((int(key["step"]) for key in saved), default=None)
 
 
 def _save_version(
-    lake: GridStore, site: str, name: str, messages: list[bytes], replace: bool, file: str
+    lake: GridStore,
+    site: str,
+    name: str,
+    messages: list[bytes],
+    replace: bool,
+    file: str,
+    dry_run: bool,
 ) -> None:
-    saved = lake.keys(gridfields.selector(name) | {"site": site})
-    version = max((int(key["step"]) for key in saved), default=0)
+    version = _latest_version(lake, site, name) or 0
     try:
-        _save(lake, site, name, messages, version)
+        _save(lake, site, name, messages, version, dry_run)
     except Conflict:
         if not replace:
             raise Conflict(
                 f"{site} has another grid file for {name}; to use {file} for all its"
                 " fields from now on, give --replace-grid"
             ) from None
-        _save(lake, site, name, messages, version + 1)
+        _save(lake, site, name, messages, version + 1, dry_run)
 
 
-def _save(lake: GridStore, site: str, name: str, messages: list[bytes], version: int) -> None:
+def _save(
+    lake: GridStore, site: str, name: str, messages: list[bytes], version: int, dry_run: bool
+) -> None:
     marks = gridfields.MARK | {"step": str(version)}
-    lake.ingest(messages, site, gridfields.FOR_GOOD, gridfields.stream_of(name), marks)
+    stream = gridfields.stream_of(name)
+    lake.ingest(messages, site, gridfields.FOR_GOOD, stream, marks, dry_run=dry_run)
