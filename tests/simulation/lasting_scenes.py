@@ -11,8 +11,9 @@ import cubelake
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Commit
 from cubelake.errors import Unavailable
+from cubelake.gateway.transfer.target import Drawer
 from tests.lake import Simulation, eventually
-from tests.simulation.mirror_scenes import TWO, WHOLE, fields, held
+from tests.simulation.mirror_scenes import TWO, WHOLE, catch_up, fields, held, user
 from tests.simulation.scenes import scene_in
 from tests.simulation.site_scenes import RIVAL, RUN, start, trouble
 
@@ -62,6 +63,48 @@ def an_order_reaches_a_step_that_was_already_planned_by_an(cluster, how):
     (orca if how == "copy" else lynx).ingest(RUN.steps([0]), expires="20s")
     time.sleep(40)
     assert held(lynx) == fields(RUN, [0])
+
+
+@scene()
+def a_mirror_that_is_ordered_again_gives_every_step_the_new_expiry(cluster):
+    """The old order's feed may run on until the next heartbeat."""
+
+    async def choose_later(self, offers):
+        offered.set()
+        while not ordered.is_set():
+            await asyncio.sleep(0.001)
+        await real(self, offers)
+
+    offered, ordered = threading.Event(), threading.Event()
+    real, Drawer._learn = Drawer._learn, choose_later
+    orca, lynx = start(cluster, TWO, settings={"heartbeat": 2})
+    lynx.mirror(WHOLE, "lynx", "20s")
+    catch_up(lynx)
+    orca.ingest(RUN.steps([0]))
+    offered.wait()
+    lynx.mirror(WHOLE, "lynx", "1y")
+    ordered.set()
+    time.sleep(40)
+    assert held(lynx) == fields(RUN, [0])
+
+
+@scene("before", "after")
+def a_mirror_keeps_steps_whose_project_is_in_doubt_if_it_is_ordered(cluster, how):
+    orca, lynx = start(cluster, TWO)
+    ana = user(cluster, lynx, "ana", projects=["p1", "p2"])
+    bob = user(cluster, lynx, "bob", projects=["p1"])
+    cluster.links.cut(*TWO)
+    time.sleep(5)
+    orca.ingest(RUN.steps([1]), project="p1")
+    if how == "before":
+        bob.mirror(WHOLE, "lynx", "1y")
+    ana.ingest(RUN.steps([0]), expires="30s")
+    assert not held(bob)
+    if how == "after":
+        bob.mirror(WHOLE, "lynx", "1y")
+    cluster.links.heal(*TWO)
+    time.sleep(60)
+    assert held(bob) == fields(RUN, [0, 1])
 
 
 @scene("extend", "replay", "mirror", "extend and a restart")

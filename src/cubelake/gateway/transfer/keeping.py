@@ -31,6 +31,7 @@ from cubelake.query import Request, parse_request
 from cubelake.query.match.index import VariableIndex
 from cubelake.query.parse.spelling import parse_expiry
 from cubelake.security.tokens import Identity, Projects, is_member
+from cubelake.simulations import doubt
 
 EVERY_ENTRY = 2**62  # as a MirrorRow's `kept`, once it can leave the rest to commits
 Step = tuple[str, int]  # stream and sequence
@@ -83,7 +84,7 @@ class _Fitting:
 
     def steps(self, query: StepQuery) -> set[Step]:
         found = self._by_keys(query.request) if query.request else self._by_name(query.name or "")
-        return {one.step for one in found if is_member(query.projects, one.project)}
+        return {one.step for one in found if _may_keep(query.projects, one.project)}
 
     @functools.cached_property
     def _index(self) -> VariableIndex:
@@ -127,14 +128,26 @@ def keeping(view: View, row: MirrorRow, chosen: list[Chosen], expires: float) ->
 
     In format 5 an older gateway may still save steps without the expiry, so it must look again.
     """
+    own = (one for one in chosen if not selecting.is_foreign(view, [one], row.order.owner.sees))
     lengthen = [
         Lengthen(one.stream.name, first, last, expires)
-        for one in chosen
-        if not selecting.is_foreign(view, [one], row.order.owner.sees)
+        for one in (*own, *_in_doubt(view, steps_of(row.order)))
         for first, last in ranges_of(selecting.shown_since(one, row.kept).unfreed)
     ]
     entry = EVERY_ENTRY if view.format >= 6 else view.index
     return KeepMirrored(row.order.id, row.changed, entry, lengthen)
+
+
+def _may_keep(projects: Projects, project: str) -> bool:
+    """A run in doubt may turn out to be open, and nothing would extend it then."""
+    return doubt.is_stand_in(project) or is_member(projects, project)
+
+
+def _in_doubt(view: View, steps: StepQuery) -> Iterator[Chosen]:
+    if names := {run.name for run in view.runs_in_doubt()}:
+        with contextlib.suppress(BadRequest):  # A run's calendar may lack the selector's dates.
+            chosen = selecting.select(view, steps)
+            yield from (one for one in chosen if names.intersection(one.stream.default_names))
 
 
 def steps_of(order: OrderMirror) -> StepQuery:
