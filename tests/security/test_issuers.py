@@ -90,3 +90,45 @@ def test_a_local_lake_whose_admin_was_revoked_gets_a_new_token(make_cluster, run
     assert "issued" in said.stdout and not said.stderr
     (cluster.folder / "token").unlink()
     assert works(cluster.up().connect()) and not works(old)
+
+
+def test_a_gateway_that_missed_a_deploy_refuses_the_folders_earlier_token(make_cluster):
+    cluster = make_cluster(nodes=1, gateways=2)
+    earlier, named = cluster.connect(), cluster.folder / tokens.FOLDER_TOKEN_ID
+    missed, absent = named.read_text(), cluster.names("kestrel", "gateway")[1]
+    cluster.kill(absent)
+    tokens.write_folder_token(cluster.folder, cluster.config.secret(), 600)
+    assert cluster.connect().revoke(subject="admin")["unreached"] == [absent]
+    named.write_text(missed)  # as on that gateway's machine
+    assert not works(earlier)
+
+
+def test_tokens_of_unknown_issuer_end_with_any_admin_but_not_with_a_reader(make_cluster):
+    cluster = make_cluster(nodes=1)
+    lake = cluster.connect()
+    older = lake.with_token(tokens.issue(cluster.config.secret(), "spare", "admin", lifetime=600))
+    its_own, _ = token_from(older, "helper", "read")
+    for subject, role in ("ana", "read"), ("retired", "admin"), ("eve", "admin"):
+        assert works(older) and works(its_own)
+        token_from(lake, subject, role)
+        lake.revoke(subject=subject, keep_issued=subject == "retired")
+    assert [*map(works, (older, its_own, lake))] == [False, False, True]
+
+
+def test_the_operators_mirror_outlasts_a_deploy_but_not_the_secret(make_cluster):
+    cluster = make_cluster(sites=["kestrel", "orca"], nodes=1, copies=1)
+
+    def deploy():
+        tokens.write_folder_token(cluster.folder, cluster.config.secret(), 600)
+        return cluster.connect("orca")
+
+    def is_stopped(lake):
+        return "revoked" in (lake.mirrors("orca")[0].trouble or "")
+
+    cluster.connect("orca").revoke(subject="admin")
+    deploy().mirror({"expver": "0001"}, "orca")
+    assert not is_stopped(deploy())
+    cluster.kill(*cluster.names())
+    Path(cluster.config.secret_file).write_bytes(tokens.new_secret())
+    tokens.write_folder_token(cluster.folder, cluster.config.secret(), 600)
+    assert is_stopped(cluster.up().connect("orca"))

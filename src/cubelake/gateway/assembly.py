@@ -164,7 +164,9 @@ class Gateway:
         outlaster = Outlaster(catalog, asker)
         self._confirmer = Confirmer(catalog, gateways, asker, spreader)
         self.access = Access(catalog, nodes, gateways, routes, credentials)
-        self._mirrored = MirrorExpiries(nodes.now, settings.default_expiry, self.access.is_revoked)
+        self._mirrored = MirrorExpiries(
+            nodes.now, settings.default_expiry, self.access.has_lost_its_rights
+        )
         committer = Committer(
             catalog, nodes, reader, comparer, spreader, restorer, outlaster, self._mirrored
         )
@@ -205,7 +207,8 @@ class Gateway:
             nodes.clock.surely_passed,
         )
         self.mirrors = Mirrors(means, asker, background, self.access.is_revoked)
-        self.tally = Tally(Path(config.locate(name).section.data), nodes.now)
+        folder = Path(config.locate(name).section.data)
+        self.tally = Tally(folder, nodes.now, lambda run: catalog.view.published_names(run))
         self.usage = UsageReporter(catalog, gateways, asker, self.tally)
         self._reporter = Reporter(
             section, catalog, nodes, gateways, settings, credentials, background

@@ -3,6 +3,7 @@
 import pytest
 
 import cubelake
+from tests import gribs
 from tests.lake import Simulation, eventually
 
 
@@ -69,3 +70,19 @@ def test_a_part_that_was_saved_beside_a_private_run_behind_a_cut_is_missed(make_
         outsider.download({"expver": run.expver, "param": "2t", "date": "all"})
     orca.publish("late")
     assert seen(outsider, run) == (3, True)
+
+
+def test_usage_shows_an_outsider_only_the_published_starts(lake):
+    keys = {"class": "od", "stream": "oper", "type": "fc", "expver": "u090"}
+    names = {20200101: "u090-shown", 20200102: "u090-hidden", 20200103: None, 20200104: None}
+    for date, name in names.items():
+        lake.ingest(gribs.message({"dataDate": date}), set=keys, project="p1", stream=name)
+        if date % 2:
+            lake.publish(keys | {"date": date})
+        lake.download(keys | {"date": date})
+
+    def counts(reader):
+        return sorted(one.requests for one in reader.usage().runs if "u090" in one.name)
+
+    assert (counts(lake), counts(outsider := outsider_of(lake))) == ([1, 1, 2], [1, 1])
+    assert "hidden" not in str(outsider.usage())
