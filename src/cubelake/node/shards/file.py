@@ -1,5 +1,6 @@
 """One shard's file: a header, the stripe's head, the shard's bytes, and a checksum a block."""
 
+import errno
 import os
 import struct
 from collections.abc import Iterator
@@ -90,7 +91,7 @@ class Shard:
         self.fd = self._file.fileno()
         if hasattr(os, "posix_fadvise"):  # Reads announce their own ranges, and need no others.
             os.posix_fadvise(self.fd, 0, 0, os.POSIX_FADV_RANDOM)
-        self.info, head, self.body_at = self._read_header(direct=False)
+        self.info, head, self.body_at = read_header(self.fd, direct=False)
         if self.info.stripe != stripe:
             raise DamagedShard
         start, data = self.info.index * self.info.length, self.info.index < self.info.data_shards
@@ -107,7 +108,7 @@ class Shard:
         status = os.fstat(self.fd)
         if not status.st_nlink:
             raise DamagedShard
-        return self._read_header(direct=True)[1]
+        return read_header(self.fd, direct=True)[1]
 
     def forget(self, blocks: Ints) -> None:
         """Drops them from the page cache, where they may have gone bad."""
@@ -149,28 +150,42 @@ class Shard:
             return [self._reread(first + at, 1)[0] if count > 1 else None for at in range(count)]
         return [data[at * BLOCK :][:BLOCK] if ok else None for at, ok in enumerate(sound.tolist())]
 
-    def _read_header(self, *, direct: bool) -> tuple[ShardInfo, bytes, int]:
-        def read(offset: int, size: int) -> bytes:
-            if (data := read_range(self.fd, offset, size, direct=direct)) is None:
-                raise DamagedShard
-            return bytes(data)
 
-        file_size = os.fstat(self.fd).st_size
-        start = read(0, min(FIRST_READ, file_size)).ljust(PREFIX.size)
-        magic, info_length, head_length, checksum = PREFIX.unpack_from(start)
-        end = PREFIX.size + info_length + head_length
-        if magic != MAGIC or end > file_size:
-            raise DamagedShard
-        if end > len(start):
-            start += read(len(start), end - len(start))
-        rest = start[PREFIX.size : end]
-        if xxhash.xxh3_64_intdigest(rest) != checksum:
-            raise DamagedShard
-        try:
-            info = msgspec.msgpack.decode(rest[:info_length], type=ShardInfo)
-        except msgspec.DecodeError:
-            raise DamagedShard from None
-        return info, rest[info_length:], end
+def _read_all(fd: int, offset: int, size: int, *, direct: bool) -> bytes:
+    if (data := read_range(fd, offset, size, direct=direct)) is None:
+        raise OSError(errno.EIO, "the file cannot be read")
+    return bytes(data)
+
+
+def read_header(fd: int, *, direct: bool) -> tuple[ShardInfo, bytes, int]:
+    """Returns the info, the head and where the body begins. A read that fails raises OSError."""
+    file_size = os.fstat(fd).st_size
+    start = _read_all(fd, 0, min(FIRST_READ, file_size), direct=direct).ljust(PREFIX.size)
+    magic, info_length, head_length, checksum = PREFIX.unpack_from(start)
+    end = PREFIX.size + info_length + head_length
+    if magic != MAGIC or end > file_size:
+        raise DamagedShard
+    if end > len(start):
+        start += _read_all(fd, len(start), end - len(start), direct=direct)
+    rest = start[PREFIX.size : end]
+    if xxhash.xxh3_64_intdigest(rest) != checksum:
+        raise DamagedShard
+    try:
+        info = msgspec.msgpack.decode(rest[:info_length], type=ShardInfo)
+    except msgspec.DecodeError:
+        raise DamagedShard from None
+    return info, rest[info_length:], end
+
+
+def sound_block(fd: int, body_at: int, info: ShardInfo, block: int) -> bytes | None:
+    """Needs no header. Returns None for a damaged block, and raises OSError if a read fails."""
+    sum_at = body_at + info.length + block * SUM_BYTES
+    if os.fstat(fd).st_size < sum_at + SUM_BYTES:
+        return None
+    length = min(BLOCK, info.length - block * BLOCK)
+    data = _read_all(fd, body_at + block * BLOCK, length, direct=True)
+    is_sound = checksums(info, block, data) == _read_all(fd, sum_at, SUM_BYTES, direct=True)
+    return data if is_sound else None
 
 
 def read_unchecked(shards: list[Shard], counts: Ints, ranges: Ints) -> Buffer:

@@ -96,6 +96,8 @@ class ShardRepairer:
 
         left = iter(_all_blocks(info))
         await all_of([work_on(left) for _ in range(BATCHES_AT_ONCE)])
+        if lost:
+            lost = await asyncio.to_thread(self._store.salvage, info, body_at, lost)
         await self.finish(info, head, lost, paced=_can_wait(call))
 
     def _put(self, info: ShardInfo, body_at: int, first: int, got: Got) -> None:

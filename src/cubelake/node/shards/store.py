@@ -117,6 +117,30 @@ class ShardStore:
                 with take_turn(1, SYNC_COST):
                     runtime().fdatasync(fd)
 
+    def salvage(self, info: ShardInfo, body_at: int, lacking: set[int]) -> set[int]:
+        """Fills a draft's gaps from the file that it will replace. Returns those that are left.
+
+        Raises Unavailable unless that file is shown to have nothing more, since a read that
+        fails now may succeed later.
+        """
+        left = set(lacking)
+        try:
+            with io.FileIO(shard_file(self._disk.folder, info.stripe)) as old:
+                for block in sorted(lacking):
+                    if (data := file.sound_block(old.fileno(), body_at, info, block)) is not None:
+                        self.put(info, body_at, block, data, file.checksums(info, block, data))
+                        left.remove(block)
+                if left and file.read_header(old.fileno(), direct=True)[0] != info:
+                    raise Conflict(f"the node has another shard of stripe {info.stripe}")
+        except (FileNotFoundError, DamagedShard):
+            pass
+        except OSError as error:
+            raise Unavailable(
+                f"the shard of stripe {info.stripe} cannot be read, and is kept since it may have"
+                f" blocks that the others lack: {error}"
+            ) from error
+        return left
+
     def sync_draft(self, info: ShardInfo, head: Buffer) -> Shard:
         with self._draft(info) as fd:
             write_at(fd, file.header_of(info, head), 0)
