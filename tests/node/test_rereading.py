@@ -1,9 +1,11 @@
 """Checks see what the disk holds, though the page cache has sound bytes."""
 
 import asyncio
+import contextlib
 import errno
 import fcntl
 import os
+import threading
 
 import pytest
 
@@ -69,3 +71,18 @@ def test_every_part_of_a_small_shard_is_checked_on_the_disk(make_cluster, monkey
         with monkeypatch.context() as patch:
             spoil_under_the_cache(patch, path, in_header_body_or_checksums)
             assert not is_sound()
+
+
+def test_a_check_that_waits_for_a_hung_disk_leaves_the_event_loop_free(tmp_path):
+    disk = Disk(tmp_path, None)
+    disk.append(1, *field(0))
+    volume, takers = disk.volume(1), set()
+
+    class Lock(contextlib.nullcontext):
+        def __enter__(self):
+            takers.add(threading.current_thread())
+
+    volume._lock = Lock()  # A write holds it for as long as the disk takes.
+    call = Verify(1, slices_at([(1, 0, 0)]).tobytes(), reread=True)
+    assert asyncio.run(CopyRepairer(disk, None, Settings()).verify(call)) == 0
+    assert takers and threading.current_thread() not in takers

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import logging
+from collections.abc import Awaitable, Coroutine
 from pathlib import Path
 
 from cubelake.config import DiskConfig
@@ -60,7 +61,7 @@ class Bay:
         if self.service and self.service.watchdog.trouble:
             return self.service.watchdog.trouble
         if self._leaving:
-            return "a disk that was replaced has not answered"
+            return "a disk that was let go has not answered"
         return None if self.service or not self._is_opening else OPENING
 
     async def run(self) -> None:
@@ -79,12 +80,43 @@ class Bay:
     async def _try_to_open(self) -> tuple[Anchor, DiskService] | None:
         self._is_opening = True
         try:
-            return await self._threads.run(self._open)
+            found = await self._threads.run(self._folder_identity)
+            opening = asyncio.ensure_future(self._threads.run(self._open))
+            while not (await asyncio.wait([opening], timeout=LOOK_EVERY))[0]:
+                if found and await self._threads.run(self._folder_identity) != found:
+                    self._leave(self._let_go_once_open(opening))
+                    return None
+            return opening.result()
         except Exception as error:  # Whatever a bad disk causes, the others go on.
             self._note_trouble(str(error))
             return None
         finally:
             self._is_opening = False
+
+    def _folder_identity(self) -> tuple[int, int] | None:
+        try:
+            status = self._folder.stat()
+        except OSError:
+            return None
+        return status.st_dev, status.st_ino
+
+    async def _let_go_once_open(self, opening: Awaitable[tuple[Anchor, DiskService]]) -> None:
+        """For a disk that hung while it was opened, and has been replaced."""
+        with contextlib.suppress(Exception):  # Its errors no longer matter.
+            anchor, service = await opening
+            anchor.cut()
+            await self._let_go(service)
+
+    def _leave(self, letting_go: Coroutine[None, None, None]) -> asyncio.Task[None]:
+        self._leaving.add(leaving := asyncio.create_task(letting_go))
+        leaving.add_done_callback(self._leaving.remove)
+        return leaving
+
+    async def close(self) -> None:
+        """Lets go of the disk, unless that hangs. Call it once `run` has been cancelled."""
+        if service := self.service:
+            service.stop()
+            await asyncio.wait([self._leave(self._let_go(service))], timeout=CLOSE_WAIT)
 
     def _open(self) -> tuple[Anchor, DiskService]:
         """A folder that is missing may be on a disk that is not mounted, so it is not made.
@@ -120,9 +152,7 @@ class Bay:
         self._server.stop_serving(service.addressee, why)
         service.stop()
         anchor.cut()
-        self._leaving.add(leaving := asyncio.create_task(self._let_go(service)))
-        leaving.add_done_callback(self._leaving.remove)
-        await asyncio.wait([leaving], timeout=CLOSE_WAIT)
+        await asyncio.wait([self._leave(self._let_go(service))], timeout=CLOSE_WAIT)
 
     async def _let_go(self, service: DiskService) -> None:
         with contextlib.suppress(OSError):

@@ -86,18 +86,31 @@ class Journal:
             self._stamp()
 
     def close(self) -> None:
-        """Leaves it open if another disk's journal is in its place by now.
+        """Leaves its write-ahead log alone if another disk's journal is in its place by now.
 
         SQLite deletes its write-ahead log by name, and tells files apart by their inodes alone.
         """
         with self._lock:
             path, own = self._opened_as
             with contextlib.suppress(OSError):
-                if path.stat().st_dev != own:
+                if path.stat().st_dev != own and not self._keep_log_on_close():
                     _LEFT_OPEN.append(self._database)
                     return
             with contextlib.suppress(sqlite3.Error):
                 self._database.close()
+
+    def _keep_log_on_close(self) -> bool:
+        """SQLite keeps the log if its last checkpoint has a page to copy, and is interrupted.
+
+        Python has the option for this, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, only from 3.12 on.
+        """
+        try:
+            self._database.execute("PRAGMA wal_autocheckpoint = 0").fetchall()
+            self._database.execute("PRAGMA user_version = 0")
+            self._database.interrupt()
+        except sqlite3.Error:
+            return False
+        return True
 
     def note_claim(self, claim: StoreClaim) -> None:
         with self._lock:

@@ -87,14 +87,15 @@ class Node:
         for service in self._services():
             service.take_share()
 
-    def stop(self) -> None:
-        for bay in self._bays.values():
-            if trouble := bay.may_hang():  # Python would wait for the hung thread.
-                halt(trouble)
-        for service in self._services():
-            service.stop()
+    async def stop(self) -> None:
+        """A thread on a hung disk keeps the process alive, so the port and the locks go first."""
+        bays = self._bays.values()
+        troubles = [bay.may_hang() for bay in bays]
         self._background.cancel()
         self.server.close()
+        await asyncio.gather(*[bay.close() for bay in bays])
+        for trouble in filter(None, [*troubles, *(bay.may_hang() for bay in bays)]):
+            halt(trouble)  # Python would wait for the hung thread.
 
     def _services(self) -> list[DiskService]:
         return [bay.service for bay in self._bays.values() if bay.service]
@@ -140,4 +141,4 @@ async def serve(config_path: Path, name: str, *, strict: bool = False) -> None:
     await node.server.start(address, section.port)
     node.follow_config(config_path)
     await until_stopped()
-    node.stop()
+    await node.stop()

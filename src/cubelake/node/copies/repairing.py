@@ -152,7 +152,7 @@ class CopyRepairer:
         volume = await asyncio.to_thread(self._disk.volume, call.volume)
         if volume is None or not await asyncio.to_thread(volume.is_in_place):
             return int(slices[:, COUNT].sum())
-        entries = volume.look_up(slices)
+        entries = await asyncio.to_thread(volume.look_up, slices)
         held = entries[entries[:, LENGTH] > 0]
         if call.reread and len(held) == len(entries):
             if not await asyncio.to_thread(volume.table_matches_disk):
