@@ -29,7 +29,7 @@ An operator who created a site whose disks were only unmounted got an empty one,
 | **Refuse every site that the config does not list as new** | Chosen. `federation init` lists a site that no earlier config had. `site create` takes it off in its machine's config, and the next deploy fetches that and passes it on |
 
 `--data-lost-for-good` overrules the refusal. A config that was written by hand needs that, or the line `new site SITE: '1'`.
-Between `site create` and the deploy that follows it in the manual, other machines still list the site as new.
+Between `site create` and the deploy that follows it in the manual, other machines still list the site as new. So the command [asks every gateway of the site](bugs/1807-site-created-twice.md).
 
 ## Moving
 

@@ -70,3 +70,20 @@ def test_only_an_order_begins_such_a_site_anew(make_cluster, run_cli):
     save_config(as_new, cluster.config_path)
     assert "may have held data" in run_cli(*create, check=False).stderr
     assert run_cli(*create, "--data-lost-for-good").stdout == "kestrel serves.\n"
+
+
+def test_a_site_is_not_created_again_from_another_gateways_machine(make_cluster, run_cli, tmp_path):
+    cluster = make_cluster(nodes=1, gateways=2)
+    cluster.connect().ingest(RUN.steps([0]))
+    cluster.down()
+    (data := cluster.folder / "data").rename(tmp_path / "unmounted")
+    stale = tmp_path / "lake.yaml"  # No deploy has told this machine that the site exists.
+    save_config(replace(cluster.config, new_sites={"kestrel": 1}), stale)
+    create = ("site", "create", stale, "kestrel-gateway-2")
+    assert f"created through {FIRST}" in run_cli(*create, "--wait", 0, check=False).stderr
+    cluster.start(*cluster.names(), wait=False)
+    assert f"{FIRST} knows that kestrel is not a new site" in run_cli(*create, check=False).stderr
+    cluster.down()
+    shutil.rmtree(data)
+    (tmp_path / "unmounted").rename(data)
+    RUN.check_readable(cluster.up().connect(), [0])

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from aiohttp import web
 
+from cubelake.catalog.log.creating import IsSiteNew, is_listed_as_new
 from cubelake.catalog.log.replica import Replica
 from cubelake.config import GatewayConfig
 from cubelake.gateway.assembly import Gateway
@@ -66,7 +67,12 @@ async def serve(
     gateway.start()
     handlers = gateway.routes.handlers
     logged = {OpenResult: traced(handlers[OpenResult], attrgetter("request_id"))}
-    peers = Server(name, gateway.credentials, handlers | logged)
+
+    async def is_site_new(call: IsSiteNew, body: memoryview) -> bool:
+        is_listed = await gateway.threads.run(is_listed_as_new, config_path, gateway.site_name)
+        return is_listed and not gateway.catalog.view.generation
+
+    peers = Server(name, gateway.credentials, handlers | logged | {IsSiteNew: is_site_new})
     await peers.start(address, section.peer_port, distant=True)
     app = make_app(gateway)
     add_routes(app)

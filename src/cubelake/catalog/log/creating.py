@@ -5,10 +5,24 @@ Blank nodes and an empty store are also what a site finds when its disks are not
 
 from pathlib import Path
 
-from cubelake.config import LakeConfig
+from cubelake.config import LakeConfig, load_config
 from cubelake.errors import Unavailable
+from cubelake.transport import Call
 
 NO_DATA = "finds no data"
+
+
+class IsSiteNew(Call[bool]):
+    """Asks a gateway whether neither it nor its machine knows that its site has been created."""
+
+
+def creation_record(config: Path, site: str) -> Path:
+    """Returns the file that `site create` leaves. It outlasts a deploy of an older config."""
+    return config.with_name(f"created.{site}")
+
+
+def is_listed_as_new(config: Path, site: str) -> bool:
+    return site in load_config(config).new_sites and not creation_record(config, site).exists()
 
 
 class CreationOrder:

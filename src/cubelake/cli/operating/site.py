@@ -7,13 +7,23 @@ from pathlib import Path
 
 import click
 
-from cubelake.catalog.log.creating import CreationOrder
-from cubelake.cli.operating.health import complaint_about
+from cubelake.catalog.log.creating import (
+    CreationOrder,
+    IsSiteNew,
+    creation_record,
+    is_listed_as_new,
+)
+from cubelake.cli.operating.health import ANSWER_WAIT, complaint_about
 from cubelake.cli.options import config_argument
-from cubelake.config import load_config, save_config
+from cubelake.config import LakeConfig, load_config, save_config
 from cubelake.errors import BadRequest, Conflict, Unavailable
+from cubelake.transport import Credentials, Peer
 
 RETRY_PAUSE = 0.25
+NOT_NEW = (
+    "is not a new site, and may have held data. Mount its disks, and restart its processes."
+    " If it has no data left anywhere, add --data-lost-for-good"
+)
 
 
 @click.group()
@@ -40,13 +50,10 @@ def create(config: Path, gateway: str, wait: float, data_lost_for_good: bool) ->
         raise BadRequest(f"{gateway} is not a gateway")
     if not asyncio.run(complaint_about(lake, gateway)):
         raise Conflict(f"{name} exists already")
-    record = config.with_name(f"created.{name}")  # It outlasts a deploy of an older config.
-    is_new = name in lake.new_sites and not record.exists()
-    if not (is_new or data_lost_for_good):
-        raise Conflict(
-            f"{name} is not a new site, and may have held data. Mount its disks, and restart its"
-            " processes. If it has no data left anywhere, add --data-lost-for-good"
-        )
+    if not data_lost_for_good:
+        if not is_listed_as_new(config, name):
+            raise Conflict(f"{name} {NOT_NEW}")
+        asyncio.run(_require_new_to_siblings(lake, gateway, deadline))
     order = CreationOrder(lake, gateway)
     order.give()
     try:
@@ -57,9 +64,31 @@ def create(config: Path, gateway: str, wait: float, data_lost_for_good: bool) ->
     finally:
         order.remove()
     with contextlib.suppress(OSError):  # A container's config may be read-only.
-        record.touch()
+        creation_record(config, name).touch()
         if (lake := load_config(config)).new_sites.pop(name, None):
             mode = config.stat().st_mode  # The site's processes may run as another user.
             save_config(lake, config)
             config.chmod(mode)
     click.echo(f"{name} serves.")
+
+
+async def _require_new_to_siblings(lake: LakeConfig, gateway: str, deadline: float) -> None:
+    """Until the next deploy, only the machine on which a site was created has a record of that."""
+    name, credentials = lake.locate(gateway).site, Credentials.of(lake, gateway)
+    waiting = [one for one in lake.sites[name].gateways if one.name != gateway]
+    while waiting:
+        other = waiting[-1]
+        peer = Peer(other.name, other.host, other.peer_port, credentials)
+        try:
+            if not await peer.ask(IsSiteNew(), ANSWER_WAIT):
+                raise Conflict(f"{other.name} knows that {name} {NOT_NEW}")
+            waiting.pop()
+        except Unavailable as error:
+            if time.monotonic() >= deadline:
+                raise Unavailable(
+                    f"{name} may have been created through {other.name}. Start that gateway,"
+                    f" and try again: {error}"
+                ) from error
+            await asyncio.sleep(RETRY_PAUSE)
+        finally:
+            peer.close()
