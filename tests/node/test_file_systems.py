@@ -158,3 +158,17 @@ def test_a_folder_whose_disk_is_not_mounted_is_refused(tmp_path):
     require_mounted(tmp_path / "bb", fstab)
     with pytest.raises(BadRequest, match="not mounted"):
         require_mounted(tmp_path / "b" / "lake", fstab)
+
+
+@pytest.mark.parametrize("listed", ["link/disk", r"real\040place/disk"])
+def test_a_mount_point_is_recognised_however_fstab_spells_it(tmp_path, listed):
+    (tmp_path / "real place" / "disk").mkdir(parents=True)
+    (tmp_path / "link").symlink_to("real place")
+    (tmp_path / "mounted").symlink_to("/proc")
+    (fstab := tmp_path / "fstab").write_text(
+        f"/dev/b {tmp_path}/{listed} ext4 nofail\nproc {tmp_path}/mounted proc\n"
+    )
+    require_mounted(tmp_path / "mounted", fstab)
+    for folder in ("link", "real place"):
+        with pytest.raises(BadRequest, match="not mounted"):
+            require_mounted(tmp_path / folder / "disk", fstab)

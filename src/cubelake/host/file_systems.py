@@ -1,5 +1,6 @@
 """Which file systems cannot be trusted to keep what was synced."""
 
+import os
 import re
 import shutil
 import subprocess
@@ -13,6 +14,7 @@ from cubelake.errors import BadRequest
 
 IN_LOCAL_CLUSTER = "CUBELAKE_LOCAL_CLUSTER"  # is set in the environment of its processes
 IN_MEMORY = frozenset(["tmpfs", "ramfs", "devtmpfs", "hugetlbfs", "rootfs"])
+OCTAL = re.compile(r"\\([0-7]{3})")
 RAM_DISK = re.compile(r"/dev/z?ram\d+")
 # On these, copies of a field share one server, and a lock may not keep out another machine.
 REMOTE = frozenset(
@@ -47,7 +49,10 @@ def require_mounted(folder: Path, fstab: Path = Path("/etc/fstab")) -> None:
     rows = (line.split() for line in (fstab.read_text() if fstab.exists() else "").splitlines())
     listed = {row[1] for row in rows if len(row) > 1 and not row[0].startswith("#")}
     mounted = {Path(one.mountpoint) for one in psutil.disk_partitions(all=True)} | {Path("/")}
-    for point in sorted({Path(one) for one in listed if one.startswith("/")} - mounted):
+    # `mount` follows links, and reads `\040` as a space.
+    written = {Path(OCTAL.sub(lambda code: chr(int(code[1], 8)), one)) for one in listed}
+    points = {Path(os.path.realpath(one)) for one in written - mounted if one.is_absolute()}
+    for point in sorted(points - mounted):
         if folder.resolve().is_relative_to(point):
             raise BadRequest(f"{fstab} lists a disk at {point}, which is not mounted")
 
