@@ -12,6 +12,7 @@ import xxhash
 
 from cubelake.catalog.records import Abandon, Close, Drop, Expire, Place, Record
 from cubelake.catalog.view import View
+from cubelake.gateway.writing.committing.staged import place_of
 from cubelake.layout import Layout, ReplicatedLayout, SiteHealth
 from cubelake.node.calls import Delete, Fill, Release
 
@@ -26,8 +27,12 @@ def expiry(view: View, now: float, abandon_after: float) -> list[Record]:
     records: list[Record] = []
     if view.maintenance.stage == "over" and (due := view.expiries_due(now)[:EXPIRING_A_RECORD]):
         records.append(Expire(now if len(due) < EXPIRING_A_RECORD else due[-1]))
+    latest: dict[object, float] = {}  # One step's parts may wait under several names.
     for step, staged in view.staged.items():
-        if max(part.at for part in staged.parts.values()) + abandon_after < now:
+        place = place_of(step)
+        latest[place] = max(latest.get(place, 0.0), *(part.at for part in staged.parts.values()))
+    for step, staged in view.staged.items():
+        if latest[place_of(step)] + abandon_after < now:
             records.append(Abandon(step, staged.begun))
     return records
 
