@@ -1,12 +1,15 @@
 """One site loses its power, and starts with disks that are dead, emptied, set back or swapped.
 
-One holder of the log keeps its disk, though it may be among the dead. All else may be harmed.
+Any disk may be harmed, and so may every holder of the log. Only some trace of the last entry is
+left, perhaps on a dead disk that holds no log.
 The site must never go on without an acknowledged step, and must not wait without cause.
 """
 
 import contextlib
 import logging
 import random
+import shutil
+import sqlite3
 import tempfile
 import threading
 import time
@@ -14,6 +17,7 @@ from collections import Counter
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from checks.promises.faults import disks
 from checks.promises.health import await_no_complaint
@@ -36,6 +40,11 @@ REPAIR_AFTER = 6.0  # seconds, after which a silent holder is replaced too
 SERVES_WITHIN = 40.0  # seconds from its start
 
 
+def _field(day: int) -> bytes:
+    key = Key(generation=1, realization=1, param=PARAMS[0], day=day)
+    return make_field("0001", key, "regular", "grid_simple", np.random.default_rng(day))
+
+
 class Trial:
     def __init__(self, rig: SimulatedRig, seed: int) -> None:
         self.story: list[str] = []
@@ -53,12 +62,12 @@ class Trial:
         writer.start()
         time.sleep(2)
         self._take_snapshots()
-        stopped = self._disturb()
+        self._disturb()
         is_cut.set()
         for name in filter(self._rig.cluster.pid, self._rig.cluster.names()):
             self._rig.servers.cut_power(name)
         writer.join()
-        self._restart(stopped)
+        self._restart()
 
     def _start_site(self) -> None:
         rig, dice = self._rig, self._dice
@@ -82,7 +91,7 @@ class Trial:
             self._rig.snapshot(folder, self._backup(folder))
         self._rig.cluster.resume(*self._rig.cluster.names())
 
-    def _disturb(self) -> list[str]:
+    def _disturb(self) -> None:
         """Stops some holders, or has others named, while the writer goes on."""
         rig, dice = self._rig, self._dice
         stopped = self._draw("stopped before", sorted(self._holders[0]), [0, 0, 1, 2, 3])
@@ -95,18 +104,22 @@ class Trial:
         for _ in range(dice.choice([5, 20, 100])):
             time.sleep(0.1)
             self._note_holders()
-        return stopped
 
-    def _restart(self, stopped: list[str]) -> None:
+    def _restart(self) -> None:
         rig, dice = self._rig, self._dice
         holders = set[str]().union(*self._holders)
-        witnesses = {dice.choice(sorted(some - set(stopped))) for some in self._holders}
-        others = [name for name in self._nodes if name not in witnesses]
-        self.story.append(f"holders {[*map(sorted, self._holders)]}, spared {sorted(witnesses)}")
+        reach = {name: max(set().union(*self._journal(name)), default=0) for name in self._nodes}
+        latest = {name for name in self._nodes if reach[name] == max(reach.values())}
+        witness = dice.choice(sorted(dice.choice([latest, latest - holders or latest])))
+        others = [name for name in self._nodes if name != witness]
+        self.story.append(f"holders {[*map(sorted, self._holders)]}, last entry on {witness}")
+        has_store = False
         if self._draw("store set back", ["the store"], [0, 1]):
             rig.roll_back(self._backup(self._store), self._store)
         elif self._draw("store lost", ["the store"], [0, 0, 1]):
             disks.wipe(self._store)
+        else:
+            has_store = True
         set_back = self._draw("set back", others, [0, 1, 3, len(others), len(others)])
         for folder in map(rig.disk, set_back):
             rig.roll_back(self._backup(folder), folder)
@@ -114,26 +127,64 @@ class Trial:
         for name in emptied:
             disks.wipe(rig.disk(name))
         self._may_lack_bytes = len({*set_back, *emptied}) >= 2
-        aims = dice.choice([self._nodes, sorted(witnesses), sorted({*self._nodes} - holders)])
+        aims = dice.choice([self._nodes, [witness], sorted({*self._nodes} - holders)])
         dead = self._draw("dead", aims, [1, 1, 2])
         if swapped := self._draw("swapped with a dead one", others if dead else [], [0, 0, 0, 1]):
             folders = list(map(rig.disk, sorted({dead[0], *swapped})))
             disks.rotate(folders, spare=self._backup(Path("spare")))
             dead[0] = swapped[0]
 
+        has_log = self._nodes_have_whole_log()
+        if (
+            never_restored := not (set_back or self.faults["store set back"])
+            and dice.random() < 0.7
+        ):
+            config = rig.cluster.config
+            config.settings = replace(config.settings, never_restored=True)
+            save_config(config, rig.cluster.config_path)
         rig.start(*(name for name in rig.cluster.names() if name not in dead))
-        is_whole = len(holders.intersection(emptied)) < 2
-        self._try_a_step(must_serve=holders.isdisjoint(dead + emptied) and not swapped)
+        is_whole = len(holders.intersection(emptied)) < 2 and (has_store or has_log)
+        needs_none = never_restored and holders.isdisjoint(dead + emptied) and not swapped
+        self._try_a_step(must_serve=is_whole and (needs_none or not dead))
         rig.start(*dead)
-        self._try_a_step(must_serve=is_whole and not (swapped and len(emptied) > 1))
+        self._try_a_step(must_serve=is_whole)
         if not self._may_lack_bytes and (complaint := await_no_complaint(self._read_all)):
             self._fail("an acknowledged step cannot be read", complaint)
+
+    def _journal(self, node: str) -> tuple[set[int], set[int], set[int]]:
+        """Returns the indexes of its entries, checkpoints and floors. It opens only a copy."""
+        found: dict[str, set[int]] = {"entry": set(), "checkpoint": set(), "floor": set()}
+        with tempfile.TemporaryDirectory() as folder:
+            for path in self._rig.cluster.data(node).glob("v1/journal.sqlite*"):
+                shutil.copy(path, folder)
+            if (copy := Path(folder, "journal.sqlite")).exists():
+                with contextlib.closing(sqlite3.connect(copy)) as database:
+                    for kind, index in database.execute("SELECT kind, number FROM records"):
+                        found.setdefault(kind, set()).add(index)
+        return found["entry"], found["checkpoint"], found["floor"]
+
+    def _nodes_have_whole_log(self) -> bool:
+        """Whether the disks have a checkpoint, and every later entry that any has heard of."""
+        kinds = zip(*map(self._journal, self._nodes), strict=True)
+        entries, checkpoints, floors = (set[int]().union(*kind) for kind in kinds)
+        last = max(entries | floors, default=0)
+        return bool(checkpoints) and entries.issuperset(range(max(checkpoints) + 1, last + 1))
+
+    def _has_bytes_of(self, day: int) -> bool:
+        folders = map(self._rig.cluster.data, self._nodes)
+        paths = (path for folder in folders for path in folder.glob("v1/volumes/*.data"))
+        return any(_field(day) in path.read_bytes() for path in paths)
 
     def _try_a_step(self, *, must_serve: bool) -> None:
         give_up = time.monotonic() + SERVES_WITHIN
         while (refusal := self._write()) and time.monotonic() < give_up:
             time.sleep(1)
-        if refusal and must_serve and self._may_lack_bytes:
+        if (
+            refusal
+            and must_serve
+            and self._may_lack_bytes
+            and not self._has_bytes_of(len(self._first_cells))
+        ):
             # A step that was saved just before the cut cannot be compared with its destroyed
             # copies. Then the one after it must be taken, and its sequence must prove that.
             refusal = self._write(skip=1)
@@ -150,8 +201,7 @@ class Trial:
     def _write(self, skip: int = 0) -> str | None:
         """Sends the next step, or a later one. Returns why it was refused, if it was."""
         day = len(self._first_cells) + skip
-        key = Key(generation=1, realization=1, param=PARAMS[0], day=day)
-        field = make_field("0001", key, "regular", "grid_simple", np.random.default_rng(day))
+        field = _field(day)
         try:
             sequence = self._rig.lakes[SITE].ingest([field]).steps[0].sequence
         except CubelakeError as error:

@@ -35,7 +35,7 @@ def test_a_seed_keeps_the_promises_and_repeats_in_another_process():
     assert together.count(digest) == 1
 
 
-def test_a_site_that_restarts_on_harmed_disks_loses_no_step_and_waits_only_for_its_log():
+def test_a_site_that_restarts_on_harmed_disks_loses_no_step_and_waits_only_with_cause():
     status, said = simulate("--restarts", "--seeds", 2, "--jobs", 2)
     assert status == 0, said
     assert "starts that serve" in said
