@@ -25,6 +25,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Wire tiles](wire-tiles.md) | Values travel as packed integers with their scaling |
 | [Volumes](volumes.md) | A field's address is a volume, a column and a position, and is written once |
 | [Placement](placement.md) | A series keeps a set of three nodes, which moves a node at a time. **Partly replaced:** stripes follow [a ring of machines](shard-placement.md) |
+| [Spreading](spreading.md) | One rule says whether copies, shards and the log lie far enough apart |
 | [Shard placement](shard-placement.md) | A series lies on few machines but many disks, and the whole site rebuilds a lost disk. Five rules are compared on 720 disks |
 | [Layouts](layouts.md) | A volume says where to read, what is lacking and how to repair, and upkeep decides in pure functions |
 | [A gateway's parts](gateway-parts.md) | Each part is handed what it uses, and each word has one meaning |
@@ -126,7 +127,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Schedules are recorded, and requests only subtract](recorded-schedules.md) | Ingest records when a run writes, and requests only subtract. **Partly replaced:** the [order of arrival](due-in-any-order.md) no longer counts |
 | [Restoring the fault checks](restoring-the-checks.md) | Each of the 19 weakened checks, and what became of it |
 | [Waiting for a silent node, and retiring it](retiring-nodes.md) | The log counts failure domains, waits where a snapshot could hide commits, and does not wait for the dead |
-| [The log on a few machines](log-holders.md) | Why a site that restarts needs only five disks, and why it still waits for a dead one of those |
+| [The log on a few machines](log-holders.md) | Why five disks hold the log, and why a site that restarts still waits for every disk |
 | [One sequencer](one-sequencer.md) | Why more gateways slowed commits, how one now joins everyone's changes, and what each further gateway still costs |
 | [Room for upkeep on a full site](room-for-upkeep.md) | What a full site keeps free so that it can still free and repair |
 | [Scrubbing the embedded catalog](scrubbing-the-catalog.md) | Seeds 52007 and 53938, what a scrub must read, and a rebuild that cannot starve |
@@ -188,6 +189,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Expiring in place](expiring-in-place.md) | A stripe is not rewritten while its next step expires soon, until the last room runs out |
 | [Sealing in memory](sealing-in-memory.md) | One budget for a node, a file for what does not fit, and merges that read 4 MiB at a time |
 | [Mirrors](mirrors.md) | A standing order in the target's catalog, with a feed for each source |
+| [A commit carries its whole expiry](whole-expiry.md) | Why mirrors and corrections no longer mend an expiry afterwards |
 | [Pacing upkeep](pacing-upkeep.md) | Seals and merges begin at 1.5 times the rate of ingest |
 | [Bundled appends](bundled-appends.md) | A step's appends to a node share a message, and each still fails alone |
 | [The write path's cost](write-cpu.md) | CPU, bytes and disk operations beside the release, and why CPU was not halved |

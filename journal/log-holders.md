@@ -63,9 +63,8 @@ Take a site with a machine D, and two histories that are the same until a time t
 Every process that runs finds the same bytes on its disk in both, and gets the same silence from D. The clocks can be made the same too, by a longer power cut. So any rule acts alike in both.
 If it serves in the first, it has lost the step in the second. If it waits in the second, it waits for D after a plain power cut.
 
-The last release waited, for every D. A site that is to serve without the machines that hold no log cannot, so for those D the second history is given up, and nothing else is.
-That history needs the store, all five holders, and each spare copy of every later entry that is not on a dead machine. The last release loses the same step if D is set back as well.
-An operator who prefers the old rule names every disk in `log`.
+Version 0.3 waited, for every D. Version 0.4 served without the machines that hold no log, and so [lost steps](bugs/1805-restored-holders-forget-steps.md) in the second history.
+Now a site again waits for every D, unless a holder or etcd has kept running, or `never_restored` is set. So the 5.4% above holds for no site: it is 73% by default, and 0.1% with that setting.
 
 Only a witness outside the site could tell the two apart. Other sites may have heard of the step, but an acknowledgement must not wait for them, nor a start, since a site that is cut off has to serve.
 So asking them would make the loss rarer and leave the limit as it is. It was not built.

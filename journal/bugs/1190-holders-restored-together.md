@@ -10,4 +10,4 @@
 
 **Fix.** Two other machines take turns to [keep each entry](../log-holders.md#when-every-holder-is-set-back), and the site rebuilds itself from those.
 
-**Tests.** `test_other_disks_rebuild_a_catalog_that_was_restored_with_every_holder` in `tests/cluster/failures/test_restores.py`.
+**Tests.** `test_a_catalog_that_was_restored_with_every_holder_waits_for_the_other_disks` in `tests/cluster/failures/test_restores.py`.

@@ -1,6 +1,6 @@
 # 416. A restarted site waits for a dead node
 
-**Status:** fixed, but for a dead holder of the log.
+**Status:** a limit, since the site [cannot know](../log-holders.md#what-no-rule-can-do) whether it is safe to go on.
 
 **Found by** a model reading the journal for what was left unfixed.
 
@@ -9,8 +9,8 @@
 **Cause.** The silent node may be the only one that still has the latest entries, if the other machines were restored from snapshots. Going on without it lost acknowledged steps: see
 [believing a catalog](../believing-a-catalog.md). Nothing on the restored machines shows that they were restored.
 
-**Fix.** The log is now kept [on five disks](../log-holders.md), and the site waits for no other. It still waits for a dead one of those, since going on with the other four loses steps.
+**Fix.** Version 0.4 waited only for the log's five holders, and that [lost steps too](1805-restored-holders-forget-steps.md). The site goes on only with a witness, or with the operator's word in `never_restored`.
 
-**Cost.** For a dead holder, availability until an operator acts. The refusal names the node and what to do.
+**Cost.** Availability until an operator acts. The refusal names the node and what to do.
 
-**Tests.** `tests/compatibility/test_stored_clusters.py` requires the wait, and its message. `test_after_a_power_cut_a_site_needs_only_the_holders_of_its_log` in `tests/cluster/failures/test_restores.py` requires that it serves without another node.
+**Tests.** `tests/compatibility/test_stored_clusters.py` requires the wait, and its message. `test_a_site_that_is_never_restored_starts_with_its_holders_alone` in `tests/cluster/failures/test_restores.py` requires that the setting ends it.

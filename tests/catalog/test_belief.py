@@ -57,7 +57,8 @@ def reason(machines, **options):
         ("running+dead+dead", False),
         # The first later entry went to holders only.
         ("running running running spared spared", True),
-        ("restarted restarted restarted spared spared", True),
+        ("restarted restarted running spared spared", True),
+        ("restarted restarted restarted spared", False),  # It may have the only spare copy left.
         ("restarted restarted blank spared", False),  # Its disk may be in the silent machine.
         ("restarted restarted dead spared", False),
         ("copy copy restarted spared", False),
@@ -84,7 +85,8 @@ def test_where_nothing_is_restored_one_machine_of_holders_may_be_dead(machines, 
 
 
 def test_the_doubt_names_only_the_nodes_that_are_awaited():
-    assert reason("restarted restarted dead spared") == (
+    assert "waits for dead-3-0, spared-2-0," in reason("restarted restarted spared dead")
+    assert reason("restarted running dead spared") == (
         "it waits for dead-2-0, which may hold later entries if a machine that has restarted"
         " was set back to a snapshot"
     )
@@ -212,3 +214,15 @@ def test_a_journal_that_fails_to_open_leaves_no_lock(tmp_path):
     wal.unlink()
     Journal(tmp_path).close()
     assert "unable to open" in str(failure.value)
+
+
+def test_a_journal_whose_folder_has_another_disk_is_unlocked_and_deletes_nothing(tmp_path):
+    journal = Journal(tmp_path)
+    journal.take(1, 1, ENTRY, b"first")
+    journal._run("PRAGMA wal_checkpoint(TRUNCATE)")
+    journal._opened_as = journal._opened_as[0], -1  # as if another device were mounted there
+    journal.close()
+    assert (tmp_path / "journal.sqlite-wal").exists()
+    read = "import sys, pathlib, cubelake.node.journal as j\n"
+    read += "assert j.Journal(pathlib.Path(sys.argv[1])).highest == 1"
+    subprocess.run([sys.executable, "-c", read, tmp_path], check=True)

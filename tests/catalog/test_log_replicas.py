@@ -108,8 +108,8 @@ def test_the_holders_of_a_hung_machine_are_awaited_together_and_only_once(monkey
     save(log_replicas)
 
 
-def doubt_without(silent, names=SEVEN, has_disk_of={}):  # noqa: B006
-    """After a power cut of a site whose holders were a1, b1 and c1."""
+def doubt_without(silent, names=SEVEN, has_disk_of={}, running="b1"):  # noqa: B006
+    """The site's holders were a1, b1 and c1, and all but one node have restarted."""
     log_replicas, state = site_of(names, silent, holders="a1 b1 c1")
     state.tables.disks = {name: Enrolled(name, name, 1) for name in SEVEN.split()}
     standings = [
@@ -118,10 +118,15 @@ def doubt_without(silent, names=SEVEN, has_disk_of={}):  # noqa: B006
         else ReplicaStanding(name, name[0], True, logged=9, serial=has_disk_of.get(name, name))
         for name in names.split()
     ]
+    standings = [one._replace(confirmed=one.name == running) for one in standings]
     return log_replicas.doubt(standings, state) or ""
 
 
-def test_only_holders_are_awaited():
+def test_every_disk_is_awaited_if_no_holder_has_kept_running():
+    assert "waits for d1, e1," in doubt_without("d1 e1", running="f1")
+
+
+def test_only_holders_are_awaited_if_one_has_kept_running():
     assert not doubt_without("d1 e1 f1 g1")
     assert "waits for c1," in doubt_without("c1 d1")
 
@@ -177,6 +182,18 @@ def test_a_rebuild_takes_no_blank_node_for_a_new_one(blank, is_doubted):
     standings = [
         ReplicaStanding(name, name[0], True, blank=name in blank, serial=name)
         for name in names.split()
+    ]
+    assert bool(log_replicas.doubt_rebuild(standings, state)) == is_doubted
+
+
+@pytest.mark.parametrize(("blank", "is_doubted"), [("a1 b1", False), ("d1 b1", True)])
+def test_a_rebuild_finds_a_holders_disk_in_another_node(blank, is_doubted):
+    log_replicas, state = site_of(SEVEN, holders="a1 b1 c1")
+    state.tables.disks = {name: Enrolled(name, name, 1) for name in SEVEN.split()}
+    serials = {"a1": "d1", "d1": "a1"} | {name: f"new-{name}" for name in blank.split()}
+    standings = [
+        ReplicaStanding(name, name[0], True, blank=name in blank, serial=serials.get(name, name))
+        for name in SEVEN.split()
     ]
     assert bool(log_replicas.doubt_rebuild(standings, state)) == is_doubted
 

@@ -1,9 +1,12 @@
-"""No machine's loss takes a saved field with it, however the site has changed."""
+"""Saved fields stay readable while a site's machines and disks change."""
+
+import pytest
 
 from tests.simulation.scenes import failures_of
 
 
-def test_each_scene():
-    failures = failures_of("tests.simulation.spreading_scenes")
+@pytest.mark.parametrize("module", ["spreading_scenes", "disk_scenes"])
+def test_each_scene(module):
+    failures = failures_of(f"tests.simulation.{module}")
     assert failures
     assert not any(failures.values()), "\n".join(filter(None, failures.values()))

@@ -96,6 +96,7 @@ class Enrol(Record):
     serial: str
     name: str
     node: str
+    copy: int | None = None  # notes that a copy of the disk was found, whose journal ends there
 
 
 class Define(Record):

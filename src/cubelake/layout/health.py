@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 from functools import cached_property
 
 from cubelake.layout.base import Layout
-from cubelake.layout.spreading import Breadth, Location, failure_domains, fatal_domain
+from cubelake.spreading import Breadth, Location, failure_domains, fatal_domain
 
 # Seconds of a disk's silence. Both are far shorter than a reboot, which `repair_after` allows for.
 WAITED_FOR = 30.0  # after which work that needs no rebuilding goes on without it

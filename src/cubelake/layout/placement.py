@@ -15,7 +15,7 @@ import xxhash
 
 from cubelake.errors import StorageFull, Unavailable
 from cubelake.layout.health import DiskHealth, SiteHealth
-from cubelake.layout.spreading import Breadth, spread
+from cubelake.spreading import Breadth, spread
 
 STAY_VOLUMES = 64  # full ones for which a disk stays in a replica set, on average
 MOST_OF_FREE = 0.25  # It stays for less where that would take more of a disk's free space.

@@ -9,8 +9,8 @@ from typing import NamedTuple
 from cubelake.layout.base import Layout
 from cubelake.layout.health import WAITED_FOR, DiskHealth, SiteHealth
 from cubelake.layout.placement import LEAST_ROOM
-from cubelake.layout.spreading import spread
 from cubelake.node.calls import SPARE_FROM
+from cubelake.spreading import spread
 
 MOST_DATA_SHARDS = 10  # A repair reads this many bytes for each that it makes.
 EXTRA_PARITY_FROM = 10  # domains

@@ -58,8 +58,17 @@ def lake_of_site(owner: CatalogIdentity, labels: Iterable[str]) -> str | None:
     return None if most and most == next_most else lake
 
 
+def votes(labels_by_node: Collection[list[str]]) -> list[str]:
+    """Each node has one vote, however many disks it brings. Only on a tie do the disks count."""
+    nobody = CatalogIdentity()
+    of_nodes = [lake_of_site(nobody, labels) or "" for labels in labels_by_node]
+    if lake_of_site(nobody, of_nodes):
+        return of_nodes
+    return [label for labels in labels_by_node for label in labels]
+
+
 def judge_label(label: str, owner: CatalogIdentity, labels: Iterable[str]) -> str | None:
-    """Why the disk is refused, if it is. `labels` are those of all that answer."""
+    """Why the disk is refused, if it is. `labels` are the votes for the site's lake."""
     counts = Counter(filter(None, labels))
     lake = lake_of_site(owner, counts.elements())
     if lake == label:
@@ -119,6 +128,13 @@ def judge_clones(node: str, clones: Collection[str], enrolled_at: str | None) ->
     """Of the nodes whose disks have one serial, in the config's order, only one may serve."""
     original = enrolled_at if enrolled_at in clones else next(iter(clones))
     return None if node == original else f"its disk is a copy of that of {original}"
+
+
+def outdated_copy_of(original: str) -> str:
+    return (
+        f"its disk is a copy of that of {original}, and may lack its later fields. If that disk is"
+        f" lost for good, put this one in its place, or take {original} out of the config"
+    )
 
 
 def _strangers(disks: Mapping[str, DiskEvidence], owner: CatalogIdentity) -> set[str]:

@@ -9,12 +9,12 @@ from typing import NamedTuple, TypeVar
 from cubelake.config import NodeConfig, Settings
 from cubelake.errors import Unavailable
 from cubelake.flow.decay import Decaying
-from cubelake.layout.spreading import Location
 from cubelake.membership.lines import Lines
 from cubelake.membership.link import Link
 from cubelake.node.calls import KEEPING_THE_LOG, SourceNode, Vitals, addressee
 from cubelake.protocol.formats import OLDEST_FORMAT
 from cubelake.runtime import runtime
+from cubelake.spreading import Location
 
 log = logging.getLogger(__name__)
 

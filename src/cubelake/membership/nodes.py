@@ -18,7 +18,6 @@ from cubelake.flow.machine_waits import MachineWaits
 from cubelake.flow.stragglers import Stragglers
 from cubelake.host.process import Background
 from cubelake.layout import SiteHealth
-from cubelake.layout.spreading import Breadth, domains_of_nodes
 from cubelake.membership.belonging import FORKED, UNPROVEN
 from cubelake.membership.clocks import SiteClock
 from cubelake.membership.health_table import HealthTable
@@ -30,6 +29,7 @@ from cubelake.membership.recognition import POLL, Recogniser
 from cubelake.membership.register import Claim, Enrolled, Register, assign_disks, new_disk_name
 from cubelake.node.calls import NO_HISTORY, Pulse, StoreClaim, Vitals
 from cubelake.runtime import runtime
+from cubelake.spreading import Breadth, domains_of_nodes
 from cubelake.transport import Credentials
 
 T = TypeVar("T")
@@ -429,10 +429,17 @@ class Nodes:
 
     def refuse_unproven(self) -> None:
         """Before a catalog is first used. The next heartbeat compares these disks with it."""
+        self.refuse_copies()
         for node in self.up():
             is_suspect = node.vitals and self._register.has_lost_its_era(node.vitals)
             if is_suspect and not self._recogniser.may_note_era(node):
                 node.refuse(UNPROVEN)
+
+    def refuse_copies(self) -> None:
+        """A copy of a disk may have been accepted before the catalog was read."""
+        for node in self.unrecorded():
+            if node.vitals and (why := self._recogniser.refusal_as_copy(node, node.vitals)):
+                node.refuse(why)
 
     def _link_anew(self, node: NodeLink) -> NodeLink:
         """Whoever still has the old link means the old disk, so all their calls must fail."""

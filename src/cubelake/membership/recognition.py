@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, replace
 
@@ -49,6 +50,8 @@ class Recogniser:
         """Why its disk may not be used, if so."""
         if refusal := belonging.judge_catalog(self._register.owner()):
             return refusal
+        if refusal := self.refusal_as_copy(node, vitals):
+            return refusal
         if (
             node.up
             and node.has_accepted(vitals)
@@ -58,12 +61,41 @@ class Recogniser:
         if vitals.lake:
             if not self._register.owner().trusted:
                 await self._hear_all()
-            labels = [reported.lake for reported in self._answering().values()]
-            refusal = belonging.judge_label(vitals.lake, self._register.owner(), labels)
+            refusal = belonging.judge_label(vitals.lake, self._register.owner(), self._labels())
             return refusal or self._judge_clones(node, vitals.serial)
         if node.has_accepted(vitals) or vitals.is_blank or vitals.history == VOUCHED:
             return None
         return await self._judge_contents(node, vitals)
+
+    def _labels(self) -> list[str]:
+        """A node that the catalog has never known has no say in whose catalog that is."""
+        known = {disk.node for disk in self._register.disks().values()}
+        by_node = defaultdict[str, list[str]](list)
+        for name, one in self._answering().items():
+            if name in known or not known:
+                by_node[self._nodes[name].section.name].append(one.lake)
+        return belonging.votes(by_node.values())
+
+    def refusal_as_copy(self, node: NodeLink, vitals: Vitals) -> str | None:
+        """Refuses a known copy for as long as its original may answer again."""
+        if not self._is_known_copy(node.name, vitals):
+            return None
+        original = self._register.disks()[vitals.serial].node
+        may_return = original in self._nodes or any(
+            not (said := other.reported)
+            or (said.serial == vitals.serial and not self._is_known_copy(name, said))
+            for name, other in self._nodes.items()
+        )
+        return belonging.outdated_copy_of(original) if may_return else None
+
+    def _is_known_copy(self, node: str, vitals: Vitals) -> bool:
+        """Nothing writes to a refused disk, so its journal stays behind the original's."""
+        enrolled = self._register.disks().get(vitals.serial)
+        if not enrolled or enrolled.node == node:
+            return False
+        last = self._nodes[enrolled.node].vitals if enrolled.node in self._nodes else None
+        is_behind = last and last.serial == vitals.serial and 0 < vitals.logged < last.logged
+        return bool(is_behind) or vitals.logged in enrolled.copies
 
     async def refusal_without_era(self, node: NodeLink, vitals: Vitals) -> str | None:
         """Why a disk that notes no era may not be used, if so.
@@ -110,7 +142,8 @@ class Recogniser:
         return all(findings) if findings else None
 
     def _judge_clones(self, node: NodeLink, serial: str) -> str | None:
-        clones = [name for name, vitals in self._answering().items() if vitals.serial == serial]
+        said = {name: one for name, one in self._answering().items() if one.serial == serial}
+        clones = sorted(said, key=lambda name: self._is_known_copy(name, said[name]))
         enrolled = self._register.disks().get(serial)
         for name in clones:
             if refusal := belonging.judge_clones(name, clones, enrolled.node if enrolled else None):

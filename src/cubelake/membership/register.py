@@ -18,6 +18,7 @@ class Enrolled(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fiel
     name: str  # on which volumes are placed
     node: str  # that served it last
     since: int  # the index of the entry that said so
+    copies: tuple[int, ...] = ()  # for each copy of it that was refused, where its journal ends
 
 
 class Register:

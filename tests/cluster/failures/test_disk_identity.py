@@ -276,7 +276,7 @@ def test_a_copy_of_a_disk_does_not_count_as_another(make_cluster, run_cli):
     put_in(cluster, ONE, cluster.data(THREE))
     cluster.start(THREE)
     cluster.start(ONE, wait=False)
-    assert eventually(lambda: nodes_of(lake)[ONE]["refused"]).endswith(f"a copy of that of {THREE}")
+    assert f"a copy of that of {THREE}" in eventually(lambda: nodes_of(lake)[ONE]["refused"])
     assert lake.status()["missing_copies"] == 1
     assert f"REFUSED: {ONE}" in run_cli("status", cluster).stdout
     cluster.stop(ONE)

@@ -116,8 +116,8 @@ def test_an_etcd_that_has_kept_running_is_believed_whichever_nodes_are_silent(ma
     RUN.check_readable(lake, range(2))
 
 
-def test_a_site_starts_and_rebuilds_its_catalog_without_nodes_that_are_long_gone(make_cluster):
-    cluster = make_cluster(nodes=5, settings={"repair_after": 1})
+def test_a_site_that_is_never_restored_rebuilds_without_nodes_that_are_long_gone(make_cluster):
+    cluster = make_cluster(nodes=5, settings={"repair_after": 1, "never_restored": True})
     lake = cluster.connect()
     lake.ingest(RUN.steps([0]), stream="run")
     cluster.kill(ONE, TWO)
@@ -135,8 +135,10 @@ def test_a_site_starts_and_rebuilds_its_catalog_without_nodes_that_are_long_gone
 
 
 @pytest.mark.parametrize("catalog", ["embedded", "etcd"])
-def test_after_a_power_cut_a_site_needs_only_the_holders_of_its_log(make_cluster, run_cli, catalog):
-    cluster = make_cluster(catalog=catalog, nodes=6, gateways=1)
+def test_a_site_that_is_never_restored_starts_with_its_holders_alone(
+    make_cluster, run_cli, catalog
+):
+    cluster = make_cluster(catalog=catalog, nodes=6, gateways=1, settings={"never_restored": True})
     lake, nodes = cluster.connect(), cluster.names(role="node")
     lake.ingest(RUN.steps([0]), stream="run")
     eventually(lambda: holders(lake) == set(nodes[:5]))
@@ -159,8 +161,8 @@ def test_after_a_power_cut_a_site_needs_only_the_holders_of_its_log(make_cluster
     RUN.check_readable(lake, range(3))
 
 
-def test_other_disks_rebuild_a_catalog_that_was_restored_with_every_holder(make_cluster):
-    cluster = make_cluster(nodes=7, gateways=1)
+def test_a_catalog_that_was_restored_with_every_holder_waits_for_the_other_disks(make_cluster):
+    cluster = make_cluster(nodes=6, gateways=1)
     lake, nodes = cluster.connect(), cluster.names(role="node")
     lake.ingest(RUN.steps([0]), stream="run")
     eventually(lambda: holders(lake) == set(nodes[:5]) and is_mended(lake))
@@ -172,7 +174,9 @@ def test_other_disks_rebuild_a_catalog_that_was_restored_with_every_holder(make_
     cluster.kill(*cluster.names())
     for path, content in snapshot.items():
         path.write_bytes(content)
-    cluster.start(*(name for name in cluster.names() if name != nodes[6]))
+    start_without(cluster, nodes[5])
+    eventually(lambda: f"waits for {nodes[5]}, which" in refusal(cluster))
+    cluster.start(*cluster.names())
     assert lake.ingest(RUN.steps([2]), stream="run").steps[0].sequence == 3
     RUN.check_readable(lake, range(3))
 

@@ -55,7 +55,8 @@ def test_a_slow_reader_outlasts_expiry(make_cluster):
     eventually(lambda: stored_bytes(cluster, NODE) < 1 << 16)
 
 
-def test_a_slow_reader_outlasts_expiry_and_a_drain(make_cluster):
+@pytest.mark.parametrize("drained_disks", ["stay", "are lost"])
+def test_a_slow_reader_outlasts_expiry_and_a_drain(make_cluster, drained_disks):
     cluster = make_cluster(SkippingCluster, nodes=6, settings={"sealing": False})
     lake, run, days = cluster.connect(), Simulation(nside=256), range(24)
     lake.ingest(run.steps(days), expires=BRIEF)
@@ -73,6 +74,10 @@ def test_a_slow_reader_outlasts_expiry_and_a_drain(make_cluster):
         lake.drain(node)
     eventually(lambda: all(stored_bytes(cluster, node) for node in nodes))
     time.sleep(3)  # long enough for the old holders to be left out
+    if drained_disks == "are lost":
+        size = len(run.steps(days))
+        eventually(lambda: all(stored_bytes(cluster, node) >= size for node in nodes))
+        cluster.kill(*[node["name"] for node in lake.status()["nodes"] if node["draining"]])
     run.check(assemble(response), days)
     eventually(lambda: not any(n["draining"] and n["volumes"] for n in lake.status()["nodes"]))
 

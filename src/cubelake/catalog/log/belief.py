@@ -1,10 +1,10 @@
 """Whether enough nodes have answered to rule out an acknowledged entry past the store's. No I/O.
 
 Suppose that the store is an older copy. The first entry that it lacks was synced on a quorum of
-the holders that the store's own last entry leaves named. So nothing is missing if all of those
-answer, or if the ones that cannot vouch for the log are too few to be a quorum. If a quorum of
-them shows signs of a loss, that entry may be gone and may have named any node, so all are awaited.
-So they are if a holder is empty, since its disk may be in any machine.
+the holders that the store's own last entry leaves named. So nothing is missing if the ones that
+cannot vouch for the log are too few to be a quorum, or if all answer and one of them vouches.
+If none vouches, or a quorum shows signs of a loss, that entry may be left only as a spare copy on
+any other disk, so all are awaited. So they are if a holder is empty, as its disk may be anywhere.
 
 A node vouches only if a gateway has told it since it started how far the log had come. Any other
 may have been set back together with the store, and a snapshot of a disk leaves no sign of that.
@@ -77,6 +77,9 @@ def doubt(
     if all(node.up for node in nodes) or not quorum.is_met_by(unsure):
         return None
     silent = [node for node in holders if not node.up]
+    may_all_be_set_back = len(unsure) == len(holders) and not never_restored
+    if may_all_be_set_back:
+        silent += [node for node in nodes if not (node.up or node.is_holder)]
     awaited = list_names([node.name for node in silent or nodes if not node.up])
     waiting = f"it waits for {awaited}, which may hold later entries"
     if quorum.is_met_by(unsound := [node for node in holders if not node.sound]):

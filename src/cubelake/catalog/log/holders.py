@@ -1,7 +1,8 @@
 """Which nodes hold the catalog's log, and which should. No I/O.
 
 The log itself names its holders, and each entry goes to those that the entries before it name.
-So a site that starts needs no other node: see belief.py, and journal/log-holders.md.
+So while a holder keeps running, a gateway that starts needs no other node:
+see belief.py, and journal/log-holders.md.
 The other disks take turns to keep spare copies, in case every holder is set back to a snapshot.
 """
 

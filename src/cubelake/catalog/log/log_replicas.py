@@ -19,12 +19,12 @@ from cubelake.config import Settings, SiteConfig
 from cubelake.errors import Conflict, Unavailable
 from cubelake.flow.tasks import abandon
 from cubelake.layout.health import WAITED_FOR
-from cubelake.layout.spreading import Breadth, spread
 from cubelake.membership.belonging import FORKED
 from cubelake.membership.link import look_for_restarts
 from cubelake.membership.node_link import NodeLink, lag_limit
 from cubelake.membership.nodes import Nodes
 from cubelake.node.calls import JOURNAL_FAILED, DumpLog, LogDump, Recall, SaveLog, Trim
+from cubelake.spreading import Breadth, spread
 
 SAVE_WAIT = 10.0
 DUMP_WAIT = 30.0
@@ -122,7 +122,8 @@ class LogReplicas:
 
     def doubt(self, standings: Sequence[ReplicaStanding], state: State) -> str | None:
         """Returns a reason if the log may go further than both the state and those who answered."""
-        standings = self._mark_holders(standings, state)
+        marked = self._mark_holders(standings, state)
+        standings = [one for one in marked if one.is_holder or not self._never_joined(one, state)]
         reason = doubt(standings, self.quorum, never_restored=self._never_restored)
         refused = [node for node in self._nodes.all.values() if node.refusal and node.reported]
         cause = "".join(f" {node.name} is not used: {node.refusal}." for node in refused[:1])
@@ -135,8 +136,17 @@ class LogReplicas:
 
     def doubt_rebuild(self, standings: Sequence[ReplicaStanding], state: State) -> str | None:
         """As `doubt`, for a state that was made without the store, from the nodes' records."""
-        holders = [one for one in self._mark_holders(standings, state) if one.is_holder]
-        unheard = [one for one in holders if one.blank or not one.up]
+        names = self._holder_names(standings, state)
+        holders = [one for one in standings if one.name in names]
+        heard = [one for one in standings if one.up and not one.blank]
+        # A holder's disk speaks for it, in whichever node it is by now.
+        by_age = sorted(state.tables.disks.items(), key=lambda item: item[1].since)
+        serial_at, serials = {disk.node: s for s, disk in by_age}, {one.serial for one in heard}
+        unheard = [
+            one
+            for one in holders
+            if not (serial_at[one.name] in serials if one.name in serial_at else one in heard)
+        ]
         if self.quorum.is_met_by(unheard):
             return (
                 f"{len(holders) - len(unheard)} nodes answer with their records, which is too few:"
@@ -256,15 +266,29 @@ class LogReplicas:
         self, standings: Sequence[ReplicaStanding], state: State
     ) -> Sequence[ReplicaStanding]:
         """Holders go by name, so a node that may have a holder's disk by now counts as one."""
-        disks, named = state.tables.disks, set(state.tables.log_holders)
-        holders = named.union(node.name for node in self.holders(StorageView(state)))
+        disks, holders = state.tables.disks, self._holder_names(standings, state)
         moves = [{one.name, disks[one.serial].node} for one in standings if one.serial in disks]
         if any(len(move) > 1 and move & holders for move in moves):
             return standings
-        if named - self._nodes.all.keys():  # It may only have been renamed.
-            known = {disk.node for disk in disks.values()}
-            holders |= {one.name for one in standings if not one.up and one.name not in known}
         return [one._replace(is_holder=one.name in holders) for one in standings]
+
+    def _never_joined(self, standing: ReplicaStanding, state: State) -> bool:
+        """Whether a new node answers with another lake's disk, or a copy of one that is up."""
+        node, disks = self._nodes.all.get(standing.name), state.tables.disks
+        if not (node and node.refusal and (said := node.reported)):
+            return False
+        is_copy = any(other.serial == said.serial for other in self._nodes.up())
+        is_new = all(disk.node != node.name for disk in disks.values())
+        return is_new and (is_copy or said.lake not in ("", state.tables.lake))
+
+    def _holder_names(self, standings: Sequence[ReplicaStanding], state: State) -> set[str]:
+        named = set(state.tables.log_holders)
+        holders = named.union(node.name for node in self.holders(StorageView(state)))
+        if named - self._nodes.all.keys():  # It may only have been renamed.
+            known = {disk.node for disk in state.tables.disks.values()}
+            unheard = {one.name for one in standings if one.blank or not one.up}
+            holders |= unheard - known
+        return holders
 
     async def _spread(self, call: SaveLog, body: bytes) -> None:
         """Syncs it on every holder that answers, at least on a quorum, and on two other disks.

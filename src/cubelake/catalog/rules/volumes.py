@@ -23,9 +23,14 @@ def enrol(state: State, record: r.Enrol) -> bool:
     known = disks.get(record.serial)
     if known is None and any(one.name == record.name for one in disks.values()):
         return False
-    if known and known.node == record.node:
+    if known is None:
+        enrolled = Enrolled(record.name, record.node, state.index)
+    elif record.copy is not None:
+        enrolled = replace(known, copies=tuple(sorted({*known.copies, record.copy})))
+    elif known.node != record.node:
+        enrolled = replace(known, node=record.node, since=state.index)
+    else:
         return False
-    enrolled = Enrolled(known.name if known else record.name, record.node, state.index)
     state.tables.disks = disks | {record.serial: enrolled}
     return True
 

@@ -19,12 +19,12 @@ from cubelake.gateway.upkeep.sealing.repair import StripeRepairer
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.gateway.upkeep.survey import LossSurvey
 from cubelake.layout import ReplicatedLayout, SealedLayout
-from cubelake.layout.spreading import spread
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.node.calls import Fill
 from cubelake.runtime import runtime
+from cubelake.spreading import spread
 
 log = logging.getLogger(__name__)
 
@@ -117,6 +117,8 @@ class Repairer:
             n.up for n in self._nodes.holding(layout.disks)
         ) and self._locator.knows_all(layout)
         takers = [(nodes[one.disk], [nodes[disk] for disk in one.sources]) for one in refills]
+        if len(layout.disks) > layout.copies:
+            await self._copy_expired(call, takers)
         lacking = await self._ask_all(call, takers)
         volume = self._catalog.view.volumes.get(number)
         if volume and volume.sealed_in and volume.placed != call.index:
@@ -132,8 +134,18 @@ class Repairer:
             self._scheduler.reclaims.add([number])
         return len(complete) == len(refills)
 
+    async def _copy_expired(
+        self, call: Fill, takers: list[tuple[NodeLink, list[NodeLink]]]
+    ) -> None:
+        """Gives new holders what a running request may still read, as far as it is left."""
+        expired = self._catalog.view.contents(call.volume)[1]
+        if len(expired) and not self._requests.have_passed(self._catalog.view.index):
+            own = Fill(call.volume, call.index, expired.tobytes(), [], closed=False)
+            await asyncio.gather(*[self._ask(node, own, rest) for node, rest in takers])
+            self._scheduler.reclaims.add([call.volume])
+
     def _has_older_readers(self, record: Place, layout: ReplicatedLayout) -> bool:
-        """Whether a request may still read expired fields, which only the old holders have."""
+        """Whether a request may still read expired fields, which new holders may lack."""
         view, number = self._catalog.view, record.volume
         placed, index = self._filled_at.pop(number, (0, 0))
         index = index if placed == record.before else view.index

@@ -8,8 +8,8 @@ from collections import Counter
 from typing import NamedTuple
 
 from cubelake.config import LakeConfig, NodeConfig, SiteConfig
-from cubelake.layout.spreading import domains_of_nodes
 from cubelake.node.calls import SEALING_ROOM, SPARE_FROM
+from cubelake.spreading import domains_of_nodes
 
 STRIPES_A_DISK = 32  # A stripe has at most this fraction of a disk's size in GRIB.
 LEAST_DISKS = 4  # Fewer in a domain would each keep a third or more, to stand in for one of them.

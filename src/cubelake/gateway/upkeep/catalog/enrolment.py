@@ -18,7 +18,7 @@ from cubelake.membership.belonging import CatalogIdentity, lake_of_site
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
-from cubelake.node.calls import Inventory
+from cubelake.node.calls import Inventory, Vitals
 from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
@@ -33,11 +33,13 @@ async def enrol_disks(
         async with asyncio.timeout(until_tick(settings.heartbeat)):
             await nodes.arrived.wait()
     nodes.arrived.clear()
+    await _note_copies(catalog, nodes)
     if not (
         nodes.unnamed() or any(_is_due(catalog, gateways, node) for node in nodes.unrecorded())
     ):
         return
     view = await catalog.sync()
+    nodes.refuse_copies()
     if unnamed := nodes.unnamed():
         await _name(nodes, view, unnamed)
     if not view.lake:
@@ -45,6 +47,27 @@ async def enrol_disks(
     await asyncio.gather(
         *[_enrol(catalog, nodes, n) for n in nodes.unrecorded() if _is_due(catalog, gateways, n)]
     )
+
+
+async def _note_copies(catalog: Replica, nodes: Nodes) -> None:
+    """So that no gateway takes a refused copy for its original, while that is down."""
+    for node in nodes.down() if catalog.ready and catalog.format >= 6 else ():
+        if not (node.refusal and (copy := node.reported) and copy.logged):
+            continue
+        enrolled = catalog.view.disks.get(copy.serial)
+        if not enrolled or enrolled.node == node.name or copy.logged in enrolled.copies:
+            continue
+        original = nodes.all.get(enrolled.node)
+        if not (original and original.serial == copy.serial):
+            continue
+        if not _is_ahead(original, copy) and original.up:
+            await catalog.checkpoint()  # Every disk in use notes it.
+        if _is_ahead(original, copy):
+            await catalog.propose(Enrol(copy.serial, enrolled.name, enrolled.node, copy.logged))
+
+
+def _is_ahead(node: NodeLink, other: Vitals) -> bool:
+    return node.vitals is not None and node.vitals.logged > other.logged
 
 
 def _is_due(catalog: Replica, gateways: Gateways, node: NodeLink) -> bool:

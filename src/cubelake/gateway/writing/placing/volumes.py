@@ -17,12 +17,12 @@ from cubelake.gateway.writing.placing.placement import choose_nodes
 from cubelake.layout.depth import is_whole_layers, room_for_a_layer, shared_lane_bytes
 from cubelake.layout.placement import Predecessor
 from cubelake.layout.sealed import site_code
-from cubelake.layout.spreading import Breadth
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.field import Identity
 from cubelake.runtime import runtime
+from cubelake.spreading import Breadth
 
 VOLUME_STEPS = 4096
 SPENT_PAUSE = 5.0
