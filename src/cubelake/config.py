@@ -112,21 +112,27 @@ class SiteConfig(Section):
         return [(node, disk) for node in self.nodes for disk in node.all_disks()]
 
     def machine_of(self, process: GatewayConfig | NodeConfig | MemberConfig) -> str:
-        """Returns a name that all processes of one host share: its nodes' domain, or the host.
+        """Returns the process's host. A domain may be a rack, which has many machines and clocks.
 
         A site on a single host, such as a local cluster, may stand in for a larger one. There each
         node is on the machine that its `domain` names. Without domains, each process has its own.
         """
-        domains = [node.domain for node in self.nodes if node.host == process.host and node.domain]
-        if any(one.host != process.host for one in self.processes()):
-            return domains[0] if domains else process.host
+        if self._has_several_hosts():
+            return process.host
         if isinstance(process, NodeConfig):
             return process.domain or process.name
-        return domains[0] if domains else process.name
+        return self._domain_on(process.host) or process.name
 
     def domain_of(self, node: NodeConfig) -> str:
-        """Returns the failure domain of all the node's disks, which by default is its machine."""
-        return node.domain or self.machine_of(node)
+        """Returns the failure domain of all the node's disks, which by default is its machine's."""
+        shared = self._domain_on(node.host) if self._has_several_hosts() else None
+        return node.domain or shared or self.machine_of(node)
+
+    def _has_several_hosts(self) -> bool:
+        return len({process.host for process in self.processes()}) > 1
+
+    def _domain_on(self, host: str) -> str | None:
+        return next((node.domain for node in self.nodes if node.host == host and node.domain), None)
 
 
 class TlsConfig(Section):

@@ -213,8 +213,9 @@ def test_a_minority_of_machines_tells_no_time_to_expire_by():
     ("hosts", "domains", "machines"),
     [
         ("aaab", [None] * 4, "aaaab"),
-        ("aaab", ["x", "x", "x", "y"], "xxxxy"),
-        ("aaab", ["x", "y", "z", "w"], "xxxxw"),  # A domain for each disk makes no more clocks.
+        ("aaab", ["x", "x", "x", "y"], "aaaab"),
+        ("abcd", ["x", "x", "x", None], "aabcd"),  # A rack has as many clocks as machines.
+        ("aaab", ["x", "y", "z", "w"], "aaaab"),  # A domain for each disk makes no more clocks.
         ("aaaa", ["a"] * 4, "aaaaa"),
         ("aaaa", [None] * 4, "g0123"),  # a local cluster
     ],
