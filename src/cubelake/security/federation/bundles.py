@@ -3,7 +3,7 @@
 lake.yaml, token, tls/ca.pem     make the folder a LAKE for the command line
 secret, tls/authority/ca.key     stay with the operator, and the secret goes to gateways too
 machines/HOST/                   is installed on that host, at the description's `config`
-installed/, removed-sites.yaml   are what the next config starts from: see earlier.py
+installed/, removed-*.yaml       are what the next config starts from: see earlier.py
 """
 
 import shutil
@@ -25,7 +25,7 @@ from cubelake.security.federation.changes import (
 )
 from cubelake.security.federation.description import Description
 from cubelake.security.federation.earlier import (
-    remember_removed_sites,
+    remember_removed,
     running_config,
     sites_so_far,
 )
@@ -81,7 +81,7 @@ def next_config(
     if not earlier:
         return replace(lay_out(description, {}), new_sites=dict.fromkeys(description.sites, 1))
     require_latest(folder, earlier)
-    known = sites_so_far(folder, earlier)
+    known = sites_so_far(folder, earlier, description)
     config = lay_out(description, known)
     require_folders_kept(description, known, config)
     for name in sorted(known.keys() & config.sites.keys()):
@@ -100,7 +100,7 @@ def write_federation(
     config_path, secret_path = folder / "lake.yaml", folder / "secret"
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     if earlier:
-        remember_removed_sites(folder, earlier, config)
+        remember_removed(folder, earlier, config)
     issued = issue_federation(config, folder / "tls")
     if not secret_path.exists():
         write_private(secret_path, tokens.new_secret())

@@ -68,8 +68,7 @@ class _Planner:
         self._kept: dict[tuple[str, str], dict[str, int]] = {}
         self._taken: defaultdict[str, set[int]] = defaultdict(set)
         for process in (one for site in earlier.values() for one in site.processes()):
-            ports = {field: getattr(process, field) for field in _port_fields(type(process))}
-            self._kept[process.name, process.host] = ports
+            self._kept[process.name, process.host] = ports = ports_of(process)
             self._taken[process.host].update(ports.values())
 
     def site(self, name: str, site: SiteHosts) -> SiteConfig:
@@ -259,6 +258,10 @@ def _named(prefix: str, entries: list[str | Host]) -> list[tuple[str, Host]]:
         repeat = f"-{seen[wish.host]}" if seen[wish.host] > 1 else ""
         named.append((wish.name or f"{prefix}-{wish.host}{repeat}", wish))
     return named
+
+
+def ports_of(process: Process) -> dict[str, int]:
+    return {field: getattr(process, field) for field in _port_fields(type(process))}
 
 
 def _port_fields(kind: type[Process]) -> list[str]:
