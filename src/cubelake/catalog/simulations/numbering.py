@@ -50,6 +50,12 @@ class Logged(NamedTuple):
     sequence: int
 
 
+def continued_by(simulation: str) -> str:
+    """The name that its writers gave, which differs if a rescue had ended that simulation."""
+    side = _SIDE_STREAM.fullmatch(simulation)
+    return side[1] if side else simulation
+
+
 def side_stream_name(simulation: str, number: int) -> str:
     return f"{simulation}.side{number}"
 

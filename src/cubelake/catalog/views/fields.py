@@ -14,6 +14,7 @@ from cubelake.catalog.simulations import (
     projects,
     twins,
 )
+from cubelake.catalog.simulations.numbering import continued_by
 from cubelake.catalog.state.indexed import Saved
 from cubelake.catalog.state.spans import Streams
 from cubelake.catalog.state.stream import Stream
@@ -187,8 +188,9 @@ class FieldView(StreamView):
 
 def is_asked(request: Request, stream: Stream) -> bool:
     """Whether the request's `source`, if it has one, names the stream or its simulation."""
-    names = request.streams
-    return names is None or stream.source in names or stream.name in names
+    if (names := request.streams) is None:
+        return True
+    return stream.source in names or stream.name in names or continued_by(stream.source) in names
 
 
 def asked_of(request: Request, streams: Streams) -> Streams:

@@ -24,10 +24,10 @@ from cubelake.catalog.older_formats import upgrades_to_serve
 from cubelake.catalog.rules import apply as rules
 from cubelake.catalog.rules import overdue
 from cubelake.catalog.rules.maintenance import allow_for_lost_period
-from cubelake.catalog.simulations.recording import take_news
 from cubelake.catalog.state import rescued
 from cubelake.catalog.state.hiding_codes import ranges_of
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.maintenance import Maintenance
 from cubelake.catalog.state.stream import EXPIRED
 from cubelake.catalog.stores import Checkpoint
 from cubelake.catalog.stores.base import LogStore
@@ -191,15 +191,17 @@ async def install(store: LogStore, findings: Findings, now: float, spared_until:
     state.tables.eras.append(Era(lost_from, new_era()))
     state.tables.rescued = state.index  # A node that returns with lost entries is no stranger.
     rules.apply(state, records.NameHolders([]))  # They may be the nodes that were lost.
+    # A site in maintenance would turn down most of these records.
+    period, state.tables.maintenance = state.tables.maintenance, Maintenance()
     if not findings.whole:
         _allow_for_lost_entries(state, findings.held, findings.stripes)
         _spare_steps(findings, now, spared_until)
         state.tables.found = rescued.with_digests(state.tables.found, findings.saved)
+    for name in sorted(one for one in findings.runs if not View(state).recorded_owners(one)):
+        rules.apply(state, records.Learn(RunRecord(of_unknown_project(name), reserved=True)))
+    state.tables.maintenance = period
     if findings.may_lack_maintenance:
         allow_for_lost_period(state.tables)
-    for name in sorted(one for one in findings.runs if not View(state).recorded_owners(one)):
-        # Not by `rules.apply`, which turns all news down while the site is in maintenance.
-        take_news(state, records.Learn(RunRecord(of_unknown_project(name), reserved=True)))
     if not await store.restore(0, Checkpoint(new_generation(), state.index, state.pack()), 0):
         raise Conflict("the catalog came back meanwhile, so it was left as it is")
 

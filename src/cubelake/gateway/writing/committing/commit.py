@@ -41,6 +41,7 @@ from cubelake.gateway.writing.committing.steps import (
     add_checksums_and_sizes,
     add_parts,
     appends_for,
+    is_ended,
     is_there,
     lengthenings,
     mark_mirrored,
@@ -116,7 +117,7 @@ class Order:
         return all(
             step in staged and staged[step].begun == at for step, at in self.completes
         ) and all(
-            is_there(view, *at, own) or view.is_terminated(at[0])
+            is_there(view, *at, own) or is_ended(view, at[0], self.terms)
             for at, own in places.items()
             if at in gaining
         )
@@ -124,7 +125,7 @@ class Order:
     def refuse_lone_part(self, view: View, new: list[UploadedField]) -> None:
         for one in new if self.is_part else ():
             corrects = self.terms.replace and view.locate(*one.key)
-            if not (corrects or view.is_terminated(one.stream)):
+            if not (corrects or is_ended(view, one.stream, self.terms)):
                 raise Conflict(
                     f"{key_of(view, one)} is new, but its step is already saved, and parts make"
                     " only whole steps. Add or change fields with `ingest`, without `part`"

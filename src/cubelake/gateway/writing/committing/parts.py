@@ -29,7 +29,7 @@ from cubelake.gateway.writing.committing.staged import (
     place_of,
     step_name,
 )
-from cubelake.gateway.writing.committing.steps import is_there
+from cubelake.gateway.writing.committing.steps import is_ended, is_there
 from cubelake.gateway.writing.fields import Terms, UploadedField, by_run, sort_out
 from cubelake.membership.nodes import Nodes
 from cubelake.model.moments import time_key
@@ -112,7 +112,7 @@ class Parts:
         there = [
             step
             for step, own in self._waiting.items()
-            if view.is_terminated(own[0].stream)
+            if is_ended(view, own[0].stream, terms)
             or not taken.isdisjoint(own)
             or (not saved.isdisjoint(own) and is_there(view, own[0].stream, own[0].moment, own))
         ]
@@ -129,7 +129,7 @@ class Parts:
             saved.update(one for upload in uploads for one in upload.in_numbered_steps())
             unsaved = (own for own in self._waiting.values() if saved.isdisjoint(own))
             taken &= {one for own in unsaved for one in own}
-            may_wait = frozenset(one for one in taken if not view.is_terminated(one.stream))
+            may_wait = frozenset(one for one in taken if not is_ended(view, one.stream, terms))
             order = dataclasses.replace(self._order, fields=fields, is_part=True, may_wait=may_wait)
             self._settle(there, await self._committer.commit(order))
 

@@ -28,6 +28,10 @@ Step = tuple[str, int]  # stream and sequence
 
 def is_there(view: View, name: str, moment: Moment, like: Sequence[UploadedField] = ()) -> bool:
     """Whether the step can be read: any of it, or a field of the same ensemble member as these."""
+    return any(_is_in(view, own, moment, like) for own in _continuations(view, name))
+
+
+def _is_in(view: View, name: str, moment: Moment, like: Sequence[UploadedField]) -> bool:
     streams = view.streams_in(name).reaching(moment, moment, HIDDEN)
     if not (has_any := has_step(streams, moment)) or not like:
         return has_any
@@ -68,13 +72,23 @@ def number_steps(
     return steps
 
 
+def is_ended(view: View, name: str, terms: Terms) -> bool:
+    """Whether a rescue has ended the stream for this writer. Other uploads go on beside it."""
+    return bool(terms.stream or terms.running) and view.is_terminated(name)
+
+
 def _unterminated(view: View, asked: str, terms: Terms) -> str:
-    if not view.is_terminated(asked):
-        return asked
-    if terms.stream or terms.running:
+    if is_ended(view, asked, terms):
         raise Conflict(termination_notice(asked, view.last_change(asked)))
-    names = (side_stream_name(asked, number) for number in itertools.count(1))
-    return next(name for name in names if not view.is_terminated(name))
+    return _continuations(view, asked)[-1]
+
+
+def _continuations(view: View, name: str) -> list[str]:
+    """Returns the name, and that under which its run went on after each rescue."""
+    names = [name]
+    while view.is_terminated(names[-1]):
+        names.append(side_stream_name(name, len(names)))
+    return names
 
 
 def _stream_for(view: View, name: str, first: UploadedField) -> Stream:
