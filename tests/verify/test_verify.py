@@ -16,6 +16,7 @@ from cubelake.verify.cuts import cuts
 from cubelake.verify.folder import verify
 from cubelake.verify.trial import Trial
 from tests import gribs
+from tests.lake import Simulation
 
 RING = shapely.box(-30, -20, 40, 55).difference(shapely.box(5, 10, 22, 31))
 ISLANDS = shapely.MultiPolygon([shapely.box(165, -30, 180, 5), shapely.box(-180, -30, -160, 5)])
@@ -132,3 +133,13 @@ def test_wrong_cells_are_noticed(name):
     grid = reference.centres(gribs.message(grid="healpix_nested"))
     cut = {cut.name: cut for cut in cuts(grid, 1e-8, {"ring": RING})}[name]
     assert cut.misplaced(np.arange(12))
+
+
+def test_a_sample_of_a_saved_run_leaves_that_run_alone(shared_cluster, tmp_path):
+    lake, run = shared_cluster.connect(), Simulation("vrfy")
+    lake.ingest(run.steps(range(2)), "orca")
+    (path := tmp_path / "sample.grib").write_bytes(run.steps([1, 2]))
+    assert not Trial(lake, path, "sample", {}).run("orca").failure
+    run.check_readable(lake, range(2))
+    assert not lake.download(run.request([2]), partial=True)
+    assert len(list(lake.subscribe({"expver": "vrfy"}, timeout=1))) == 2

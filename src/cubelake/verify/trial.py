@@ -16,6 +16,7 @@ from cubelake.errors import BadRequest, CubelakeError
 from cubelake.grib.messages.files import files_within, is_compressed
 from cubelake.model.arrays import Floats
 from cubelake.model.field import UNDATED_KEY, key_text
+from cubelake.protocol.api import Receipt
 from cubelake.verify import reference, times
 from cubelake.verify.cuts import Probe, arc, cuts
 from cubelake.verify.reference import Centres, NoReferee
@@ -45,7 +46,7 @@ class Trial:
             marks = {"verify": self._label}
             if holds_arrays(self._path):
                 return self._run_arrays(site, marks)
-            self._lake.ingest(self._path, site, EXPIRY, f"verify-{self._label}", marks)
+            self._ingest(site, marks)
             keys = list(self._lake.keys(marks))
             with self._noting("only stored and downloaded"):
                 self._download(keys)
@@ -60,12 +61,17 @@ class Trial:
             self._report.failure = f"{type(error).__name__}: {error}"
         return self._report
 
+    def _ingest(self, site: str, marks: dict[str, str]) -> Receipt:
+        """The file becomes a run of its own, since the lake may have the one that it is from."""
+        name = f"verify-{self._label}"
+        apart = {"model": name, "expver": name}
+        return self._lake.ingest(self._path, site, EXPIRY, name, marks | apart)
+
     def _run_arrays(self, site: str, marks: dict[str, str]) -> Report:
-        """Each file is a model of its own, since raw output names none."""
         from cubelake.verify.arrays import check_arrays
 
-        name, self._report.referee = f"verify-{self._label}", "xarray"
-        receipt = self._lake.ingest(self._path, site, EXPIRY, name, marks | {"model": name})
+        self._report.referee = "xarray"
+        receipt = self._ingest(site, marks)
         if receipt.skipped:
             self._report.notes.add(f"{len(receipt.skipped)} of its variables would not be saved")
         check_arrays(self._lake, self._path, marks, self._report)
