@@ -1,5 +1,7 @@
 """One step of a running simulation, streamed as it is written."""
 
+import mmap
+import os
 import threading
 from collections.abc import Iterator
 from dataclasses import replace
@@ -19,6 +21,11 @@ from cubelake.errors import BadGrib, BadRequest, CubelakeError, Unavailable
 from cubelake.grib.naming.stated import holds_stated
 from cubelake.model.arrays import Buffer
 from cubelake.protocol.api import Receipt
+
+FORKED = (
+    "put() was called in another process than the one that began the step. Return the fields to"
+    " that process, or let each send its own part, with `lake.step(part=..., of=...)`"
+)
 
 
 class Step:
@@ -40,12 +47,17 @@ class Step:
 
     def __enter__(self) -> "Step":
         self._open, self._upload = True, OutgoingUpload(self._gateways, self._site, self._target)
+        self._process = os.getpid()
+        self._put_elsewhere = mmap.mmap(-1, 1)  # a flag that forked children share
         return self
 
     def put(self, message: Any) -> None:
         """Send one or more whole GRIB messages, or a DataArray or Dataset of one time."""
         if not self._open:
             raise BadRequest("put() belongs inside `with lake.step(...) as step:`")
+        if os.getpid() != self._process:
+            self._put_elsewhere[0] = True
+            raise BadRequest(FORKED)
         if self._failure:
             raise self._failure
         try:
@@ -67,6 +79,8 @@ class Step:
         self, kind: type[BaseException] | None, error: BaseException | None, _: TracebackType | None
     ) -> None:
         self._open = False
+        if os.getpid() != self._process:  # The call and the spool are the parent's.
+            return
         try:
             if kind is None:
                 self.receipt = self._commit()
@@ -76,6 +90,7 @@ class Step:
         finally:
             self._hang_up()
             self._spool.close()
+            self._put_elsewhere.close()
             self._kept = []
 
     def _send(self, message: memoryview | bytes) -> None:
@@ -93,6 +108,8 @@ class Step:
         self._gateways.call(self._send_all, site=self._site, affinity=self._affinity.turn)
 
     def _commit(self) -> Receipt:
+        if self._put_elsewhere[0]:
+            raise BadRequest(f"the step was not committed: {FORKED}")
         if self._failure:
             raise CubelakeError("the step was not committed: a put() failed") from self._failure
         if self._call:
