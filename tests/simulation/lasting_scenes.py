@@ -88,6 +88,15 @@ def a_mirror_that_is_ordered_again_gives_every_step_the_new_expiry(cluster):
     assert held(lynx) == fields(RUN, [0])
 
 
+@scene()
+def an_order_extends_a_run_though_anothers_calendar_lacks_its_dates(cluster):
+    _, lynx = start(cluster, TWO)
+    lynx.ingest(RUN.steps([0]), set=(keys := {"calendar": "360_day"}), expires="1d")
+    lynx.ingest(Simulation("0002").steps([0]))
+    lynx.mirror({"expver": "all", "date": "19900101/19900230"}, "lynx", "300d")
+    assert days_left(lynx.ingest(RUN.steps([0]), set=keys, expires="1h")) == [300]
+
+
 @scene("before", "after")
 def a_mirror_keeps_steps_whose_project_is_in_doubt_if_it_is_ordered(cluster, how):
     orca, lynx = start(cluster, TWO)

@@ -193,6 +193,14 @@ def test_copies_from_before_format_5_are_known_by_their_bytes():
     assert asyncio.run(lake.release([1, 2], "orca")).fields == 2
 
 
+@pytest.mark.xfail(reason="a stream remembers only its last 1,024 expiries", strict=True)
+def test_a_stream_knows_after_any_number_of_expiries_that_a_snapshot_lacked_a_step():
+    known, snapshot = lifetimes.Lifetimes().plus(np.array([1]), np.array([1]), 2, 2), 3
+    for step in range(2, 3 + lifetimes.ROWS_KEPT):
+        known = known.plus(np.array([step]), np.array([2 * step]), 2 * step + 1, 2 * step + 1)
+    assert not known.may_have_lived(np.array([1]), snapshot).any()
+
+
 @pytest.mark.parametrize("kept", [3, 1024])
 def test_a_stream_knows_which_snapshots_had_its_expired_steps(monkeypatch, kept):
     monkeypatch.setattr(lifetimes, "ROWS_KEPT", kept)

@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from cubelake.catalog.records import KeepMirrored, Lengthen, OrderMirror
 from cubelake.catalog.rules.mirroring import MOST_MIRRORS
@@ -145,9 +146,24 @@ def _may_keep(projects: Projects, project: str) -> bool:
 
 def _in_doubt(view: View, steps: StepQuery) -> Iterator[Chosen]:
     if names := {run.name for run in view.runs_in_doubt()}:
-        with contextlib.suppress(BadRequest):  # A run's calendar may lack the selector's dates.
-            chosen = selecting.select(view, steps)
-            yield from (one for one in chosen if names.intersection(one.stream.default_names))
+        chosen = fitted(view, steps)
+        yield from (one for one in chosen if names.intersection(one.stream.default_names))
+
+
+def fitted(view: View, steps: StepQuery, since: int = -1) -> list[Chosen]:
+    """Selects in the streams that have changed since that entry.
+
+    A run whose calendar lacks the selector's dates is left out, and the others are not.
+    """
+    try:
+        found = selecting.select_in_turn(view, steps, lambda stream: stream.changed > since)
+        return [one for own in found for one in own]
+    except BadRequest:
+        if not (request := steps.request) or len(request.streams or ()) == 1:
+            return []
+    names = request.streams or {name for one in view.match(request) for name in one.streams.sources}
+    each = (replace(steps, request=replace(request, streams=[name])) for name in sorted(names))
+    return [one for own in each for one in fitted(view, own, since)]
 
 
 def steps_of(order: OrderMirror) -> StepQuery:

@@ -1,7 +1,6 @@
 """`mirror`: standing orders in this site's catalog, which the gateway that runs upkeep obeys."""
 
 import asyncio
-import contextlib
 from collections.abc import Callable
 from datetime import date
 from typing import Any
@@ -16,12 +15,11 @@ from cubelake.errors import BadRequest, Forbidden, NotFound, TooLarge
 from cubelake.flow.fair_queue import FairQueue
 from cubelake.flow.tasks import all_of, answers_from
 from cubelake.gateway.other_sites.asking import Asker
-from cubelake.gateway.simulations import selecting
 from cubelake.gateway.simulations.amending import check_one_is_meant
 from cubelake.gateway.simulations.calls import Amend, StepQuery
 from cubelake.gateway.simulations.selecting import Chosen
 from cubelake.gateway.transfer.feeds import Feed, Means
-from cubelake.gateway.transfer.keeping import EVERY_ENTRY, keeping, steps_of
+from cubelake.gateway.transfer.keeping import EVERY_ENTRY, fitted, keeping, steps_of
 from cubelake.gateway.transfer.target import sources_of
 from cubelake.host.process import Background, Pacer
 from cubelake.membership.gateways import GatewayLink
@@ -189,10 +187,7 @@ class Mirrors:
     def _fitted_by(self, view: View, row: MirrorRow, since: int = -1) -> list[Chosen]:
         """Of the streams that have changed since that entry."""
         view = view.narrowed((steps := steps_of(row.order)).projects)
-        with contextlib.suppress(BadRequest):  # A later run's calendar may lack its dates.
-            found = selecting.select_in_turn(view, steps, lambda stream: stream.changed > since)
-            return [one for own in found for one in own]
-        return []
+        return fitted(view, steps, since)
 
     def _may_see(
         self, view: View, reader: Identity, row: MirrorRow, simulations: list[str]
@@ -259,7 +254,8 @@ class Mirrors:
     def _has_lapsed(self, order: OrderMirror) -> bool:
         """Whether its `expires` is a date that has passed, by the clock that expires fields."""
         now = self._means.surely_passed()
-        return now is not None and not self._means.expiries.of_order(order, now)
+        keeps_none = now is not None and not self._means.expiries.of_order(order, now)
+        return keeps_none and not self._is_revoked(order.owner)
 
     async def keep_steps_early(self) -> None:
         """So that listings and forecasts of free space do not count on the shorter expiries."""
