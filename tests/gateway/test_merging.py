@@ -217,13 +217,16 @@ def test_rival_writers_mirrors_and_wrong_clocks_lose_no_step_that_can_be_read(se
         assert {day for day in last if last[day] != "withdrawn"} == held
 
 
-def side_by_side(seed):
+def side_by_side(seed, version):
     """Attempts write one run at any sites, which hear of each other at random.
 
+    From format 6 on, each restarts a step before it saves it, since only that hides others unseen.
     Returns the site of each step that is left, and the events of a live and of a late subscriber.
     """
     dice, subscriber = random.Random(seed), Subscriber()
-    sites = [Site(name, dice.uniform(-5, 5)) for name in ("kestrel", "orca", "lynx")]
+    sites = [
+        Site(name, dice.uniform(-5, 5), version=version) for name in ("kestrel", "orca", "lynx")
+    ]
     jobs = {n: (dice.choice(sites), itertools.count(dice.randrange(3))) for n in range(1, 5)}
     for now in range(100, 150):
         act, attempt = dice.choice("sssssshhhhhhhpppppwu"), dice.choice(list(jobs))
@@ -231,7 +234,10 @@ def side_by_side(seed):
         if act == "s":
             terms = {"restart": dice.random() < 0.1, "sees_others": dice.random() < 0.8}
             with contextlib.suppress(Conflict):
-                site.save(next(days), now, attempt=attempt, **terms)
+                day = next(days)
+                if version >= 6:
+                    site.restart(day, now, attempt, onwards=False)
+                site.save(day, now, attempt=attempt, **terms)
         elif act in "wu":
             (site.withdraw if act == "w" else site.reinstate)([dice.randrange(4)], now)
         elif act == "h":
@@ -248,9 +254,10 @@ def side_by_side(seed):
 HIDDEN_TOGETHER = 77, 110, 208, 352, 355, 368, 401, 410, 436, 913  # by one attempt, at two sites
 
 
+@pytest.mark.parametrize("version", [5, 6])
 @pytest.mark.parametrize("seed", [*range(60), *HIDDEN_TOGETHER])
-def test_of_jobs_side_by_side_each_step_is_told_once_and_withdrawn_before_its_winner(seed):
-    left, heard = side_by_side(seed)
+def test_of_jobs_side_by_side_each_step_is_told_once_and_withdrawn_before_its_winner(seed, version):
+    left, heard = side_by_side(seed, version)
     for events in heard:
         assert picture(events) == left
 
@@ -424,7 +431,7 @@ def test_a_restart_that_is_heard_after_a_step_of_its_own_attempt_still_comes_fir
 
 
 def test_two_attempts_that_replace_each_others_steps_at_once_are_each_withdrawn_first():
-    orca, lynx = Site("orca"), Site("lynx")
+    orca, lynx = Site("orca", version=5), Site("lynx", version=5)
     orca.save(0, 1, attempt=3)
     orca.save(3, 2, attempt=1)
     lynx.hear(orca)
@@ -437,7 +444,7 @@ def test_two_attempts_that_replace_each_others_steps_at_once_are_each_withdrawn_
 
 @pytest.mark.parametrize("order", [1, -1])
 def test_no_step_passes_for_a_copy_before_its_sites_know_whose_it_is(order):
-    sites = orca, lynx = Site("orca"), Site("lynx")
+    sites = orca, lynx = Site("orca", version=5), Site("lynx", version=5)
     orca.save(1, 1, attempt=2)
     lynx.hear(orca)
     orca.save(2, 2, attempt=2, sees_others=True)
@@ -450,7 +457,7 @@ def test_no_step_passes_for_a_copy_before_its_sites_know_whose_it_is(order):
 
 
 def test_subscribers_wait_while_two_running_attempts_may_have_saved_the_same_step():
-    sites = orca, lynx = Site("orca"), Site("lynx")
+    sites = orca, lynx = Site("orca", version=5), Site("lynx", version=5)
     orca.save(0, 1, attempt=3)
     lynx.hear(orca)
     lynx.save(1, 2, attempt=2)

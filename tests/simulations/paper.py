@@ -5,6 +5,7 @@ from cubelake.catalog.rules.apply import apply
 from cubelake.catalog.state.hiding_codes import KINDS, SHOWN, WITHDRAWN
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
+from cubelake.errors import Unavailable
 from cubelake.gateway.simulations import selecting
 from cubelake.gateway.simulations.calls import Place, StepQuery
 from cubelake.gateway.simulations.comparing import Elsewhere
@@ -13,7 +14,7 @@ from cubelake.gateway.simulations.restart_ranges import facts_for, read_selector
 from cubelake.gateway.versions.calls import SelectHoldings
 from cubelake.gateway.versions.holdings import selected
 from cubelake.gateway.writing.committing.owners import Owners
-from cubelake.gateway.writing.committing.replacing import Replacer
+from cubelake.gateway.writing.committing.replacing import Replacement, Replacer
 from cubelake.gateway.writing.committing.steps import appends_for, number_steps
 from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField
 from cubelake.model.field import GridSpec, Variable
@@ -26,6 +27,7 @@ from cubelake.simulations.copies import Copies, Keys
 from cubelake.simulations.orders import Order, code_of
 from cubelake.simulations.ranking import Ranking
 from cubelake.simulations.record import RunName, RunRecord, Withdrawal, news_since
+from cubelake.simulations.scopes import Scope, variable_code
 
 NAME = "0001"
 RUN = RunName(NAME)
@@ -70,7 +72,7 @@ class Site:
         If it gives none, a restart is numbered by the time, and its range keeps that number.
         """
         silent = [] if terms.pop("sees_others", False) else ["elsewhere"]
-        older = ["elsewhere"] if terms.pop("beside_older", False) else []
+        is_older = self.view.format < 6 and not terms.pop("by_new_gateway", False)
         if restart:
             highest = attempts.highest_of_run(claims_in(self.record.claims), None).number
             terms.setdefault("attempt", max(highest + 1, round(1000 * (now + self.skew))))
@@ -78,7 +80,7 @@ class Site:
         terms = Terms(**{"attempt": self._restarted_as(day, members)} | terms)
         now, view, volume = now + self.skew, self.view, self.apply(records.Open(["n"], "g", 0))
         fields = [UploadedField(n, NAME, (day * DAY, 0), (volume, n, 0), 1, None) for n in members]
-        sorting, others = Sorting(), Elsewhere(silent=silent, not_upgraded=older)
+        sorting, others = Sorting(), Elsewhere(silent=silent)
         for one in fields:
             if (saved := view.locate(*one.key)) and one.variable in unchanged:
                 sorting.replayed.append((one, saved))
@@ -90,7 +92,14 @@ class Site:
             sorting.new, sorting.differing = sorting.new + sorting.differing, []
         owners = Owners({NAME: records.Owner(owner)}, {NAME: owner}) if owner else Owners()
         runs = owners.by_run(view, fields)
-        found = Replacer(view, terms, sorting, others, {}, self.name, now).decide(runs)
+        older = RunName(NAME, owner), fields, terms, sorting, now
+        try:
+            replacer = Replacer(view, terms, sorting, others, {}, self.name, now)
+            found = replacer.decide(runs) if view.format >= 5 else self._older_replacement(*older)
+        except Unavailable:
+            if not is_older:
+                raise
+            found = self._older_replacement(*older)
         fields = [one for one in fields if one in sorting.new + sorting.differing]
         steps = number_steps(view, fields, terms, found.keys | found.first_of_attempt)
         appends = appends_for(steps, 1e9)
@@ -102,6 +111,24 @@ class Site:
         assert self.apply(commit)
         self.apply(records.Close([volume]))
         return terms.attempt or 0
+
+    def _older_replacement(self, run, fields, terms, sorting, now):
+        """Until format 6 an attempt hid fields by its claims, and until format 5 whole steps."""
+        known, moments = claims_in(self.view.record(run).claims), Moments.of([fields[0].moment])
+        variables, scopes = [self.view.variable(one.variable) for one in fields], {}
+        attempt, code = attempts.numbered(known, None, terms.attempt or 0), 0
+        if terms.attempt is None:
+            attempt, code = attempts.highest_of_run(known, None), attempts.CONTINUES
+        elif self.view.format == 5:
+            scope = Scope(
+                frozenset(map(variable_code, variables)), replaces_step=True, changes=True
+            )
+            scopes[code := scope.code] = scope
+        members = sorted(set(map(attempts.member_of, variables))) if attempt.rank else []
+        claims = attempts.joined(attempts.claim_steps(attempt, n, moments, code) for n in members)
+        facts = RunRecord(run, frozenset([self.name]), claims=claims.tobytes(), scopes=scopes)
+        added = records.AddFacts(facts, self.name, now, urgent=bool(terms.attempt))
+        return Replacement([added], {one.key for one in sorting.differing})
 
     def restart(self, day, now, attempt, members=(0, 1), owner="", onwards=True):
         """From that day on, or only for that day. Before format 5, an upload made such a claim."""

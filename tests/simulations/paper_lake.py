@@ -10,6 +10,7 @@ from cubelake.config import Settings
 from cubelake.gateway.simulations.amending import Target
 from cubelake.gateway.simulations.calls import StepQuery
 from cubelake.gateway.simulations.lost_fields import LostFields
+from cubelake.gateway.simulations.mixed_steps import MixedSteps
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.transfer.keeping import MirrorExpiries
 from cubelake.gateway.versions.gathering import Gatherer
@@ -77,7 +78,9 @@ class Lake:
         servers = spreader, HoldingsServer(catalog, reader, site.name), LostFields(catalog, reader)
         rest = RestServer(catalog, site.name, MirrorExpiries(nodes.now, 0.0, lambda _: False))
         self._handlers[site.name] = {
-            k: v for one in (*servers, rest) for k, v in one.handlers.items()
+            k: v
+            for one in (*servers, rest, MixedSteps(catalog, None, asker))
+            for k, v in one.handlers.items()
         }
         withdrawer = Withdrawer(catalog, nodes, gatherer, spreader, threads, Settings())
         return SimpleNamespace(withdrawer=withdrawer, releaser=Releaser(nodes, gatherer, spreader))

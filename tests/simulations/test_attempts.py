@@ -1,4 +1,4 @@
-"""Whatever sites hear of each other and when, each step ends up with its highest attempt."""
+"""Whatever sites hear of each other and when, only a restart hides a field unseen."""
 
 import contextlib
 import itertools
@@ -18,7 +18,7 @@ DAYS, MEMBERS = range(1, 9), (0, 1)
 
 
 @pytest.mark.parametrize("seed", range(40))
-def test_every_site_ends_with_only_the_highest_attempt_of_each_step_and_member(seed):
+def test_every_site_keeps_exactly_the_fields_that_no_higher_attempt_has_restarted(seed):
     dice, sites = random.Random(seed), [Site(name) for name in ("kestrel", "orca", "lynx")]
     highest, saved = dict.fromkeys(itertools.product(DAYS, MEMBERS), 0), {}
     for now in range(100, 150):
@@ -31,15 +31,12 @@ def test_every_site_ends_with_only_the_highest_attempt_of_each_step_and_member(s
         with contextlib.suppress(Conflict):
             site.save(day, now, attempt=attempt, restart=restart, members=members)
             saved |= {(site, day, member): attempt for member in members}
-            taken = taken or [day]
         for step in itertools.product(taken, members):
             highest[step] = max(highest[step], attempt)
     for site, other in itertools.product(sites, sites):
         site.hear(other)
     for (site, day, member), attempt in saved.items():
-        assert bool(site.holds(day, member)) == (attempt == highest[day, member])
-    for site, other in itertools.product(sites, sites):
-        site.hear(other)  # what each has found in hiding its fields
+        assert bool(site.holds(day, member)) == (attempt >= highest[day, member])
     assert sites[0].record == sites[1].record == sites[2].record
     for site in sites:
         assert State(1, site.state.index, site.state.pack()).tables.runs == site.state.tables.runs
@@ -57,7 +54,7 @@ def test_of_two_restarts_on_both_sides_of_a_cut_the_higher_wins_whenever_it_was_
 
 
 @pytest.mark.parametrize("changes", [False, True])
-def test_a_replay_behind_a_cut_hides_only_bytes_that_a_lower_attempt_changed(changes):
+def test_a_replay_behind_a_cut_hides_nothing(changes):
     sites = orca, lynx = Site("orca"), Site("lynx")
     for site in sites:
         site.save(1, 1, attempt=1)
@@ -65,7 +62,7 @@ def test_a_replay_behind_a_cut_hides_only_bytes_that_a_lower_attempt_changed(cha
     lynx.save(1, 3, attempt=3, unchanged=MEMBERS)
     orca.hear(lynx)
     lynx.hear(orca)
-    assert lynx.holds(1) and bool(orca.holds(1)) != changes
+    assert lynx.holds(1) and orca.holds(1)
 
 
 @pytest.mark.parametrize("attempt", [1, None])

@@ -102,7 +102,7 @@ def follow(sites, most):
 
 
 def test_a_subscriber_has_two_sites_settle_a_step_that_both_saved_at_once():
-    sites = orca, lynx = Site("orca"), Site("lynx")
+    sites = orca, lynx = Site("orca", version=5), Site("lynx", version=5)
     orca.save(0, 1, attempt=2)
     lynx.hear(orca)
     orca.save(1, 2, attempt=2, sees_others=True)
@@ -113,7 +113,7 @@ def test_a_subscriber_has_two_sites_settle_a_step_that_both_saved_at_once():
 
 
 def test_a_withdrawal_comes_before_its_replacement_however_far_on_it_is_in_its_log():
-    sites = orca, lynx = Site("orca"), Site("lynx")
+    sites = orca, lynx = Site("orca", version=5), Site("lynx", version=5)
     orca.save(0, 1, attempt=3)
     lynx.hear(orca)
     for day in range(1, 30):
@@ -323,6 +323,7 @@ def test_a_rivalry_stays_while_either_field_is_lost(ours, theirs, stays):
 
     catalog, gateways = Catalog(orca), SimpleNamespace(leads=lambda: True)
     catalog.ready, comparer = True, SimpleNamespace(others=["lynx"], compare=compare)
+    comparer.are_same = lambda *_: asyncio.sleep(0, {})
     reader = SimpleNamespace(digests=lambda addresses: asyncio.sleep(0, [ours] * len(addresses)))
     asyncio.run(Reconciler(catalog, gateways, None, reader, comparer).recheck_rivals())
     assert bool(orca.view.rivals) == stays

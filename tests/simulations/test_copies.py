@@ -89,7 +89,13 @@ def correcting(orca, lynx, kestrel):
 
 
 def restarting(orca, lynx, kestrel):
-    kestrel.save(1, 3, attempt=2)
+    kestrel.save(1, 3, attempt=2, restart=True)
+    yield
+
+
+def taking_over(orca, lynx, kestrel):
+    orca.save(1, 3, attempt=2)
+    kestrel.hear(orca)
     yield
 
 
@@ -120,7 +126,11 @@ def test_an_original_that_only_expires_is_copied():
 
 @pytest.mark.parametrize(
     ("rival", "expires"),
-    [(correcting, False), *itertools.product([withdrawing, restarting], [False, True])],
+    [
+        (correcting, False),
+        (taking_over, False),
+        *itertools.product([withdrawing, restarting], [False, True]),
+    ],
 )
 @pytest.mark.parametrize("turn", [1, -1])
 def test_no_order_of_events_leaves_a_hidden_field_at_the_target(rival, expires, turn):

@@ -77,7 +77,7 @@ async def race(sites, asks_first, commits_first):
             await saves[name]
 
 
-@pytest.mark.parametrize("version", [4, 5])
+@pytest.mark.parametrize("version", [5, 6])
 @pytest.mark.parametrize("asks_first", ["orca", "lynx"])
 @pytest.mark.parametrize("commits_first", ["orca", "lynx"])
 def test_two_slow_attempts_that_save_one_step_at_once_are_never_read_together(
@@ -91,13 +91,4 @@ def test_two_slow_attempts_that_save_one_step_at_once_are_never_read_together(
         orca.hear(lynx)
     asyncio.run(race({"orca": orca, "lynx": lynx}, asks_first, commits_first))
     assert bool(lynx.holds(STEP)) != bool(orca.holds(STEP))
-    assert lynx.holds(STEP) or version == 4  # During an upgrade, no saved step is replaced.
-
-
-def test_a_correction_waits_for_its_own_site_when_the_others_are_upgraded(monkeypatch):
-    orca, lynx, gateways = Site("orca", version=4), Site("lynx", version=5), {}
-    orca.save(STEP, 100, attempt=1, sees_others=True)
-    monkeypatch.setattr(type(orca.view), "format_of", lambda view, site: 5)
-    gateways |= {"orca": Gateway(orca, gateways), "lynx": Gateway(lynx, gateways)}
-    with pytest.raises(Unavailable, match="since orca must be upgraded"):
-        asyncio.run(gateways["orca"].commit(Terms(replace=True), b"other bytes"))
+    assert lynx.holds(STEP) or version == 5  # During an upgrade, no saved step is replaced.

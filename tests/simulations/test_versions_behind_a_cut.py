@@ -80,7 +80,7 @@ def test_the_only_sound_version_is_not_withdrawn_in_favour_of_one_that_cannot_be
 def test_a_version_that_its_site_has_yet_to_hide_keeps_nothing_out():
     lake = Lake(orca := Site("orca"), lynx := Site("lynx"))
     lynx.save(1, 1, attempt=1)
-    orca.save(1, 2, attempt=2)
+    orca.save(1, 2, attempt=2, restart=True)
     orca.withdraw([1], 3)
     lake.reinstate([1])
     assert lake.holders(1) == ["orca"]

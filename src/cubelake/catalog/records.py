@@ -17,7 +17,7 @@ from cubelake.model.moments import Moment
 from cubelake.model.slices import Address
 from cubelake.node.calls import ShardInfo
 from cubelake.security.tokens import Identity
-from cubelake.simulations.record import FieldSelection, RunName, RunRecord
+from cubelake.simulations.record import FieldSelection, RunName, RunRecord, SentFields
 from cubelake.simulations.versions import Version
 
 # Rows of `StagePart.fields` and of `Append.extents`. See state/extents.py.
@@ -285,8 +285,8 @@ class AddFacts(Record):
     site: str
     at: float
     urgent: bool = False  # whether they may hide fields at another site
-    spared: tuple[FieldSelection, ...] = ()  # by their claims, since the upload repeats them
-    # Only if a site was silent: as in Learn, and the claimed fields' digests. See kept_digests.py.
+    spared: tuple[FieldSelection, ...] = ()  # by their claims, since the attempt repeats them
+    # Only format 5 has these two: see frozen/contests.py.
     same: tuple[FieldSelection, ...] | None = None
     digests: bytes = b""
 
@@ -354,6 +354,15 @@ class ConfirmCorrection(Record):
     id: int
 
 
+class NoteRivals(Record):
+    """At which moments another site holds other bytes for keys of this default name, or may."""
+
+    name: str
+    site: str
+    found: bytes  # packed moments
+    gone: bytes = b""
+
+
 class Commit(Record):
     appends: list[Append]
     lengthen: list[Lengthen]
@@ -380,6 +389,8 @@ class Commit(Record):
     mirror: MirrorBasis | None = None  # It must still hold. See rules/mirroring.py.
     mirrors_seen: int | None = None  # Its steps have the expiry of every order up to this entry.
     correction: Correction | None = None
+    senders: tuple[SentFields, ...] = ()  # of its copies. See simulations/field_attempts.py.
+    uncompared: tuple[NoteRivals, ...] = ()  # steps in which silent sites hold its keys
 
 
 class Withdraw(Record):
@@ -439,8 +450,8 @@ class Learn(Record):
     """Facts for a simulation's record that another site has stamped."""
 
     news: RunRecord
-    same: tuple[FieldSelection, ...] = ()  # whose bytes its uploads only repeat
-    uncompared: tuple[FieldSelection, ...] = ()  # for whose keys nobody knows what those brought
+    same: tuple[FieldSelection, ...] = ()  # whose bytes its attempts only repeat
+    uncompared: tuple[FieldSelection, ...] = ()  # Only format 5 has it, and `at`.
     # If this is given, the news is not taken while it contests a field that is in none of these.
     different: tuple[FieldSelection, ...] | None = None
     at: float = 0.0  # for the stamps of what this site has found
@@ -486,13 +497,18 @@ class NoteSameBytes(Record):
     found: tuple[SameBytes, ...]
 
 
-class NoteRivals(Record):
-    """At which moments another site holds other bytes for keys of this default name."""
+class NoteSenders(Record):
+    """Other sites have these fields' bytes too, from these attempts."""
 
-    name: str
-    site: str
-    found: bytes  # packed moments
-    gone: bytes = b""
+    name: str  # the default name
+    equal: tuple[SentFields, ...]
+
+
+class EndMixed(Record):
+    """These fields were found not to be mixed. It ends the marks made up to the entry `seen`."""
+
+    fields: tuple[FieldSelection, ...]
+    seen: int
 
 
 class Declare(Record):
@@ -693,6 +709,8 @@ AnyRecord = (
     | NoteWriter
     | NoteRivals
     | NoteSameBytes
+    | NoteSenders
+    | EndMixed
     | Declare
     | CopySpacing
     | Relabel

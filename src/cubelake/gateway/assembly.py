@@ -46,6 +46,7 @@ from cubelake.gateway.simulations.answering import Answerer
 from cubelake.gateway.simulations.comparing import Comparer
 from cubelake.gateway.simulations.learning import Learner
 from cubelake.gateway.simulations.lost_fields import LostFields
+from cubelake.gateway.simulations.mixed_steps import MixedSteps
 from cubelake.gateway.simulations.outlasting import Confirmer, Outlaster
 from cubelake.gateway.simulations.owning import Registry
 from cubelake.gateway.simulations.publishing import Publisher
@@ -149,7 +150,7 @@ class Gateway:
 
         # Writes.
         self._asker = asker = Asker(routes, settings)
-        learner = Learner(catalog, asker, reader, background)
+        learner = Learner(catalog, reader, background)
         self.spreader = spreader = Spreader(catalog, nodes, gateways, asker, learner.learn)
         comparer = Comparer(catalog, gateways, asker, spreader, reader)
         self.registry = registry = Registry(catalog, gateways, asker, spreader)
@@ -157,7 +158,8 @@ class Gateway:
         self.withdrawer = Withdrawer(catalog, nodes, gatherer, spreader, threads, settings)
         self.releaser = Releaser(nodes, gatherer, spreader)
         self.publisher = Publisher(catalog, routes, spreader)
-        self.restarter = Restarter(catalog, nodes, asker, spreader)
+        self.restarter = Restarter(catalog, nodes, asker, spreader, reader)
+        self._mixed_steps = MixedSteps(catalog, gateways, asker)
         self.declarer = Declarer(catalog, nodes, routes, spreader)
         volumes = Volumes(catalog, nodes, gateways, settings)
         restorer = Restorer(catalog, nodes, locator, volumes)
@@ -227,7 +229,7 @@ class Gateway:
             SealNow: self._seal_now,
             **self.token_lister.handlers,
         }
-        always = siblings, forwarder, spreader, learner, self.access, self._keeper, self.mirrors
+        always = siblings, forwarder, spreader, self.access, self._keeper, self.mirrors
         for part in (*always, self.usage, self.accounts, self._spent_claims):
             routes.handlers |= part.handlers
         for serving in (
@@ -237,6 +239,7 @@ class Gateway:
             comparer,
             self.amender,
             self._reconciler,
+            self._mixed_steps,
             registry,
             self.restarter,
             HoldingsServer(catalog, reader, site, self.mirrors.keep_steps),
@@ -263,7 +266,8 @@ class Gateway:
             Answerer(catalog, asker, reader, site),
             Amender(catalog, routes),
             Registry(catalog, self.gateways, asker, spreader),
-            Restarter(catalog, self.nodes, asker, spreader),
+            Restarter(catalog, self.nodes, asker, spreader, reader),
+            MixedSteps(catalog, self.gateways, asker),
             HoldingsServer(catalog, reader, site),
             LostFields(catalog, reader),
             Outlaster(catalog, asker),
@@ -317,6 +321,8 @@ class Gateway:
         repeat(self.spreader.send_changes, 2 * beat)
         repeat(self._cursors.pass_on, 2 * beat)
         repeat(self._reconciler.look_for_rivals, 2 * beat)
+        repeat(self._reconciler.check_new_rivals, beat)
+        repeat(self._mixed_steps.check_marks, beat)
         repeat(self._reconciler.recheck_rivals, 10 * beat)
         repeat(self._confirmer.confirm_corrections, 2 * beat)
         repeat(self.mirrors.keep_running, beat)

@@ -46,6 +46,11 @@ def is_operational_forecast(variable: Variable) -> bool:
     )
 
 
+def may_be_of_forecasts(name: str) -> bool:
+    """Whether a default name may be that of operational forecasts."""
+    return name.partition("_")[0] in _OPERATIONAL_CLASSES and words_in(name).isdisjoint(ANALYSES)
+
+
 def simulation_keys(variable: Variable) -> dict[str, str]:
     names = SIMULATION_KEYS if CELL_METHODS in variable.step_type else _OF_ALL_RUNS
     return {name: variable.key[name] for name in names if name in variable.key}

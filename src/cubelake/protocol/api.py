@@ -200,12 +200,23 @@ class Reinstatement(msgspec.Struct, forbid_unknown_fields=True):
     as_of: str | None = None  # as for a withdrawal
 
 
+LeftReason = Literal["expired", "superseded", "rival", "mixed"]
+
+
+class Left(Changed):
+    """Withdrawn fields that a reinstatement could not bring back."""
+
+    reason: LeftReason
+    note: str
+
+
 class Reinstated(msgspec.Struct):
     steps: int
     simulations: list[str]
     sites: list[str]
     shown: list[Changed]
     snapshot: str
+    left: list[Left] = []
 
 
 class CopyPosition(msgspec.Struct, forbid_unknown_fields=True):

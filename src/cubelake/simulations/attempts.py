@@ -22,6 +22,7 @@ from cubelake.model.moments import ROW, Moments
 Times = NDArray[np.complex128]  # moments, as from `Moments.sortable`
 Ranks = NDArray[np.complex128]  # attempts, as from `Attempt.rank`
 Claims = NDArray[np.void]  # rows of CLAIM
+Rank = tuple[float, float]  # the two parts of `Attempt.rank`, which Python can compare
 
 CLAIM = np.dtype(
     [
@@ -61,6 +62,31 @@ class Attempt(NamedTuple):
     @classmethod
     def of(cls, claim: np.void) -> "Attempt":
         return cls(int(claim["number"]), int(claim["rank"].real), float(claim["rank"].imag))
+
+
+def rank_from(rank: complex) -> Rank:
+    return rank.real, rank.imag
+
+
+def has_no_number(rank: Rank) -> bool:
+    return rank[1] < 0
+
+
+class Senders(NamedTuple):
+    """The attempts that have sent a field's bytes."""
+
+    first: Rank  # of the one that saved them
+    last: Rank  # of the one that the field belongs to
+
+    def joined(self, other: "Senders") -> "Senders":
+        """For two versions that have the same bytes."""
+        first = min(self.first, other.first, key=lambda rank: (not has_no_number(rank), rank))
+        return Senders(first, max(self.last, other.last))
+
+    def predate(self, other: "Senders") -> bool:
+        """Whether their field is mixed if it shares a step with the other's."""
+        is_numbered = not (has_no_number(self.last) or has_no_number(other.first))
+        return is_numbered and self.last < other.first
 
 
 def just_below(attempt: Attempt) -> Attempt:

@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from cubelake.model.arrays import Flags
 from cubelake.simulations import attempts, schedules
-from cubelake.simulations.attempts import Claims, claims_in
+from cubelake.simulations.attempts import Claims, Senders, claims_in
 from cubelake.simulations.copies import Copies
 from cubelake.simulations.orders import Order
 from cubelake.simulations.scopes import Scopes, scopes_of
@@ -55,6 +55,11 @@ class FieldSelection(msgspec.Struct, frozen=True, array_like=True, forbid_unknow
         at = bisect.bisect_right(self.steps, (sequence, math.inf))
         has_step = at > 0 and sequence <= self.steps[at - 1][1]
         return has_step and (self.variables is None or variable in self.variables)
+
+
+class SentFields(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    fields: FieldSelection
+    senders: Senders
 
 
 class Withdrawal(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):

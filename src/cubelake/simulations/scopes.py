@@ -50,12 +50,12 @@ class Scope(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=
     variables: frozenset[int] = frozenset()  # that an upload brought, as from `variable_code`
     # If their bytes were there already: the rank of the attempt that had saved those bytes.
     repeats: tuple[float, float] | None = None
-    replaces_step: bool = False  # whether they are all of a saved step, and some are new bytes
-    restart: RestartRange | None = None  # in place of all the others
+    replaces_step: bool = False  # Only format 5 has it: see catalog/frozen/takeovers.py.
+    restart: RestartRange | None = None  # in place of those above
     counted: tuple[str, ...] = ()  # if the steps had fields: the other sites that told of theirs
-    # Whether each step had a field with other bytes. With no variables, a site has found so later.
-    changes: bool = False
-    unchanged: frozenset[int] = frozenset()  # variables for which a site has found the same bytes
+    changes: bool = False  # Only format 5 has it: see catalog/frozen/findings.py.
+    # The fields that a restart spares: see fingerprints.py. In format 5, a finding's variables.
+    unchanged: frozenset[int] = frozenset()
     uploader: str = ""  # the site that took the upload, if another has stated its claim again
     # For a restart of a run that lies at several sites. See fresh_starts.py.
     lasting: tuple[VariableSet, ...] = ()  # that keep an unexpired step outside its range
@@ -71,6 +71,12 @@ Scopes = dict[int, Scope]
 
 def scopes_of(claims: Claims, known: Scopes) -> Scopes:
     return {code: known[code] for code in np.unique(claims["scope"]).tolist() if code in known}
+
+
+def of_uploads(claims: Claims, known: Scopes) -> Claims:
+    """Returns those of the claims that name variables."""
+    codes = [code for code, one in scopes_of(claims, known).items() if one.variables]
+    return attempts.chosen(claims, attempts.has_scope(claims, codes))
 
 
 def by_scope_and_attempt(claims: Claims, known: Scopes) -> Iterator[tuple[Scope, Attempt, Claims]]:

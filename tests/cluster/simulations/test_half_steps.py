@@ -43,29 +43,29 @@ def mixed(lake, request, **options):
 
 
 MENDS = {
-    "the rest": lambda lake, old, new: lake.ingest(new.field(0, "msl"), attempt=2),
-    "the same bytes": lambda lake, old, new: lake.ingest(old.field(0, "msl"), attempt=2),
+    "the rest": lambda lake, old, new: lake.ingest(new.steps([0]), attempt=2),
+    "the same bytes": lambda lake, old, new: lake.ingest(
+        new.field(0) + old.field(0, "msl"), attempt=2
+    ),
     "a restart": lambda lake, old, new: new.rerun(lake, [0, 1], attempt=2),
 }
 
 
-@pytest.mark.parametrize(
-    ("expver", "first", "mend"),
-    [("h001", 1, "the rest"), ("h002", None, "the same bytes"), ("h003", 1, "a restart")],
-)
-def test_a_step_that_was_replaced_in_part_is_not_whole_until_mended(cluster, expver, first, mend):
+@pytest.mark.parametrize(("expver", "mend"), [*zip(["h001", "h002", "h003"], MENDS, strict=True)])
+def test_a_step_that_was_replaced_in_part_is_not_whole_until_mended(cluster, expver, mend):
     (old, new), lynx = versions(expver), cluster.connect("lynx")
-    lynx.ingest(old.steps([0, 1]), "orca", attempt=first)
+    lynx.ingest(old.steps([0, 1]), "orca", attempt=1)
     with orca_cut_off(cluster):
         lynx.ingest(new.field(0), attempt=2)
-    eventually(lambda: mixed(lynx, old.request([0, 1])) == [("mixed", "151", date(0))])
+    lynx.withdraw(old.request([0], ["2t"]), "rerun", site="orca")
+    assert mixed(lynx, old.request([0, 1])) == [("mixed", "151", date(0))]
     for request in old.request([0]), old.request([0], ["msl"], site="orca"):
-        with pytest.raises(cubelake.Incomplete, match=r"whole step with attempt=2.*`restart`"):
+        with pytest.raises(cubelake.Incomplete, match=r"`restart` for the step with attempt=2"):
             lynx.download(request)
-    with pytest.raises(cubelake.Conflict, match="only part of the step"):
+    with pytest.raises(cubelake.Conflict, match="other fields of the step"):
         lynx.copy({"expver": expver}, to="ibex")
-    with pytest.raises(cubelake.Conflict, match="only part of the step"):
-        lynx.ingest(old.field(0, "msl"), attempt=first)
+    with pytest.raises(cubelake.Conflict, match="other fields of the step"):
+        lynx.ingest(old.field(0, "msl"), attempt=1)
     both = lynx.download(old.request([0]), partial=True)
     assert set(both.messages()) == {new.field(0), old.field(0, "msl")}
     old.check_readable(lynx, [1])
@@ -75,22 +75,11 @@ def test_a_step_that_was_replaced_in_part_is_not_whole_until_mended(cluster, exp
     assert mixed(lynx, old.request([0]), as_of=both.snapshot) == [("mixed", "151", date(0))]
 
 
-@pytest.mark.parametrize(("expver", "site"), [("h004", "lynx"), ("h005", "ibex")])
-def test_the_replaced_part_may_be_at_another_site(cluster, expver, site):
-    (old, new), lynx = versions(expver), cluster.connect("lynx")
-    lynx.ingest(old.field(0, "msl"), "orca", attempt=1)
-    lynx.ingest(old.field(0), site, attempt=1)
-    with orca_cut_off(cluster):
-        cluster.links.cut("lynx", "ibex")
-        lynx.ingest(new.field(0), attempt=2)
-        cluster.links.heal("lynx", "ibex")
-    eventually(lambda: mixed(lynx, old.request([0])) == [("mixed", "151", date(0))])
-
-
 def test_a_constant_and_one_file_for_each_variable_leave_nothing_over(cluster):
     (old, new), lynx = versions("h006"), cluster.connect("lynx")
     lynx.ingest(old.steps([0, 1]), "orca", attempt=1)
     with orca_cut_off(cluster):
+        old.restart(lynx, 1, attempt=2)
         for field in old.field(0), new.field(1), new.field(1, "msl"):
             lynx.ingest(field, attempt=2)
     eventually(lambda: not mixed(lynx, old.request([0, 1])))
@@ -98,36 +87,22 @@ def test_a_constant_and_one_file_for_each_variable_leave_nothing_over(cluster):
     new.check_readable(lynx, [1])
 
 
-def test_bytes_are_compared_through_the_site_that_brings_the_news(cluster):
-    (old, new), orca, lynx = versions("h007"), cluster.connect("orca"), cluster.connect("lynx")
-    orca.ingest(old.steps([0, 1]), attempt=1)
-    with orca_cut_off(cluster):
-        lynx.ingest(old.field(0) + new.steps([1]), attempt=2)
-        heal(cluster, "ibex")
-        eventually(lambda: not list(orca.keys(old.request([1], site="orca"), partial=True)))
-        assert len(list(orca.download(old.request([0], site="orca")).messages())) == 2
-
-
-def test_nothing_is_hidden_for_an_upload_while_nobody_reaches_its_site(cluster):
-    (old, new), (other, _) = versions("h008"), versions("h009")
+def test_news_is_taken_and_hides_nothing_while_nobody_reaches_the_uploader(cluster):
+    old, new = versions("h008")
     orca, lynx, ibex = map(cluster.connect, ("orca", "lynx", "ibex"))
 
-    def at_orca(run, day):
-        return len(list(orca.keys(run.request([day], site="orca"), partial=True)))
+    def at_orca(day):
+        return len(list(orca.keys(old.request([day], site="orca"), partial=True)))
 
-    orca.ingest(old.steps([0, 1]), attempt=1)
-    orca.ingest(other.steps([0]), attempt=1)
+    orca.ingest(old.steps([0, 1, 2]), attempt=1)
     with orca_cut_off(cluster):
         lynx.ingest(old.field(0) + new.steps([1]), attempt=2)
         cluster.links.cut("lynx", "ibex")
-        other.restart(ibex, 0, attempt=2)
         heal(cluster, "ibex")
-        eventually(lambda: not at_orca(other, 0))  # Other runs' news is not held up.
-        assert "orca" in old.restart(ibex, 5, attempt=3).unasked
-        assert (at_orca(old, 0), at_orca(old, 1)) == (2, 2)
+        old.restart(ibex, 2, attempt=3)
+        eventually(lambda: not at_orca(2))
+        assert (at_orca(0), at_orca(1)) == (2, 2)
         cluster.links.heal("lynx", "ibex")
-    eventually(lambda: not at_orca(old, 1))
-    assert at_orca(old, 0) == 2
 
 
 @pytest.mark.parametrize(("expver", "site"), [("h010", "orca"), ("h011", "ibex")])

@@ -128,7 +128,7 @@ def test_a_constant_that_comes_again_takes_no_step(connect):
     assert lake.ingest(old.field(0, "msl"), attempt=1).steps[0].status == "saved"
 
 
-def test_an_upload_behind_a_cut_hides_only_the_fields_that_it_has_other_bytes_for(make_cluster):
+def test_an_upload_behind_a_cut_hides_nothing_and_its_restart_only_other_bytes(make_cluster):
     cluster, (old, new) = make_cluster(sites=["orca", "lynx"]), versions("0001")
     orca, lynx = cluster.connect("orca"), cluster.connect("lynx")
     orca.ingest(old.steps([0, 1]), attempt=1)
@@ -138,9 +138,11 @@ def test_an_upload_behind_a_cut_hides_only_the_fields_that_it_has_other_bytes_fo
     lynx.ingest(new.steps([2]))
     orca.ingest(old.steps([2]), attempt=1)  # It ranks below what has just come with no number.
     cluster.links.heal("orca", "lynx")
-    eventually(lambda: not list(orca.keys(old.request([1], site="orca"), partial=True)))
     eventually(lambda: not orca.ingest(old.steps([3]), attempt=3).unasked)
-    assert len(list(orca.keys(old.request([0], site="orca")))) == 2
+    assert len(list(orca.keys(old.request([0, 1], site="orca")))) == 4
+    orca.restart({"expver": "0001", "date": "19900101/19900102"}, attempt=2)
+    kept = orca.download(old.request([0, 1], site="orca"), partial=True)
+    assert list(kept.messages()) == [old.field(0)]
     new.check_readable(orca, [1])
     assert len(list(lynx.keys(new.request([2], site="lynx")))) == 2
 

@@ -8,7 +8,7 @@ import numpy as np
 from cubelake.catalog.frozen import scheduling
 from cubelake.catalog.frozen.sparing import sent_before
 from cubelake.catalog.rules.scheduling import note_restart
-from cubelake.catalog.simulations import overtaking
+from cubelake.catalog.simulations import field_attempts, overtaking
 from cubelake.catalog.state.hiding_codes import ranges_of
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Stream
@@ -24,11 +24,11 @@ def overtaken(
 ) -> list[FieldSelection]:
     selections, known = [], claims_in(before.claims)
     new = attempts.replacing(new) if state.tables.format >= 4 else new
-    for stream in overtaking.streams_reached(state, before.run, new):
-        steps = stream.steps_between(*overtaking.ends(new))
+    for stream in field_attempts.streams_reached(state, before.run, new):
+        steps = stream.steps_between(*field_attempts.ends(new))
         steps = stream.without_withdrawals().unhidden(None, steps)
         times, members = stream.moments(steps).sortable(), defaultdict[int, list[int]](list)
-        for number in overtaking.variables_of_run(state, stream, before.run.name):
+        for number in field_attempts.variables_of_run(state, stream, before.run.name):
             members[attempts.member_of(state.tables.variables[number].variable)].append(number)
         for member, numbers in members.items() if len(steps) else ():
             lost = attempts.ranks_at(new, member, times) > attempts.ranks_at(known, member, times)
@@ -51,7 +51,7 @@ def hide_overtaken(
         overtaking.hide_for_attempt(state, before, own, selections, reason, site)
         is_highest = rank >= claims_in(before.claims)["rank"].max(initial=0)
         if is_highest and attempts.is_open_ended(own).any():
-            (base, lead), last = overtaking.ends(own)
+            (base, lead), last = field_attempts.ends(own)
             variables = sorted({number for one in selections for number in one.variables or ()})
             first = int(base), int(lead)
             note_restart(state, scheduling.restarted(state, variables, first, last[0]))
@@ -60,5 +60,5 @@ def hide_overtaken(
 def _reason(stream: Stream, claims: Claims, site: str) -> str:
     if not attempts.is_open_ended(claims).any():
         return f"replaced by attempt {claims['number'].max()} at {site}"
-    base, lead = overtaking.ends(attempts.chosen(claims, attempts.is_open_ended(claims)))[0]
+    base, lead = field_attempts.ends(attempts.chosen(claims, attempts.is_open_ended(claims)))[0]
     return f"restarted at {site} from {key_text(time_key(stream.axes, int(base), int(lead)))}"

@@ -18,7 +18,7 @@ from cubelake.catalog.rules import (
     volumes,
 )
 from cubelake.catalog.rules.forgetting import forget, forget_if_misdescribed
-from cubelake.catalog.simulations import cursors, elsewhere, projects, recording, same_bytes
+from cubelake.catalog.simulations import cursors, elsewhere, mixing, projects, recording, same_bytes
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.variable_rows import Known
 from cubelake.errors import CubelakeError
@@ -88,6 +88,10 @@ def apply(state: State, record: r.AnyRecord) -> int:
             tables.formats[record.site] = record.format
         case r.NoteSameBytes():
             same_bytes.note(state, record)
+        case r.NoteSenders():
+            recording.note_senders(state, record)
+        case r.EndMixed():
+            mixing.end_marks(state, record)
         case r.NoteRivals():
             elsewhere.note_rivals(tables, record)
         case r.Relabel():

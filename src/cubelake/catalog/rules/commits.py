@@ -17,6 +17,7 @@ from cubelake.catalog.simulations import (
     hiding,
     numbering,
     obeying,
+    overlaps,
     projects,
     recording,
     resaved,
@@ -106,6 +107,10 @@ def commit(state: State, record: r.Commit) -> bool:
     for append in record.appends:
         for facts in obeying.saved_again(state, append):
             recording.add_facts(state, r.AddFacts(facts, tables.site, record.at))
+    for rivals in record.uncompared:
+        elsewhere.note_rivals(tables, rivals)
+    for run, _ in record.records_seen if record.senders else ():
+        overlaps.note_copies(state, recording.record_here(state, run.name), record.senders)
     for run, _ in record.records_seen:
         recording.settle_doubts(state, run.name, after_commit=True)
     if record.at and record.appends:

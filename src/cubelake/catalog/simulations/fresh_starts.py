@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 from cubelake.catalog.rules import scheduling
-from cubelake.catalog.simulations import overtaking
+from cubelake.catalog.simulations import field_attempts
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import ALL_TIME, NO_STREAMS, SUPERSEDED
 from cubelake.simulations.attempts import NO_NUMBER, Claims, claims_in, member_of
@@ -49,7 +49,9 @@ def _lasting(state: State, run: RunName, restarts: Claims, scopes: Scopes) -> se
     found = set[int]()
     for stream in state.by_default_name.get(run.name, NO_STREAMS).reaching(*ALL_TIME, SUPERSEDED):
         shown = stream.without_withdrawals()
-        for alike in shown.alike({*overtaking.variables_of_run(state, stream, run.name)} - found):
+        for alike in shown.alike(
+            {*field_attempts.variables_of_run(state, stream, run.name)} - found
+        ):
             if len(steps := shown.readable(alike[0], stream.all_steps())):
                 ranks_of = Ranking(restarts, scopes, stream.moments(steps)).of
                 ranks = {n: ranks_of(state.tables.variables[n].variable) for n in alike}

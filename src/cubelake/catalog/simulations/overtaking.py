@@ -1,156 +1,117 @@
-"""Which of this site's fields an attempt replaces.
-
-A field belongs to the attempt that its key belonged to when it was saved. It is hidden once the key
-passes to a higher one, unless that only repeats its bytes. So no stored field says whose it is.
-"""
+"""Which of this site's fields a restart hides. No other claim hides any."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
-from cubelake.catalog.simulations import epochs, hiding
+from cubelake.catalog.simulations import epochs, field_attempts, hiding
+from cubelake.catalog.simulations.field_attempts import Ranked, ends
 from cubelake.catalog.simulations.field_states import change_fields
-from cubelake.catalog.state.hiding_codes import SHOWN, WITHDRAWN, Hiding, ranges_of, sequences_in
+from cubelake.catalog.state.hiding_codes import SHOWN, Hiding, ranges_of, sequences_in
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.spans import NO_STREAMS, SUPERSEDED, Bound
-from cubelake.catalog.state.stream import Stream
-from cubelake.model.arrays import Flags, Ints, without
-from cubelake.model.field import GRID_FILE_KEY
-from cubelake.model.run_names import simulation_name
-from cubelake.simulations import attempts
-from cubelake.simulations.attempts import NO_NUMBER, Claims, Ranks, claims_in
-from cubelake.simulations.ranking import Ranking
+from cubelake.catalog.state.spans import SUPERSEDED
+from cubelake.model.arrays import without
+from cubelake.simulations import attempts, fingerprints
+from cubelake.simulations.attempts import NO_NUMBER, Claims
 from cubelake.simulations.record import FieldSelection, RunName, RunRecord
-from cubelake.simulations.scopes import Scope, Scopes
+from cubelake.simulations.scopes import Scopes, scopes_of
 
 
-class _Reached(NamedTuple):
-    """Some fields of a stream near new claims of one scope. The arrays go with `steps`."""
+class Comparison(NamedTuple):
+    """Readable fields that a restart hides, unless their fingerprints are among its own."""
 
-    stream: Stream
-    member: int
-    variables: list[int]
-    steps: Ints
-    scope: Scope
-    before: Ranks  # of their keys
-    last_changed: Ranks  # as in `Scope.repeats`
-    claimed: Ranks  # by the new claims
-    step_claimed: Ranks  # by those, for whichever variables
+    fingerprints: frozenset[int]
+    fields: list[FieldSelection]
 
-    @property
-    def are_replaced(self) -> Flags:
-        passed = self.claimed > np.maximum(self.before, 0)
-        repeats = self.scope.repeats
-        return passed & (self.last_changed != complex(*repeats)) if repeats else passed
 
-    def selection(self, which: Flags) -> FieldSelection:
-        steps = ranges_of(self.steps[which])
-        return FieldSelection(self.stream.name, steps, frozenset(self.variables))
+def _below(
+    state: State, before: RunRecord, claims: Claims, scopes: Scopes, left_out: int = SUPERSEDED
+) -> list[Ranked]:
+    restarts = attempts.chosen(claims, attempts.is_restart(claims))
+    near = field_attempts.near_claims(state, before, restarts, scopes, left_out)
+    return [one.only(ranks > np.maximum(one.last, 0)) for one, ranks in near]
+
+
+def _selections(groups: Iterable[Ranked]) -> list[FieldSelection]:
+    return [one.selection for one in groups if len(one.steps)]
 
 
 def overtaken(state: State, before: RunRecord, new: Claims, scopes: Scopes) -> list[FieldSelection]:
-    """Returns the fields that new claims take from a lower attempt, even withdrawn ones."""
-    selections, new = [], attempts.replacing(new)
-    reached = list(_reached(state, before, new, scopes))
-    halves = _half_taken(state, reached, new, scopes)
-    for one in reached:
-        selections.append(one.selection(one.are_replaced))
-        # What was withdrawn from a replaced step must not come back beside the new attempt.
-        left = one.steps[(one.step_claimed > np.maximum(one.before, 0)) & ~one.are_replaced]
-        if times := halves.get(one.member):
-            left = left[~np.isin(one.stream.moments(left).sortable(), times)]
-        for alike in one.stream.alike(one.variables) if one.scope.replaces_step else ():
-            withdrawn = ranges_of(one.stream.in_state(WITHDRAWN, alike[0], left))
-            selections.append(FieldSelection(one.stream.name, withdrawn, frozenset(alike)))
-    return [one for one in selections if one.steps]
+    """Returns the fields that the restarts among new claims take, even withdrawn or expired."""
+    return _selections(
+        one.only(np.isin(one.steps, one.stream.without_withdrawals().unhidden(number, one.steps)))
+        for one in _below(state, before, new, scopes)
+        for number in one.variables[:1]
+    )
 
 
-def _half_taken(
-    state: State, reached: list[_Reached], new: Claims, scopes: Scopes
-) -> dict[int, list[complex]]:
-    """Returns each member's times at which an upload that could not ask here lacks a field.
-
-    It has not taken those steps over, whatever its own site found.
-    """
-    here, halves = state.tables.site, defaultdict[int, list[complex]](list)
-    unasked = [one for one in reached if one.scope.replaces_step and here not in one.scope.counted]
-    # This site's own claims name no site until they are stamped.
-    for one in unasked if set(new["site"].tolist()) - {0, attempts.code_of(here)} else ():
-        ranking = Ranking(new, scopes, one.stream.moments(one.steps))
-        is_lower = one.step_claimed > np.maximum(one.before, 0)
-        for alike in one.stream.alike(one.variables):
-            each = (ranking.of(state.tables.variables[number].variable) for number in alike)
-            for brought in {id(ranks): ranks for ranks in each}.values():
-                steps = one.stream.readable(alike[0], one.steps[is_lower & (brought == NO_NUMBER)])
-                halves[one.member] += one.stream.moments(steps).sortable().tolist()
-    return halves
-
-
-def keys_taken(
-    state: State, before: RunRecord, new: Claims, scopes: Scopes
-) -> list[FieldSelection]:
-    """Returns those of the overtaken fields whose own keys the claims name."""
-    selections = (one.selection(one.are_replaced) for one in _reached(state, before, new, scopes))
-    return [one for one in selections if one.steps]
+def released(state: State, before: RunRecord, new: Claims, scopes: Scopes) -> list[FieldSelection]:
+    """Returns the fields that the restarts would take, had this site not released them."""
+    return _selections(
+        one.only(one.stream.are_released(np.full(len(one.steps), one.variables[0]), one.steps))
+        for one in _below(state, before, new, scopes, left_out=0)
+    )
 
 
 def out_of_reach(
     state: State, before: RunRecord, new: Claims, scopes: Scopes
 ) -> list[FieldSelection]:
-    """Returns the fields with no number that new claims name, and are too low to hide."""
-    selections = (
-        one.selection((one.claimed != NO_NUMBER) & (one.before.imag < 0) & ~one.are_replaced)
-        for one in _reached(state, before, new, scopes)
+    """Returns the fields with no number that restarts name, and are too low to hide."""
+    return _selections(
+        one.only((ranks != NO_NUMBER) & (one.last.imag < 0) & (ranks <= np.maximum(one.last, 0)))
+        for one, ranks in field_attempts.near_claims(state, before, new, scopes)
     )
-    return [one for one in selections if one.steps]
 
 
-def _reached(state: State, before: RunRecord, new: Claims, scopes: Scopes) -> Iterator[_Reached]:
-    for code in np.unique(new["scope"]).tolist():
-        claims = attempts.chosen(new, attempts.has_scope(new, [code]))
-        for stream in streams_reached(state, before.run, claims):
-            steps = stream.without_withdrawals().unhidden(None, stream.steps_between(*ends(claims)))
-            if not len(steps):
-                continue
-            moments = stream.moments(steps)
-            old = Ranking(claims_in(before.claims), before.scopes, moments)
-            rankings = old, old.by_last_change(), Ranking(claims, scopes, moments)
-            groups, ranks = defaultdict[tuple[int, ...], list[int]](list), {}
-            for number in variables_of_run(state, stream, before.run.name):
-                variable = state.tables.variables[number].variable
-                own = [ranking.of(variable) for ranking in rankings]
-                groups[kind := (attempts.member_of(variable), *map(id, own))].append(number)
-                ranks[kind] = own
-            for kind, numbers in groups.items():
-                (was, changed, claimed), scope = ranks[kind], scopes.get(code, Scope())
-                of_steps = rankings[-1].of_steps(kind[0])
-                yield _Reached(
-                    stream, kind[0], numbers, steps, scope, was, changed, claimed, of_steps
-                )
+def saved_ahead(
+    state: State, before: RunRecord, new: Claims, scopes: Scopes
+) -> list[FieldSelection]:
+    """Returns the readable fields in the restarts' ranges that are of their attempt or a higher."""
+    return _selections(
+        one.only(one.are_readable & (ranks > 0) & (ranks <= one.last))
+        for one, ranks in field_attempts.near_claims(state, before, new, scopes)
+    )
 
 
-def hide_overtaken(
+def to_compare(state: State, before: RunRecord, new: Claims, scopes: Scopes) -> list[Comparison]:
+    found = []
+    for code, scope in scopes_of(new, scopes).items():
+        own = attempts.chosen(new, attempts.has_scope(new, [code]))
+        fields = _selections(
+            one.only(one.are_readable & fingerprints.may_be_among(scope.unchanged, moments))
+            for one in (_below(state, before, own, scopes) if scope.unchanged else ())
+            for moments in [one.stream.moments(one.steps)]
+        )
+        found += [Comparison(scope.unchanged, fields)] if fields else []
+    return found
+
+
+def hide_restarted(
     state: State,
     before: RunRecord,
-    new: Claims,
+    restarts: Claims,
     scopes: Scopes,
     site: str,
-    spared: Sequence[FieldSelection],
+    same: Sequence[FieldSelection],
 ) -> list[FieldSelection]:
-    """Takes one attempt's new claims, which `site` made. Returns what its restarts have taken."""
-    verb = "restarted" if attempts.is_open_ended(new).any() else "replaced"
-    reason = f"{verb} by attempt {new['number'].max()} at {site}"
-    restarts = attempts.is_restart(new)
-    restarted = overtaken(state, before, attempts.chosen(new, restarts), scopes)
-    replaced = overtaken(state, before, attempts.chosen(new, ~restarts), scopes)
-    hide_for_attempt(state, before, new, restarted + apart_from(replaced, spared), reason, site)
-    _supersede_expired(state, restarted, reason)
-    return restarted
+    """Takes one attempt's new restarts, which `site` made. Returns what they have hidden.
+
+    The fields in `same` have bytes that a restart carries. They stay, and pass to the attempt.
+    """
+    spared = same if any(one.unchanged for one in scopes_of(restarts, scopes).values()) else ()
+    hidden = apart_from(taken := overtaken(state, before, restarts, scopes), spared)
+    for one in list(field_attempts.among(state, before, spared and apart_from(taken, hidden))):
+        passed = one._replace(last=np.full(len(one.steps), restarts["rank"][0]))
+        field_attempts.note_as_ranked(state, passed)
+    reason = f"restarted by attempt {restarts['number'].max()} at {site}"
+    hide_for_attempt(state, before, restarts, hidden, reason, site)
+    supersede_expired(state, hidden, reason)
+    return hidden
 
 
-def _supersede_expired(state: State, selections: list[FieldSelection], reason: str) -> None:
+def supersede_expired(state: State, selections: list[FieldSelection], reason: str) -> None:
     """Nothing older is due in a restarted range. Subscribers need not hear of what had expired."""
     blank, by_stream = (
         Hiding((), None, state.index, "superseded", reason, again=True),
@@ -195,28 +156,6 @@ def _late_for(state: State, run: RunName, claims: Claims, rank: np.complex128) -
         if is_late and state.by_simulation[name].reaches(*ends(claims)):
             names.append(name)
     return names
-
-
-def ends(claims: Claims) -> tuple[Bound, Bound]:
-    first, last = complex(claims["first"].min()), complex(claims["last"].max())
-    return (first.real, first.imag), (last.real, last.imag)
-
-
-def streams_reached(state: State, run: RunName, claims: Claims) -> list[Stream]:
-    streams = state.by_default_name.get(run.name, NO_STREAMS)
-    near = streams.reaching(*ends(claims), SUPERSEDED) if len(claims) else []
-    return [one for one in near if state.tables.simulations[one.source].project == run.project]
-
-
-def variables_of_run(state: State, stream: Stream, name: str) -> list[int]:
-    """Leaves out grid files, and other runs that were saved under the same name."""
-    knowns, is_alone = state.tables.variables, len(stream.default_names) == 1
-    return [
-        number
-        for number in stream.schema.variables.tolist()
-        if (is_alone or simulation_name(knowns[number].variable) == name)
-        and GRID_FILE_KEY not in knowns[number].variable.key
-    ]
 
 
 def apart_from(

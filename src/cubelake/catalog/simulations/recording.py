@@ -7,23 +7,32 @@ from operator import itemgetter
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog.frozen import older_attempts, site_orders
-from cubelake.catalog.records import AddFacts, Learn
+from cubelake.catalog.frozen import (
+    contests,
+    findings,
+    half_steps,
+    older_attempts,
+    site_orders,
+    takeovers,
+)
+from cubelake.catalog.frozen.findings import Contest
+from cubelake.catalog.records import AddFacts, Learn, NoteSenders
 from cubelake.catalog.rules import scheduling
 from cubelake.catalog.simulations import (
-    findings,
+    field_attempts,
     fresh_starts,
-    half_steps,
     hiding,
     late_withdrawals,
+    mixing,
     obeying,
+    overlaps,
     overtaking,
     projects,
 )
-from cubelake.catalog.simulations.findings import Contest
+from cubelake.catalog.simulations.overtaking import Comparison
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.tables import Tables
-from cubelake.simulations import attempts, doubt, kept_digests
+from cubelake.simulations import attempts, doubt
 from cubelake.simulations.attempts import Claims, claims_in
 from cubelake.simulations.record import (
     FieldSelection,
@@ -76,11 +85,14 @@ def hidden_by(
     before, new = record_of(state.tables, facts.run), claims_in(facts.claims)
     if state.tables.format < 5:
         selections = older_attempts.overtaken(state, before, new, spared)
-    else:
+    elif state.tables.format < 6:
         scopes = scopes_of(new, before.scopes | facts.scopes)
         free = [code for code, one in scopes.items() if one.variables and not one.replaces_step]
         meant = attempts.chosen(new, ~attempts.has_scope(new, free))
-        overtaken = overtaking.overtaken(state, before, meant, scopes)
+        overtaken = takeovers.overtaken(state, before, meant, scopes)
+        selections = overtaking.apart_from(overtaken, spared)
+    else:
+        overtaken = overtaking.overtaken(state, before, new, facts.scopes)
         selections = overtaking.apart_from(overtaken, spared)
     named = (fields for order in obeying.orders_in([facts]) for fields in order.fields)
     selections += obeying.held_of(state, facts.run.name, named)
@@ -88,68 +100,95 @@ def hidden_by(
     return selections + [one for o in orders if o.site == state.tables.site for one in o.fields]
 
 
-def contested_by(state: State, before: RunRecord, news: RunRecord) -> list[Contest]:
-    """Returns the fields whose bytes must be compared with those of the uploads in the news.
-
-    Fields in doubt are among them if they may be of its run, since nobody asks when a doubt ends.
-    """
-    if state.tables.format < 5 or news.run.name not in state.by_default_name:
+def comparisons_for(state: State, news: RunRecord) -> list[Comparison]:
+    """Returns the fields whose bytes must be compared with those that the news's restarts carry."""
+    if state.tables.format < 6 or not any(one.unchanged for one in news.scopes.values()):
         return []
-    if doubtful := _may_become(state, before.run):
+    before, unheard = _as_it_stands(state, news)
+    return overtaking.to_compare(state, before, attempts.joined(unheard.values()), news.scopes)
+
+
+def contested_by(state: State, news: RunRecord) -> list[Contest]:
+    """Returns the fields whose keys the uploads in the news take, by the rules of format 5."""
+    if state.tables.format != 5 or news.run.name not in state.by_default_name:
+        return []
+    before, unheard = _as_it_stands(state, news)
+    return contests.contested(state, before, news, unheard)
+
+
+def _as_it_stands(state: State, news: RunRecord) -> tuple[RunRecord, dict[str, Claims]]:
+    """Returns the record that ranks this site's fields, and each site's claims that are new.
+
+    Fields in doubt count if they may be of the run, since nothing is compared when a doubt ends.
+    """
+    before = record_of(state.tables, news.run)
+    if doubtful := _may_become(state, news.run):
         before = replace(record_of(state.tables, doubtful), seen=before.seen)
-    known, found = claims_in(before.claims), list[Contest]()
-    for site in sorted(news.seen):
-        new = _unheard(known, news, site, before.seen.get(site, 0.0))
-        found += findings.contests(state, before, news, site, new)
-    return found
+    known, seen = claims_in(before.claims), before.seen
+    return before, {site: _unheard(known, news, site, seen.get(site, 0.0)) for site in news.seen}
+
+
+def record_here(state: State, name: str) -> RunRecord:
+    """Returns the record of the run that this site's fields with that default name are of."""
+    streams = state.by_default_name.get(name)
+    project = state.tables.simulations[streams[0].source].project if streams else ""
+    return record_of(state.tables, RunName(name, project))
 
 
 def _may_become(state: State, run: RunName) -> RunName | None:
-    streams = state.by_default_name.get(run.name)
-    here = state.tables.simulations[streams[0].source].project if streams else ""
-    return RunName(run.name, here) if doubt.may_become(here, run.project) else None
+    here = record_here(state, run.name).run
+    return here if doubt.may_become(here.project, run.project) else None
 
 
 def add_facts(state: State, added: AddFacts) -> None:
     """Takes facts that were stated at this site."""
     before = record_of(state.tables, run := added.facts.run)
     news = stamped(before, added.facts, added.site, added.at, urgent=added.urgent)
-    contests = [] if added.same is None else contested_by(state, before, news)
-    found = findings.stated(state, run, contests, added.same or ())
+    contested = [] if added.same is None else contested_by(state, news)
+    found = findings.stated(state, run, contested, added.same or ())
     _learn(state, news, added.spared, found, added.at)
     if added.digests:
-        kept_digests.keep(state.tables.kept_digests, run.name, added.digests)
+        contests.keep_digests(state.tables.kept_digests, run.name, added.digests)
 
 
 def take_news(state: State, told: Learn) -> None:
-    """Takes facts that other sites have stated. A field that could not be compared stays."""
-    contests = contested_by(state, record_of(state.tables, run := told.news.run), told.news)
+    """Takes facts that other sites have stated."""
+    run, contested = told.news.run, contested_by(state, told.news)
+    due = [one.fields for one in contested or comparisons_for(state, told.news)]
     if told.different is not None:
         judged = told.same + told.uncompared + told.different
-        if any(overtaking.apart_from(one.fields, judged) for one in contests):
+        if any(overtaking.apart_from(fields, judged) for fields in due):
             return  # A field has been saved since the comparison.
-    spared = hiding.readable_among(state, told.same + told.uncompared)
-    if contests and _may_become(state, run):
+    spared, found = hiding.readable_among(state, told.same + told.uncompared), RunRecord(run)
+    if due and _may_become(state, run):
         earlier = state.tables.spared_in_doubt.get(run, ())
         kept = overtaking.apart_from(earlier, told.different or ()) + spared
-        state.tables.spared_in_doubt[run], found = tuple(kept), RunRecord(run)
+        state.tables.spared_in_doubt[run] = tuple(kept)
     else:
-        found = findings.stated(state, run, contests, told.same)
+        found = findings.stated(state, run, contested, told.same)
     _learn(state, told.news, spared, found, told.at)
-    for one in contests if told.uncompared else ():
-        left = hiding.readable_among(state, overtaking.apart_from(one.fields, told.same))
-        half_steps.note_uncompared(state, one.attempt, left)
+    contests.note_uncompared(state, contested, told)
+
+
+def note_senders(state: State, told: NoteSenders) -> None:
+    record = record_here(state, told.name)
+    field_attempts.share(state, record, told.equal)
+    streams = hiding.by_stream(state, (one.fields for one in told.equal))
+    mixing.end_mended(state, record, (stream for stream, _ in streams))
 
 
 def foresee_news(state: State, news: RunRecord) -> None:
-    """Takes news into a site's account. That compares no bytes, so it has no findings to state."""
+    """Takes news into a site's account. That compares no bytes."""
     _learn(state, news, (), RunRecord(news.run), 0.0)
 
 
 def _learn(
     state: State, news: RunRecord, spared: Sequence[FieldSelection], found: RunRecord, now: float
 ) -> None:
-    """Merges news into the site's copy of a record. Every change of a record comes through here."""
+    """Merges news into the site's copy of a record. Every change of a record comes through here.
+
+    `found` has the site's findings, which only format 5 stated.
+    """
     tables, run = state.tables, news.run
     if not is_news(before := record_of(tables, run), news, tables.format):
         return
@@ -170,10 +209,15 @@ def _learn(
             if order.copies and order.stamp > seen:
                 site_orders.obey_for_copies(state, run, order, epoch_of(tables, [run]))
     _note_half_steps(state, after, _added(known, claims_in(news.claims + found.claims)))
-    if news.orders:
-        for obeyed in obeying.obey(state, before, news, epoch_of(tables, [run])):
-            if facts := late_withdrawals.answer(state, run, obeyed):
-                add_facts(state, AddFacts(facts, tables.site, obeyed.stamp))
+    given = obeying.obey(state, before, news, epoch_of(tables, [run])) if news.orders else []
+    for obeyed in given:
+        if facts := late_withdrawals.answer(state, run, obeyed):
+            add_facts(state, AddFacts(facts, tables.site, obeyed.stamp))
+    if tables.format >= 6:
+        _note_overlaps(state, before, after, _added(known, claims_in(news.claims)))
+        for obeyed in (one for one in given if one.kind == "reinstated"):
+            streams = obeying.streams_of_run(state, run.name).reaching(*obeyed.ends, 0)
+            mixing.mark_reinstated(state, record_here(state, run.name), streams)
     projects.publish(state, sorted(news.published - before.published), run.project)
     settle_doubts(state, run.name)
 
@@ -190,13 +234,26 @@ def _hide_overtaken(
         return older_attempts.hide_overtaken(state, before, new, site, spared)
     for rank in np.unique(new["rank"]) if before.run.name in state.by_default_name else ():
         own = attempts.chosen(new, new["rank"] == rank)
-        if restarted := overtaking.hide_overtaken(state, before, own, after.scopes, site, spared):
-            restarts = attempts.chosen(own, attempts.is_restart(own))
-            fresh_starts.start_afresh(state, before.run, restarts, after.scopes, restarted)
+        restarts, scopes = attempts.chosen(own, attempts.is_restart(own)), after.scopes
+        if state.tables.format < 6:
+            taken = takeovers.hide_overtaken(state, before, own, scopes, site, spared)
+        elif len(restarts):
+            taken = overtaking.released(state, before, restarts, scopes)
+            taken += overtaking.hide_restarted(state, before, restarts, scopes, site, spared)
+        else:
+            continue
+        if taken:
+            fresh_starts.start_afresh(state, before.run, restarts, scopes, taken)
+
+
+def _note_overlaps(state: State, before: RunRecord, after: RunRecord, new: Claims) -> None:
+    if state.tables.format >= 6 and field_attempts.streams_reached(state, after.run, new):
+        overlaps.note_overlaps(state, before, after, new)
+        mixing.follow_claims(state, after, new)
 
 
 def _note_half_steps(state: State, record: RunRecord, new: Claims) -> None:
-    if state.tables.format >= 5 and len(new):
+    if state.tables.format == 5 and len(new):
         half_steps.note_leftovers(state, record, new)
         half_steps.end_leftovers(state, record, new)
 
@@ -271,14 +328,17 @@ def settle_doubts(state: State, name: str, *, after_commit: bool = False) -> Non
 def _hide_what_lost(state: State, doubtful: RunRecord, record: RunRecord) -> None:
     """Hides the steps in doubt that higher attempts had claimed under the run's real owner."""
     theirs, both = claims_in(record.claims), merge(doubtful, record, state.tables.format)
-    contests = contested_by(state, replace(doubtful, seen={}), record)
+    by_site = {one: _unheard(claims_in(doubtful.claims), record, one, 0.0) for one in record.seen}
+    is_contested = state.tables.format == 5 and record.run.name in state.by_default_name
+    contested = contests.contested(state, doubtful, record, by_site) if is_contested else []
     spared = state.tables.spared_in_doubt.pop(record.run, ())
-    found = findings.stated(state, doubtful.run, contests, spared)
+    found = findings.stated(state, doubtful.run, contested, spared)
     for site in sorted(record.seen):
         news = attempts.chosen(theirs, theirs["site"] == attempts.code_of(site))
         _hide_overtaken(state, doubtful, news, both, site, spared)
     both = replace(both, scopes=both.scopes | found.scopes)
     _note_half_steps(state, both, claims_in(record.claims + found.claims))
+    _note_overlaps(state, doubtful, both, theirs)
 
 
 def _join(state: State, doubtful: RunRecord, record: RunRecord) -> None:

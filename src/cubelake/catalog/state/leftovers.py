@@ -1,9 +1,10 @@
-"""Fields that stand beside a higher attempt's, since it replaced only part of their step."""
+"""Fields that stand beside a higher attempt's, which saved part of their step unseen."""
 
 import msgspec
 
 from cubelake.catalog.state.hiding_codes import Ranges
 from cubelake.simulations.attempts import Attempt
+from cubelake.simulations.record import FieldSelection
 
 
 class Leftover(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
@@ -13,8 +14,11 @@ class Leftover(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_un
     variables: frozenset[int]
     attempt: Attempt  # the lowest that can mend them
     entry: int
-    ended: int = 0  # the entry at which an attempt that is at least as high brought their keys
-    is_presumed: bool = False  # It then ends too if the attempt turns out to have changed nothing.
+    ended: int = 0  # the entry from which it no longer holds
+    is_presumed: bool = False  # It then ends too if the step turns out not to mix two attempts.
+
+    def of(self, stream: str) -> FieldSelection:
+        return FieldSelection(stream, self.steps, self.variables)
 
     def holds_at(self, entry: int | None) -> bool:
         """Whether it holds after that entry, or with None now."""
@@ -30,6 +34,6 @@ class Leftover(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_un
 
 def why_mixed(attempt: int) -> str:
     return (
-        "a higher attempt has replaced only part of the step, or may have. Send the whole step with"
-        f" attempt={attempt} or a higher one, or call `restart` with that"
+        "a higher attempt has saved other fields of the step, or may have. Call `restart` for the"
+        f" step with attempt={attempt} or a higher one, and send all of it"
     )

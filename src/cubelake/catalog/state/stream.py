@@ -35,6 +35,7 @@ from cubelake.model.arrays import Flags, Ints, changes
 from cubelake.model.moments import Beat, Moment, Moments
 from cubelake.model.slices import Address, table_of
 from cubelake.simulations.orders import OrderName
+from cubelake.simulations.record import SentFields
 from cubelake.simulations.versions import Origin, Version
 
 # A stretch of evenly spaced steps, from the sequence `first` on: as an array, and one at a time.
@@ -110,6 +111,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
     lifetimes: Lifetimes | None = None  # of the steps that have expired
     leftovers: tuple[Leftover, ...] = ()
     repeats: Repeats = NO_REPEATS
+    senders: tuple[SentFields, ...] = ()  # from format 6 on: see simulations/field_attempts.py
 
     @property
     def source(self) -> str:

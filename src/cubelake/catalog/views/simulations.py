@@ -9,9 +9,11 @@ from cachetools import LRUCache
 from msgspec.structs import replace
 
 from cubelake.catalog.frozen import migration
+from cubelake.catalog.frozen.findings import Contest
 from cubelake.catalog.rules import forgetting
 from cubelake.catalog.simulations import (
     changes,
+    field_attempts,
     fresh_starts,
     numbering,
     obeying,
@@ -19,7 +21,8 @@ from cubelake.catalog.simulations import (
     recording,
 )
 from cubelake.catalog.simulations.changes import Change
-from cubelake.catalog.simulations.findings import Contest, contests
+from cubelake.catalog.simulations.field_attempts import Ranked
+from cubelake.catalog.simulations.overtaking import Comparison
 from cubelake.catalog.simulations.stamps import Stamps
 from cubelake.catalog.simulations.whole_log import WholeLog
 from cubelake.catalog.state.indexed import State
@@ -33,8 +36,8 @@ from cubelake.model.moments import Moment
 from cubelake.model.run_names import simulation_name
 from cubelake.query import Request
 from cubelake.simulations.attempts import claims_in
-from cubelake.simulations.orders import Order
-from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Versions
+from cubelake.simulations.orders import Kind, Order
+from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Versions, given_between
 from cubelake.simulations.scopes import VariableSet
 
 CHANGES_KEPT = 1_000_000  # of the logs that subscribers merge, at about 100 bytes each
@@ -53,15 +56,23 @@ class SimulationView(FieldView):
         return recording.hidden_by(self._state, facts, spared)
 
     def contested_by(self, news: RunRecord) -> list[Contest]:
-        return recording.contested_by(self._state, self.record(news.run), news)
+        return recording.contested_by(self._state, news)
 
-    def contested_here(self, facts: RunRecord) -> list[Contest]:
-        """Takes the facts of an upload to this site."""
-        before, new = self.record(facts.run), claims_in(facts.claims)
-        return list(contests(self._state, before, facts, self._tables.site, new))
+    def comparisons_for_news(self, news: RunRecord) -> list[Comparison]:
+        return recording.comparisons_for(self._state, news)
 
-    def kept_digests(self, default_name: str) -> bytes:
-        return self._tables.kept_digests.get(default_name, b"")
+    def comparisons_for(self, restart: RunRecord) -> list[Comparison]:
+        before, new = self.record(restart.run), claims_in(restart.claims)
+        return overtaking.to_compare(self._state, before, new, restart.scopes)
+
+    def saved_ahead_of(self, restart: RunRecord) -> list[FieldSelection]:
+        before, new = self.record(restart.run), claims_in(restart.claims)
+        return overtaking.saved_ahead(self._state, before, new, restart.scopes)
+
+    def ranked(self, default_name: str, stream: Stream, steps: Ints) -> Iterator[Ranked]:
+        """The run's fields in these steps, with their attempts."""
+        record = recording.record_here(self._state, default_name)
+        return field_attempts.ranked(self._state, record, stream, steps)
 
     def out_of_reach(self, facts: RunRecord) -> list[FieldSelection]:
         before, new = self.record(facts.run), claims_in(facts.claims)
@@ -71,7 +82,7 @@ class SimulationView(FieldView):
         return fresh_starts.lasting_through(self._state, restart)
 
     def variables_of_run(self, stream: Stream, default_name: str) -> list[int]:
-        return overtaking.variables_of_run(self._state, stream, default_name)
+        return field_attempts.variables_of_run(self._state, stream, default_name)
 
     def record(self, run: RunName) -> RunRecord:
         """The site's copy of a simulation's record, as it is now. It is empty if there is none."""
@@ -88,6 +99,13 @@ class SimulationView(FieldView):
 
     def orders_applied(self, run: RunName, entry: int) -> Versions:
         return obeying.applied(self._tables, run, entry)
+
+    def ordered_since(self, run: RunName, entry: int, kind: Kind) -> list[FieldSelection]:
+        """The fields that users' orders have named after that entry, even to no effect."""
+        record, applied = self.record(run), self.orders_applied(run, entry)
+        later = itertools.chain(*given_between(record.orders, applied, record.seen).values())
+        meant = (one for one in later if one.kind == kind and one.rank and not one.answers)
+        return obeying.held_of(self._state, run.name, (own for one in meant for own in one.fields))
 
     def streams_of_run(self, name: str) -> Streams:
         return obeying.streams_of_run(self._state, name)

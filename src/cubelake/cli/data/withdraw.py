@@ -58,7 +58,8 @@ def reinstate(lake: str, selector: str, dry_run: bool, site: str | None) -> None
     with open_lake(lake) as connected:
         done = connected.reinstate(read_selector(selector), site=site, dry_run=dry_run)
     lines = describe_changes("Would reinstate" if dry_run else "Reinstated", done.shown)
-    lines = lines or ["None of those fields is withdrawn, or they have been replaced since."]
+    lines += [f"{describe_changes('Left', [one])[0]}, since {one.note}" for one in done.left]
+    lines = lines or ["None of those fields is withdrawn."]
     click.echo(printable("\n".join(lines + [DRY_RUN] * dry_run)))
 
 

@@ -1,5 +1,6 @@
 """`extend`: every site is asked what it holds, and those with any of the steps lengthen them."""
 
+from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
@@ -144,6 +145,25 @@ def _names_times(steps: StepQuery) -> bool:
     if request := steps.request:
         return bool(request.valid) or not all(axis.every for axis in request.axes.values())
     return steps.first > 1 or steps.last is not None
+
+
+def check_names_agree(steps: StepQuery, held: Iterable[tuple[str, str, str]]) -> None:
+    """A writer's own name is unique only within a site, so two sites may use it for different runs.
+
+    `held` has each site, name and default name that the selector fits.
+    """
+    given = [steps.name] if steps.name else (steps.request and steps.request.streams) or []
+    runs = {name: defaultdict[str, set[str]](set) for name in given}
+    for site, name, default_name in held:
+        if name in runs:
+            runs[name][site].add(default_name)
+    for name, by_site in runs.items():
+        if (every := set[str]().union(*by_site.values())) and every not in by_site.values():
+            raise BadRequest(
+                f"nothing was changed, since {' and '.join(sorted(by_site))} have different runs"
+                f" under the name {shorten(name, 200)!r}. Select one by its keys or its default"
+                f" name: {shorten(', '.join(sorted(every)), 400)}"
+            )
 
 
 def check_one_is_meant(steps: StepQuery, found: Iterable[dict[str, dict[str, str]]]) -> None:

@@ -27,7 +27,7 @@ from cubelake.gateway.simulations.calls import (
     Surveyed,
     Tell,
 )
-from cubelake.gateway.simulations.occupants import occupants_of, steps_with_fields
+from cubelake.gateway.simulations.occupants import occupants_of, senders_of, steps_with_fields
 from cubelake.gateway.simulations.selecting import summarize
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moment, Moments
@@ -57,22 +57,24 @@ class Answerer:
         view, names = await self._catalog.current(), sorted({span.run.name for span in call.spans})
         unheard = [name for name in names if not view.is_written_at(name, call.caller)]
         notes = [NoteWriter(name, call.caller) for name in unheard if not call.rehearsing]
-        await asyncio.gather(self._propose(notes), self._note_inquiry(call))
+        _, is_noted = await asyncio.gather(self._propose(notes), self._note_inquiry(call))
         view, spans = self._catalog.view, call.spans
         held = [_held(view, one) for one in spans]
         steps = [steps_with_fields(view, one) if has_run(view, one.run) else {} for one in spans]
         writers = known_writers(view, [span.run for span in spans], self._asker.others)
         owners = {name: view.project_by_keys(name) for (name, _, own), *_ in spans if not own}
         taken = {name: own for name, own in owners.items() if own and not doubt.is_stand_in(own)}
-        return Surveyed(held, [], view.format, steps, writers, taken)
+        return Surveyed(held, [], view.format, steps, writers, taken, not is_noted)
 
-    async def _note_inquiry(self, call: Survey) -> None:
+    async def _note_inquiry(self, call: Survey) -> bool:
         reaches = [Reach(span.run.name, span.first, span.last) for span in call.spans]
-        if call.saving:
-            until = call.turn and runtime().wall_time() + call.turn
-            with contextlib.suppress(TimeoutError, Unavailable):
+        until = call.turn and runtime().wall_time() + call.turn
+        with contextlib.suppress(TimeoutError, Unavailable):
+            if call.saving:
                 async with asyncio.timeout(NOTE_WAIT):
                     await self._catalog.propose(NoteInquiry(call.caller, reaches, until))
+            return True
+        return False
 
     async def _compare(self, call: Compare, body: memoryview) -> Compared:
         if call.ahead:
@@ -96,10 +98,13 @@ class Answerer:
                 number = numbers[variable] if latest[variable] else None
                 if number is not None and (saved := view.locate(number, moment)):
                     held[at] = saved, number, saved.stream.expiry(saved.sequence)
+            places = {at: Place(s.stream.name, s.sequence, n) for at, (s, n, _) in held.items()}
+            senders = senders_of(view, run.name, places.values()) if view.format >= 6 else {}
+            compared.senders = {at: senders[one] for at, one in places.items() if one in senders}
             digests = await self._reader.digests([saved.address for saved, *_ in held.values()])
             for (at, (saved, number, expiry)), digest in zip(held.items(), digests, strict=True):
                 if call.places or not digest:
-                    compared.places[at] = Place(saved.stream.name, saved.sequence, number)
+                    compared.places[at] = places[at]
                     compared.expiries[at] = expiry
                 if view.format >= 5:
                     compared.versions[at] = saved.stream.version(number, saved.sequence)

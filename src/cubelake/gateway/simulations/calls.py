@@ -10,6 +10,7 @@ from cubelake.model.moments import Moment
 from cubelake.protocol.api import Changed
 from cubelake.query import Request
 from cubelake.security.tokens import Projects
+from cubelake.simulations.attempts import Senders
 from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Versions
 from cubelake.simulations.versions import Version
 from cubelake.transport import Call
@@ -51,6 +52,7 @@ class Surveyed(msgspec.Struct):
     steps: list[dict[int, bytes]] = []
     writers: list[str] = []  # the sites that it knows to have written any of the simulations
     taken: dict[str, str] = {}  # the project that has each open run's keys there, by default name
+    is_unnoted: bool = False  # Its catalog was too slow to hold back its own uploads of the steps.
 
 
 class Survey(Call[Surveyed]):
@@ -80,7 +82,7 @@ class Occupants(NamedTuple):
 
     member: int
     moments: bytes
-    rank: tuple[float, float] | None  # of their keys. None if it is that of their whole steps.
+    rank: tuple[float, float] | None  # of their attempt. None if it is that of their whole steps.
     is_sent: bool = False  # whether the upload has their keys
     is_readable: bool = True  # or else withdrawn
 
@@ -97,6 +99,7 @@ class Compared(msgspec.Struct):
     versions: dict[int, Version] = {}  # of the fields that it can read or has lost
     mixed: dict[int, int] = {}  # for each left-over field, the attempt that left it
     twins: list[tuple[Variable, list[int]]] = []  # each with the fields whose periods it has
+    senders: dict[int, Senders] = {}  # as `versions`, from format 6 on
 
 
 class Compare(Call[Compared]):
@@ -113,7 +116,7 @@ class Preview(Call[list[Changed]]):
     """Asks what these facts would hide at the site."""
 
     facts: list[RunRecord]
-    spared: tuple[FieldSelection, ...] = ()  # as in AddFacts
+    spared: tuple[FieldSelection, ...] = ()  # Only a release that knows no format 6 sets it.
 
 
 class Tell(Call[None]):

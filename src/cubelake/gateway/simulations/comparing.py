@@ -7,7 +7,6 @@ import numpy as np
 from cachetools import LRUCache
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import NoteFormat
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.flow.tasks import answers_from
@@ -34,11 +33,13 @@ from cubelake.model.field import Variable
 from cubelake.model.moments import Moment, Moments
 from cubelake.protocol.api import Changed
 from cubelake.runtime import runtime
-from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Versions
+from cubelake.simulations.attempts import Senders
+from cubelake.simulations.record import RunName, RunRecord, Versions
 from cubelake.simulations.versions import Version
 
 ABSENCE_HOLDS = 60.0  # seconds, unless the other site says sooner that it writes the simulation
 ABSENCES_KEPT = 10_000
+STALL_PATIENCE, STALL_PAUSE = 15.0, 0.2  # seconds, for a site whose catalog takes no changes
 
 
 @dataclass
@@ -51,12 +52,12 @@ class Elsewhere:
     silent: list[str] = field(default_factory=list)
     writers: set[str] = field(default_factory=set)  # that those which answered know to have had any
     holders: set[str] = field(default_factory=set)  # sites with live steps of any
-    not_upgraded: list[str] = field(default_factory=list)  # sites last known to be in format 4
     in_doubt: set[str] = field(default_factory=set)  # sites whose attempts cannot be ranked here
     occupants: dict[Run, list[Occupants]] = field(default_factory=dict)
     heads: dict[Run, Moment] = field(default_factory=dict)
     digests: dict[Key, dict[str, bytes]] = field(default_factory=dict)  # by site
     versions: dict[tuple[Key, str], Version] = field(default_factory=dict)  # readable or lost
+    senders: dict[Key, dict[str, Senders]] = field(default_factory=dict)  # by site
     mixed: dict[Key, int] = field(default_factory=dict)  # as in Compared
     twins: dict[Key, Variable] = field(default_factory=dict)  # that have these keys' periods
     # Where each site has each key and until when.
@@ -82,6 +83,7 @@ class Comparer:
         self._spreader, self._here = spreader, gateways.site
         # By site and name: until when it need not be asked again, and its links' outages so far.
         self._absences = LRUCache[tuple[str, str], tuple[float, int]](ABSENCES_KEPT)
+        self._stalls: dict[str, float] = {}  # by site: since when its catalog has stalled
         self._answerer = Answerer(catalog, asker, reader, self._here)
         self.handlers = self._answerer.handlers
 
@@ -105,21 +107,13 @@ class Comparer:
             await self._catalog.current()
             looks = [self._look_at(name, keys, afresh, found) for name in self.others]
             await asyncio.gather(*looks)
-        found.not_upgraded = [
-            name for name in self.others if self._catalog.view.format_of(name) < 5
-        ]
         return found
 
-    async def preview(
-        self,
-        facts: list[RunRecord],
-        sites: list[str],
-        spared: dict[str, tuple[FieldSelection, ...]],
-    ) -> dict[str, list[Changed]]:
+    async def preview(self, facts: list[RunRecord], sites: list[str]) -> dict[str, list[Changed]]:
         """Returns what the facts would hide, here and at those of the sites that answer."""
-        calls = {site: Preview(facts, spared.get(site, ())) for site in [self._here, *sites]}
-        here = {self._here: await self._answerer.preview(calls[self._here], memoryview(b""))}
-        return here | await answers_from(sites, lambda site: self._asker.ask(site, calls[site]))
+        call = Preview(facts)
+        here = {self._here: await self._answerer.preview(call, memoryview(b""))}
+        return here | await answers_from(sites, lambda site: self._asker.ask(site, call))
 
     async def are_same(self, site: str, digests: dict[Place, bytes]) -> dict[Place, bool]:
         return await lost_fields.are_same(self._asker, site, digests)
@@ -132,11 +126,15 @@ class Comparer:
         rehearsing: bool = False,
         turn: float = 0.0,
     ) -> Surveyed:
-        surveyed = await self._asker.ask(
-            name, Survey(self._here, spans, [], saving, rehearsing, turn)
-        )
-        if surveyed.format != self._catalog.view.format_of(name):
-            await self._catalog.propose(NoteFormat(name, surveyed.format))
+        """A stalled catalog may be committing these very keys, so it is given time to go on."""
+        call = Survey(self._here, spans, [], saving, rehearsing, turn)
+        while (surveyed := await self._asker.ask(name, call)).is_unnoted:
+            now = runtime().monotonic()
+            if now > self._stalls.setdefault(name, now) + STALL_PATIENCE:
+                return surveyed
+            await asyncio.sleep(STALL_PAUSE)
+        if saving:
+            self._stalls.pop(name, None)
         return surveyed
 
     async def compare(
@@ -206,6 +204,8 @@ class Comparer:
         found.in_doubt.update([name] * compared.in_doubt)
         for at, digest in compared.digests.items():
             found.digests.setdefault(keys[at], {})[name] = digest
+        for at, senders in compared.senders.items():
+            found.senders.setdefault(keys[at], {})[name] = senders
         found.places |= {(keys[at], name): place for at, place in compared.places.items()}
         found.versions |= {(keys[at], name): one for at, one in compared.versions.items()}
         found.twins |= {keys[at]: twin for twin, own in compared.twins for at in own}
@@ -228,13 +228,10 @@ class Comparer:
     def _lacks(self, name: str, run: Run, outages: int) -> bool:
         """Whether the site lately had none of it, and would have said so if it had begun.
 
-        It cannot say so while the link is down, so an outage ends this certainty. A cut takes
-        a while to notice, which is too long where a claim would hide what the site saves meanwhile.
+        It cannot say so while the link is down, so an outage ends this certainty.
         """
         view = self._catalog.view
         until, outages_then = self._absences.get((name, run.name), (0.0, 0))
-        if min(view.format, view.format_of(name)) < 5 and view.record(run.of_record).claims:
-            return False
         written = view.is_written_at(run.name, name)
         return outages == outages_then and not written and runtime().monotonic() < until
 

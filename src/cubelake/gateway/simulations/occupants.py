@@ -1,18 +1,19 @@
 """What a site already has in the steps that an upload is for, and of which attempts. No I/O."""
 
+import itertools
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
 import numpy as np
 
+from cubelake.catalog.simulations.field_attempts import Ranked
 from cubelake.catalog.state.spans import SUPERSEDED
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
-from cubelake.gateway.simulations.calls import Occupants, Span
+from cubelake.gateway.simulations.calls import Occupants, Place, Span
 from cubelake.model.arrays import Ints
 from cubelake.model.moments import Moment, Moments
-from cubelake.simulations.attempts import Times, claims_in, member_of
-from cubelake.simulations.ranking import Ranking
+from cubelake.simulations.attempts import Senders, Times
 
 
 def occupants_of(
@@ -39,30 +40,37 @@ def _in_stream(
     members: set[int] | None,
     sent: dict[int | None, tuple[complex, ...]],
 ) -> Iterator[Occupants]:
-    run = span.run._replace(project=view.project_by_keys(span.run.name) or "")
-    record, moments = view.record(run.of_record), stream.moments(steps)
-    ranking, times = Ranking(claims_in(record.claims), record.scopes, moments), moments.sortable()
-    for alike in stream.alike(view.variables_of_run(stream, run.name)):
-        kinds = {}
-        for number in alike:
-            member = member_of(variable := view.variable(number))
-            if members is None or member in members:
-                kinds[member, sent.get(number, ()), id(ranking.of(variable))] = variable
-        are_there = np.isin(steps, stream.without_withdrawals().readable(alike[0], steps))
-        are_readable = np.isin(steps, stream.readable(alike[0], steps))
-        for (member, sent_at, _), variable in kinds.items():
+    for group in map(Ranked.standing, view.ranked(span.run.name, stream, steps)):
+        if members is not None and group.member not in members:
+            continue
+        member, times = group.member, stream.moments(group.steps).sortable()
+        for sent_at in dict.fromkeys(sent.get(number, ()) for number in group.variables):
             states = zip(
-                ranking.of(variable)[are_there].tolist(),
-                np.isin(times, sent_at)[are_there].tolist(),
-                are_readable[are_there].tolist(),
+                group.last.tolist(),
+                np.isin(times, sent_at).tolist(),
+                group.are_readable.tolist(),
                 strict=True,
             )
             by_state = defaultdict(list)
-            for state, time in zip(states, times[are_there], strict=True):
+            for state, time in zip(states, times, strict=True):
                 by_state[state].append(time)
             for (rank, is_sent, is_readable), own in by_state.items():
                 packed = pack_times(np.array(own))
                 yield Occupants(member, packed, (rank.real, rank.imag), is_sent, is_readable)
+
+
+def senders_of(view: View, default_name: str, places: Iterable[Place]) -> dict[Place, Senders]:
+    asked, found = defaultdict[str, set[Place]](set), dict[Place, Senders]()
+    for place in places:
+        asked[place.stream].add(place)
+    for name, own in asked.items():
+        stream, steps = view.stream(name), np.unique([one.sequence for one in own])
+        numbers = {one.variable for one in own}
+        for group in view.ranked(default_name, stream, steps) if stream else ():
+            for senders, alike in group.by_senders():
+                pairs = itertools.product(alike.steps.tolist(), numbers & {*group.variables})
+                found |= {Place(name, *pair): senders for pair in pairs}
+    return found
 
 
 def steps_with_fields(view: View, span: Span) -> dict[int, bytes]:

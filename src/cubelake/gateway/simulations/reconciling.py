@@ -9,7 +9,7 @@ from collections.abc import Collection, Iterator
 import numpy as np
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import NoteRivals, NoteSameBytes
+from cubelake.catalog.records import NoteRivals, NoteSameBytes, NoteSenders
 from cubelake.catalog.simulations import same_bytes
 from cubelake.catalog.state.hiding_codes import sequences_in
 from cubelake.catalog.state.indexed import Saved
@@ -19,11 +19,16 @@ from cubelake.gateway.following.calls import CompareSteps
 from cubelake.gateway.following.naming import hash_of
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.reading.fetching.reader import FieldReader
-from cubelake.gateway.simulations.calls import Key, Run, Span, Tell
+from cubelake.gateway.simulations.calls import Compared, Key, Place, Run, Span, Tell
 from cubelake.gateway.simulations.comparing import Comparer
+from cubelake.gateway.simulations.occupants import senders_of
+from cubelake.gateway.simulations.selecting import selections_of
+from cubelake.gateway.writing.checksums import compare_lost
 from cubelake.membership.gateways import Gateways
 from cubelake.model.arrays import Ints, distinct
 from cubelake.model.moments import Moment, Moments, ends_of
+from cubelake.simulations.attempts import Senders
+from cubelake.simulations.record import SentFields
 from cubelake.simulations.versions import Version
 from cubelake.transport.server import Handlers
 
@@ -48,22 +53,26 @@ class Reconciler:
         self._reader = reader
         self._comparer = comparer
         self._compared: dict[str, int] = {}  # by site: the entry here up to which steps have been
+        self._rechecked: dict[tuple[str, str], bytes] = {}  # the notes of rivals, as they were then
         self.handlers: Handlers = {CompareSteps: self._compare_steps}
 
     async def look_for_rivals(self) -> None:
         for name in self._others():
             with contextlib.suppress(Unavailable):
                 await self._compare_new_steps(name)
-                # Its upgrade must be known before it falls silent, even if no upload asks it.
-                if self._catalog.view.format_of(name) < 5 <= self._catalog.format:
-                    await self._comparer.survey(name, [])
 
     async def recheck_rivals(self) -> None:
         """Clears the rivalries in which either side is withdrawn, superseded or expired."""
+        self._rechecked.clear()
+        await self.check_new_rivals()
+
+    async def check_new_rivals(self) -> None:
+        """The catalog takes overlapping uploads for rivals until they have been compared."""
         for (default_name, name), packed in list(self._catalog.view.rivals.items()):
             with contextlib.suppress(Unavailable):
-                if name in self._others():
-                    await self._recheck(default_name, name, Moments.unpack(packed))
+                if name in self._others() and self._rechecked.get((default_name, name)) != packed:
+                    still = await self._recheck(default_name, name, Moments.unpack(packed))
+                    self._rechecked[default_name, name] = Moments.of(sorted(still)).pack()
 
     async def _compare_steps(self, call: CompareSteps, body: memoryview) -> None:
         """A subscriber is waiting for these, so they do not wait for their turn."""
@@ -101,7 +110,7 @@ class Reconciler:
                     return
         self._compared[name] = reached
 
-    async def _recheck(self, default_name: str, name: str, noted: Moments) -> None:
+    async def _recheck(self, default_name: str, name: str, noted: Moments) -> set[Moment]:
         moments = noted.pairs()
         span, still = Span(self._run(default_name), moments[0], moments[-1]), set[Moment]()
         for stream in self._catalog.view.streams_by_default_name(default_name).reaching(
@@ -113,6 +122,7 @@ class Reconciler:
         if gone := [moment for moment in moments if moment not in still]:
             settled = NoteRivals(default_name, name, b"", Moments.of(gone).pack())
             await self._catalog.propose(settled)
+        return still
 
     async def _differing(
         self, name: str, span: Span, stream: Stream, steps: Ints, *, or_lost: bool = False
@@ -129,20 +139,50 @@ class Reconciler:
                 view = await self._catalog.sync()
                 own = {place: saved for place in theirs if (saved := view.locate(*keys[place]))}
                 digests = await self._reader.digests([saved.address for saved in own.values()])
-            equal = list[tuple[Saved, int, Version]]()
-            for place, digest in zip(own, digests, strict=True):
-                if digest != theirs[place] if digest and theirs[place] else or_lost:
-                    found.add(keys[place][1])
-                elif digest and theirs[place] and place in compared.versions:
-                    equal.append((own[place], keys[place][0], compared.versions[place]))
-            await self._note_same_bytes(equal)
+                are_equal = await self._judge(name, own, digests, compared)
+            found.update(keys[at][1] for at in own if not are_equal.get(at, not or_lost))
+            equal = {at: (own[at], keys[at][0]) for at in own if are_equal.get(at)}
+            await self._note_same_bytes(
+                [(*equal[at], one) for at, one in compared.versions.items() if at in equal]
+            )
+            await self._share_senders(
+                span.run.name,
+                [(*equal[at], one) for at, one in compared.senders.items() if at in equal],
+            )
             await asyncio.sleep(REST)
         return found
+
+    async def _judge(
+        self, name: str, own: dict[int, Saved], digests: list[bytes | None], theirs: Compared
+    ) -> dict[int, bool]:
+        """Returns whether the fields are equal, where that is known.
+
+        A step's checksum can show that its lost fields are, but not which of them differs.
+        """
+        sound, told = {at: d for at, d in zip(own, digests, strict=True) if d}, theirs.digests
+        are_equal = {at: digest == told[at] for at, digest in sound.items() if at in told}
+        lost = {at: saved for at, saved in own.items() if at in told and at not in sound}
+        sent = {saved.address: told[at] for at, saved in lost.items()}
+        known = await compare_lost(self._reader, [*lost.values()], sent)
+        are_equal |= {at: True for at, saved in lost.items() if known.get(saved.address)}
+        there = {theirs.places[at]: at for at in sound if at not in told}
+        same = await self._comparer.are_same(name, {one: sound[at] for one, at in there.items()})
+        return are_equal | {at: True for one, at in there.items() if same.get(one)}
+
+    async def _share_senders(self, name: str, equal: list[tuple[Saved, int, Senders]]) -> None:
+        """Takes fields of this site, each with its variable and the attempts of an equal one."""
+        theirs = {Place(one.stream.name, one.sequence, n): senders for one, n, senders in equal}
+        own, new = senders_of(self._catalog.view, name, theirs), defaultdict(list)
+        for place, senders in theirs.items():
+            if place in own and own[place].joined(senders) != own[place]:
+                new[senders].append(place)
+        if found := [SentFields(one, by) for by, at in new.items() for one in selections_of(at)]:
+            await self._catalog.propose(NoteSenders(name, tuple(found)))
 
     async def _note_same_bytes(self, equal: list[tuple[Saved, int, Version]]) -> None:
         """Takes fields of this site, each with its variable and another site's version."""
         view, pairs = self._catalog.view, defaultdict[str, list[same_bytes.Pair]](list)
-        for saved, variable, theirs in equal if view.format >= 5 else ():
+        for saved, variable, theirs in equal:
             own = saved.stream.version(variable, saved.sequence)
             pairs[saved.stream.source].append((hash_of(view.variable(variable)), own, theirs))
         for name, some in pairs.items():

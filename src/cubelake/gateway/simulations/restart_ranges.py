@@ -1,5 +1,6 @@
 """Reads a restart's selector, and turns it into claims."""
 
+from collections.abc import Collection, Iterable
 from typing import Any
 
 from msgspec.structs import replace
@@ -72,11 +73,20 @@ def in_calendars(request: Request, calendars: set[Calendar]) -> list[Request]:
     return [own for own in each if not own.names_no_day]
 
 
-def facts_for(record: RunRecord, request: Request, number: int, forecast: int | None) -> RunRecord:
-    """Returns the restart as facts for a record. `forecast` narrows it to that base time."""
+def facts_for(
+    record: RunRecord,
+    request: Request,
+    number: int,
+    forecast: int | None,
+    named: Collection[int] = (),
+) -> RunRecord:
+    """Returns the restart as facts for a record.
+
+    `forecast` narrows it to that base time, and `named` to those members, if the request has none.
+    """
     if forecast is not None:
         day, time = (Axis(((one, one, 1),)) for one in divmod(forecast, DAY))
-        request = replace(request, axes=request.axes | {"date": day, "time": time})
+        request = replace(request, axes={"date": day, "time": time} | request.axes)
     keys = {name: values for name, values in request.keys.items() if not values.every}
     scope = Scope(restart=RestartRange(keys, request.axes, request.valid, request.calendar_name))
     first, last = request.base_bounds()
@@ -85,18 +95,28 @@ def facts_for(record: RunRecord, request: Request, number: int, forecast: int | 
     numbers = keys.get(MEMBER_KEY)
     is_list = numbers and not numbers.spans
     members = map(attempts.code_of, numbers.listed) if numbers and is_list else None
+    unlisted = sorted(named) if MEMBER_KEY not in request.keys else None
     attempt = attempts.numbered(claims_in(record.claims), forecast, number)
     rows = [
         attempts.claim_range(attempt, member, first, last, scope.code)
-        for member in members or [attempts.EVERY_MEMBER]
+        for member in members or unlisted or [attempts.EVERY_MEMBER]
     ]
     return RunRecord(record.run, claims=attempts.joined(rows).tobytes(), scopes={scope.code: scope})
 
 
 def with_other_sites(facts: RunRecord, lasting: list[VariableSet], unasked: set[str]) -> RunRecord:
     """Adds what each site must know of the others, to tell which schedules start afresh."""
-    [scope], claims = facts.scopes.values(), claims_in(facts.claims).copy()
-    scope = replace(scope, lasting=tuple(dict.fromkeys(lasting)), unasked=tuple(sorted(unasked)))
+    [scope], distinct = facts.scopes.values(), tuple(dict.fromkeys(lasting))
+    return _with_scope(facts, replace(scope, lasting=distinct, unasked=tuple(sorted(unasked))))
+
+
+def sparing(facts: RunRecord, fingerprints: Iterable[int]) -> RunRecord:
+    [scope] = facts.scopes.values()
+    return _with_scope(facts, replace(scope, unchanged=frozenset(fingerprints)))
+
+
+def _with_scope(facts: RunRecord, scope: Scope) -> RunRecord:
+    claims = claims_in(facts.claims).copy()
     claims["scope"] = scope.code
     return replace(facts, claims=claims.tobytes(), scopes={scope.code: scope})
 

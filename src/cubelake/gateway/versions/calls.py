@@ -35,6 +35,7 @@ class Holding(msgspec.Struct, eq=False):
     is_recent: bool  # whether the fields came into that state after the caller's snapshot
     is_grid_file: bool
     is_repeated: bool = False  # whether an upload has repeated them since that snapshot
+    was_withdrawn: bool = False  # until they were superseded
 
 
 class Holdings(msgspec.Struct):

@@ -13,13 +13,14 @@ Chosen = list[tuple[Row, list[Copy]]]
 def to_withdraw(rows: list[Row], sites: Collection[str], *, free: bool) -> Chosen:
     """An expired or released version is named too, since a copy of it may be on its way.
 
-    With `free`, so are hidden ones. One that was reinstated or repeated since the call is not.
+    So is a withdrawn one, which a racing call may be reinstating, and with `free` a superseded one.
+    One that was reinstated or repeated since the call is not.
     """
     chosen = []
     for row in _rivals_among(rows, sites) if sites else rows:
         spared = {one.version for one in live(row.copies, "shown") if one.holding.is_recent}
         spared.update(one.version for one in row.copies if one.holding.is_repeated)
-        meant = (one for one in row.named if free or one.holding.state in ("shown", "released"))
+        meant = (one for one in row.named if free or one.holding.state != "superseded")
         if sites and not row.is_grid_file:
             meant = (one for one in live(meant, "shown", "withdrawn"))
         chosen.append((row, [one for one in meant if one.version not in spared]))

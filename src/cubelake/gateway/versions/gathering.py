@@ -11,7 +11,7 @@ from cubelake.errors import BadRequest, Unavailable
 from cubelake.flow.tasks import all_of, answers_from
 from cubelake.flow.workshop import Workshop
 from cubelake.gateway.other_sites.routes import Routes
-from cubelake.gateway.simulations.amending import Target, check_one_is_meant
+from cubelake.gateway.simulations.amending import Target, check_names_agree, check_one_is_meant
 from cubelake.gateway.simulations.calls import StepQuery
 from cubelake.gateway.simulations.lost_fields import CompareLost
 from cubelake.gateway.simulations.spreading import RECORDS_A_CALL, relay
@@ -69,6 +69,8 @@ class Gatherer:
         named, found = await self._look(calls, needs_all)
         if await self._share_records(found):  # What a site has just learnt may have hidden some.
             named, found = await self._look(calls, needs_all)
+        alive = (one for one in _all_in(named) if one.expiries)
+        check_names_agree(steps, ((one.site, one.source, one.run.name) for one in alive))
         check_one_is_meant(steps, (own.keys for own in named.values()))
         rows = await self._threads.run(_rows, _all_in(named), _all_in(found))
         await self._compare(

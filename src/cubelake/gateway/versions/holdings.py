@@ -1,5 +1,6 @@
 """This site's versions of some fields, as other sites are told of them."""
 
+import functools
 import itertools
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Iterator
@@ -10,6 +11,7 @@ from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import OPEN, Release
 from cubelake.catalog.simulations.obeying import record_for
+from cubelake.catalog.simulations.overtaking import apart_from
 from cubelake.catalog.state.hiding_codes import KINDS, Hiding, ranges_of, sequences_in
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
@@ -30,13 +32,13 @@ from cubelake.gateway.versions.calls import (
 )
 from cubelake.gateway.versions.twins import readable_twins
 from cubelake.geometry import needs_coordinates
-from cubelake.model.arrays import Ints, distinct
+from cubelake.model.arrays import Ints, distinct, without
 from cubelake.model.field import GRID_FILE_KEY
 from cubelake.model.moments import Moments, ends_of
 from cubelake.model.run_names import simulation_name
 from cubelake.model.slices import Address
 from cubelake.simulations.orders import Fields, OrderName
-from cubelake.simulations.record import RunName
+from cubelake.simulations.record import FieldSelection, RunName
 from cubelake.transport.server import Handlers
 
 
@@ -150,7 +152,7 @@ def _chosen_by(view: View, keys: list[Keys]) -> list[Chosen]:
 
 def _describe(view: View, site: str, chosen: list[Chosen], since: Mark) -> list[Holding]:
     codes, holdings = view.variable_codes(), []
-    for run, stream, numbers, held in _by_run(view, chosen):
+    for run, stream, numbers, held, ordered in _by_orders(view, _by_run(view, chosen), since):
         variables = {codes[number]: number for number in numbers}
         for hiding, is_repeated, alike in _by_state(stream, numbers[0], held, since):
             holdings += [
@@ -169,9 +171,10 @@ def _describe(view: View, site: str, chosen: list[Chosen], since: Mark) -> list[
                     stream.live_bytes // max(1, stream.live_fields),
                     "shown" if not hiding or hiding.kind == "reinstated" else hiding.kind,
                     (hiding.order or OrderName(0, hiding.at, "")) if hiding else None,
-                    is_recent=bool(hiding and hiding.entry > since.entry),
+                    is_recent=ordered or bool(hiding and hiding.entry > since.entry),
                     is_grid_file=GRID_FILE_KEY in view.variable(numbers[0]).key,
                     is_repeated=is_repeated,
+                    was_withdrawn=bool(hiding and hiding.kind == "superseded" and hiding.again),
                 )
                 for origin, steps, logged in stream.versions_of(numbers[0], alike)
             ]
@@ -191,6 +194,21 @@ def _by_run(
         for name, numbers in by_name.items():
             for alike in stream.alike(numbers):
                 yield RunName(name, project), stream, alike, stream.steps_of(alike[0], steps)
+
+
+def _by_orders(
+    view: View, groups: Iterable[tuple[RunName, Stream, list[int], Ints]], since: Mark
+) -> Iterator[tuple[RunName, Stream, list[int], Ints, bool]]:
+    """Parts the groups by whether an order since the mark has asked for the state they are in."""
+    ordered = functools.cache(view.ordered_since)
+    for run, stream, numbers, steps in groups:
+        shown, rest = stream.unhidden(numbers[0], steps), list[FieldSelection]()
+        for kind, own in ("reinstated", shown), ("withdrawn", without(steps, shown)):
+            some = [FieldSelection(stream.name, ranges_of(own), frozenset(numbers))]
+            rest += apart_from(some * bool(len(own)), ordered(record_for(*run), since.entry, kind))
+        whole = FieldSelection(stream.name, ranges_of(steps), frozenset(numbers))
+        for one in *rest, *apart_from([whole], rest):
+            yield run, stream, sorted(one.variables or ()), sequences_in(one.steps), one not in rest
 
 
 def _by_state(

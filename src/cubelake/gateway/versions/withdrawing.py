@@ -2,7 +2,11 @@
 
 import asyncio
 import contextlib
+import functools
+import itertools
+from collections import defaultdict
 
+import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog.eras import Mark
@@ -10,26 +14,32 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import AddFacts
 from cubelake.config import Settings
 from cubelake.errors import BadRequest, Forbidden, NotFound, Unavailable
+from cubelake.flow.tasks import all_of
 from cubelake.flow.workshop import Workshop
 from cubelake.gateway.simulations.access import require_owner
 from cubelake.gateway.simulations.amending import Target, described
+from cubelake.gateway.simulations.calls import Run
+from cubelake.gateway.simulations.mixed_steps import CheckMarks, DescribeSteps, SentTogether
 from cubelake.gateway.simulations.spreading import Spreader
-from cubelake.gateway.versions import choosing, table, whole_steps
+from cubelake.gateway.versions import choosing, staying, table, whole_steps
 from cubelake.gateway.versions.calls import FieldState
 from cubelake.gateway.versions.choosing import Chosen
 from cubelake.gateway.versions.gathering import Gathered, Gatherer
 from cubelake.gateway.versions.table import Copy, Row
 from cubelake.gateway.versions.twins import refuse_twins
 from cubelake.membership.nodes import Nodes
-from cubelake.model.moments import Moment
+from cubelake.model.moments import Moment, Moments
 from cubelake.protocol.api import Changed, Reinstated, Reinstatement, Withdrawal, Withdrawn
 from cubelake.protocol.snapshot import is_unheard, parse_snapshot, snapshot_text
 from cubelake.security.tokens import Identity
+from cubelake.simulations import attempts
+from cubelake.simulations.attempts import claims_in
 from cubelake.simulations.orders import Fields, Order
 from cubelake.simulations.record import RunName, RunRecord
 
 LONGEST_REASON = 500
 Named = dict[RunName, list[Fields]]
+Told = dict[RunName, dict[str, list[SentTogether]]]  # by site
 
 
 class Withdrawer:
@@ -83,7 +93,9 @@ class Withdrawer:
         for is_first_look in True, False:
             found, marks, rank = await self._look(target, sites, as_of, caller)
             as_of = as_of or snapshot_text(marks)
-            copies, older, done = await self._threads.run(_plan_reinstatement, found, sites, as_of)
+            told = await self._attempts_around(found.rows)
+            plan = functools.partial(_plan_reinstatement, found, told, sites, as_of)
+            copies, older, done = await self._threads.run(plan)
             done.sites = [site for site in self._gatherer.sites if site in done.sites]
             _permit(target, found.rows, done.sites, frees=False)
             if asked.dry_run:
@@ -91,12 +103,36 @@ class Withdrawer:
             if not (older and is_first_look):
                 break
             await self._give(Order("withdrawn", (), rank=0), older)
-        named = await self._threads.run(table.fields_by_record, copies)
+        # A racing withdrawal then comes before it for all the fields, or after it for all.
+        shown = (one for row in found.rows for one in table.live(row.named, "shown") if copies)
+        named = await self._threads.run(table.fields_by_record, itertools.chain(copies, shown))
         await whole_steps.keep_returning(self._gatherer, copies)
         await self._give(Order("reinstated", (), rank=rank), named)
         with contextlib.suppress(Unavailable):  # Their steps may have been extended meanwhile.
             await whole_steps.keep_returning(self._gatherer, copies)
+        places = {(one.site, one.holding.run) for one in copies if one.holding.run in told}
+        with contextlib.suppress(Unavailable):  # Each site also checks by itself.
+            await all_of(
+                [self._gatherer.ask(at, CheckMarks(run.name)) for at, run in sorted(places)]
+            )
         return done
+
+    async def _attempts_around(self, rows: list[Row]) -> Told:
+        """Asks every site about the withdrawn fields' steps, in runs with several attempts."""
+        moments, told = defaultdict[RunName, set[Moment]](set), Told()
+        for one in (one for row in rows for one in table.live(row.copies, "withdrawn")):
+            moments[one.holding.run].add(one.moment)
+        for run, own in moments.items():
+            claims = attempts.replacing(claims_in(self._catalog.view.record(run).claims))
+            if len(np.unique(claims["rank"])) > 1:
+                await self._catalog.require_format(6, "reinstating in a run with several attempts")
+                call = DescribeSteps(
+                    Run(run.name, None, run.project), Moments.of(sorted(own)).pack()
+                )
+                sites = self._gatherer.sites
+                answers = await all_of([self._gatherer.ask(site, call) for site in sites])
+                told[run] = dict(zip(sites, answers, strict=True))
+        return told
 
     async def _look(
         self, target: Target, sites: list[str], as_of: str | None, caller: Identity | None
@@ -167,15 +203,20 @@ def _apart(named: list[Copy], steps: set[tuple[str, Moment]]) -> tuple[Named, Na
 
 
 def _plan_reinstatement(
-    found: Gathered, sites: list[str], snapshot: str
+    found: Gathered, told: Told, sites: list[str], snapshot: str
 ) -> tuple[list[Copy], Named, Reinstated]:
     """Returns the fields that come back, those withdrawn before format 5, and the receipt."""
     rows = found.rows
-    copies = _copies_of(choosing.to_reinstate(rows, sites), "withdrawn")
+    chosen, mixed = choosing.to_reinstate(rows, sites), set[staying.Field]()
+    copies = _copies_of(chosen, "withdrawn")
+    for run, by_site in told.items():
+        mixed |= staying.mixing([one for one in copies if one.holding.run == run], by_site)
+    copies = staying.apart_from(copies, mixed) if mixed else copies
     refuse_twins(copies, found.stated, found.twins)
     shown = table.summarize(copies)
     sources, holders = _names_in(shown + table.summarize(_meant(rows)))
     done = Reinstated(sum(one.steps for one in shown), sources, holders, shown, snapshot)
+    done.left = staying.explained(chosen, mixed)
     older = (one for one in copies if one.holding.hidden_by and not one.holding.hidden_by.rank)
     return copies, table.fields_by_record(older), done
 

@@ -28,7 +28,7 @@ from cubelake.query.completeness.reasons import MOST_NOTES, Gone
 from cubelake.simulations import attempts
 from cubelake.simulations.orders import Order, OrderName, code_of
 from cubelake.simulations.record import RunName, given_between
-from cubelake.simulations.scopes import scopes_of
+from cubelake.simulations.scopes import Scope, scopes_of
 
 MOST_LISTED = 100  # steps of a rival, fields of mixed steps, and expired series of a snapshot
 SINCE_THE_SNAPSHOT = "since the snapshot"
@@ -70,7 +70,8 @@ def history_of(
                 attempts.claims_in(claims), facts_applied, past.bounds[name]
             )
             history.runs.append(RunHistory(run, facts_applied, latest.tobytes()))
-            history.scopes |= scopes_of(latest, view.record(run).scopes)
+            scopes = scopes_of(latest, view.record(run).scopes)
+            history.scopes |= {code: Scope(restart=one.restart) for code, one in scopes.items()}
     if request.as_of:
         forgotten = islice(view.forgotten_since(request), MOST_LISTED)
         gone = [Missing(key, "expired", note=SINCE_THE_SNAPSHOT) for key in forgotten]

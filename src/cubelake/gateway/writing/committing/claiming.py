@@ -7,8 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake.catalog.view import View
-from cubelake.errors import Conflict, Unavailable
-from cubelake.gateway.simulations.answering import known_writers
+from cubelake.errors import Conflict
 from cubelake.gateway.simulations.calls import Key, Occupants, Run, Span
 from cubelake.gateway.simulations.comparing import Elsewhere
 from cubelake.gateway.simulations.occupants import occupants_of
@@ -16,11 +15,18 @@ from cubelake.gateway.writing.fields import Terms, UploadedField, key_of
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moment, Moments
 from cubelake.simulations import attempts
-from cubelake.simulations.attempts import Attempt, Claims, Ranks, claims_in
+from cubelake.simulations.attempts import (
+    Attempt,
+    Claims,
+    Rank,
+    Ranks,
+    claims_in,
+    has_no_number,
+    rank_from,
+)
 from cubelake.simulations.ranking import Ranking
 from cubelake.simulations.scopes import Scope, Scopes, variable_code
 
-Rank = tuple[float, float]  # the two parts of `Attempt.rank`, which Python can compare
 MemberStep = tuple[int, Moment]
 SCOPES_TRIED = 16  # of a job's latest claims, to find those that its next step lengthens
 
@@ -35,6 +41,7 @@ class Likeness(NamedTuple):
     changed: Set[Key]
     unchanged: Set[Key]
     unknown: Set[Key] = frozenset()  # Those of the unchanged that are lost, and may have differed.
+    matched: Set[Key] = frozenset()  # Those of the changed of which one rival has the same bytes.
 
 
 class _Kind(NamedTuple):
@@ -42,12 +49,10 @@ class _Kind(NamedTuple):
 
     attempt: Attempt
     repeats: Rank | None = None
-    replaces_step: bool = False
     counted: tuple[str, ...] = ()
-    changes: bool = False
 
     def scope(self, variables: frozenset[int]) -> Scope:
-        return Scope(variables, self.repeats, self.replaces_step, None, self.counted, self.changes)
+        return Scope(variables, self.repeats, counted=self.counted)
 
 
 class RunUpload:
@@ -71,10 +76,14 @@ class RunUpload:
         self._step_ranks = {member: self._ranking.of_steps(member) for member in self.members}
         self._highest = attempts.highest_of_run(self._claims, run.base)
         self.attempt = attempts.numbered(self._claims, run.base, terms.attempt or 0)
-        self._own = _rank(self.attempt.rank)
-        self._there, self._is_upgrading = dict[MemberStep, list[Occupants]](), False
+        self._own = rank_from(self.attempt.rank)
+        self._there = dict[MemberStep, list[Occupants]]()
         self._counted: tuple[str, ...] = ()  # as in Scope
         self.replaced = set[Key]()  # whose saved fields give way to this attempt
+        self.taken_over = set[Key]()  # those, and the others that pass to it with new bytes
+        self.repeated = set[Key]()  # whose saved bytes pass to it
+        self.joining = set[Key]()  # with new bytes, in steps that another attempt has a field in
+        self.fresh = set[Key]()  # that no site which answered can read
         self.first_of_attempt = set[Key]()  # in steps where the attempt has no field yet
         self.takes_saved_keys = False  # whether any pass to this attempt, changed or not
         self._claimed = defaultdict[tuple[_Kind, int], list[Key]](list)  # by kind and member
@@ -92,7 +101,7 @@ class RunUpload:
     def in_steps_of_its_attempt(self) -> Iterator[UploadedField]:
         """Yields the fields of the steps that this site serves from the upload's attempt."""
         # Before format 5, attempt 0 made no claims.
-        unclaimed = _rank(attempts.NO_NUMBER) if self._terms.attempt == 0 else None
+        unclaimed = rank_from(attempts.NO_NUMBER) if self._terms.attempt == 0 else None
         for step, there in self.occupants().items():
             shown = (one for one in there if one.is_readable)
             if any(
@@ -108,16 +117,17 @@ class RunUpload:
         """Yields the fields of the steps that the site serves from this attempt or a higher."""
         for step, there in self.occupants().items():
             ranks = (one.rank for one in there if one.is_readable and one.rank)
-            if any(rank >= self._own and not _has_no_number(rank) for rank in ranks):
+            if any(rank >= self._own and not has_no_number(rank) for rank in ranks):
                 yield from self._steps[step]
 
     def judge(self, keys: Likeness, others: Elsewhere) -> None:
         """Raises Conflict if any step breaks a rule. Other bytes may still need `replace`."""
         self._there = self.occupants(others)
         self._counted = tuple(sorted(others.holders.difference(others.silent)))
-        self._is_upgrading = self._view.format < 5 or bool(others.not_upgraded)
+        self.fresh = {one.key for one in self.fields}.difference(keys.changed, keys.unchanged)
         if self._terms.attempt is not None:
-            last_changes = self._by_key(self._ranking.by_last_change().of) if keys.unchanged else {}
+            repeats = keys.unchanged or keys.matched
+            last_changes = self._by_key(self._ranking.by_last_change().of) if repeats else {}
             for step, fields in self._steps.items():
                 self._judge_numbered(step, fields, keys, last_changes)
             return
@@ -142,25 +152,27 @@ class RunUpload:
         self._refuse_if_lower(step, fresh, changed)
         lacking = any(one.is_readable and not one.is_sent and one.rank != own for one in there)
         is_whole = not lacking and (not there or any(one.is_sent for one in there))
-        staying = (one.rank for one in there if one.rank and (one.is_readable or not one.is_sent))
-        kind = _Kind(self.attempt, counted=self._counted if there else ())
+        has_begun = any(one.rank == own for one in there)
+        staying = (one.rank for one in there if one.is_readable or not (one.is_sent or has_begun))
+        if any(one.is_readable and self._is_of_another(one.rank) for one in there):
+            self.joining.update(one.key for one in fresh)
         if is_whole and all(self._outranks(ranks[one.key]) for one in changed):
             self.replaced.update(one.key for one in changed)
-            taking = kind._replace(replaces_step=bool(there), changes=bool(changed))
-            # Only a claim keeps a lower attempt's withdrawn fields from coming back.
-            is_due = any(one.rank and not one.is_sent and self._outranks(one.rank) for one in there)
-            self._claim(taking, member, fresh, again=is_due)
-            for one in set(fields).difference(fresh):
-                if self._outranks(ranks[one.key]):
-                    self._claim(kind._replace(repeats=last_changes[one.key]), member, [one])
+            self.taken_over.update(one.key for one in fresh if self._outranks(ranks[one.key]))
+            new = [one for one in fresh if one.key not in keys.matched]
+            self._claim(_Kind(self.attempt), member, new)
+            is_ahead = any(one.rank and one.is_readable and one.rank < own for one in there)
+            for one in set(fields).difference(new):
+                if self._outranks(ranks[one.key]) or (is_ahead and ranks[one.key] == own > (0, 0)):
+                    self.repeated.add(one.key)
+                    kind = _Kind(self.attempt, last_changes[one.key], self._counted)
+                    self._claim(kind, member, [one])
             self.takes_saved_keys |= any(one.rank and self._outranks(one.rank) for one in there)
-        elif not changed and all(rank == own or _has_no_number(rank) for rank in staying):
-            self._claim(kind, member, fresh)
+        elif not changed and not any(map(self._is_of_another, staying)):
+            self._claim(_Kind(self.attempt), member, fresh)
         elif self._terms.replace:
             self._claim_without_number(member, fresh)
         elif fresh and all(self._outranks(ranks[one.key]) for one in changed):
-            if self._is_upgrading:  # An older release does not tell which fields a step has.
-                raise self._must_wait()
             raise HalfStep(
                 f"{key_of(self._view, (changed or fresh)[0])} is of a step with other fields, which"
                 f" attempt {self.attempt.number} does not bring. Nothing was saved: send the whole"
@@ -171,14 +183,17 @@ class RunUpload:
         if not any(one.is_readable and one.rank == own for one in there):
             self.first_of_attempt.update(one.key for one in fields)
 
+    def _is_of_another(self, rank: Rank | None) -> bool:
+        return rank is not None and rank != self._own and not has_no_number(rank)
+
     def _outranks(self, rank: Rank) -> bool:
-        if _has_no_number(rank) and self._own < _rank(self._highest.rank):
+        if has_no_number(rank) and self._own < rank_from(self._highest.rank):
             return False
         return self._own > max(rank, (0, 0))
 
     def _top(self, step: MemberStep, fields: list[UploadedField]) -> Rank:
         """Returns the highest attempt that has written the step, or restarted these fields."""
-        numbered = (rank for one in fields if not _has_no_number(rank := self._ranks[one.key]))
+        numbered = (rank for one in fields if not has_no_number(rank := self._ranks[one.key]))
         return max([self._rank_of_step(step), *numbered])
 
     def _refuse_if_lower(
@@ -191,9 +206,9 @@ class RunUpload:
                 f" has replaced this job's attempt {number}. If this job is the later one, give it"
                 f" attempt={highest.number + 1}"
             )
-        barred = [one for one in changed if _has_no_number(self._ranks[one.key])]
+        barred = [one for one in changed if has_no_number(self._ranks[one.key])]
         barred += [one for one in fresh if self._own < self._ranks[one.key]]
-        if barred and self._own < _rank(highest.rank):
+        if barred and self._own < rank_from(highest.rank):
             raise Conflict(
                 f"{key_of(self._view, barred[0])} was saved with no number, and attempt {number} is"
                 f" below the run's highest. To replace it, give at least attempt={highest.number}"
@@ -202,7 +217,7 @@ class RunUpload:
     def _refuse_if_restarted(self, fresh: list[UploadedField]) -> None:
         restarts = self._by_key(self._ranking.of_restarts)
         for one in fresh:
-            if not _has_no_number(rank := restarts[one.key]):
+            if not has_no_number(rank := restarts[one.key]):
                 raise Conflict(
                     f"{key_of(self._view, one)} is in a range that attempt {self._number_of(rank)}"
                     " has restarted. If this upload belongs to that restart, give"
@@ -210,21 +225,18 @@ class RunUpload:
                 )
 
     def _claim_without_number(self, member: int, fields: list[UploadedField]) -> None:
-        """Keeps the attempts below the run's highest from hiding them, even behind a cut."""
+        """Keeps the attempts below the run's highest from hiding them."""
         self._claim(_Kind(attempts.just_below(self._highest)), member, fields)
 
-    def _claim(
-        self, kind: _Kind, member: int, fields: list[UploadedField], *, again: bool = False
-    ) -> None:
-        rank = _rank(kind.attempt.rank)
+    def _claim(self, kind: _Kind, member: int, fields: list[UploadedField]) -> None:
+        """From format 6 on, it claims a key again, to tell that this site holds it."""
+        rank, again = rank_from(kind.attempt.rank), self._view.format >= 6
         if keys := [one.key for one in fields if again or self._ranks[one.key] < rank]:
             self._claimed[kind, member] += keys
 
     # The claims that follow from `judge`
 
-    def claims(self, others: Elsewhere) -> tuple[Claims, Scopes]:
-        if self._is_upgrading:
-            return self._claims_of_whole_steps(others), {}
+    def claims(self) -> tuple[Claims, Scopes]:
         rows, scopes = [], Scopes()
         for (kind, member), keys in self._claimed.items():
             for variables, moments in self._by_moments(keys):
@@ -263,42 +275,14 @@ class RunUpload:
         if variables:
             yield variables
 
-    def _claims_of_whole_steps(self, others: Elsewhere) -> Claims:
-        """A site in format 4 knows no others, and they are safe only for steps with no field."""
-        rows, silent = [], known_writers(self._view, [self.run], others.silent)
-        for (kind, member), keys in self._claimed.items():
-            moments = sorted({moment for _, moment in keys})
-            empty = Moments.of(at for at in moments if (member, at) not in self._there)
-            if kind.attempt != self.attempt:
-                rows.append(attempts.claim_steps(self._highest, member, empty, attempts.CONTINUES))
-            elif self.attempt.rank and (silent or len(empty) < len(moments)):
-                raise self._must_wait()
-            elif self.attempt.rank:
-                rows.append(attempts.claim_steps(self.attempt, member, empty))
-        return attempts.joined(rows)
-
-    def _must_wait(self) -> Unavailable:
-        return Unavailable(
-            f"attempt {self.attempt.number} cannot take steps that are saved, or may be at a silent"
-            " site, until every site is upgraded. Nothing was saved"
-        )
-
     def _by_key(self, ranks_of: Callable[[Variable], Ranks]) -> dict[Key, Rank]:
         numbers = {one.variable for one in self.fields}
         ranks = {number: ranks_of(self._view.variable(number)) for number in numbers}
         places = self._places
-        return {f.key: _rank(ranks[f.variable].item(places[f.moment])) for f in self.fields}
+        return {f.key: rank_from(ranks[f.variable].item(places[f.moment])) for f in self.fields}
 
     def _rank_of_step(self, step: MemberStep) -> Rank:
-        return _rank(self._step_ranks[step[0]].item(self._places[step[1]]))
+        return rank_from(self._step_ranks[step[0]].item(self._places[step[1]]))
 
     def _number_of(self, rank: Rank) -> int:
         return attempts.highest(self._claims, self._claims["rank"] == complex(*rank)).number
-
-
-def _rank(rank: complex) -> Rank:
-    return rank.real, rank.imag
-
-
-def _has_no_number(rank: Rank) -> bool:
-    return rank[1] < 0

@@ -50,7 +50,6 @@ from cubelake.gateway.writing.committing.steps import (
     receipts,
 )
 from cubelake.gateway.writing.committing.twins import refuse_twins
-from cubelake.gateway.writing.committing.unasked import with_digests
 from cubelake.gateway.writing.fields import (
     Sorting,
     Terms,
@@ -263,9 +262,6 @@ class Committer:
         may_return = any(one.is_sent and not one.is_readable for one in occupants)
         confirmed = confirmed and not ((mirrored or may_return) and lack_hidings(view, others))
         await require_owner(self._spreader, replacement.amended, terms.writer)
-        if saving and (others.silent or catalog.view.sites_in_maintenance):
-            facts = replacement.facts
-            replacement.facts = await with_digests(catalog.view, self._reader, facts, runs)
         return Decision(
             seen,
             records_seen,
@@ -344,9 +340,8 @@ class Committer:
         receipt.attempt = order.terms.attempt or 0
         if order.terms.may_replace:
             holders = decision.others.holders if any(one.urgent for one in facts) else set()
-            spared = {site: selections_of(own) for site, own in decision.replacement.kept.items()}
             records = [one.facts for one in facts]
-            hidden = await self._comparer.preview(records, sorted(holders), spared)
+            hidden = await self._comparer.preview(records, sorted(holders))
             receipt.hidden = [changed for own in hidden.values() for changed in own]
             receipt.unasked = sorted({*decision.others.silent, *(holders - hidden.keys())})
         return receipt
@@ -475,6 +470,8 @@ class Committer:
             record.facts = [*(AddFacts(one, self._nodes.site, 0.0) for one in owned), *record.facts]
         if order.completes and view.format >= 5:
             record.unneeded = [one.address for one, _ in decision.sorting.replayed if one.address]
+        record.senders = decision.replacement.senders_in(steps)
+        record.uncompared = tuple(decision.replacement.uncompared)
         lost = decision.replacement.given_up.items()
         record.given_up = selections_of(Place(s.stream.name, s.sequence, n) for (n, _), s in lost)
         return record

@@ -1,8 +1,12 @@
 """What an upload replaces, here and at other sites, and whether it may. No I/O."""
 
+import functools
+from collections import defaultdict
 from dataclasses import dataclass, field
 
-from cubelake.catalog.records import AddFacts
+import numpy as np
+
+from cubelake.catalog.records import AddFacts, NoteRivals
 from cubelake.catalog.state.indexed import Saved
 from cubelake.catalog.state.leftovers import why_mixed
 from cubelake.catalog.view import View
@@ -13,13 +17,18 @@ from cubelake.gateway.simulations.comparing import Elsewhere
 from cubelake.gateway.simulations.outlasting import REPLACED
 from cubelake.gateway.simulations.selecting import selections_of
 from cubelake.gateway.writing.committing.claiming import Likeness, RunUpload
+from cubelake.gateway.writing.committing.correcting import by_moments
 from cubelake.gateway.writing.committing.steps import Step
 from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField, key_of
+from cubelake.model.moments import Moment, Moments
 from cubelake.simulations import attempts
-from cubelake.simulations.orders import Order, fields_of
-from cubelake.simulations.record import RunName, RunRecord
+from cubelake.simulations.attempts import Senders, claims_in, rank_from
+from cubelake.simulations.holders import known_holders
+from cubelake.simulations.orders import Fields, Order, fields_of
+from cubelake.simulations.record import RunName, RunRecord, SentFields
 from cubelake.simulations.versions import Version
 
+Versions = set[tuple[Key, Version]]
 WAY_ON = (
     "To correct only these fields, pass `replace`. If the job was restarted, send whole steps with"
     " a higher `attempt`, or call `restart` first"
@@ -34,8 +43,8 @@ class Replacement:
     amended: set[RunName] = field(default_factory=set)  # runs that only their owners may so change
     expiries: dict[Key, float] = field(default_factory=dict)  # the latest of each corrected field
     given_up: dict[Key, Saved] = field(default_factory=dict)  # lost fields
-    # By site, the fields that have the upload's bytes for a key whose rivals give way.
-    kept: dict[str, list[Place]] = field(default_factory=dict)
+    senders: dict[Key, Senders] = field(default_factory=dict)  # of copies, as in Compared
+    uncompared: list[NoteRivals] = field(default_factory=list)  # as in Commit
 
     def give_up(self, unknown: dict[Key, Saved], others: Elsewhere) -> None:
         """Saves these lost fields as new versions, unless another site vouches for their bytes.
@@ -48,6 +57,13 @@ class Replacement:
                 self.expiries[key] = saved.stream.expiry(saved.sequence)
             if key in self.keys:
                 self.given_up[key] = saved
+
+    def senders_in(self, steps: dict[Step, list[UploadedField]]) -> tuple[SentFields, ...]:
+        alike = defaultdict[Senders, list[Place]](list)
+        for step, fields in steps.items() if self.senders else ():
+            for one in (one for one in fields if one.key in self.senders):
+                alike[self.senders[one.key]].append(Place(*step, one.variable))
+        return tuple(SentFields(one, by) for by, own in alike.items() for one in selections_of(own))
 
     def expiries_of(
         self, steps: dict[Step, list[UploadedField]], least: float
@@ -111,19 +127,21 @@ class Replacer:
         terms, found, others, run = self._terms, self._found, self._others, upload.run
         unknown = self._sorting.unknown.keys() - others.digests.keys()
         if not is_copy:  # Its keys have their attempts already.
-            upload.judge(Likeness(self._changed, self._unchanged, unknown), others)
-        claims, scopes = upload.claims(others)
-        kept = self._repeated_here(upload.replaced)
-        found.keys |= upload.replaced - kept.keys()
-        found.kept.setdefault(self._site, []).extend(kept.values())
-        for (key, site), place in others.places.items() if upload.replaced else ():
-            is_same = site in others.digests.get(key, ()) and site not in self._rivals.get(key, ())
-            if is_same and key in upload.replaced:
-                found.kept.setdefault(site, []).append(place)
+            matched = {key for key in self._changed if self._has_the_bytes(key)}
+            upload.judge(Likeness(self._changed, self._unchanged, unknown, matched), others)
+        claims, scopes = upload.claims()
+        replaced = self._replaced(upload)
+        self._refuse_unless_seen_whole(upload, replaced)
+        self._note_senders(upload)
+        found.uncompared += self._uncompared(upload) if others.silent else []
         found.first_of_attempt |= upload.first_of_attempt
         corrected = self._corrected(upload) if terms.replace else set()
-        named = fields_of((self._view.variable(n), at, one) for (n, at), one in sorted(corrected))
-        orders = (Order("superseded", named, REPLACED),) if named else ()
+        by_attempt = f"replaced by attempt {upload.attempt.number} at {self._site}"
+        orders = tuple(
+            Order("superseded", self._named(versions), reason)
+            for versions, reason in ((replaced, by_attempt), (corrected, REPLACED))
+            if versions
+        )
         facts = RunRecord(
             run.of_record,
             frozenset([self._site]),
@@ -131,36 +149,88 @@ class Replacer:
             orders={self._site: orders} if orders else {},
             scopes=scopes,
         )
-        may_hide = bool(terms.attempt and len(attempts.replacing(claims)))
-        hides_unseen = may_hide and known_writers(self._view, [run], others.silent)
-        if orders or upload.takes_saved_keys or hides_unseen:
+        outranks = bool(terms.attempt and len(attempts.replacing(claims)))
+        if orders or upload.takes_saved_keys or (outranks and self._silent_writers(run)):
             found.amended.add(run.of_record)
         if len(claims) or orders or facts.sites - self._view.record(facts.run).sites:
             is_news = upload.is_new or bool(others.silent or others.occupants.get(run))
             elsewhere = ((key, version) for (key, _), version in others.versions.items())
-            urgent = (may_hide and is_news) or not corrected.isdisjoint(elsewhere)
-            spared = selections_of(kept.values())
-            found.facts.append(AddFacts(facts, self._site, self._now, urgent, spared=spared))
+            urgent = (outranks and is_news) or not (replaced | corrected).isdisjoint(elsewhere)
+            found.facts.append(AddFacts(facts, self._site, self._now, urgent))
 
-    def _repeated_here(self, replaced: set[Key]) -> dict[Key, Place]:
-        """Returns this site's fields that have the upload's bytes. Only their rivals give way."""
-        return {
-            one.key: Place(saved.stream.name, saved.sequence, one.variable)
-            for one, saved in (self._sorting.replayed if replaced else ())
-            if one.key in replaced and one.key not in self._sorting.unknown
-        }
+    def _named(self, versions: Versions) -> tuple[Fields, ...]:
+        return fields_of((self._view.variable(n), at, one) for (n, at), one in sorted(versions))
 
-    def _corrected(self, upload: RunUpload) -> set[tuple[Key, Version]]:
-        """Returns the versions, at whatever sites, that have other bytes than the upload's."""
-        found, others, versions = self._found, self._others, set[tuple[Key, Version]]()
-        differing = {one.key for one in self._sorting.differing}
-        keys = ({one.key for one in upload.fields} - found.keys) & self._changed
-        behind = others.not_upgraded or [self._site] * (self._view.format < 5)
-        if keys and behind:
+    def _has_the_bytes(self, key: Key) -> bool:
+        """Whether any site has a sound field with the upload's bytes."""
+        agreeing = set(self._others.digests.get(key, ())).difference(self._rivals.get(key, ()))
+        return bool(agreeing) or (key in self._sent_before and key not in self._sorting.unknown)
+
+    def _silent_writers(self, run: Run) -> list[str]:
+        silent, heard_of = self._others.silent, self._others.writers
+        return sorted(heard_of.intersection(silent).union(known_writers(self._view, [run], silent)))
+
+    def _refuse_unless_seen_whole(self, upload: RunUpload, replaced: Versions) -> None:
+        """A silent site may have more of the step, so the attempt may be sending only a part."""
+        keys, number = upload.joining | {key for key, _ in replaced}, upload.attempt.number
+        if replaced and self._view.format < 6:
             raise Unavailable(
-                f"nothing was corrected, since {', '.join(behind)} must be upgraded"
-                " first. `cubelake status` there shows what it waits for"
+                f"nothing was saved, since attempt {number} cannot replace fields until every site"
+                " is upgraded. `cubelake status` shows what that waits for"
             )
+        if keys and (sites := self._silent_writers(upload.run)):
+            key = key_of(self._view, next(one for one in upload.fields if one.key in keys))
+            raise Unavailable(
+                f"nothing was saved, since {key} is of a saved step, and {', '.join(sites)} cannot"
+                f" be asked for the rest of it. Try again later, or first call `restart` with"
+                f" attempt={number}, which hides every variable in its range"
+            )
+
+    def _replaced(self, upload: RunUpload) -> Versions:
+        """Returns the versions that give way to the attempt: those that differ, or are lost."""
+        others, versions, sound = self._others, Versions(), Versions()
+        for (key, site), version in others.versions.items() if upload.taken_over else ():
+            if key in upload.taken_over:
+                is_read = site in others.digests.get(key, ())
+                is_same = is_read and site not in self._rivals.get(key, ())
+                (sound if is_same else versions).add((key, version))
+        for key in upload.replaced:
+            is_same = key in self._sent_before and key not in self._sorting.unknown
+            self._found.keys.update([] if is_same else [key])
+            if saved := self._view.locate(*key):
+                version = saved.stream.version(key[0], saved.sequence)
+                (sound if is_same else versions).add((key, version))
+        return versions - sound
+
+    def _note_senders(self, upload: RunUpload) -> None:
+        own = rank_from(upload.attempt.rank)
+        for one in upload.fields if self._others.senders else ():
+            rivals, told = self._rivals.get(one.key, ()), self._others.senders.get(one.key, {})
+            if equal := [senders for site, senders in told.items() if site not in rivals]:
+                first, last = functools.reduce(Senders.joined, equal)
+                last = max(last, own) if one.key in upload.repeated else last
+                self._found.senders[one.key] = Senders(first, last)
+
+    def _uncompared(self, upload: RunUpload) -> list[NoteRivals]:
+        """Returns the steps in which silent sites are known to hold the upload's new keys."""
+        view, name = self._view, upload.run.name
+        record, held = view.record(upload.run.of_record), defaultdict[str, set[Moment]](set)
+        codes = np.array([*map(attempts.code_of, self._others.silent)], "<u8")
+        claims = attempts.chosen(every := claims_in(record.claims), np.isin(every["site"], codes))
+        for variables, at in by_moments(view, upload.fresh) if len(claims) else ():
+            for site, own in known_holders(record, claims, view.orders(name), variables, at):
+                held[site].update(at[own].pairs())
+        return [
+            NoteRivals(name, site, Moments.of(sorted(own)).pack())
+            for site, own in held.items()
+            if own and view.format >= 6
+        ]
+
+    def _corrected(self, upload: RunUpload) -> Versions:
+        """Returns the versions, at whatever sites, that have other bytes than the upload's."""
+        found, others, versions = self._found, self._others, Versions()
+        differing = {one.key for one in self._sorting.differing}
+        keys = ({one.key for one in upload.fields} - upload.replaced) & self._changed
         for key in keys:
             if key not in self._sent_before:
                 found.keys.add(key)

@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
+from cubelake.catalog.frozen import takeovers
 from cubelake.catalog.simulations import hiding, overtaking
 from cubelake.catalog.state.hiding_codes import ranges_of, sequences_in
 from cubelake.catalog.state.indexed import State
@@ -33,9 +34,9 @@ def contests(
     """Takes the site's new claims. It leaves out the fields that a restart in the news hides."""
     scopes, told = before.scopes | news.scopes, claims_in(news.claims)
     for scope, attempt, claims in by_scope_and_attempt(new, scopes):
-        if scope.variables and (taken := overtaking.keys_taken(state, before, claims, scopes)):
+        if scope.variables and (taken := takeovers.keys_taken(state, before, claims, scopes)):
             restarts = attempts.chosen(told, attempts.is_open_ended(told))
-            restarted = overtaking.overtaken(state, before, restarts, scopes)
+            restarted = takeovers.overtaken(state, before, restarts, scopes)
             if fields := _unexpired(state, overtaking.apart_from(taken, restarted)):
                 yield Contest(scope.uploader or site, attempt, scope, fields)
 

@@ -13,7 +13,7 @@ from collections.abc import Iterable, Iterator
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog.simulations import overtaking
+from cubelake.catalog.simulations import field_attempts
 from cubelake.catalog.state.hiding_codes import ranges_of, sequences_in
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.leftovers import Leftover
@@ -31,10 +31,10 @@ def note_leftovers(state: State, record: RunRecord, new: Claims) -> None:
     of_uploads = attempts.has_scope(new, [c for c, one in record.scopes.items() if one.variables])
     for scope, attempt, claims in _unasked(state, record, new):
         uploads = attempts.chosen(new, of_uploads & (new["rank"] == attempt.rank))
-        for stream in overtaking.streams_reached(state, record.run, claims):
+        for stream in field_attempts.streams_reached(state, record.run, claims):
             shown = stream.without_withdrawals()
-            steps = shown.readable(None, stream.steps_between(*overtaking.ends(claims)))
-            numbers = overtaking.variables_of_run(state, stream, record.run.name)
+            steps = shown.readable(None, stream.steps_between(*field_attempts.ends(claims)))
+            numbers = field_attempts.variables_of_run(state, stream, record.run.name)
             for fields in _ranked(state, record, stream, numbers, steps) if len(steps) else ():
                 if scope.changes:
                     are_left = fields.are_older(attempt, uploads)
@@ -63,7 +63,7 @@ def _note(state: State, stream: Stream, leftover: Leftover) -> None:
 
 def end_leftovers(state: State, record: RunRecord, new: Claims) -> None:
     """Takes any sites' new claims and findings, which the record has by now."""
-    for stream in overtaking.streams_reached(state, record.run, new):
+    for stream in field_attempts.streams_reached(state, record.run, new):
         if all(one.ended for one in stream.leftovers):
             continue
         now = tuple(own for one in stream.leftovers for own in _split(state, record, stream, one))

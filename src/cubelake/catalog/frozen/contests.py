@@ -1,0 +1,33 @@
+"""How a site in format 5 took the verdicts on fields whose keys a higher attempt had claimed."""
+
+from cubelake.catalog.frozen import findings, half_steps
+from cubelake.catalog.frozen.findings import Contest
+from cubelake.catalog.records import Learn
+from cubelake.catalog.simulations import hiding, overtaking
+from cubelake.catalog.state.indexed import State
+from cubelake.simulations.attempts import Claims
+from cubelake.simulations.record import RunRecord
+
+_MOST_KEPT = 100_000 * 24  # bytes of labelled digests
+
+
+def contested(
+    state: State, before: RunRecord, news: RunRecord, unheard: dict[str, Claims]
+) -> list[Contest]:
+    each = (findings.contests(state, before, news, site, unheard[site]) for site in sorted(unheard))
+    return [one for own in each for one in own]
+
+
+def note_uncompared(state: State, judged: list[Contest], told: Learn) -> None:
+    for one in judged if told.uncompared else ():
+        left = hiding.readable_among(state, overtaking.apart_from(one.fields, told.same))
+        half_steps.note_uncompared(state, one.attempt, left)
+
+
+def keep_digests(by_run: dict[str, bytes], name: str, packed: bytes) -> None:
+    """Adds a run's digests. The run that has the most gives up its oldest to make room."""
+    by_run[name] = by_run.get(name, b"") + packed
+    while (excess := sum(map(len, by_run.values())) - _MOST_KEPT) > 0:
+        _, largest = max((len(own), run) for run, own in by_run.items())
+        if rest := by_run.pop(largest)[excess:]:
+            by_run[largest] = rest
