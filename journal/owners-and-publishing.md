@@ -24,7 +24,7 @@ An open run's first writer is a subject in the run's record. It is added with th
 - A stored run has no first writer. Leaving it to all would keep the leak, and to admins alone would stop running jobs. It belongs to the writers of the sites that have it, and that list is fixed before a further site joins it.
 - An owner for each variable would let a post-processor correct its own. It was left out: the record would have to list every variable, and travels with each attempt. A project does that job.
 - At first only the owner or an admin could hide anything. A post-processor at the same site could then not correct its own variable, which the last release allowed and which reaches no other site. So any writer may hide an open run's fields if its token is for every site that has had the run. The grid file stays the owner's.
-- Two writers who begin one run on the two sides of a cut both own it. Neither site can know better.
+- Two writers who begin one run on the two sides of a cut both owned it at first, and each could hide the other's steps. Now [neither does](bugs/1830-two-first-writers.md).
 
 ## A rescue's files
 

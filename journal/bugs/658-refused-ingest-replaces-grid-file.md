@@ -12,6 +12,8 @@
 
 Any writer could also replace the file of other people's open runs. Now only the [owner](../owners-and-publishing.md) of every run on that grid, or an admin, can replace or withdraw it.
 
-**Cost.** Until the call returns, its fields are placed by the old file. If the writer may not replace that, the fields are saved and the call still fails.
+A writer who may not replace it then had its fields saved by a call that failed. So the client first tries the replacement as a dry run, which checks the right.
+
+**Cost.** Until the call returns, its fields are placed by the old file.
 
 **Tests.** `tests/client/test_grid_files.py`.

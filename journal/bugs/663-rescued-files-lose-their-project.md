@@ -16,6 +16,6 @@ Another site still took the files for open data. So a rescue also reserves the k
 
 It was suspected that `project="-"` gets `Forbidden` at a rescued site. It does only for keys that are, or may be, a project's, and the message now says so.
 
-**Cost.** Admins of such a site name a project for each new run. The mark and the digests need format 4. Another lake does not know the files, nor does a site that has not heard from the rescued one since.
+**Cost.** Admins of such a site name a project for each new run. The mark and the digests need format 4. Another lake, or a site that has not heard from the rescued one, goes by [the files' labels](1835-rescued-files-opened-elsewhere.md).
 
 **Tests.** `test_a_private_run_that_a_rescue_finds_stays_private` and the next two tests in `tests/cluster/failures/test_after_a_rescue.py`.

@@ -16,6 +16,7 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.config import GatewayConfig
 from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.http.app import make_app
+from cubelake.gateway.http.common import ANONYMOUS
 from cubelake.gateway.http.listening import listen
 from cubelake.gateway.reading.calls import OpenResult
 from cubelake.grib.naming.headers import start_reader
@@ -92,7 +93,7 @@ async def serve(
     # Clients go to another gateway meanwhile. Here their uploads would wait for these processes.
     await asyncio.gather(*eccodes_started)
     patience = config.settings.request_deadline + PEER_WAIT
-    listeners = await listen(protocol, address, section.port, patience)
+    listeners = await listen(app[ANONYMOUS].watching(protocol), address, section.port, patience)
     gateway.is_listening = True
     gateway.background.spawn(_freeze_each_catalog(gateway.catalog))
     gc.set_threshold(20_000, 20, 100)

@@ -1,19 +1,27 @@
 """What an operator finds after doing as the manual says about a rescue."""
 
+import asyncio
 import contextlib
 import gzip
 import os
 import time
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
 import cubelake
 from cubelake import grib
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.maintenance import Maintenance
+from cubelake.catalog.state.tables import Tables
 from cubelake.cli.operating.moving import tell_gateways
 from cubelake.config import save_config
+from cubelake.gateway.operations.rescue import Findings, install
 from cubelake.grib.messages.sections import only_field
+from cubelake.protocol.formats import NEWEST_FORMAT
 from cubelake.protocol.moves import MoveOrder
+from cubelake.simulations.record import of_unknown_project
 from tests.cluster.failures.test_recovery import ONE, RUN, THREE, TWO, forget_catalog
 from tests.cluster.failures.test_rescue import GATEWAY, forget_entries, lose_disks, settled_index
 from tests.lake import Simulation, eventually, volume_files
@@ -107,6 +115,13 @@ def test_found_files_are_not_opened_by_another_site(make_cluster, run_cli, tmp_p
         orca.ingest(files)
     orca.ingest(files, project="p1")
     assert not outsider(orca).download(PRIVATE.request([0]), partial=True)
+
+
+def test_a_rescue_reserves_found_keys_at_a_site_in_maintenance():
+    state = State(Tables(format=NEWEST_FORMAT, maintenance=Maintenance(1, "closed")))
+    findings = Findings(state, False, 0, None, [], [], [], {}, runs={"lost"})
+    asyncio.run(install(mock.AsyncMock(), findings, 0.0, 0.0))
+    assert findings.view.record(of_unknown_project("lost")).reserved
 
 
 def test_a_found_period_with_two_ends_is_not_opened_either(make_cluster, run_cli, tmp_path):
