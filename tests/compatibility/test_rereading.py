@@ -9,6 +9,7 @@ from cubelake import grib
 from cubelake.grib.messages.skimming import header_of, skim
 from cubelake.grib.naming.revision import revised
 from cubelake.model.standard_names import standard_name_of
+from cubelake.protocol.formats import NEWEST_FORMAT
 from tests import gribs
 from tests.compatibility.store_a_cluster import SITE
 from tests.compatibility.store_misread_fields import ARCHIVE, EARLIER_ARCHIVE, cases, overrides
@@ -36,7 +37,7 @@ _Rereading._record = held
 
 def is_done(lake):
     catalog = lake.status()["catalog"]
-    return catalog["format"] == 5 and not catalog["streams_to_reread"]
+    return catalog["format"] == NEWEST_FORMAT and not catalog["streams_to_reread"]
 
 
 def check(lake):

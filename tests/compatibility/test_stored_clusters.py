@@ -11,7 +11,6 @@ import yaml
 import cubelake
 from cubelake.config import load_config
 from cubelake.local.ports import reserve_port
-from tests.calendars import runs
 from tests.cluster.failures.test_disk_identity import (
     contents,
     nodes_of,
@@ -55,7 +54,7 @@ def unpacked(name, make_cluster):
 
 
 def start_and_lose(cluster, node):
-    """Leaves the site serving in format 4, with every process but that node.
+    """Leaves the site serving in format 5, with every process but that node.
 
     Started without it, the site must wait and name it, since it might hold later entries. Once it
     has been heard it is lost again. A new gateway holds the format back meanwhile.
@@ -185,21 +184,12 @@ def test_it_moves_to_the_newest_format_only_once_every_process_is_there(cluster)
     lake = cluster.connect()
     eventually(lambda: lake.status()["catalog"]["upgrade_waits_for"] == [late])
     check_writing_goes_on(lake)
-    assert lake.status()["catalog"]["format"] == 4
-    impatient = cluster.connect(timeouts=cubelake.Timeouts(retry=0))
-    with pytest.raises(cubelake.Unavailable, match="needs format 5"):
-        RUN.restart(impatient, 30, 2)
-    with pytest.raises(cubelake.BadRequest, match="needs format 5"):
-        impatient.extract(RUN.request(range(30)), feature=GLOBE, reduce="running-2-max")
-    with pytest.raises(cubelake.Unavailable, match="needs format 5"):
-        impatient.ingest(RUN.steps([0]), set={"expver": "cal", "calendar": "noleap"})
-    with pytest.raises(cubelake.Unavailable, match="needs format 5"):
-        impatient.ingest(runs.fields(runs.drawn("proleptic_gregorian", periods=1), model="own"))
-    assert not list(cluster.folder.glob("data/*/v5"))
+    assert lake.status()["catalog"]["format"] == 5
+    assert not list(cluster.folder.glob("data/*/v6"))
     cluster.start(late)
-    eventually(lambda: lake.status()["catalog"]["format"] == 5)
+    eventually(lambda: lake.status()["catalog"]["format"] == 6)
     eventually(
-        lambda: len(list(cluster.folder.glob("data/*/v5"))) == len(cluster.names(role="node"))
+        lambda: len(list(cluster.folder.glob("data/*/v6"))) == len(cluster.names(role="node"))
     )
 
 

@@ -6,6 +6,7 @@ import gc
 import logging
 import sys
 from collections.abc import Callable
+from functools import partial
 from operator import attrgetter
 from pathlib import Path
 
@@ -22,6 +23,7 @@ from cubelake.gateway.reading.calls import OpenResult
 from cubelake.grib.naming.headers import start_reader
 from cubelake.grib.values.validation import start_decoder
 from cubelake.host.process import log_as, until_stopped
+from cubelake.protocol.formats import NEWEST_FORMAT
 from cubelake.security import tls
 from cubelake.transport import Server
 from cubelake.transport.encrypted import PEER_WAIT, behind
@@ -74,6 +76,7 @@ async def serve(
         return is_listed and not gateway.catalog.view.generation
 
     peers = Server(name, gateway.credentials, handlers | logged | {IsSiteNew: is_site_new})
+    gateway.catalog.require_standing = partial(_require_standing, gateway, peers)
     await peers.start(address, section.peer_port, distant=True)
     app = make_app(gateway)
     add_routes(app)
@@ -104,3 +107,13 @@ async def serve(
     await runner.cleanup()
     peers.close()  # Last, so that no successor answers siblings while this one acknowledges.
     await gateway.stop()
+
+
+def _require_standing(gateway: Gateway, peers: Server) -> None:
+    """Raises Unavailable if the gateway must not change the catalog.
+
+    A site that runs too old a release would go on unheard. None does once the format has moved.
+    """
+    gateway.gateways.editions.require_latest()
+    if gateway.catalog.format < NEWEST_FORMAT:
+        peers.dispatcher.require_no_older_release(gateway.gateways.config.settings.lease)

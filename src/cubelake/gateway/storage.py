@@ -101,8 +101,8 @@ class _Register(Register):
         return await self._read_digests(addresses)
 
     def has_lost_its_era(self, vitals: Vitals) -> bool:
-        """A site takes up format 5 only once all its disks note an era."""
-        is_known = self._catalog().format >= 5 and vitals.serial in self.disks()
+        """A site takes up format 6 only once all its disks note an era."""
+        is_known = self._catalog().format >= 6 and vitals.serial in self.disks()
         return is_known and lacks_era(vitals)
 
     def disks(self) -> Mapping[str, Enrolled]:

@@ -6,6 +6,7 @@ A site moves to a newer format only once all its processes read it. See docs/for
 FIRST_FORMAT = 1  # A stored lake may have it, and is migrated before it serves.
 OLDEST_FORMAT = 5  # in which a site serves, and processes speak
 NEWEST_FORMAT = 6
+OLDEST_CALL = 4  # The last release marks its plain calls so, and earlier ones lower or not at all.
 
 # The history of an old disk that an operator has vouched for: no era contradicts it.
 VOUCHED = (1, 0)

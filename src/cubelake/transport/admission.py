@@ -3,6 +3,7 @@
 import functools
 import hmac
 import logging
+import math
 import operator
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from typing import Any, NamedTuple
@@ -10,8 +11,10 @@ from typing import Any, NamedTuple
 import msgspec
 
 from cubelake.errors import CubelakeError, Forbidden, PeerBug, Problem, Unavailable
+from cubelake.protocol.formats import OLDEST_FORMAT
 from cubelake.protocol.messages import MessageKind
-from cubelake.transport.call import Reply, split_address, without_format
+from cubelake.runtime import runtime
+from cubelake.transport.call import Reply, is_of_older_release, split_address, without_format
 from cubelake.transport.connection import Connection
 
 log = logging.getLogger(__name__)
@@ -19,6 +22,10 @@ log = logging.getLogger(__name__)
 # Takes the call and its body. Gives the reply's value, or a Reply with a body.
 Handler = Callable[[Any, memoryview], Awaitable[Any]]
 Answered = tuple[MessageKind, Reply[Any]]
+OLDER_RELEASE = (
+    f"a process of the lake runs a release from before format {OLDEST_FORMAT}, which cannot work"
+    " beside this one. Stop every such process, and upgrade it"
+)
 GREETING_BYTES = 64
 GREETING_WAIT = 30.0
 
@@ -47,6 +54,7 @@ class Dispatcher:
         self.name, self._admit_guest = name, admit_guest
         self.grants: dict[bytes, Grant] = {}  # by greeting
         self.absent: dict[str, str] = {}  # why an addressee is not served
+        self._older_release_heard = -math.inf
         self._calls: set[type] = set()
         self._decode: Callable[[memoryview], object] = msgspec.msgpack.decode
 
@@ -55,6 +63,11 @@ class Dispatcher:
             self._calls.update(calls)
             any_call = functools.reduce(operator.or_, self._calls)
             self._decode = msgspec.msgpack.Decoder(any_call).decode
+
+    def require_no_older_release(self, seconds: float) -> None:
+        """Raises Unavailable if one has called that lately. Its site would only seem silent."""
+        if runtime().monotonic() - self._older_release_heard < seconds:
+            raise Unavailable(OLDER_RELEASE)
 
     def admit(self, kind: int, greeting: memoryview) -> Grant | None:
         for known, grant in self.grants.items():
@@ -77,6 +90,9 @@ class Dispatcher:
         try:
             addressee, head = split_address(head)
             addressee = addressee or grant.addressee
+            if grant.lasts is None and is_of_older_release(head):  # A client may be of any.
+                self._older_release_heard = runtime().monotonic()
+                raise Unavailable(OLDER_RELEASE)
             call = self._decode(without_format(head))
             if (handlers := grant.services.get(addressee)) is None:
                 raise self._absence_of(addressee)

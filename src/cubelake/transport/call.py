@@ -11,7 +11,7 @@ import msgspec
 from cubelake.config import LakeConfig
 from cubelake.errors import Unavailable
 from cubelake.model.arrays import Buffer
-from cubelake.protocol.formats import NEWEST_FORMAT, OLDEST_FORMAT
+from cubelake.protocol.formats import NEWEST_FORMAT, OLDEST_CALL, OLDEST_FORMAT
 from cubelake.security.keys import Keys, derive, load_keys, process_key, storage_key
 from cubelake.security.sessions import Tls
 from cubelake.security.tls import TlsFiles
@@ -50,6 +50,11 @@ def split_address(head: memoryview) -> tuple[str, memoryview]:
         return "", head
     end = ADDRESS.size + ADDRESS.unpack_from(head)[1]
     return str(head[ADDRESS.size : end], "utf-8"), head[end:]
+
+
+def is_of_older_release(head: memoryview) -> bool:
+    """Whether a process made the call with a release that cannot run beside this one."""
+    return not OLDEST_CALL <= head[0] < FIRST_MAP_BYTE
 
 
 def without_format(head: memoryview) -> memoryview:

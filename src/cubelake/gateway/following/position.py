@@ -21,6 +21,8 @@ MOST_NUMBERS = 50_000  # sources, and ranges and events that were heard ahead
 SHORT = 500  # characters of a position that is always written whole
 NUMBERS_KEPT = 200_000  # of the long positions that were last read or given
 _URL_SAFE = bytes.maketrans(b"+/", b"-_")
+# Its last member gave each simulation's latest step, which only shortened some waits.
+_OfFormat2 = tuple[Count, dict[str, dict[str, Bookmark]], dict[str, str], dict[str, list[object]]]
 
 
 class _Written(NamedTuple):
@@ -144,7 +146,10 @@ class Position(msgspec.Struct, array_like=True, omit_defaults=True, dict=True):
             raise ValueError
         if compressed:
             packed = zlib.decompressobj().decompress(packed, MOST_BYTES)
-        return msgspec.msgpack.decode(packed, type=cls)
+        try:
+            return msgspec.msgpack.decode(packed, type=cls)
+        except msgspec.ValidationError:
+            return cls(*msgspec.msgpack.decode(packed, type=_OfFormat2)[:3])
 
     def _checked(self) -> "Position":
         if self.size() > MOST_NUMBERS:

@@ -28,7 +28,10 @@ def site_reads_format(catalog: Replica, nodes: Nodes, gateways: Gateways) -> int
 
 
 def upgrade_waits_for(catalog: Replica, nodes: Nodes, gateways: Gateways) -> list[str]:
-    """Returns this site's processes and the other sites that may not read the newest format."""
+    """Returns this site's processes and the other sites that may not read the newest format.
+
+    A site that is down may come back with an older release, whatever it last said.
+    """
     if catalog.format >= NEWEST_FORMAT:
         return []
     sites = [
@@ -36,7 +39,8 @@ def upgrade_waits_for(catalog: Replica, nodes: Nodes, gateways: Gateways) -> lis
         for site, links in gateways.by_site.items()
         if site != gateways.site
         and not any(
-            one.presence and one.presence.site_reads_format >= NEWEST_FORMAT for one in links
+            one.up and one.presence and one.presence.site_reads_format >= NEWEST_FORMAT
+            for one in links
         )
     ]
     return _older_processes(catalog, nodes, gateways) + sites

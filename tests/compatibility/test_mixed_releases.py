@@ -1,0 +1,123 @@
+"""A lake whose sites run different releases."""
+
+import functools
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+import cubelake
+from checks.upgrade import (
+    BOX,
+    RELEASES,
+    SITES,
+    check_run,
+    configure,
+    field,
+    formats_of,
+    request,
+    running,
+    wait_for_the_format,
+)
+from tests.lake import eventually
+
+NEW, OLD = SITES
+LAST = max(RELEASES)
+AT_ONCE = cubelake.Timeouts(retry=0)
+
+
+@pytest.fixture(scope="module")
+def release(tmp_path_factory):
+    @functools.cache
+    def build(stored):
+        known = ["git", "cat-file", "-e", RELEASES[stored]]
+        if subprocess.run(known, cwd=Path(__file__).parent, capture_output=True).returncode:
+            pytest.skip("the release is built from the repository's history, which this copy lacks")
+        return running(stored, tmp_path_factory.mktemp("release"))
+
+    return build
+
+
+def lake_of(make_cluster, earlier):
+    cluster = make_cluster(start=False)
+    configure(cluster, earlier, sites=SITES, nodes=3, gateways=1)
+    cluster.start(*cluster.names(), env=earlier)
+    return cluster
+
+
+def restart(cluster, names, env=None):
+    cluster.stop(*names)
+    cluster.start(*names, env=env or {})
+
+
+@pytest.mark.parametrize("stored", [2, 4])
+def test_nothing_is_saved_or_answered_with_a_site_of_too_old_a_release(
+    make_cluster, release, stored
+):
+    cluster = lake_of(make_cluster, release(stored))
+    cluster.connect(OLD).ingest([field("0001", day) for day in range(3)])
+    restart(cluster, cluster.names(NEW))
+    lake = cluster.connect(NEW, timeouts=AT_ONCE)
+
+    def refuses():
+        try:
+            lake.revoke(subject="nobody")
+        except cubelake.Unavailable as error:
+            return "cannot work beside this one" in str(error)
+
+    eventually(refuses)
+    with pytest.raises(cubelake.Unavailable, match="cannot work beside this one"):
+        lake.ingest(field("0001", 3))
+    with pytest.raises(cubelake.Incomplete):
+        lake.extract(request("0001", 3), feature=BOX, reduce="running-2-max")
+    restart(cluster, cluster.names(OLD))
+    wait_for_the_format(cluster)
+    lake = cluster.connect(NEW)
+    assert lake.ingest(field("0001", 3)).steps[0].status == "saved"
+    check_run(lake, "0001", 4)
+
+
+def test_a_position_of_format_2_resumes(make_cluster, release):
+    cluster = lake_of(make_cluster, release(2))
+    lake = cluster.connect()
+    eventually(lambda: formats_of(lake) == {2})
+    lake.ingest([field("0001", day) for day in range(4)])
+    events = list(lake.subscribe({"expver": "0001"}, timeout=2))
+    restart(cluster, cluster.names())
+    wait_for_the_format(cluster)
+    later = lake.subscribe({"expver": "0001"}, after=events[1].position, timeout=2)
+    assert [event.key["date"] for event in later] == ["19900103", "19900104"]
+
+
+def test_neither_a_rollback_nor_a_rescue_moves_the_format(make_cluster, release, run_cli, tmp_path):
+    cluster = lake_of(make_cluster, release(LAST))
+    lake, (*lost, late) = cluster.connect(NEW), cluster.names(NEW, "node")
+    eventually(lambda: formats_of(lake) == {LAST})
+    lake.ingest(field("0001", 0))
+
+    def waits_for():
+        return lake.status(NEW)["catalog"]["upgrade_waits_for"]
+
+    restart(cluster, [name for name in cluster.names() if name != late])
+    eventually(lambda: waits_for() == [late])
+    cluster.stop(*cluster.names(OLD, "gateway"))
+    eventually(lambda: waits_for() == [late, OLD])
+    restart(cluster, [late])
+    eventually(lambda: waits_for() == [OLD])
+    restart(cluster, cluster.names(OLD), release(LAST))
+    assert formats_of(lake) == {LAST}
+
+    cluster.stop(*cluster.names(NEW))
+    for name in lost:
+        shutil.rmtree(cluster.data(name))
+    store = Path(cluster.config.sites[NEW].sqlite)
+    for path in store.parent.glob(store.name + "*"):
+        path.unlink()
+    cluster.start(*lost, late)
+    (gateway,) = cluster.names(NEW, "gateway")
+    run_cli("rescue", cluster.config_path, gateway, "--accept-loss", tmp_path / "found")
+    cluster.start(gateway)
+    assert cluster.connect(NEW).ingest(field("0001", 1)).steps[0].status == "saved"
+    assert formats_of(lake) == {LAST}
+    check_run(lake, "0001", 2)
