@@ -1,6 +1,6 @@
 # A snapshot is refused because another step has expired
 
-**Status.** Fixed, up to a limit.
+**Status.** Fixed for a stream's last 1,024 expiries, and open beyond them. Keeping every range would let a rolling stream's row grow without end.
 
 **Found by.** Random histories, compared with [the reference model](../../checks/histories/README.md): seeds 408 and 9105.
 
@@ -20,4 +20,4 @@ format 5, count as expired at the latest entry that any of them was. So a snapsh
 entry is still refused if its request reaches them.
 
 **Tests.** `test_a_snapshot_outlasts_the_expiry_of_a_step_that_it_does_not_have` in
-`tests/cluster/reading/test_snapshots.py`, and `tests/simulations/test_versions.py`.
+`tests/cluster/reading/test_snapshots.py`, and `tests/simulations/test_versions.py`, where the open case is expected to fail.

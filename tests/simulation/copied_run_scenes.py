@@ -7,7 +7,7 @@ from datetime import UTC, datetime
 import numpy as np
 import pytest
 
-from cubelake.errors import Conflict
+from cubelake.errors import Conflict, Incomplete
 from cubelake.gateway.transfer import feeds, source
 from tests.client.test_grid_files import BOX, LATITUDE, LONGITUDE, field
 from tests.lake import eventually
@@ -142,6 +142,24 @@ def a_release_tells_the_keeper_of_a_rival(cluster):
     orca.release(WHOLE, "orca")
     missing = lynx.download(RUN.request([0]), partial=True).missing
     assert any("other bytes" in (one.note or "") for one in missing)
+
+
+@scene("expiry", "release")
+def a_snapshot_is_read_from_its_other_copy_after_an(cluster, how):
+    orca, lynx = start(cluster, TWO)
+    orca.ingest(RUN.steps([0, 1, 2]), expires="20s" if how == "expiry" else "60s")
+    lynx.copy(WHOLE, "lynx", expires="60s")
+    lynx.extend(RUN.request([1, 2]), "1y", site="lynx")
+    before = orca.download(request := RUN.request([]) | {"date": "all"})
+    if how == "release":
+        orca.release(WHOLE, "orca")
+    time.sleep(30)
+    assert not held(orca, "orca")
+    for lake in orca, lynx:
+        assert lake.download(request, as_of=before.snapshot) == before
+    time.sleep(40)
+    with pytest.raises(Incomplete, match="since the snapshot"):
+        orca.download(request, as_of=before.snapshot)
 
 
 @scene("mirror", "copy")

@@ -119,3 +119,22 @@ def test_a_snapshot_outlasts_the_expiry_of_a_step_that_it_does_not_have(lake):
     snapshot = lake.download(request).snapshot
     expire(3)
     assert not lake.download(request, partial=True, as_of=snapshot).missing
+
+
+@pytest.mark.xfail(
+    reason="a snapshot reads no copy that was made later", raises=cubelake.Incomplete, strict=True
+)
+def test_a_snapshot_outlasts_a_later_move(lake):
+    run = Simulation("lap3")
+    lake.ingest(run.steps([0]), "orca")
+    before = lake.download(run.request([0]))
+    lake.copy({"expver": "lap3"}, "kestrel")
+    lake.release({"expver": "lap3"}, "orca")
+    eventually(
+        lambda: (
+            lake.download(
+                run.request([0], site="orca"), partial=True, as_of=before.snapshot
+            ).missing
+        )
+    )
+    assert lake.download(run.request([0]), as_of=before.snapshot) == before

@@ -1,5 +1,6 @@
 """The sites' histories side by side: whether they agree, and what they add to a ruling."""
 
+import functools
 import itertools
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
@@ -11,7 +12,7 @@ from msgspec.structs import replace
 from cubelake.errors import Conflict, Missing
 from cubelake.gateway.reading.calls import Opened, ResultHistory, RunHistory
 from cubelake.gateway.reading.packing import unpack
-from cubelake.model.field import Variable
+from cubelake.model.field import Identity, Variable
 from cubelake.model.moments import Moment, Moments, time_key
 from cubelake.model.run_names import is_operational_forecast, simulation_keys, simulation_name
 from cubelake.protocol.answer import SeriesRows, SiteResult
@@ -108,6 +109,32 @@ def _name_of(series: SeriesRows) -> str:
 def _variable_of(series: SeriesRows) -> Variable:
     """A joined series has its own run's keys apart."""
     return replace(series.variable, key=series.variable.key | (series.own_keys or {}))
+
+
+def without_lapsed_copies(
+    results: Sequence[SiteResult], histories: Mapping[str, ResultHistory]
+) -> list[ResultHistory]:
+    """A snapshot has lost nothing at a site if its other copies of those fields can be read."""
+    delivered, whole = defaultdict[Identity, list[bytes]](list), dict(histories)
+    for result in results if any(one.lapsed_at for one in histories.values()) else ():
+        for series in result.series:
+            delivered[_variable_of(series).identity].append(result.timelines[series.timeline])
+
+    @functools.cache
+    def are_among(lapsed: bytes, timelines: bytes) -> bool:
+        return bool(
+            np.isin(Moments.unpack(lapsed).sortable(), Moments.unpack(timelines).sortable()).all()
+        )
+
+    for result in results if delivered else ():
+        history = histories.get(result.site, ResultHistory())
+        lapsed = ((result.series[place], packed) for place, packed in history.lapsed_at.items())
+        if history.lapsed_at and all(
+            are_among(packed, b"".join(delivered[_variable_of(series).identity]))
+            for series, packed in lapsed
+        ):
+            whole[result.site] = replace(history, lapsed=[])
+    return list(whole.values())
 
 
 def doubts(histories: Sequence[ResultHistory], silent: Sequence[str]) -> list[Missing]:

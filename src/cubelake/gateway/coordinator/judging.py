@@ -15,7 +15,7 @@ from cubelake import query
 from cubelake.errors import BadRequest, Missing
 from cubelake.flow.workshop import Workshop
 from cubelake.gateway.coordinator import moves
-from cubelake.gateway.coordinator.histories import doubts, seams
+from cubelake.gateway.coordinator.histories import doubts, seams, without_lapsed_copies
 from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.reading.calls import ResultHistory
 from cubelake.model.reduction import UNCOVERED
@@ -84,7 +84,8 @@ def rule(
         return query.judge(request, narrowed, by_site, expired=expired, **terms).missing
 
     missing = with_reasons(verdict.missing, results, gone, again)
-    missing = missing + doubts(list(histories.values()), evidence.silent + evidence.in_maintenance)
+    pasts = without_lapsed_copies(results, histories)
+    missing = missing + doubts(pasts, evidence.silent + evidence.in_maintenance)
     if evidence.whole or not evidence.listing:
         missing += [entry for history in histories.values() for entry in history.mixed]
     for site in evidence.silent:

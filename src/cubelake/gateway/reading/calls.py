@@ -70,6 +70,7 @@ class ResultHistory(msgspec.Struct):
     orders: Orders = {}  # that it is the outcome of, for every run that it reaches
     mixed: list[Missing] = []  # what it delivers of steps that a higher attempt replaced in part
     kept: list[str] = []  # the names of the site's kept snapshots
+    lapsed_at: dict[int, bytes] = {}  # the moments of `lapsed` by series, if all are known
 
 
 TimeSpan = tuple[Moment, Moment]  # the first and the last

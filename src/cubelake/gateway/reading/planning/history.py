@@ -42,6 +42,7 @@ class PlannedHistory:
     bounds: dict[str, tuple[int, int]] = field(default_factory=dict)  # of the bases asked of each
     gone: list[Gone] = field(default_factory=list)
     lapsed: list[Missing] = field(default_factory=list)
+    lapsed_at: dict[int, bytes] = field(default_factory=dict)
     last_gone: int = 0
     mixed: list[Missing] = field(default_factory=list)
 
@@ -75,7 +76,7 @@ def history_of(
     if request.as_of:
         forgotten = islice(view.forgotten_since(request), MOST_LISTED)
         gone = [Missing(key, "expired", note=SINCE_THE_SNAPSHOT) for key in forgotten]
-        history.lapsed = past.lapsed + gone
+        history.lapsed, history.lapsed_at = past.lapsed + gone, {} if gone else past.lapsed_at
     elif view.rivals:
         history.rivals = list(islice(_rivals(view, result, past.names, accounts), MOST_LISTED))
     return history
@@ -167,7 +168,7 @@ class Historian:
         self.has_leftovers = any(one.holds_at(as_of) for own in streams for one in own.leftovers)
         self._past = past
         self._as_of = as_of
-        self._lapsed: set[tuple[str, bytes]] = set()  # those of `_splits` that the snapshot had
+        self._lapsed: dict[tuple[str, bytes], bytes] = {}  # what the snapshot had of `_splits`
         self._copies: dict[tuple[int, ...], list[Stream]] = {}
         self._gone: dict[tuple[str, str], Gone] = {}
         self._splits: dict[tuple[str, bytes], list[tuple[Gone, bytes]]] = {}
@@ -187,7 +188,9 @@ class Historian:
             self._splits[stream.name, gone] = self._split(stream, gone)
         for reason, moments in self._splits[stream.name, gone]:
             reason.series[place] = moments
-        if (stream.name, gone) in self._lapsed and len(self._past.lapsed) < MOST_LISTED:
+        if lapsed := self._lapsed.get((stream.name, gone)):
+            self._past.lapsed_at[place] = lapsed
+        if lapsed and len(self._past.lapsed) < MOST_LISTED:
             key = {name: value for name, value in variable.key.items() if name not in SOFT_KEYS}
             self._past.lapsed.append(Missing(key, "expired", note=SINCE_THE_SNAPSHOT))
 
@@ -230,7 +233,9 @@ class Historian:
                 self.note_entry(hiding.entry if hiding else stream.expired_at)
         expired = steps[codes % KINDS == SHOWN]
         if self._as_of is not None and len(expired) and stream.has_lost_since(self._as_of, expired):
-            self._lapsed.add((stream.name, packed))
+            if stream.lifetimes:
+                expired = expired[stream.lifetimes.may_have_lived(expired, self._as_of)]
+            self._lapsed[stream.name, packed] = stream.moments(expired).pack()
         if len(reasons) > MOST_NOTES:
             by_kind = defaultdict[tuple[str, str], list](list)
             for (kind, _), own in reasons.items():
