@@ -6,25 +6,32 @@ from msgspec.structs import replace
 
 from cubelake.catalog import records as r
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.rules.apply import apply
+from cubelake.catalog.rules.returning import carry_out
 from cubelake.catalog.simulations.recording import foresee_news
 from cubelake.catalog.state import checkpoints
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.maintenance import Account, Maintenance
 from cubelake.catalog.state.tables import Tables
 from cubelake.catalog.view import View
-from cubelake.simulations.record import RunRecord, in_turns, is_news, news_since
+from cubelake.simulations.record import RunRecord, Versions, in_turns, is_news, news_since
 
 
-async def pack_account(catalog: Replica) -> bytes:
-    return await asyncio.to_thread(_pack, catalog.state.snapshot())
+async def pack_account(catalog: Replica, digests: bytes) -> bytes:
+    return await asyncio.to_thread(_pack, replace(catalog.state.snapshot(), digests=digests))
 
 
 def _pack(snapshot: Tables) -> bytes:
     storage = replace(snapshot, volumes={}, staged={}, given_up={}, discarded={}, disks={})
+    storage = replace(storage, backlogs={})
     return checkpoints.pack(
         replace(storage, tokens={}, kept_digests={}, accounts={}, maintenance=Maintenance())
     )
+
+
+def news_until(record: RunRecord, seen: Versions, until: Versions) -> RunRecord:
+    """Returns what a copy that has `seen` so much lacks of the record as it was earlier."""
+    reached = {site: min(last, until.get(site, 0.0)) for site, last in record.seen.items()}
+    return news_since(replace(record, seen=reached), seen)
 
 
 class OpenAccount:
@@ -62,9 +69,9 @@ class OpenAccount:
                 self.view.streams_of_run(own.run.name)
             )
 
-    def apply(self, record: r.Deferrable) -> None:
+    def apply(self, records: list[r.Deferrable]) -> None:
         self._state.index += 1
-        apply(self._state, record)
+        carry_out(self._state, records)
         self._note_changes()
 
     def _note_changes(self) -> None:

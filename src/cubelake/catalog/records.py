@@ -657,7 +657,7 @@ class RelyOnAccount(Record):
 
 
 class Defer(Record):
-    """Records that the site in maintenance is to log when it returns."""
+    """Notes that the site is to log when it returns. Until format 6, users' changes too."""
 
     site: str
     period: int
@@ -669,6 +669,68 @@ class EndAccount(Record):
     period: int
 
 
+class Deferral(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """An extension, or a change of one cursor, that a site in maintenance is to log."""
+
+    place: tuple[float, int]  # a time after that of all earlier ones, and a random number
+    records: list[Deferrable]
+    follows: list[tuple[RunName, dict[str, float]]]  # how far its runs' records had come
+
+
+class BeginBacklog(Record):
+    """That site is going into maintenance. See rules/backlogs.py."""
+
+    site: str
+    period: int
+    awaited: list[int]  # the earlier periods whose backlogs it still needs
+    is_empty: bool  # The site has yet to close, so nothing has been acknowledged for it.
+
+
+class AddToBacklog(Record):
+    """It fails once the period has ended here."""
+
+    site: str
+    period: int
+    changes: list[Deferral]
+
+
+class MergeBacklog(Record):
+    """Changes that were fetched from other sites."""
+
+    site: str
+    period: int
+    changes: list[Deferral]
+    whole_after: int | None = None  # It is now whole, if this is still this site's own last period.
+
+
+class ApplyDeferred(Record):
+    """What other sites kept for this one. See rules/returning.py."""
+
+    period: int
+    records: list[Deferrable]
+
+
+class HoldSteps(Record):
+    """No step that is here by now expires, since these sites may know of an extension."""
+
+    period: int
+    sites: list[str]
+
+
+class NoteHeard(Record):
+    """These sites have given their backlogs, of which none was whole."""
+
+    period: int
+    sites: list[str]
+
+
+class EndHold(Record):
+    """The period's whole backlog has been applied."""
+
+    period: int
+
+
+BacklogRecord = BeginBacklog | AddToBacklog | MergeBacklog
 AccountRecord = AccountPiece | RelyOnAccount | Defer | EndAccount
 AnyRecord = (
     Upgrade
@@ -731,4 +793,9 @@ AnyRecord = (
     | NoteRepeat
     | AdvanceMaintenance
     | AccountRecord
+    | BacklogRecord
+    | ApplyDeferred
+    | HoldSteps
+    | NoteHeard
+    | EndHold
 )

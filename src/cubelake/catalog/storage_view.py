@@ -1,6 +1,7 @@
 """The half of the catalog's view that says where bytes lie: volumes, disks and unfinished steps."""
 
 import itertools
+import math
 from collections.abc import Collection, Iterable, Iterator, Mapping, Set
 
 import numpy as np
@@ -271,7 +272,7 @@ class StorageView:
 
     def expiries_due(self, now: float) -> list[float]:
         """The first expiry of each stream that has one due, ascending."""
-        return [when for when, _ in self._state.live_streams.up_to(now)]
+        return [when for when, _ in self._state.live_streams.up_to(now) if when < math.inf]
 
     def due_to_be_forgotten(self, live_elsewhere: Set[str]) -> list[str]:
         return forgetting.due(self._state, live_elsewhere)

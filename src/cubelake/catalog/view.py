@@ -1,7 +1,7 @@
 """The one way to read the catalog. Its tables and indexes are known only inside this folder."""
 
 import math
-from collections.abc import Container, Mapping
+from collections.abc import Container, Iterable, Mapping
 from itertools import product
 
 import numpy as np
@@ -16,7 +16,7 @@ from cubelake.catalog.simulations import (
 from cubelake.catalog.simulations.bookmarks import CursorPart
 from cubelake.catalog.simulations.publications import SingleRun, runs_in
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.maintenance import Account, Maintenance
+from cubelake.catalog.state.maintenance import Account, Backlog, Hold, Maintenance
 from cubelake.catalog.state.simulation_rows import MirrorRow
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.variable_rows import VARIABLES_A_PAGE, Known
@@ -164,6 +164,35 @@ class View(ProjectView):
     def sites_in_maintenance(self) -> dict[str, int]:
         """The other sites whose accounts are in force here, each with its period."""
         return {site: one.period for site, one in self._tables.accounts.items() if one.in_force}
+
+    @property
+    def account_digests(self) -> bytes:
+        return self._tables.digests
+
+    @property
+    def backlogs(self) -> Mapping[tuple[str, int], Backlog]:
+        return self._tables.backlogs
+
+    def backlog(self, site: str, period: int) -> Backlog:
+        return self._tables.backlogs.get((site, period), Backlog())
+
+    def may_lack_changes(self, site: str, period: int) -> bool:
+        """A period that began before format 6 has no backlog at first."""
+        return (site, period) in self.backlogs and not self.backlog(site, period).is_whole
+
+    @property
+    def holds(self) -> Mapping[int, Hold]:
+        return self._tables.holds
+
+    def awaited_for(self, streams: Iterable[Stream] | None = None) -> list[str]:
+        """The sites that may know of changes to these streams, or to any, which this one lacks."""
+        born = 0 if streams is None else min((one.born for one in streams), default=math.inf)
+        holds = (one for one in self.holds.values() if born <= one.entry)
+        return sorted({site for one in holds for site in one.awaited})
+
+    def held_bytes(self, now: float) -> int:
+        names = self._state.live_streams if self.holds else ()
+        return sum(self._tables.streams[name].bytes_held_past(now) for name in names)
 
     # Cursors
 

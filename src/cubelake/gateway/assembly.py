@@ -26,7 +26,8 @@ from cubelake.gateway.following.cursors import Cursors
 from cubelake.gateway.following.logs import Logs
 from cubelake.gateway.listing.directory import Directory
 from cubelake.gateway.locator import Locator
-from cubelake.gateway.maintenance.absent_catalog import AbsentCatalog, AbsentFields
+from cubelake.gateway.maintenance.absent_catalog import AbsentCatalog
+from cubelake.gateway.maintenance.account_digests import AbsentFields
 from cubelake.gateway.maintenance.closing import Closer, only_while_serving
 from cubelake.gateway.maintenance.relying import Accounts
 from cubelake.gateway.operations.access import Access
@@ -208,7 +209,7 @@ class Gateway:
             self._mirrored,
             nodes.clock.surely_passed,
         )
-        self.mirrors = Mirrors(means, asker, background, self.access.is_revoked)
+        self.mirrors = Mirrors(means, asker, background, self.access.has_lost_its_rights)
         folder = Path(config.locate(name).section.data)
         self.tally = Tally(folder, nodes.now, lambda run: catalog.view.published_names(run))
         self.usage = UsageReporter(catalog, gateways, asker, self.tally)
@@ -217,9 +218,10 @@ class Gateway:
         )
 
         self._spent_claims = SpentClaims(catalog, nodes, gateways, asker)
-        self.closer = Closer(catalog, routes, asker)
+        self.closer = Closer(catalog, routes, asker, reader)
         self.accounts = Accounts(catalog, gateways, routes, asker, self._answering_for)
         routes.answering_for = self.accounts.answering_for
+        routes.account_arrives = self.accounts.arrives
         routes.accounts_in_doubt = self.accounts.in_doubt
         reads.accounts = self.accounts.views
 
@@ -256,7 +258,7 @@ class Gateway:
 
     def _answering_for(self, site: str, absent: AbsentCatalog) -> Handlers:
         """Returns the handlers of a site in maintenance, which work on its account."""
-        catalog, reader = cast(Replica, absent), cast(FieldReader, AbsentFields())
+        catalog, reader = cast(Replica, absent), cast(FieldReader, AbsentFields(absent.view))
         routes, asker, spreader, settings = self.routes, self._asker, self.spreader, self.settings
         section, handlers = self.gateways.config.sites[site], Handlers()
         for part in (
@@ -293,7 +295,7 @@ class Gateway:
         repeat(lambda: self.summaries.keep_fresh(self.background), beat)
         repeat(self._keeper.keep, beat)
         repeat(self.accounts.check, beat)
-        repeat(self.closer.end_if_rescued, beat)
+        repeat(self.closer.finish_returning, beat)
         repeat(self.tally.save, SAVE_EVERY)
         repeat(self._probe_loop, 0)
         repeat(lambda: enrol_disks(catalog, nodes, gateways, settings), 0)
@@ -344,7 +346,12 @@ class Gateway:
             self.mirrors.report(reader),
         )
         status.mirrors, status.longest_mirror_lag = mirrors
-        status.maintenance = replace(status.maintenance, in_doubt=self.accounts.in_doubt())
+        status.maintenance = replace(
+            status.maintenance,
+            in_doubt=self.accounts.in_doubt(),
+            awaited=self.catalog.view.awaited_for(),
+            held_bytes=self.catalog.view.held_bytes(self.nodes.now()),
+        )
         return status
 
     def _damaged_volumes(self) -> dict[int, int]:

@@ -19,10 +19,19 @@ class MaintenanceStatus(msgspec.Struct, frozen=True):
     stage: str | None = None  # of the site's own: stopping, closed or ending
     accounts: dict[str, int] = {}  # the bytes of each that it relies on, by the site in maintenance
     in_doubt: list[str] = []  # those of the sites whose accounts the gateway may not use
+    awaited: list[str] = []  # the sites without which it ended its own, and which it must yet hear
+    held_bytes: int = 0  # of GRIB that is past its expiry, and is kept until it has
 
 
 def doubt_text(here: str, site: str) -> str:
     return (
         f"{site} was in maintenance, but may have ended it while {here} was stopped. If it has not,"
         f" an admin can say so: cubelake maintenance LAKE {here} --still-closed {site}"
+    )
+
+
+def awaiting_text(site: str, awaited: list[str]) -> str:
+    return (
+        f"{site} has yet to hear what {', '.join(awaited)} changed during its maintenance."
+        " Start the gateways there, or remove a site that will not return"
     )

@@ -6,11 +6,13 @@ from cubelake.catalog.eras import ERAS_KEPT, Era
 from cubelake.catalog.frozen import migration
 from cubelake.catalog.frozen.apply import apply_frozen
 from cubelake.catalog.rules import (
+    backlogs,
     commits,
     maintenance,
     mirroring,
     overdue,
     releasing,
+    returning,
     revising,
     scheduling,
     staging,
@@ -76,6 +78,16 @@ def apply(state: State, record: r.AnyRecord) -> int:
             maintenance.advance(tables, record, state.index)
         case r.AccountPiece() | r.RelyOnAccount() | r.Defer() | r.EndAccount():
             return maintenance.change_account(tables, record)
+        case r.BeginBacklog() | r.AddToBacklog() | r.MergeBacklog():
+            return backlogs.change(tables, record)
+        case r.ApplyDeferred():
+            returning.apply_deferred(state, record)
+        case r.HoldSteps():
+            returning.hold(state, record)
+        case r.NoteHeard():
+            returning.note_heard(tables, record)
+        case r.EndHold():
+            returning.end_hold(state, record)
         case r.SetQuota():
             projects.set_quota(tables, record.project, record.bytes)
         case r.AcceptGridFile():

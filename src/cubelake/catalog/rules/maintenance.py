@@ -5,6 +5,7 @@ import typing
 from msgspec.structs import replace
 
 from cubelake.catalog import records as r
+from cubelake.catalog.rules.backlogs import is_outdated, leave_service
 from cubelake.catalog.state.maintenance import Account, Maintenance
 from cubelake.catalog.state.tables import Tables
 
@@ -25,7 +26,7 @@ _WRITES = (
     | r.FindOverdue
     | r.Forget
 )
-_NEWS = r.Learn | r.Lengthen | r.MoveCursor | r.DropCursor
+_NEWS = r.Learn | r.Lengthen | r.MoveCursor | r.DropCursor | r.ApplyDeferred | r.EndHold
 
 
 def refuses(maintenance: Maintenance, record: r.Record) -> bool:
@@ -48,6 +49,7 @@ def allow_for_lost_period(tables: Tables) -> None:
     """A site that is known to be in maintenance stays so, and its return ends a lost period too."""
     if tables.maintenance.stage == "over":
         tables.maintenance = replace(tables.maintenance, stage="rescued")
+        leave_service(tables)
 
 
 def advance(tables: Tables, record: r.AdvanceMaintenance, index: int) -> None:
@@ -59,6 +61,8 @@ def advance(tables: Tables, record: r.AdvanceMaintenance, index: int) -> None:
         stage = max(before.stage, record.stage, key=_STAGES.index)
         closed_at = before.closed_at or index * (stage != "stopping")
         tables.maintenance = Maintenance(before.period, stage, closed_at)
+        if before.stage == "stopping" != stage:
+            leave_service(tables)
 
 
 def change_account(tables: Tables, record: r.AccountRecord) -> bool:
@@ -86,20 +90,6 @@ def _changed(account: Account, record: r.AccountRecord) -> Account | None:
             is_whole = (record.digest, record.pieces) == (account.digest, len(account.pieces))
             return replace(account, in_force=record) if is_whole else None
         case r.Defer():
-            kept = [old for old in account.deferred if not _is_outdated(old, record.records)]
+            kept = [old for old in account.deferred if not is_outdated(old, record.records)]
             return replace(account, deferred=(*kept, *record.records))
     return Account(account.period, has_ended=True, deferred=account.deferred)
-
-
-def _is_outdated(old: r.Deferrable, later: list[r.Deferrable]) -> bool:
-    """A subscriber that acknowledges each event must not leave a record for each."""
-    if not isinstance(old, r.MoveCursor):
-        return old in later
-    return old in later or any(
-        isinstance(new, r.MoveCursor)
-        and (new.subject, new.stream, new.name) == (old.subject, old.stream, old.name)
-        and new.events >= old.events
-        and new.sequence > max([old.sequence, *(last for _, last in old.ahead)])
-        and all(new.sequence >= number for number, _ in old.begun)
-        for new in later
-    )

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from cubelake.catalog.records import Deferrable, MaintenanceStage, RelyOnAccount
+from cubelake.catalog.records import Deferrable, Deferral, MaintenanceStage, RelyOnAccount
 
 
 class Maintenance(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
@@ -25,4 +25,18 @@ class Account(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_field
     pieces: tuple[bytes, ...] = ()
     in_force: RelyOnAccount | None = None
     has_ended: bool = False
-    deferred: tuple[Deferrable, ...] = ()  # for that site to apply
+    deferred: tuple[Deferrable, ...] = ()  # as in Defer
+
+
+class Backlog(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """What users have changed of a site in one period of maintenance. See rules/backlogs.py."""
+
+    changes: tuple[Deferral, ...] = ()  # in order
+    is_whole: bool = False  # whether it is sure to have all that were acknowledged
+
+
+class Hold(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """The site has ended a period without its whole backlog. See rules/returning.py."""
+
+    entry: int  # that began the hold
+    awaited: tuple[str, ...]  # the sites that may have the rest

@@ -112,6 +112,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
     leftovers: tuple[Leftover, ...] = ()
     repeats: Repeats = NO_REPEATS
     senders: tuple[SentFields, ...] = ()  # from format 6 on: see simulations/field_attempts.py
+    held: Ranges = ()  # steps that do not expire for now. See rules/returning.py.
 
     @property
     def source(self) -> str:
@@ -440,6 +441,10 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
 
     def shorten(self, sequences: Ints, expires: float) -> None:
         """Lets those of the steps that are live expire by then, and notes when they would have."""
+        if self.held:
+            held = hiding_codes.sequences_in(self.held)
+            self.held = hiding_codes.ranges_of(held[~np.isin(held, sequences)])
+            self.lengthen(sequences[np.isin(sequences, held)], expires)
         expiries, sequences = self.expiry_array().copy(), sequences[self.are_live(sequences)]
         kept = sequences - self.first_kept
         self.freed = (
@@ -447,6 +452,27 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         )
         expiries[kept] = np.minimum(expiries[kept], expires)
         self._set_expiries(expiries)
+
+    def hold(self, steps: Ranges) -> None:
+        """Keeps just these steps from expiring, unless they are freed or released."""
+        self.held = steps
+        self._set_expiries(self.expiry_array())
+
+    def are_held(self, sequences: Ints) -> Flags:
+        return np.isin(sequences, hiding_codes.sequences_in(self.held))
+
+    def bytes_held_past(self, now: float) -> int:
+        live = (expiries := self.expiry_array()) != EXPIRED
+        held = np.flatnonzero(live & (expiries <= now) & ~self._may_expire())
+        known = self._bytes_of(held, live)
+        return self.live_bytes * len(held) // max(1, int(live.sum())) if known is None else known
+
+    def _may_expire(self) -> Flags:
+        """Of each step from `first_kept` on."""
+        flags: Flags = self.expiry_array() != EXPIRED
+        for first, last in self.held:
+            flags[max(first - self.first_kept, 0) : max(last + 1 - self.first_kept, 0)] = False
+        return flags
 
     def restore_expiries(self, sequences: Ints) -> None:
         """Undoes `shorten`."""
@@ -457,7 +483,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
     def note_lifetimes(self, now: float, entry: int, kept_since: float = math.inf) -> None:
         """Call it before that entry expires the steps that are due."""
         expiries, savings = self.expiry_array(), np.frombuffer(self.savings, SAVING)
-        due = np.flatnonzero((expiries != EXPIRED) & (expiries <= now)) + self.first_kept
+        due = np.flatnonzero(self._may_expire() & (expiries <= now)) + self.first_kept
         saved = np.append(0, savings["entry"])[np.searchsorted(savings["first"], due, "right")]
         known = self.lifetimes or Lifetimes(earlier=self.expired_at)
         self.lifetimes = known.plus(due, saved, entry, kept_since)
@@ -471,7 +497,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
     def expire(self, now: float) -> list[int]:
         """Expires the steps that are due, of which there must be one. Returns their volumes."""
         expiries = self.expiry_array().copy()
-        due = np.flatnonzero((expiries != EXPIRED) & (expiries <= now))
+        due = np.flatnonzero(self._may_expire() & (expiries <= now))
         due_bytes = self._bytes_of(due, expiries != EXPIRED)
         expiries[due] = EXPIRED
         sequences = due + self.first_kept
@@ -532,7 +558,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
             self.parts = self.parts[passed * PART.itemsize :]
         self.checksums = self.checksums[max(len(self.checksums) - len(self.expiries) // 2, 0) :]
         self.sizes = self.sizes[max(len(self.sizes) - len(self.expiries), 0) :]
-        self.next_expiry = float(expiries[live].min(initial=math.inf))
+        self.next_expiry = float(expiries[gone:][self._may_expire()].min(initial=math.inf))
 
 
 def _lengthened(ranges: Ranges, first: int, last: int) -> Ranges:

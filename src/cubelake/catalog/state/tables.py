@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from cubelake.catalog.eras import Era
 from cubelake.catalog.records import Correction, NoteInquiry, NoteRepeat
-from cubelake.catalog.state.maintenance import Account, Maintenance
+from cubelake.catalog.state.maintenance import Account, Backlog, Hold, Maintenance
 from cubelake.catalog.state.rescued import Overdue
 from cubelake.catalog.state.simulation_rows import (
     Cursors,
@@ -107,6 +107,9 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     mirrors: dict[str, MirrorRow] = {}  # by id
     maintenance: Maintenance = Maintenance()
     accounts: dict[str, Account] = {}  # of other sites
+    backlogs: dict[tuple[str, int], Backlog] = {}  # by site and period
+    holds: dict[int, Hold] = {}  # by period
+    digests: bytes = b""  # Only an account has any. See account_digests.py.
     overdue: Overdue | None = None
     corrections: dict[int, Correction] = {}  # that are not confirmed yet, by id
 

@@ -6,7 +6,7 @@ import click
 
 from cubelake.cli.access import access_options, open_lake
 from cubelake.cli.display import size_text
-from cubelake.protocol.maintenance import MaintenanceStatus, doubt_text
+from cubelake.protocol.maintenance import MaintenanceStatus, awaiting_text, doubt_text
 
 STAGES = {
     "stopping": "it takes no writes, but the others lack its account. Repeat the command",
@@ -54,6 +54,9 @@ def maintenance(
 def maintenance_lines(here: str, status: MaintenanceStatus) -> Iterator[str]:
     if status.stage:
         yield f"closed for maintenance: {STAGES[status.stage]}"
+    if status.awaited:
+        held = size_text(status.held_bytes)
+        yield f"holds {held} past its expiry: {awaiting_text(here, status.awaited)}"
     for site, size in status.accounts.items():
         usual = f"answers for {site}, which is in maintenance, from an account of {size_text(size)}"
         yield doubt_text(here, site) if site in status.in_doubt else usual

@@ -2,9 +2,12 @@
 
 import msgspec
 
-from cubelake.catalog.records import AccountRecord, Deferrable
+from cubelake.catalog.records import AccountRecord, BacklogRecord, Deferrable
+from cubelake.catalog.state.maintenance import Backlog
 from cubelake.simulations.record import RunName
 from cubelake.transport import Call
+
+Backlogs = list[tuple[str, int, Backlog]]  # each with its site and period
 
 
 class LogAccount(Call[bool]):
@@ -38,6 +41,22 @@ class FetchDeferred(Call[list[Deferrable]]):
 
     def needs_format(self) -> int:
         return 5
+
+
+class LogBacklog(Call[bool]):
+    """Replies with False if the period has ended there."""
+
+    record: BacklogRecord
+
+    def needs_format(self) -> int:
+        return 6
+
+
+class FetchBacklogs(Call[Backlogs]):
+    """A site that is itself in maintenance answers it too."""
+
+    def needs_format(self) -> int:
+        return 6
 
 
 class ListRecords(Call[tuple[list[RunName], int]]):

@@ -1,7 +1,6 @@
 """Takes this site into maintenance, and out of it. Each step is logged, or is safe to repeat."""
 
 import contextlib
-import itertools
 from collections.abc import Collection
 from typing import Any, TypeVar
 
@@ -13,18 +12,22 @@ from cubelake.catalog.records import (
     AccountPiece,
     AccountRecord,
     AdvanceMaintenance,
-    EndAccount,
+    BeginBacklog,
     MaintenanceStage,
     RelyOnAccount,
 )
 from cubelake.catalog.state.maintenance import Maintenance
 from cubelake.errors import BadRequest, Conflict, Unavailable
-from cubelake.flow.tasks import all_of, answers_from
+from cubelake.flow.tasks import answers_from
 from cubelake.gateway.maintenance.absent_catalog import in_maintenance
-from cubelake.gateway.maintenance.calls import FetchDeferred, FetchPeriod, ListRecords, LogAccount
+from cubelake.gateway.maintenance.account_digests import read_digests
+from cubelake.gateway.maintenance.calls import FetchPeriod, LogAccount, LogBacklog
+from cubelake.gateway.maintenance.held_cursors import unless_cursor_is_held
+from cubelake.gateway.maintenance.returning import Returner
+from cubelake.gateway.maintenance.run_records import pass_records
 from cubelake.gateway.other_sites.asking import Asker
 from cubelake.gateway.other_sites.routes import Routes
-from cubelake.gateway.simulations.spreading import RECORDS_A_CALL, relay
+from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.protocol.maintenance import MaintenanceReceipt
 from cubelake.runtime import runtime
 from cubelake.transport import Call
@@ -33,11 +36,11 @@ from cubelake.transport.server import Handlers
 R = TypeVar("R")
 PIECE_BYTES = 512 << 10
 WORK = 20.0  # seconds that a site may take to log a piece, or to open a large account
-RECORDS_AT_ONCE = 256
 
 
 def only_while_serving(catalog: Replica, site: str, handlers: Handlers) -> Handlers:
     """Returns handlers that refuse while other sites may have changed what this one holds."""
+    handlers = unless_cursor_is_held(catalog, site, handlers)
 
     async def guarded(call: Call[Any], body: memoryview) -> Any:
         if not catalog.view.maintenance.serves:
@@ -54,8 +57,10 @@ def only_while_serving(catalog: Replica, site: str, handlers: Handlers) -> Handl
 
 
 class Closer:
-    def __init__(self, catalog: Replica, routes: Routes, asker: Asker) -> None:
+    def __init__(self, catalog: Replica, routes: Routes, asker: Asker, reader: FieldReader) -> None:
+        self._reader = reader
         self._catalog, self._routes, self._asker, self._here = catalog, routes, asker, routes.here
+        self._returner = Returner(catalog, routes, asker, lambda *asked: self._ask(*asked))
 
     def require_serving(self) -> None:
         if not self._catalog.view.maintenance.serves:
@@ -63,17 +68,22 @@ class Closer:
 
     async def begin(self) -> MaintenanceReceipt:
         """The site serves reads until the others have its account, and only then do they use it."""
-        await self._catalog.require_format(5, "maintenance")
         own = (await self._catalog.sync()).maintenance
         if own.stage == "over":  # The clock keeps a rescued catalog from using a number again.
             own = await self._advance(max(own.period + 1, int(runtime().wall_time())), "stopping")
         self._require_begun(own, period := own.period)
-        account = await pack_account(self._catalog)
+        view = self._catalog.view
+        digests = await read_digests(view, self._reader) if view.format >= 6 else b""
+        account = await pack_account(self._catalog, digests)
         digest = xxhash.xxh3_128_digest(account)
         pieces = [account[at : at + PIECE_BYTES] for at in range(0, len(account), PIECE_BYTES)]
+        awaited = sorted(self._catalog.view.holds)
+        backlog = BeginBacklog(self._here, period, awaited, is_empty=own.stage == "stopping")
 
         async def hand_over(site: str) -> None:
-            await self._pass_records(self._here, site)
+            await pass_records(self._ask, self._here, site)
+            if self._catalog.format >= 6:
+                await self._ask(site, LogBacklog(backlog))
             for number, piece in enumerate(pieces):
                 await self._log_at(site, AccountPiece(self._here, period, digest, number, piece))
 
@@ -96,7 +106,6 @@ class Closer:
         return await self._end(own, stopped)
 
     async def _end(self, own: Maintenance, stopped: Collection[str]) -> MaintenanceReceipt:
-        """The others use the account until most of what they changed has been applied here."""
         periods = await self._periods_at(self._asker.others)
         others, period = list(periods), own.period
         silent = [site for site in self._asker.others if site not in others]
@@ -109,22 +118,15 @@ class Closer:
         own = await self._advance(period, "ending")
         if own.period != period or own.stage == "over":  # Another call has ended it meanwhile.
             return MaintenanceReceipt(self._here, [], [])
-        reached = await all_of([self._pass_records(site, self._here) for site in others])
         latest = max([period, *periods.values()])  # A rescue may have lost it.
-        dropping = LogAccount(EndAccount(self._here, latest))
-        await all_of([self._ask(site, dropping) for site in others])
-        sources = zip(others, reached, strict=True)
-        await all_of([self._pass_records(site, self._here, since) for site, since in sources])
-        deferred = await all_of(
-            [self._ask(one, FetchDeferred(self._here, latest)) for one in others]
-        )
-        records = itertools.chain(*deferred)
-        while some := list(itertools.islice(records, RECORDS_AT_ONCE)):
-            await all_of(list(map(self._catalog.propose, some)))
+        is_known = own.stage != "rescued" or latest > period
+        await self._returner.take_over(others, latest, is_known=is_known)
         await self._advance(period, "over")
         return MaintenanceReceipt(self._here, others, silent)
 
-    async def end_if_rescued(self) -> None:
+    async def finish_returning(self) -> None:
+        """Asks again for what a rescue, or an end without some sites, has left it lacking."""
+        await self._returner.hear_awaited()
         if self._catalog.view.maintenance.stage == "rescued":
             with contextlib.suppress(Conflict, Unavailable):  # Status and each refusal tell of it.
                 if (own := (await self._catalog.sync()).maintenance).stage == "rescued":
@@ -144,13 +146,6 @@ class Closer:
         """Returns the latest period that each has heard of, if it answers."""
         told = await answers_from(sites, lambda one: self._asker.ask(one, FetchPeriod(self._here)))
         return {site: latest.period for site, latest in told.items()}
-
-    async def _pass_records(self, source: str, target: str, since: int = -1) -> int:
-        """Returns the entry at the source up to which the target now has its runs' records."""
-        runs, reached = await self._ask(source, ListRecords(since))
-        for at in range(0, len(runs), RECORDS_A_CALL):
-            await relay(self._ask, runs[at : at + RECORDS_A_CALL], source, target)
-        return reached
 
     async def _log_at(self, site: str, record: AccountRecord) -> None:
         if not await self._ask(site, LogAccount(record)):

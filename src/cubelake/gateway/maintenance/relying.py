@@ -10,18 +10,22 @@ from collections.abc import Callable
 
 from cubelake.catalog.accounts import OpenAccount
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import Deferrable, EndAccount, RelyOnAccount
+from cubelake.catalog.records import Deferrable, EndAccount, HoldSteps, RelyOnAccount
 from cubelake.catalog.state.maintenance import Account
 from cubelake.catalog.view import View
 from cubelake.errors import BadRequest, Unavailable
 from cubelake.flow.tasks import answers_from, note_seen
 from cubelake.gateway.maintenance.absent_catalog import AbsentCatalog
+from cubelake.gateway.maintenance.backlogs import catch_up
 from cubelake.gateway.maintenance.calls import (
+    Backlogs,
+    FetchBacklogs,
     FetchDeferred,
     FetchPeriod,
     LatestPeriod,
     ListRecords,
     LogAccount,
+    LogBacklog,
 )
 from cubelake.gateway.maintenance.stand_in import StandIn
 from cubelake.gateway.other_sites.asking import Asker
@@ -32,6 +36,7 @@ from cubelake.simulations.record import RunName
 from cubelake.transport.server import Handlers
 
 ANSWER_WAIT = 2.0
+LOOK_EVERY = 0.05  # for an account that another gateway logs
 
 
 class Accounts:
@@ -46,11 +51,14 @@ class Accounts:
         self._catalog, self._routes, self._asker = catalog, routes, asker
         self._gateways, self._handlers_for = gateways, handlers_for
         self._sure: dict[str, int] = {}  # by site, the period of which it has had word
+        self._expected: dict[str, tuple[bytes, float]] = {}  # each account's digest, and until when
         self._stand_ins: dict[tuple[str, int], asyncio.Task[StandIn | None]] = {}
         self.handlers: Handlers = {
             LogAccount: self._log,
             FetchPeriod: self._latest_period,
             FetchDeferred: self._deferred,
+            LogBacklog: self._log_backlog,
+            FetchBacklogs: self._backlogs,
             ListRecords: self._list_records,
         }
 
@@ -58,6 +66,18 @@ class Accounts:
         """Returns the handlers that answer in the site's place, if any do."""
         stand_in = await self._stand_in_for(site)
         return stand_in.handlers if stand_in else {}
+
+    async def arrives(self, site: str) -> Handlers:
+        """As `answering_for`, but a site closes a moment before its account comes into force."""
+        account = self._catalog.view.accounts.get(site, Account())
+        if account.pieces and not account.in_force:
+            if self._expected.get(site, (b"", 0.0))[0] != account.digest:
+                self._expected[site] = account.digest, runtime().monotonic() + ANSWER_WAIT
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(self._expected[site][1] - runtime().monotonic()):
+                    while site not in (await self._catalog.current()).sites_in_maintenance:
+                        await asyncio.sleep(LOOK_EVERY)
+        return await self.answering_for(site)
 
     async def views(self) -> dict[str, View]:
         """Returns the accounts that it answers from, by site."""
@@ -76,12 +96,27 @@ class Accounts:
         if not task:
             task = self._stand_ins[key] = asyncio.create_task(self._open(site, account))
             task.add_done_callback(note_seen)
-        return await asyncio.shield(task)
+        stand_in = await asyncio.shield(task)
+        return None if self._catalog.view.may_lack_changes(*key) else stand_in
 
     def in_doubt(self) -> list[str]:
         """Returns the sites whose accounts it has, but may not use."""
         periods = self._catalog.view.sites_in_maintenance
         return [site for site, period in periods.items() if self._sure.get(site) != period]
+
+    def _in_service(self) -> list[str]:
+        """Returns the other sites, but for those that are sure to be closed."""
+        closed = self._catalog.view.sites_in_maintenance.keys() - self.in_doubt()
+        return [site for site in self._asker.others if site not in closed]
+
+    async def _catch_up(self, site: str, period: int) -> None:
+        """Fetches what was acknowledged for the site without this one."""
+        view, others = self._catalog.view, self._asker.others
+        own = view.maintenance
+        if view.format >= 6 and own.stage == "over" and not view.backlog(site, period).is_whole:
+            keepers = [one for one in others if one != site]
+            told = await answers_from(keepers, lambda one: self._asker.ask(one, FetchBacklogs()))
+            await catch_up(self._catalog, told, others, own.period)
 
     async def vouch(self, site: str) -> None:
         """Takes an operator's word that the site has been closed ever since it gave its account."""
@@ -104,6 +139,7 @@ class Accounts:
                     await self.answering_for(site)
                 elif not await self._ask_around(site, period):
                     await self._open_if_sure(site, period)
+                    await self._catch_up(site, period)
 
     async def _open_if_sure(self, site: str, period: int) -> None:
         if self._sure.get(site) == period and not await self.answering_for(site):
@@ -115,8 +151,10 @@ class Accounts:
             return None
         # A generation of its own tells those who follow its summary that its entries are too.
         opened = await asyncio.to_thread(OpenAccount, account, runtime().random.getrandbits(62))
-        catalog = AbsentCatalog(self._catalog, self._asker, site, account.period, opened)
-        return StandIn(site, catalog, self._handlers_for(site, catalog), self._routes.handlers)
+        catalog = AbsentCatalog(
+            self._catalog, self._asker, site, account.period, opened, self._in_service
+        )
+        return StandIn(site, catalog, self._handlers_for(site, catalog), self._routes)
 
     async def _ask_around(self, site: str, period: int) -> bool:
         """Returns whether any gateway knows that the period has ended, and notes any other word."""
@@ -144,12 +182,21 @@ class Accounts:
         if is_logged and isinstance(call.record, RelyOnAccount):  # The order may be a repeat.
             await self._ask_around(call.record.site, call.record.period)
             await self._open_if_sure(call.record.site, call.record.period)
+            await self._catch_up(call.record.site, call.record.period)
         return is_logged
+
+    async def _log_backlog(self, call: LogBacklog, body: memoryview) -> bool:
+        return bool(await self._catalog.propose(call.record))
+
+    async def _backlogs(self, call: FetchBacklogs, body: memoryview) -> Backlogs:
+        return [(*key, one) for key, one in (await self._catalog.current()).backlogs.items()]
 
     async def _latest_period(self, call: FetchPeriod, body: memoryview) -> LatestPeriod:
         view = await self._catalog.current()
         if call.site == self._routes.here:
             own = view.maintenance
+            if own.stage == "over" and own.period < call.known and view.format >= 6:
+                await self._catalog.propose(HoldSteps(call.known, self._asker.others))
             if own.serves or own.period < call.known:  # It may have been restored from before it.
                 return LatestPeriod(max(own.period, call.known), has_ended=True, is_sure=True)
             return LatestPeriod(own.period, has_ended=False, is_sure=own.stage == "closed")

@@ -2,17 +2,23 @@
 
 import asyncio
 import contextlib
+from typing import cast
 
 import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog.eras import Mark
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.view import View
-from cubelake.gateway.following.calls import AwaitChange, CompareSteps, Look, Looked
+from cubelake.gateway.following.calls import AwaitChange, CompareSteps, ForgetCursor, Look, Looked
 from cubelake.gateway.maintenance.absent_catalog import AbsentCatalog
+from cubelake.gateway.maintenance.held_cursors import unless_cursor_is_held
+from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.reading.arrival import arrival
 from cubelake.gateway.reading.calls import Opened, OpenResult
 from cubelake.gateway.reading.packing import unpack
+from cubelake.gateway.simulations.calls import Amend, StepCounts
+from cubelake.gateway.simulations.outlasting import MatchExpiries
 from cubelake.gateway.simulations.spreading import FetchNews, TakeNews
 from cubelake.gateway.transfer.calls import Listed, ListSteps
 from cubelake.gateway.transfer.source import list_steps
@@ -24,9 +30,10 @@ from cubelake.transport.server import Handlers
 
 
 class StandIn:
-    def __init__(self, site: str, catalog: AbsentCatalog, usual: Handlers, own: Handlers) -> None:
-        """The `usual` handlers work on that catalog, and the `own` ones on this site's."""
-        self._site, self._catalog, self._usual, self._own = site, catalog, usual, own
+    def __init__(self, site: str, catalog: AbsentCatalog, usual: Handlers, routes: Routes) -> None:
+        """The `usual` handlers work on that catalog."""
+        usual = unless_cursor_is_held(cast(Replica, catalog), site, usual)
+        self._site, self._catalog, self._usual, self._routes = site, catalog, usual, routes
         self._account = catalog.account
         self.handlers: Handlers = usual | {
             OpenResult: self._open,
@@ -36,6 +43,9 @@ class StandIn:
             SelectHoldings: self._holdings,
             FindHoldings: self._holdings,
             ListSteps: self._list_steps,
+            Amend: self._amend,
+            MatchExpiries: self._change,
+            ForgetCursor: self._change,
             TakeNews: self._exchange,
             FetchNews: self._exchange,
         }
@@ -80,7 +90,9 @@ class StandIn:
             await asyncio.wait_for(self._catalog.until_ended(), call.wait)
 
     async def _compare_steps(self, call: CompareSteps, body: memoryview) -> None:
-        """It has no bytes to compare."""
+        """The other site compares, since only it can log what it finds."""
+        if not await self._routes.answering_for(call.site):
+            await self._routes.ask(call.site, replace(call, site=self._site), 1.0)
 
     async def _holdings(self, call: SelectHoldings | FindHoldings, body: memoryview) -> Holdings:
         """The whole time of the maintenance has one mark."""
@@ -100,9 +112,21 @@ class StandIn:
             offer.rivalled = b"".join(own for (run, _), own in view.rivals.items() if run in runs)
         return replace(listed, mark=str(self._account.closed_at))
 
+    async def _amend(self, call: Amend, body: memoryview) -> StepCounts:
+        counts: StepCounts = await self._usual[Amend](call, body)
+        if counts.sources:
+            await self._catalog.confirm()
+        return counts
+
+    async def _change(self, call: MatchExpiries | ForgetCursor, body: memoryview) -> object:
+        reply = await self._usual[type(call)](call, body)
+        if isinstance(call, ForgetCursor) or call.expires:
+            await self._catalog.confirm()
+        return reply
+
     async def _exchange(self, call: TakeNews | FetchNews, body: memoryview) -> object:
         """What this site has logged while the account is in force, the other will fetch."""
-        reply = await self._own[type(call)](call, body)
+        reply = await self._routes.handlers[type(call)](call, body)
         await self._catalog.current()
         return reply
 

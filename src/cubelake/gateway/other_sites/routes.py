@@ -53,6 +53,7 @@ class Routes:
         self.here = gateways.site
         self.handlers: Handlers = {}  # for calls from gateways, this one included
         self.answering_for: Callable[[str], Awaitable[Handlers]] = _nobody  # as in Route
+        self.account_arrives: Callable[[str], Awaitable[Handlers]] = _nobody  # if it is on its way
         self.accounts_in_doubt: Callable[[], list[str]] = list  # by site
         self._gateways = gateways
 
@@ -104,7 +105,12 @@ class Routes:
                     raise
         elif handlers and not await self.is_up(name):
             raise Unavailable(f"{name} is in maintenance")
-        return await self.through_any(name, attempt, expected)
+        try:
+            return await self.through_any(name, attempt, expected)
+        except Unavailable:
+            if handlers or kind not in (handlers := await self.account_arrives(name)):
+                raise
+        return await attempt(Route(self, None, handlers))
 
     async def through_any(
         self, name: str, attempt: Callable[[Route], Awaitable[R]], expected: float = 0.0

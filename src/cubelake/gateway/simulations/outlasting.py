@@ -5,6 +5,7 @@ Until all have answered, the catalog keeps the correction: see catalog/rules/cor
 An extension that comes later still finds the correction: see `Amender.extend`.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -42,6 +43,7 @@ class Keys(NamedTuple):
 class MatchExpiries(Call[list[list[float]]]):
     """Asks until when the site keeps the corrected fields of each moment, or 0 if it has none.
 
+    It is infinity for fields that it holds, since it has yet to hear of an extension.
     Its part of those steps is to last until `expires`, so that no step expires by halves.
     """
 
@@ -54,24 +56,28 @@ class Outlaster:
         self._catalog, self._asker = catalog, asker
         self.handlers: Handlers = {MatchExpiries: self._match}
 
-    async def outlast(self, keys: list[Keys], expires: float, others: list[str]) -> list[str]:
+    async def outlast(
+        self, keys: list[Keys], expires: float, others: list[str]
+    ) -> tuple[list[str], bool]:
         """Lengthens this site's steps with these keys. Returns the sites that did not answer.
 
-        `expires` is what the writer asked for, or 0.
+        It also returns whether any old field is held. `expires` is what the writer asked for, or 0.
         """
         told, silent = await self._ask(MatchExpiries(keys, 0.0), others)
         view, records, corrected = self._catalog.view, [], []
+        is_held = any(math.inf in own for one in told for own in one)
         for place, own in enumerate(keys):
             moments, latest = Moments.unpack(own.moments), np.max([one[place] for one in told], 0)
             if latest.any():
                 corrected.append(own._replace(moments=moments[latest > 0].pack()))
+            latest[np.isinf(latest)] = 0.0
             for number, stream in _streams_with(view, own):
                 steps = stream.unfreed(number, stream.steps_at(moments))
                 records += _lengthenings(stream, steps, latest[_places(stream, steps, moments)])
         await self._propose(records)
         if expires and corrected:  # Only now is it known which steps had a field corrected.
             silent += (await self._ask(MatchExpiries(corrected, expires), others))[1]
-        return silent
+        return silent, is_held
 
     async def _ask(
         self, call: MatchExpiries, others: list[str]
@@ -89,7 +95,8 @@ class Outlaster:
             for number, stream in _streams_with(view, keys):
                 if len(steps := _corrected(stream, number, moments)):
                     places = _places(stream, steps, moments)
-                    latest[places] = np.maximum(latest[places], _expiries(stream, steps))
+                    until = np.where(stream.are_held(steps), math.inf, _expiries(stream, steps))
+                    latest[places] = np.maximum(latest[places], until)
             found.append(latest.tolist())
             for source in _sources(view, keys) if call.expires else ():
                 records += _for_whole_steps(view, source, moments, call.expires)
@@ -128,11 +135,12 @@ class Confirmer:
         asked = {*known_writers(view, runs, others), *correction.sites}.intersection(others)
         records = sorted({run.of_record for run in runs})
         silent = asked.intersection(await self._spreader.spread(records) if records else ())
-        if not silent:
-            silent.update(await self._outlaster.outlast(keys, correction.expires, sorted(asked)))
-        if not silent:
+        if silent:
+            return silent
+        unheard, is_held = await self._outlaster.outlast(keys, correction.expires, sorted(asked))
+        if not (unheard or is_held):
             await self._catalog.propose(ConfirmCorrection(correction.id))
-        return silent
+        return set(unheard)
 
 
 def _keys_in(view: View, correction: Correction) -> Iterator[Keys]:

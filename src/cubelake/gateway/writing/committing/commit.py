@@ -21,6 +21,7 @@ from cubelake.gateway.simulations.selecting import selections_of
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.transfer.keeping import MirrorExpiries
 from cubelake.gateway.writing.committing import correcting, inheriting
+from cubelake.gateway.writing.committing.closed_sites import refuse_uncompared
 from cubelake.gateway.writing.committing.originals import (
     Original,
     OriginalGone,
@@ -307,6 +308,11 @@ class Committer:
                 known = await self._comparer.are_same(site, {there[k]: sent[k] for k in there})
             except Unavailable:  # A site that has fallen silent holds up no upload.
                 known = {}
+            if not order.originals:
+                unknown = (
+                    one for one in fields if one.key in there and there[one.key] not in known
+                )
+                refuse_uncompared(self._catalog.view, order.terms, others, site, unknown)
             for key, place in there.items():
                 if place in known or order.terms.replace:
                     digest = sent[key] if known.get(place) else LOST
@@ -379,8 +385,8 @@ class Committer:
         news += [run for run in given if run not in news and self._orders_given(run) != given[run]]
         untold = await self._spreader.spread(news) if news else []
         if order.terms.replace:
-            await self._outlast(order, decision, untold)
-            if record.correction:
+            is_held = await self._outlast(order, decision, untold)
+            if record.correction and not is_held:
                 await self._catalog.propose(ConfirmCorrection(record.correction.id))
         counts = replayed + Counter({step: len(members) for step, members in steps.items()})
         counts.update(sorting.gone.values())
@@ -395,7 +401,8 @@ class Committer:
             )
         return True
 
-    async def _outlast(self, order: Order, decision: Decision, untold: list[str]) -> None:
+    async def _outlast(self, order: Order, decision: Decision, untold: list[str]) -> bool:
+        """Returns whether a site holds any of the old fields, not knowing their expiry."""
         view = self._catalog.view
         runs = order.owners.by_run(view, order.fields)
         asked = sorted(
@@ -403,9 +410,10 @@ class Committer:
         )
         retried = correcting.corrected_before(view, runs, dict(decision.sorting.replayed))
         keys = correcting.keys_of(view, runs, {*decision.replacement.expiries, *retried})
-        silent = await self._outlaster.outlast(keys, order.asked_expiry, asked)
+        silent, is_held = await self._outlaster.outlast(keys, order.asked_expiry, asked)
         if unconfirmed := sorted({*silent, *untold}.intersection(asked)):
             raise correcting.unconfirmed(unconfirmed)
+        return is_held
 
     def _orders_given(self, run: RunName) -> int:
         return len(self._catalog.view.record(run).orders.get(self._nodes.site, ()))

@@ -1,0 +1,37 @@
+"""Fetches the backlogs that other sites keep, and adds them to this one's."""
+
+from collections.abc import Collection, Iterable
+
+from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.records import MergeBacklog
+from cubelake.catalog.rules.backlogs import merged
+from cubelake.catalog.state.maintenance import Backlog
+from cubelake.gateway.maintenance.calls import Backlogs
+
+CHANGES_A_RECORD = 64
+
+
+def united(told: dict[str, Backlogs], site: str, period: int, keepers: Iterable[str]) -> Backlog:
+    """Returns all that was `told` of a period. Only the `keepers` can have any more of it."""
+    own = [one for kept in told.values() for *key, one in kept if key == [site, period]]
+    is_whole = any(one.is_whole for one in own) or told.keys() >= set(keepers) - {site}
+    return Backlog(merged(change for one in own for change in one.changes), is_whole)
+
+
+async def keep(catalog: Replica, site: str, period: int, backlog: Backlog) -> None:
+    known = {one.place for one in catalog.view.backlog(site, period).changes}
+    new = [one for one in backlog.changes if one.place not in known]
+    for at in range(0, len(new), CHANGES_A_RECORD):
+        await catalog.propose(MergeBacklog(site, period, new[at : at + CHANGES_A_RECORD]))
+
+
+async def catch_up(
+    catalog: Replica, told: dict[str, Backlogs], others: Collection[str], own_period: int
+) -> None:
+    """The sites must have been asked after they gave up this one's account of `own_period`."""
+    keys = {(site, period) for kept in told.values() for site, period, _ in kept}
+    for site, period in sorted(keys.union(catalog.view.sites_in_maintenance.items())):
+        if site in others:
+            await keep(catalog, site, period, backlog := united(told, site, period, others))
+            if backlog.is_whole and not catalog.view.backlog(site, period).is_whole:
+                await catalog.propose(MergeBacklog(site, period, [], own_period))

@@ -1,0 +1,124 @@
+"""Brings this site all that was acknowledged for it during its maintenance.
+
+If the sites that answer may lack some of that, it holds its steps until the rest have been heard.
+"""
+
+import contextlib
+from collections import defaultdict
+from collections.abc import Callable, Coroutine, Iterable, Sequence
+from typing import Any
+
+from cubelake.catalog import records as r
+from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.rules.backlogs import CursorName, cursor_of
+from cubelake.errors import Unavailable
+from cubelake.flow.tasks import all_of, answers_from
+from cubelake.gateway.maintenance import backlogs
+from cubelake.gateway.maintenance.calls import (
+    Backlogs,
+    FetchBacklogs,
+    FetchDeferred,
+    FetchPeriod,
+    LogAccount,
+)
+from cubelake.gateway.maintenance.run_records import pass_record_until, pass_records
+from cubelake.gateway.other_sites.asking import Asker
+from cubelake.gateway.other_sites.routes import Routes
+from cubelake.transport import Call
+
+RECORDS_AT_ONCE = 256
+Ask = Callable[[str, Call[Any]], Coroutine[Any, Any, Any]]
+
+
+class Returner:
+    def __init__(self, catalog: Replica, routes: Routes, asker: Asker, ask: Ask) -> None:
+        self._catalog, self._routes, self._asker, self._ask = catalog, routes, asker, ask
+        self._here = routes.here
+
+    async def take_over(self, sites: list[str], period: int, *, is_known: bool) -> None:
+        """Ends the period at the sites, which use the account until most has been applied here.
+
+        Unless the period `is_known`, the site was rescued, and may not have been closed at all.
+        """
+        catalog, others = self._catalog, self._asker.others
+        own_period = catalog.view.maintenance.period
+        told = await self._hear(sites, period, extend=is_known)
+        if catalog.format < 6 and not any(told.values()):
+            return
+        await backlogs.catch_up(catalog, told, others, own_period)
+        if is_known and (backlog := backlogs.united(told, self._here, period, others)).is_whole:
+            await self._finish(period, backlog.changes)
+        elif is_known:
+            await backlogs.keep(catalog, self._here, period, backlog)
+            await catalog.propose(r.HoldSteps(period, [one for one in others if one not in sites]))
+
+    async def hear_awaited(self) -> None:
+        for period in sorted(self._catalog.view.holds):
+            with contextlib.suppress(Unavailable):  # Status tells of it.
+                view = await self._catalog.sync()
+                if view.maintenance.stage == "over" and (hold := view.holds.get(period)):
+                    await self._hear_late(
+                        [s for s in self._asker.others if s in hold.awaited], period
+                    )
+
+    async def _hear_late(self, awaited: list[str], period: int) -> None:
+        question = FetchPeriod(self._here)
+        sites = list(await answers_from(awaited, lambda one: self._asker.ask(one, question)))
+        told = await self._hear(sites, period, extend=True)
+        backlog = backlogs.united(told, self._here, period, awaited)
+        await backlogs.keep(self._catalog, self._here, period, backlog)
+        if backlog.is_whole:
+            await self._finish(period, self._catalog.view.backlog(self._here, period).changes)
+        elif sites:
+            await self._catalog.propose(r.NoteHeard(period, sites))
+
+    async def _hear(self, sites: list[str], period: int, *, extend: bool) -> dict[str, Backlogs]:
+        """Applies all that the sites know, but for their backlogs' changes to cursors."""
+        reached, applied = [-1] * len(sites), set[tuple[float, int]]()
+        for is_last in False, True:
+            if is_last:
+                ending = LogAccount(r.EndAccount(self._here, period))
+                await all_of([self._ask(site, ending) for site in sites])
+            told = dict(zip(sites, await all_of([*map(self._backlogs_at, sites)]), strict=True))
+            for change in backlogs.united(told, self._here, period, ()).changes if extend else ():
+                if change.place not in applied and not cursor_of(change.records[0]):
+                    applied.add(change.place)
+                    await self._extend_in_turn(sites, period, change)
+            sources = zip(sites, reached, strict=True)
+            reached = await all_of(
+                [pass_records(self._ask, site, self._here, since) for site, since in sources]
+            )
+        for own in await all_of([self._ask(s, FetchDeferred(self._here, period)) for s in sites]):
+            for at in range(0, len(own), RECORDS_AT_ONCE):
+                await self._apply(period, own[at : at + RECORDS_AT_ONCE])
+        return told
+
+    async def _backlogs_at(self, site: str) -> Backlogs:
+        return (
+            [] if self._routes.reads_less_than(site, 6) else await self._ask(site, FetchBacklogs())
+        )
+
+    async def _extend_in_turn(self, sites: list[str], period: int, change: r.Deferral) -> None:
+        """A step's parts share an expiry only while they can be read, so the order matters."""
+        for run, seen in change.follows:
+            for site in sites:
+                if self._catalog.view.record(run).lacks(seen):
+                    await pass_record_until(self._ask, site, self._here, run, seen)
+        await self._apply(period, change.records)
+
+    async def _finish(self, period: int, changes: Iterable[r.Deferral]) -> None:
+        """A cursor's changes are one record, so that no repeat of a deletion comes by itself."""
+        by_cursor = defaultdict[CursorName, list[r.Deferrable]](list)
+        for change in changes:
+            if cursor := cursor_of(change.records[0]):
+                by_cursor[cursor] += change.records
+        each = list(by_cursor.values())
+        for at in range(0, len(each), RECORDS_AT_ONCE):
+            await all_of([self._apply(period, own) for own in each[at : at + RECORDS_AT_ONCE]])
+        await self._catalog.propose(r.EndHold(period))
+
+    async def _apply(self, period: int, records: Sequence[r.Deferrable]) -> None:
+        if self._catalog.format >= 6:
+            await self._catalog.propose(r.ApplyDeferred(period, list(records)))
+        else:
+            await all_of(list(map(self._catalog.propose, records)))

@@ -1,0 +1,160 @@
+"""Uploads of fields that a site in maintenance has. See scenes.py."""
+
+import asyncio
+import functools
+import threading
+import time
+
+import pytest
+
+from cubelake.errors import Conflict, Unavailable
+from cubelake.gateway.maintenance import account_digests, closing
+from tests.lake import PARAMS
+from tests.simulation.maintenance_scenes import SELECTOR, day, everything, heard
+from tests.simulation.scenes import scene_in
+from tests.simulation.site_scenes import DAYS, RIVAL, RUN, start
+
+SCENES = {}
+scene = functools.partial(scene_in, SCENES)
+TWO_SITES = ["kestrel", "orca"]
+OTHER = PARAMS[1]
+
+
+def served(lake, number):
+    return sorted(lake.download(RUN.request([number]), partial=True).messages())
+
+
+@scene("plain", "replace")
+def one_variable_of_its_step_is_compared(cluster, how):
+    kestrel, orca = start(cluster, TWO_SITES)
+    kestrel.ingest(RUN.steps(DAYS))
+    assert len(heard(orca, cursor="c")) == 4
+    kestrel.maintenance("kestrel")
+    assert not orca.ingest(RUN.field(0), replace=how == "replace").hidden
+    with pytest.raises(Conflict, match="kestrel holds different bytes"):
+        orca.ingest(RIVAL.field(1))
+    assert heard(orca, cursor="c") == []
+    kestrel.maintenance("kestrel", end=True)
+    assert heard(orca, cursor="c") == []
+    RUN.check(everything(orca), DAYS)
+
+
+@scene("by its digests", "by its checksum")
+def a_corrected_step_is_recognized(cluster, how):
+    if how == "by its checksum":
+        account_digests.MOST_DIGESTS = 1
+    kestrel, orca = start(cluster, TWO_SITES)
+    kestrel.ingest([RIVAL.field(0), RUN.field(0, OTHER)])
+    kestrel.ingest(RUN.steps([0]), replace=True)
+    assert heard(orca, cursor="c")
+    kestrel.maintenance("kestrel")
+    orca.ingest(RUN.steps([0]))
+    assert heard(orca, cursor="c") == []
+
+
+@scene("whole step", "restart")
+def a_field_that_cannot_be_compared_is_refused(cluster, how):
+    account_digests.MOST_DIGESTS = 2
+    kestrel, orca = start(cluster, TWO_SITES)
+    kestrel.ingest(RUN.steps(DAYS), attempt=1)
+    kestrel.maintenance("kestrel")
+    orca.ingest(RUN.field(3))
+    for terms in {}, {"replace": True}, {"attempt": 2}:
+        with pytest.raises(Unavailable, match=r"kestrel is in maintenance.*whole step") as refusal:
+            orca.ingest(RUN.field(0), **terms)
+    assert "restart" in str(refusal.value) and served(orca, 0) == []
+    if how == "restart":
+        orca.restart(day(0), 2)
+    sent = [RUN.field(0)] + [RUN.field(0, OTHER)] * (how == "whole step")
+    orca.ingest(sent, attempt=2)
+    kestrel.maintenance("kestrel", end=True)
+    assert served(kestrel, 0) == sorted(sent)
+
+
+@scene("withdrawn", "corrected")
+def a_field_that_an_attempt_repeated_stays_changed(cluster, how):
+    kestrel, orca = start(cluster, TWO_SITES)
+    kestrel.ingest(RUN.steps(DAYS), attempt=1)
+    kestrel.maintenance("kestrel")
+    orca.ingest([RIVAL.field(1), RUN.field(1, OTHER)], attempt=2)
+    if how == "withdrawn":
+        orca.withdraw(day(1), "wrong")
+    else:
+        orca.ingest(RIVAL.field(1, OTHER), replace=True)
+    due = [] if how == "withdrawn" else sorted([RIVAL.field(1), RIVAL.field(1, OTHER)])
+    assert served(orca, 1) == due
+    kestrel.maintenance("kestrel", end=True)
+    time.sleep(10)
+    assert served(orca, 1) == due
+
+
+@scene()
+def a_replay_ends_no_withdrawn_field(cluster):
+    kestrel, orca = start(cluster, TWO_SITES)
+    kestrel.ingest(RUN.steps([0]), attempt=1)
+    kestrel.withdraw(SELECTOR | {"param": OTHER}, "in doubt")
+    kestrel.maintenance("kestrel")
+    orca.ingest(RUN.field(0), attempt=2)
+    kestrel.maintenance("kestrel", end=True)
+    time.sleep(10)
+    assert kestrel.reinstate(SELECTOR).steps == 1
+    RUN.check(everything(orca), [0])
+
+
+@scene()
+def an_upload_as_the_site_closes_waits_for_its_account(cluster):
+    kestrel, orca = start(cluster, TWO_SITES)
+    kestrel.ingest(RUN.steps(DAYS), attempt=1)
+    advance, has_closed = closing.Closer._advance, []
+
+    async def slowly(self, period, stage):
+        own = await advance(self, period, stage)
+        if stage == "closed":
+            has_closed.append(True)
+            await asyncio.sleep(0.5)
+        return own
+
+    closing.Closer._advance = slowly
+    (operator := threading.Thread(target=kestrel.maintenance, args=["kestrel"])).start()
+    while not has_closed:
+        time.sleep(0.01)
+    receipt = orca.ingest(RUN.steps([0]) + RIVAL.steps([1]), attempt=2)
+    operator.join()
+    assert not receipt.unasked and [(one.site, one.steps) for one in receipt.hidden] == [
+        ("kestrel", 1)
+    ]
+    orca.withdraw(day(1), "wrong")
+    kestrel.maintenance("kestrel", end=True)
+    assert served(orca, 1) == []
+    assert [number for _, number in heard(orca)].count(0) == 1
+
+
+@scene()
+def equal_bytes_from_behind_a_cut_are_told_once(cluster):
+    kestrel, orca = start(cluster, TWO_SITES)
+    cluster.links.cut(*TWO_SITES)
+    for lake, number in (orca, 0), (kestrel, 0), (kestrel, 1), (orca, 1):
+        lake.ingest(RUN.steps([number]))
+    kestrel.maintenance("kestrel")
+    cluster.links.heal(*TWO_SITES)
+    time.sleep(10)
+    assert kestrel.maintenance("kestrel")["told"] == ["orca"]
+    assert heard(orca) == [("step", 0), ("step", 1)]
+
+
+@scene()
+def two_sites_with_each_others_higher_attempts_return(cluster):
+    lakes = start(cluster, TWO_SITES)
+    for number, lake in enumerate(lakes):
+        lake.ingest(RUN.steps([number]), attempt=1)
+    cluster.links.cut(*TWO_SITES)
+    for number, lake in enumerate(reversed(lakes)):
+        lake.ingest(RUN.steps([number]), attempt=2)
+    for lake, site in zip(lakes, TWO_SITES, strict=True):
+        lake.maintenance(site)
+    cluster.links.heal(*TWO_SITES)
+    time.sleep(10)
+    for lake, site in zip(lakes, TWO_SITES, strict=True):
+        lake.maintenance(site, end=True)
+    time.sleep(10)
+    RUN.check(everything(lakes[0]), [0, 1])

@@ -1,0 +1,187 @@
+"""What is acknowledged for a site in maintenance reaches it, in order. See scenes.py."""
+
+import datetime
+import functools
+import time
+
+import pytest
+
+from cubelake.errors import Unavailable
+from tests.lake import PARAMS
+from tests.simulation.maintenance_scenes import SELECTOR, day, everything, heard, listed
+from tests.simulation.scenes import scene_in
+from tests.simulation.site_scenes import DAYS, POINT, RIVAL, RUN, start
+
+SCENES = {}
+scene = functools.partial(scene_in, SCENES)
+
+
+def readable(lake, days=DAYS):
+    return [n for n in days if lake.extract(RUN.request([n], feature=POINT), partial=True).series()]
+
+
+def lasts_long(receipt):
+    return all(step.expires > time.time() + 300 * 86400 for step in receipt.steps)
+
+
+def stop(cluster, *sites):
+    cluster.kill(*(name for site in sites for name in cluster.names(site)))
+
+
+def resume(cluster, site):
+    cluster.start(*cluster.names(site))
+    time.sleep(10)
+
+
+def own_status(kestrel):
+    return kestrel.status("kestrel")["maintenance"]
+
+
+@scene("at once", "after another maintenance")
+def a_stopped_sites_extension_and_cursor_arrive_when_it_returns(cluster, how):
+    kestrel, orca = start(cluster, ["kestrel", "orca"])
+    kestrel.ingest(RUN.steps(DAYS), expires="30s")
+    kestrel.maintenance("kestrel")
+    assert orca.extend(day(1), "1y").steps == 1
+    assert len(heard(orca, cursor="c")) == 4
+    stop(cluster, "orca")
+    kestrel.maintenance("kestrel", end=True, stopped=["orca"])
+    kestrel.ingest(RUN.steps([4]), "kestrel", expires="30s")
+    time.sleep(60)
+    assert readable(kestrel, range(5)) == [0, 1, 2, 3]
+    assert own_status(kestrel)["awaited"] == ["orca"]
+    assert own_status(kestrel)["held_bytes"] == len(RUN.steps(DAYS))
+    with pytest.raises(Unavailable):
+        heard(kestrel, SELECTOR | {"site": "kestrel"}, cursor="c")
+    if how == "after another maintenance":
+        kestrel.maintenance("kestrel")
+    resume(cluster, "orca")
+    if how == "after another maintenance":
+        assert kestrel.maintenance("kestrel")["told"] == ["orca"]
+        with pytest.raises(Unavailable):
+            heard(orca, cursor="c")
+        kestrel.maintenance("kestrel", end=True)
+        time.sleep(10)
+    assert readable(orca) == [1]
+    assert not own_status(kestrel)["awaited"]
+    assert {number for _, number in heard(orca, cursor="c")} <= {4}
+
+
+@scene()
+def a_correction_of_a_held_step_gets_the_extension(cluster):
+    kestrel, orca = start(cluster, ["kestrel", "orca"], settings={"default_expiry": 30})
+    kestrel.ingest(RUN.steps(DAYS))
+    kestrel.maintenance("kestrel")
+    orca.extend(day(1), "1y")
+    stop(cluster, "orca")
+    kestrel.maintenance("kestrel", end=True, stopped=["orca"])
+    kestrel.ingest(RIVAL.steps([1, 2]), "kestrel", replace=True)
+    time.sleep(60)
+    resume(cluster, "orca")
+    time.sleep(30)
+    RIVAL.check(orca.extract(RUN.request([1], feature=POINT)), [1])
+
+
+@scene()
+def free_and_release_work_on_held_steps(cluster):
+    kestrel, orca, lynx = start(cluster, settings={"keep_aside": 40})
+    kestrel.ingest(RUN.steps(DAYS), expires="30s")
+    lynx.maintenance("lynx")
+    kestrel.maintenance("kestrel")
+    assert orca.extend(SELECTOR | {"site": "kestrel"}, "1y").steps == 4
+    stop(cluster, "orca")
+    for site in "lynx", "kestrel":
+        lynx.maintenance(site, end=True, stopped=["orca"])
+    cluster.links.cut("kestrel", "orca")
+    resume(cluster, "orca")
+    time.sleep(30)
+    lynx.copy(day(0), "lynx", "1y")
+    lynx.release(day(0), "kestrel")
+    lynx.withdraw(day(1), "wrong", free=True)
+    time.sleep(50)
+    assert own_status(kestrel)["held_bytes"] == len(RUN.steps([2, 3]))
+    cluster.links.heal("kestrel", "orca")
+    time.sleep(10)
+    assert readable(lynx) == [0, 2, 3]
+    assert {one.site: one.steps for one in lynx.simulations().simulations[0].sites}["kestrel"] == 2
+
+
+@scene("in turn, reinstated", "in turn, freed", "late, reinstated", "late, freed")
+def free_follows_an_earlier_extension(cluster, how):
+    kestrel, orca = start(cluster, ["kestrel", "orca"], settings={"keep_aside": 100})
+    kestrel.ingest(RUN.steps(DAYS), expires="20s")
+    kestrel.maintenance("kestrel")
+    orca.extend(SELECTOR, "1y")
+    orca.withdraw(day(0), "wrong", free=True)
+    if is_late := how.startswith("late"):
+        stop(cluster, "orca")
+    kestrel.maintenance("kestrel", end=True, stopped=["orca"] * is_late)
+    if is_late:
+        resume(cluster, "orca")
+    time.sleep(40 if how.endswith("reinstated") else 120)
+    orca.withdraw(day(1), "wrong")
+    assert orca.reinstate(SELECTOR).steps == (2 if how.endswith("reinstated") else 1)
+    time.sleep(120)
+    assert readable(orca) == ([0, 1, 2, 3] if how.endswith("reinstated") else [1, 2, 3])
+
+
+@scene()
+def an_extension_counts_between_the_orders_around_it(cluster):
+    kestrel, orca = start(cluster, ["kestrel", "orca"])
+    for param in PARAMS:
+        kestrel.ingest(RUN.field(0, param), expires="30s")
+    kestrel.withdraw(first := day(0) | {"param": "2t"}, "in doubt")
+    kestrel.maintenance("kestrel")
+    orca.extend(SELECTOR, "1y")
+    orca.reinstate(first)
+    orca.withdraw(SELECTOR, "in doubt")
+    orca.reinstate(first)
+    kestrel.maintenance("kestrel", end=True)
+    time.sleep(60)
+    assert readable(orca, [0]) == [0]
+
+
+@scene("before", "after")
+def a_site_that_was_closed_too_catches_up(cluster, how):
+    kestrel, orca, lynx = start(cluster)
+    kestrel.ingest(RUN.steps(DAYS), expires="1h")
+    for site in ["lynx", "kestrel"][:: 1 if how == "before" else -1]:
+        orca.maintenance(site)
+    assert orca.extend(SELECTOR, "1y").steps == 4
+    assert len(heard(orca, cursor="c")) == 4
+    lynx.maintenance("lynx", end=True)
+    if how == "before":
+        kestrel.maintenance("kestrel")
+    assert heard(lynx, cursor="c") == []
+    assert lasts_long(lynx.ingest(RIVAL.steps([1]), "lynx", replace=True))
+
+
+@scene()
+def a_site_that_may_have_missed_changes_does_not_use_the_account(cluster):
+    kestrel, orca, lynx = start(cluster)
+    kestrel.ingest(RUN.steps(DAYS))
+    for site in "kestrel", "lynx":
+        orca.maintenance(site)
+    assert len(heard(orca, cursor="c")) == 4
+    stop(cluster, "orca")
+    lynx.maintenance("lynx", end=True, stopped=["orca"])
+    with pytest.raises(Unavailable):
+        heard(lynx, SELECTOR | {"site": "kestrel"}, cursor="c")
+    resume(cluster, "orca")
+    assert heard(lynx, cursor="c") == []
+    assert listed(everything(lynx, partial=True)) == [("maintenance", "kestrel", 8)]
+
+
+@scene()
+def a_repeated_extension_reaches_the_site_that_missed_it(cluster):
+    kestrel, orca, lynx = start(cluster)
+    kestrel.ingest(RUN.steps(DAYS), expires="1h")
+    kestrel.maintenance("kestrel")
+    next_year = datetime.datetime.fromtimestamp(int(time.time()) + 365 * 86400, datetime.UTC)
+    cluster.links.cut("orca", "lynx")
+    with pytest.raises(Unavailable):
+        orca.extend(SELECTOR, next_year)
+    cluster.links.heal("orca", "lynx")
+    time.sleep(10)
+    assert orca.extend(SELECTOR, next_year).steps == 4
+    assert lasts_long(lynx.ingest(RIVAL.steps([1]), "lynx", replace=True))
