@@ -25,8 +25,8 @@ def refused(lake):
     return [disk["name"] for disk in lake.status()["nodes"] if disk["refused"]]
 
 
-def with_a_stale_copy(cluster):
-    lake = start(cluster, nodes=3, copies=1)
+def with_a_stale_copy(cluster, copies=1):
+    lake = start(cluster, nodes=3, copies=copies)
     lake.ingest([run.steps([0]) for run in RUNS])
     cluster.pause(ORIGINAL)
     shutil.copytree(cluster.data(ORIGINAL), cluster.data(ORIGINAL).with_name(COPY))
@@ -42,13 +42,16 @@ def add_the_copy(cluster):
     time.sleep(5)
 
 
-@scene("node", "site", "node, before the copy was seen")
+@scene("node", "node and gateway", "site", "node, before the copy was seen")
 def a_copy_stays_refused_through_a_restart_of_the_originals(cluster, how):
-    lake = with_a_stale_copy(cluster)
+    # With one copy, a gateway that starts would wait for the original.
+    lake = with_a_stale_copy(cluster, copies=3 if "gateway" in how else 1)
     if "before" in how:
         cluster.stop(ORIGINAL)
     add_the_copy(cluster)
     cluster.stop(*cluster.names() if how == "site" else [ORIGINAL])
+    if "gateway" in how:
+        cluster.stop("orca-gateway-1")
     cluster.start(*(name for name in cluster.names() if name != ORIGINAL), wait=False)
     time.sleep(10)
     cluster.start(*cluster.names())
@@ -87,6 +90,7 @@ def many_disks_of_another_lake_do_not_outvote_a_site_whose_catalog_is(cluster, h
     config.sites["orca"].nodes.append(node)
     save_config(config, cluster.config_path)
     cluster.start("added", wait=False)
+    time.sleep(5)
     cluster.stop("orca-gateway-1")
     if how == "lost":
         shutil.rmtree(cluster.folder / "data" / "orca-catalog")
