@@ -8,7 +8,7 @@
 
 **Cause.** Nothing set a lowest numcodecs.
 
-**Fix.** It is 0.16.6, which refuses to unpickle. `scripts/check-installs` runs the tests of NetCDF, Zarr and calendars on the lowest versions.
+**Fix.** It is 0.16.6, which refuses to unpickle. A program can turn that off, so a store that names this codec is also refused before it is opened. `scripts/check-installs` runs the tests of NetCDF, Zarr and calendars on the lowest versions.
 
 **Cost.** None.
 

@@ -54,7 +54,9 @@ def test_a_store_may_be_a_link_but_may_not_link_outwards(tmp_path):
     assert mask_in(xr.open_dataset(named, engine="zarr")).all()
 
 
-def test_a_pickled_chunk_is_not_run(tmp_path):
+def test_a_pickled_chunk_is_not_run(tmp_path, monkeypatch):
+    monkeypatch.setattr("numcodecs.pickles.ALLOW_UNSAFE_PICKLE_DECODE", True)
+
     class Chunk:
         def __reduce__(self):
             return os.mkdir, (str(tmp_path / "made"),)

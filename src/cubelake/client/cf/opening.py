@@ -1,6 +1,7 @@
 """One file, store or object of xarray, with its values as xarray decodes them."""
 
 import contextlib
+import json
 import warnings
 from collections.abc import Hashable, Iterator
 from pathlib import Path
@@ -132,6 +133,7 @@ def _open(given: Any, stack: contextlib.ExitStack) -> Source:
         return Source(given)
     if isinstance(given, Path) and given.is_dir():
         refuse_store_links(given)
+        _refuse_pickles(given)
         store = xr.open_dataset(given, engine="zarr", decode_cf=False, cache=False)
         return Source(stack.enter_context(store))
     refuse_hdf5_links(given)
@@ -145,6 +147,18 @@ def _open(given: Any, stack: contextlib.ExitStack) -> Source:
         variable.set_var_chunk_cache(_CHUNK_CACHE_BYTES)
     dataset = xr.open_dataset(xr.backends.NetCDF4DataStore(file), decode_cf=False, cache=False)
     return Source(dataset, file)
+
+
+def _refuse_pickles(store: Path) -> None:
+    """numcodecs runs their code if it is old, or if anything in the process has allowed that."""
+
+    def check(member: dict[str, Any]) -> None:
+        if member.get("id") == "pickle" or member.get("name") == "numcodecs.pickle":
+            raise BadRequest("it has the codec `pickle`, whose chunks can run code")
+
+    for path in store.rglob("*"):
+        if path.name in (".zarray", ".zmetadata", "zarr.json"):
+            json.loads(path.read_bytes(), object_hook=check)
 
 
 def _check_whole(file: netCDF4.Dataset, size: int) -> None:
