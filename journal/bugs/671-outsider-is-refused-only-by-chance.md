@@ -23,5 +23,5 @@ has heard of the restarts.
 
 **Cost.** None. The question was asked already.
 
-**Tests.** `test_a_restart_by_an_outsider_behind_a_cut_hides_nothing_of_the_project` in
+**Tests.** `test_a_restart_of_an_outsiders_run_behind_a_cut_hides_nothing_of_the_project` in
 `tests/cluster/reading/test_projects.py`.

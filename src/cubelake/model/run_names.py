@@ -33,6 +33,7 @@ _OF_ALL_RUNS = tuple(SIMULATION_KEYS)
 SIMULATION_KEYS |= dict.fromkeys(_OF_CF_RUNS, "{}")
 _OPERATIONAL_CLASSES = ("od", "ai")
 ANALYSES = ("an", "4v", "ia", "oi", "3v", "ea", "cl", "ob")
+EXACTLY = "the keys "  # No default name begins so.
 _UNSAFE = re.compile(r"[^A-Za-z0-9.-]+")
 
 
@@ -70,6 +71,15 @@ def base_in_name(name: str, simulation: str) -> int | None:
 
 
 def simulation_name(variable: Variable) -> str:
+    return "_".join(_UNSAFE.sub("-", part) for part in _name_parts(variable))
+
+
+def exact_name(variable: Variable) -> str:
+    """Tells apart the keys that one default name stands for, such as `sst+4k` and `sst-4k`."""
+    return EXACTLY + ", ".join(_name_parts(variable))
+
+
+def _name_parts(variable: Variable) -> list[str]:
     key = simulation_keys(variable)
     if "realization" in key and CELL_METHODS in variable.step_type:
         key["realization"] = key["realization"].removeprefix("r")  # as in r1i1p1f1
@@ -77,8 +87,7 @@ def simulation_name(variable: Variable) -> str:
         del key["domain"]
     if is_operational_forecast(variable) or ("dataset" in key and key.get("type") == "fc"):
         key.pop("type", None)  # a run's control and members share their steps
-    parts = (SIMULATION_KEYS[name].format(value) for name, value in key.items())
-    return "_".join(_UNSAFE.sub("-", part) for part in parts)
+    return [SIMULATION_KEYS[name].format(value) for name, value in key.items()]
 
 
 def may_have_keys(name: str, choices: Mapping[str, Sequence[str]]) -> bool:

@@ -346,7 +346,7 @@ def test_publishing_opens_edr_polytope_joins_and_waiting_subscriptions(cluster):
     assert [event.sequence for event in waiting] == [1, 2]
 
 
-def test_a_restart_by_an_outsider_behind_a_cut_hides_nothing_of_the_project(make_cluster):
+def test_a_restart_of_an_outsiders_run_behind_a_cut_hides_nothing_of_the_project(make_cluster):
     cluster, run = make_cluster(sites=("orca", "lynx")), Simulation()
     writer, other = (
         acting(cluster, "a", "write", "orca", "p1"),
@@ -358,7 +358,8 @@ def test_a_restart_by_an_outsider_behind_a_cut_hides_nothing_of_the_project(make
         other.ingest(Simulation("0002", seed=1).steps([0]), attempt=1)
     writer.ingest(run.steps(range(3)), stream="ours", project="p1")
     other.ingest(Simulation(seed=1).steps([1]), attempt=1)
-    Simulation(seed=2).rerun(other, [0, 1], attempt=2)
+    run.restart(cluster.connect("lynx"), 0, 2)  # Only an admin may, since it began behind the cut.
+    other.ingest(Simulation(seed=2).steps([0, 1]), attempt=2)
     cluster.links.heal("orca", "lynx")
     eventually(lambda: all(link["up"] for link in other.status()["links"]))
     with pytest.raises(cubelake.Forbidden):  # at once, though Orca's record may not have come

@@ -86,3 +86,35 @@ def test_usage_shows_an_outsider_only_the_published_starts(lake):
 
     assert (counts(lake), counts(outsider := outsider_of(lake))) == ([1, 1, 2], [1, 1])
     assert "hidden" not in str(outsider.usage())
+
+
+def test_keys_that_only_share_a_default_name_are_not_published_with_it(lake):
+    def save(expver, experiment):
+        terms = {"set": {"experiment": experiment}, "stream": f"{expver} {experiment}"}
+        lake.ingest(Simulation(expver).steps([0]), sites[experiment], project="p1", **terms)
+
+    sites = {"sst+4k": "orca", "sst-4k": "lynx"}
+    for experiment in sites:
+        save("u091", experiment)
+    with pytest.raises(cubelake.Conflict, match="would open with it"):
+        lake.publish("u091 sst+4k")
+    assert not list(outsider_of(lake).keys({"expver": "u091"}))
+    assert len(lake.publish({"expver": "u091"}).simulations) == 2
+    save("u092", "sst+4k")
+    lake.publish("u092 sst+4k")
+    with pytest.raises(cubelake.Conflict, match="would be open with it"):
+        save("u092", "sst-4k")
+
+
+def test_a_writer_publishes_no_run_that_only_another_site_holds(lake):
+    run = Simulation("u093")
+    lake.ingest(run.steps([0]), "lynx", project="p1")
+    at_orca, at_lynx = (
+        lake.with_token(lake.issue_token("job", "write", site, projects=["p1"])["token"])
+        for site in ("orca", "lynx")
+    )
+    with pytest.raises(cubelake.Forbidden, match="only the site 'orca'"):
+        at_orca.publish({"expver": run.expver})
+    assert seen(outsider_of(lake), run) == (0, False)
+    at_lynx.publish({"expver": run.expver}, site="lynx")
+    assert seen(outsider_of(lake), run) == (1, True)

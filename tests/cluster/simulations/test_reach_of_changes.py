@@ -1,6 +1,7 @@
 """How far restarts and reinstatements reach between sites."""
 
 import contextlib
+import time
 
 import pytest
 
@@ -108,7 +109,8 @@ def test_behind_a_cut_the_owner_restarts_a_run_and_a_stranger_does_not(make_clus
 
 def begun_on_both_sides_of_a_cut(make_cluster, run):
     cluster = make_cluster(sites=["orca", "lynx"], nodes=1, copies=1)
-    orca, lynx = cluster.connect("orca"), cluster.connect("lynx")
+    brief = cubelake.Timeouts(retry=3)
+    orca, lynx = cluster.connect("orca"), cluster.connect("lynx", timeouts=brief)
     ana, bo = writer_of(orca, "ana", "orca"), writer_of(lynx, "bo", "lynx")
     cluster.links.cut("orca", "lynx")
     ana.ingest(run.steps([0, 1]))
@@ -123,6 +125,8 @@ def begun_on_both_sides_of_a_cut(make_cluster, run):
 
 def test_neither_of_two_writers_who_began_a_run_apart_hides_the_others_steps(make_cluster):
     admin, ana, bo, heal = begun_on_both_sides_of_a_cut(make_cluster, run := Simulation())
+    with pytest.raises(cubelake.Unavailable, match="orca has been silent since"):
+        run.restart(bo, 0, 2)
     heal()
     for writer in bo, ana:
         with pytest.raises(cubelake.Forbidden, match="ana and bo, who began it apart"):
@@ -130,6 +134,22 @@ def test_neither_of_two_writers_who_began_a_run_apart_hides_the_others_steps(mak
     run.check_readable(ana, range(3))
     run.restart(admin, 2, 2)
     assert len(ana.download(run.request(range(3)), partial=True).messages()) == 4
+
+
+def test_a_run_that_began_behind_a_cut_is_restarted_behind_a_later_one(make_cluster):
+    cluster, run = make_cluster(sites=["orca", "lynx"], nodes=1, copies=1), Simulation()
+    ana = writer_of(cluster.connect("orca", timeouts=cubelake.Timeouts(retry=3)), "ana", "orca")
+    cluster.links.cut("orca", "lynx")
+    ana.ingest(run.steps([0, 1]))
+
+    def restart_after_a_while_in_touch():
+        cluster.links.heal("orca", "lynx")
+        time.sleep(3)
+        cluster.links.cut("orca", "lynx")
+        with contextlib.suppress(cubelake.Unavailable):
+            return run.restart(ana, 1, 2)
+
+    assert eventually(restart_after_a_while_in_touch).unasked == ["lynx"]
 
 
 def test_a_run_with_no_recorded_writer_belongs_to_the_writers_of_its_sites():

@@ -149,7 +149,7 @@ async def publish(request: web.Request) -> web.Response:
     writer = authorize(request, "write")
     asked = (await read_body(request, Publication)).simulation
     site = read_query(request, AtSite).site
-    done = await request.app[GATEWAY].publisher.publish(steps_named(asked, writer), site)
+    done = await request.app[GATEWAY].publisher.publish(steps_named(asked, writer), site, writer)
     note(published=done.simulations)
     return reply(done)
 

@@ -13,7 +13,7 @@ from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.model.field import GRID_STREAM_PREFIX
 from cubelake.protocol.api import Access
 from cubelake.security.tokens import Identity, Projects, is_member
-from cubelake.simulations import doubt
+from cubelake.simulations import doubt, first_writers
 from cubelake.simulations.record import RunName, RunRecord
 
 SUBJECT, SITE = "subject:", "site:"  # the kinds of owner in `RunRecord.writers`
@@ -41,12 +41,18 @@ def is_owner(record: RunRecord, caller: Identity) -> bool:
 
 
 async def require_owner(
-    spreader: Spreader, runs: Iterable[RunName], caller: Identity | None, *, is_local: bool = False
+    spreader: Spreader,
+    runs: Iterable[RunName],
+    caller: Identity | None,
+    *,
+    is_local: bool = False,
+    is_unseen: bool = False,
 ) -> None:
     """Raises unless the caller may hide the runs' fields, declare them, or change their grid.
 
     A caller of None is the lake itself. A change `is_local` if it stays within the caller's site,
     as a grid file's always does. That site's admin may make it, whoever owns an open run.
+    A change `is_unseen` if it will also hide what silent sites hold.
     """
     if caller is None or caller.sees is None or not (named := set(runs)):
         return
@@ -64,6 +70,18 @@ async def require_owner(
             raise Unavailable(
                 f"{record.run.name!r} is not yours, and {silent[0]} cannot be asked whether it has"
                 " any of it. Nothing was changed: try again later, or ask the run's owner"
+            )
+    if is_unseen:
+        _require_sole_beginning(records, silent)
+
+
+def _require_sole_beginning(records: list[RunRecord], silent: list[str]) -> None:
+    for record in records:
+        if unaware := first_writers.unaware(record, silent):
+            raise Unavailable(
+                f"{unaware[0]} has been silent since {record.run.name!r} began, and may hold"
+                " another writer's run with its keys. Nothing was changed: try again once it"
+                " answers, or ask an admin of the whole lake"
             )
 
 

@@ -17,9 +17,10 @@ from cubelake.gateway.simulations import selecting
 from cubelake.gateway.simulations.amending import check_one_is_meant, described
 from cubelake.gateway.simulations.calls import StepQuery
 from cubelake.gateway.simulations.spreading import Spreader
+from cubelake.model.run_names import exact_name, simulation_name
 from cubelake.protocol.api import Published
 from cubelake.query.parse.spelling import shorten
-from cubelake.security.tokens import is_member
+from cubelake.security.tokens import Identity, is_member, require
 from cubelake.simulations import doubt
 from cubelake.simulations.record import RunName, RunRecord
 from cubelake.transport import Call
@@ -33,6 +34,7 @@ class FoundRuns(msgspec.Struct):
     published: Runs
     keys: dict[str, dict[str, str]] = {}  # by default name
     whole: bool = True  # whether all that those names hold was asked for
+    exact: dict[str, set[str]] = {}  # the exact names under those names, by default name
 
 
 class FindRuns(Call[FoundRuns]):
@@ -50,17 +52,24 @@ class Publisher:
         self._catalog, self._routes, self._spreader = catalog, routes, spreader
         self.handlers: Handlers = {FindRuns: self._find_runs}
 
-    async def publish(self, steps: StepQuery, site: str | None) -> Published:
+    async def publish(
+        self, steps: StepQuery, site: str | None, caller: Identity | None = None
+    ) -> Published:
         """With a `site`, only that one has to answer. Doing it twice is safe."""
         await self._catalog.require_format(5, "to publish, the site")
         named = [site] if site else (steps.request and steps.request.sites) or self._routes.sites
         sites = [*map(self._routes.check_site, named)]
-        runs = _runs_meant(steps, await self._ask(sites, FindRuns(steps), sites), site)
+        meant = await self._ask(sites, FindRuns(steps), sites)
+        runs = _runs_meant(steps, meant, site)
         found = await self._ask(list(self._routes.sites), FindRuns(runs=runs), sites)
+        if caller:
+            _require_a_holder(caller, runs, found)
         _refuse_to_open_others(runs, found)
         names: defaultdict[RunName, set[str]] = defaultdict(set)
         for project, run in runs:
             names[RunName(run.name, project)].add(str(run))
+        for run_name, own in names.items():
+            own |= _exact_names(run_name, meant, found)
         facts = [RunRecord(run, published=frozenset(names[run])) for run in sorted(names)]
         untold = await asyncio.gather(*(self._spreader.add(f) for f in facts if f.run.project))
         if failed := [name for name in found if name in sites and any(name in u for u in untold)]:
@@ -97,7 +106,12 @@ def _under(view: View, names: set[str]) -> FoundRuns:
         name: {((view.owner_by_name(name) or OPEN).project, run) for run in view.runs_under(name)}
         for name in names
     }
-    return FoundRuns(runs, {one for own in runs.values() for one in own if view.is_published(*one)})
+    published = {one for own in runs.values() for one in own if view.is_published(*one)}
+    found = FoundRuns(runs, published)
+    schemas = {one.schema for name in names for one in view.streams_in(name).of_each_kind()}
+    for variable in map(view.variable, {n for one in schemas for n in one.variables.tolist()}):
+        found.exact.setdefault(simulation_name(variable), set()).add(exact_name(variable))
+    return found
 
 
 def _is_whole(view: View, chosen: list[selecting.Chosen]) -> bool:
@@ -127,6 +141,31 @@ def _runs_meant(steps: StepQuery, found: dict[str, FoundRuns], site: str | None)
     if any(doubt.is_stand_in(project) for project, _ in runs):
         raise Unavailable("nothing was published, since its project is not known yet")
     return runs
+
+
+def _require_a_holder(caller: Identity, runs: Runs, found: dict[str, FoundRuns]) -> None:
+    """The caller's site must hold some of each run."""
+    held = {site: set().union(*one.runs.values()) for site, one in found.items()}
+    elsewhere = runs - held.get(caller.site or "", set())
+    for site in (site for site, own in held.items() if own & elsewhere):
+        require(caller, "write", site)
+
+
+def _exact_names(
+    run: RunName, meant: dict[str, FoundRuns], found: dict[str, FoundRuns]
+) -> set[str]:
+    """Raises Conflict if the caller has not named all the keys that have the run's name."""
+    named, stored = (
+        {name for one in answers.values() for name in one.exact.get(run.name, ())}
+        for answers in (meant, found)
+    )
+    if run.project and (others := stored - named):
+        raise Conflict(
+            f"nothing was published, since {min(others)} also have the default name {run.name!r},"
+            " and would open with it. To publish them all, give a selector whose `source` lists"
+            f" {shorten(', '.join(_names(found)), 400)}. Otherwise save yours with another `expver`"
+        )
+    return named
 
 
 def _refuse_to_open_others(runs: Runs, found: dict[str, FoundRuns]) -> None:

@@ -86,7 +86,7 @@ class Restarter:
         found, silent = await self._find(request, caller.sees if caller else None)
         runs = sorted({one.run for one in found})
         in_doubt = [RunName(run.name) for run in runs if doubt.is_stand_in(run.project)]
-        await require_owner(self._spreader, runs + in_doubt, caller)
+        await require_owner(self._spreader, runs + in_doubt, caller, is_unseen=True)
         facts = restart_reach.facts_for(self._catalog.view, request, order.attempt, found, silent)
         facts, previews = await self._preview(facts, silent)
         silent = set(self._asker.others) - previews.keys()

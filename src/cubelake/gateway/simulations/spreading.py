@@ -21,6 +21,7 @@ from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.asking import Asker
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes
+from cubelake.simulations import first_writers
 from cubelake.simulations.record import (
     RunName,
     RunRecord,
@@ -160,6 +161,7 @@ class Spreader:
     async def _take(self, call: TakeNews, body: memoryview) -> list[Versions]:
         view = await self._catalog.current()
         told = [msgspec.msgpack.decode(one, type=RunRecord) for one in call.news]
+        told = [first_writers.signed(news, self._nodes.site) for news in told]
         unknown = [news for news in told if is_news(view.record(news.run), news, view.format)]
         await asyncio.gather(*map(self._learn, unknown))
         return [self._catalog.view.record(news.run).seen for news in told]

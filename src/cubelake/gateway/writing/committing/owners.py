@@ -16,9 +16,10 @@ from cubelake.gateway.simulations.owning import Holders, Registry, check_may_beg
 from cubelake.gateway.writing.committing.staged import waiting_bytes
 from cubelake.gateway.writing.fields import Terms, UploadedField, by_run
 from cubelake.model.field import GRID_FILE_KEY, Variable
-from cubelake.model.run_names import simulation_name
+from cubelake.model.run_names import EXACTLY, exact_name, simulation_name
 from cubelake.security.tokens import NO_PROJECT, Projects, is_member
 from cubelake.simulations import doubt
+from cubelake.simulations.first_writers import signature
 from cubelake.simulations.record import RunName, RunRecord, of_unknown_project
 
 RunsByName = dict[str, set[SingleRun]]  # in each stream of an upload
@@ -42,6 +43,7 @@ class Owners:
     by_keys: dict[str, str] = field(default_factory=dict)  # the project of each default name
     begins: list[RunName] = field(default_factory=list)  # projects' runs that no site has shown
     elsewhere: Collection[str] = ()  # the default names that other sites have shown
+    is_unsure: bool = False  # whether a site could not be asked
 
     def project_of(self, one: UploadedField) -> str:
         return self.by_name.get(one.stream, OPEN).project
@@ -58,6 +60,7 @@ class Owners:
             owners = owners_of(record)
             if terms.writer and not (owners or name in self.elsewhere):
                 owners = frozenset([SUBJECT + terms.writer.subject])
+                owners |= signature(view.site) if self.is_unsure else set()
             if owners - record.writers and (not project or doubt.is_stand_in(project)):
                 facts.append(RunRecord(record.run, writers=owners))
         return facts
@@ -136,10 +139,25 @@ async def find_owners(
     if terms.project and not terms.dry_run:
         await _settle_doubts(catalog, registry, runs, terms.project, terms.projects)
     owners = await _ask_and_choose(catalog.view, registry, summaries, runs, terms)
+    _refuse_to_open_other_keys(catalog.view, samples, owners)
     for run in owners.begins:
         await registry.prepare(run)
     owners.check(catalog.view)
     return owners
+
+
+def _refuse_to_open_other_keys(view: View, samples: list[UploadedField], owners: Owners) -> None:
+    new = (one for one in samples if owners.project_of(one) and not view.streams_of(one.variable))
+    for one in (one for one in new if owners.by_name[one.stream].published):
+        variable = view.variable(one.variable)
+        record = view.record(RunName(simulation_name(variable), owners.project_of(one)))
+        if (own := exact_name(variable)) in record.published:
+            continue
+        if any(name.startswith(EXACTLY) for name in record.published):
+            raise Conflict(
+                f"{own} have the default name of a published run, {record.run.name!r}, and would"
+                " be open with it. Nothing was saved: give them another `expver`"
+            )
 
 
 def refuse_an_outsider(
@@ -263,7 +281,7 @@ class _Chooser:
 
     def __init__(self, view: View, terms: Terms, holders: Holders, summaries: Summaries) -> None:
         self._view, self._terms, self._holders, self._summaries = view, terms, holders, summaries
-        self.owners = Owners(elsewhere=holders.found.keys())
+        self.owners = Owners(elsewhere=holders.found.keys(), is_unsure=holders.silent)
 
     def choose(self, runs: RunsByName) -> Owners:
         for name, own in runs.items():
