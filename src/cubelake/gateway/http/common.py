@@ -18,6 +18,7 @@ from cubelake.gateway.reading.arrival import Arrival, arrival
 from cubelake.protocol.moves import MOVE_PATH
 from cubelake.security import tokens
 from cubelake.security.tokens import Identity, Role
+from cubelake.transport.encrypted import Encrypted
 
 T = TypeVar("T")
 GATEWAY = web.AppKey("gateway", Gateway)
@@ -79,7 +80,10 @@ async def catch_up_first(request: web.Request, handler: Handler) -> web.StreamRe
 
 def welcome(request: web.Request) -> None:
     """The caller has shown a token or a key, so its connection may stay."""
-    request.app[ANONYMOUS].admit(request.get_extra_info("peername"))
+    transport = request.transport
+    request.app[ANONYMOUS].admit(
+        transport if isinstance(transport, Encrypted) else request.protocol
+    )
 
 
 def identify(request: web.Request, token: str | None) -> Identity:
