@@ -27,3 +27,5 @@ Each was measured once. Over 200 random chains on 3,072 cells, asked one at a ti
 **Cause.** The memory was not traced. The plan lists a field once for each window that holds it, and the limit allows 10 million such entries. The peaks above come to about 130 bytes an entry.
 
 **Fix.** None yet. A plan could give each window by its two ends, or a large plan could be made in the capped child process that large outlines use.
+
+**On one machine.** A reader's one point with two windows of 91 steps takes the gateway's peak from 108 to about 670 MiB, for four numbers. `test_two_long_windows_take_little_memory` in `tests/reductions/test_memory_of_a_request.py` is expected to fail.

@@ -13,3 +13,5 @@ Two of the three runs that idled for 70 s had deleted files open. None of three 
 Forced collections in the three shorter runs found a `CancelledError` and an `Unavailable` in cycles, but no deleted shard.
 
 **Fix.** None yet. First force a collection in a node that shows it, and see whether the files close.
+
+**On one machine.** After reads with a stalling node, a restarted node and clients that hang up, idle nodes keep deleted files open 60 s after the last expiry. They held 11 to 16 MB. It showed in 4 of 5 runs, so one pass proves no fix. `test_deleted_shards_are_closed` in `tests/cluster/failures/test_what_freeing_waits_for.py` is expected to fail.

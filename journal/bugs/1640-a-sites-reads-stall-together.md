@@ -12,3 +12,5 @@ Such spells began at about 0, 50, 90, 130 and 150 s of one run. In the last, one
 
 **A guess.** In this benchmark a quarter of a point's reads need a chunk from a neighbouring shard, so one stalled VM holds up reads on all the others. A node may hedge only one such call in 100.
 At true size about 4% need a neighbour. Look first for one node whose log has a gap of that length.
+
+**On one machine.** Seven nodes serve 40 points a second from sealed fields, and stall in turn for 2 s, never two at once. Of 2,550 points, about 900 are refused and 250 more wait over 1.5 s. If one node has all the stalls, no point is refused or waits that long. `test_nodes_that_pause_in_turn_hold_up_no_point` in `tests/cluster/failures/test_nobody_is_held_up.py` is expected to fail.

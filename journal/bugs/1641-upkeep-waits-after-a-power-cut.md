@@ -12,3 +12,5 @@ Sixteen minutes after the cut, no copy was missing and no repair waited.
 The missing copies may be those of stripes whose sealing the cut broke off, since their repair waits until they are sealed or dropped. The time fits, but we did not look at the catalog.
 
 **What would mend it.** Let work that no snapshot can concern, such as dropping a stripe that was never sealed, pass the jobs that wait.
+
+**On one machine.** A gateway dies during a download of expiring steps. A run that is saved after its restart still takes all its 52 MB 45 s after its expiry, where 1 s is usual. The test does not wait out the 15 minutes. `test_a_dead_request_holds_only_its_own_bytes` in `tests/cluster/failures/test_what_freeing_waits_for.py` is expected to fail.

@@ -1,0 +1,13 @@
+# 2008. Cursor lost with removed site
+
+**Status.** Open.
+
+**Found by.** A model reproducing earlier suspicions.
+
+**How it showed.** Lynx is switched off just after three `ack` calls return, and is removed. The cursor brings all three steps again. The manual allows it.
+
+**Cause.** By reading: `_save` in `gateway/following/cursors.py` returns before `pass_on` has given the move to the run's other sites, which it does every two heartbeats.
+
+**Fix.** None has been tried.
+
+**Tests.** `test_a_cursor_outlives_a_removed_site` in `tests/cluster/simulations/test_events_after_a_loss.py` is expected to fail.

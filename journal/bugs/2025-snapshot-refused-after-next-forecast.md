@@ -1,0 +1,13 @@
+# 2025. Snapshot refused after next forecast
+
+**Status.** Open.
+
+**Found by.** A model testing the clients.
+
+**How it showed.** A request by `valid` over an archive of forecasts whose steps widen is whole. As soon as the next forecast is saved, the same request with `as_of` is `Incomplete`, and lists fields of that later forecast as `absent`. Nothing has expired or been hidden. In other histories, gaps that the first answer listed were no longer listed under `as_of`.
+
+**Cause.** By reading: `catalog/views/fields.py`, `_narrow_group` gives a snapshot today's schedule if the run "only went on", and `query/completeness/valid_times.py`, `without_stand_ins` judges by its `last`.
+
+**Fix.** None has been tried.
+
+**Tests.** `test_a_snapshot_stays_whole_after_the_next_forecast` in `tests/query/test_what_is_named_is_due.py` is expected to fail.

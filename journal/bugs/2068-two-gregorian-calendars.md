@@ -1,0 +1,13 @@
+# 2068. Two gregorian calendars
+
+**Status.** Open.
+
+**Found by.** A model trying public reports and files.
+
+**How it showed.** Runs of this century in `gregorian` and `proleptic_gregorian` can be neither joined nor pooled. The manual also says that both of those need one calendar.
+
+**Cause.** By reading: `refuse_two_calendars` in `query/joins.py` and `_refuse_two_calendars` in `reductions/planning/members.py` compare only the calendars.
+
+**Fix.** None has been tried.
+
+**Tests.** `test_runs_in_both_gregorian_calendars_combine` in `tests/cf/test_times_of_real_files.py` is expected to fail.

@@ -1,0 +1,13 @@
+# 2110. Empty band has full share
+
+**Status.** Open.
+
+**Found by.** A model doing an analyst's work.
+
+**How it showed.** On a regional grid, the zonal bands of a `grid` have `share` 1 where the grid covers them in part or not at all. Their boxes have the right share.
+
+**Cause.** By reading: `select_bands` in geometry/regions/boxes.py takes the covered ground for the band's area, which `select_boxes` does not.
+
+**Fix.** None has been tried.
+
+**Tests.** `test_a_band_s_share_is_what_the_grid_covers` in `tests/reductions/test_edges_of_maps.py` is expected to fail.

@@ -1,0 +1,304 @@
+"""In a program, as a user meets it on real processes."""
+
+# Each closure is called within its own turn of the loop.
+# ruff: noqa: B023
+
+import csv
+import glob
+import multiprocessing
+import os
+import pickle
+import signal
+import subprocess
+import sys
+import tempfile
+import textwrap
+import threading
+import time
+import warnings
+from pathlib import Path
+
+import eccodes as ec
+import numpy as np
+import requests
+import xarray as xr
+
+from tests.as_a_user import attempt, day, decode, grib, lake, open_bug, show
+
+
+@open_bug(2054, is_race=True)
+def test_an_interrupted_save_leaves_a_whole_store():
+    warnings.simplefilter("ignore")
+    with (
+        lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster,
+        tempfile.TemporaryDirectory() as folder,
+    ):
+        cluster.connect().ingest([grib(day(i), ni=720, nj=361) for i in range(120)])
+        store = f"{folder}/a.zarr"
+        command = [
+            sys.executable,
+            "-m",
+            "cubelake",
+            "extract",
+            str(cluster.folder),
+            "param=2t,date=all,area=global",
+            "-o",
+            store,
+        ]
+        for _trial in range(5):
+            subprocess.run(command, check=True, capture_output=True)
+            chunks = [f"{store}/2t/c/{name}" for name in os.listdir(f"{store}/2t/c")]
+
+            def has_begun():
+                return not all(map(os.path.exists, chunks[:3]))
+
+            def default():
+                return signal.signal(signal.SIGINT, signal.SIG_DFL)
+
+            child = subprocess.Popen(command, stderr=subprocess.DEVNULL, preexec_fn=default)
+            while child.poll() is None and (not has_begun()):
+                pass
+            child.send_signal(signal.SIGINT)
+            status = child.wait()
+            try:
+                left = xr.open_zarr(store, chunks=None)
+                lost = int(left["2t"].isnull().all(["latitude", "longitude"]).sum())
+                damage = (
+                    lost
+                    and f"it opens with partial={left.attrs['partial']}, and {lost} of 120"
+                    f" fields are NaN"
+                )
+            except Exception as error:
+                damage = f"it does not open: {show(error)}"
+            if damage:
+                break
+    assert not damage, (
+        f"after exit status {status}, the store is {('damaged: ' + damage if damage else 'whole')}"
+    )
+
+
+@open_bug(2055, is_race=True)
+def test_a_forked_child_has_its_own_large_result():
+    def work():
+        values = result.series()[0].values
+        values -= 273.15
+
+    with (
+        lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster,
+        tempfile.TemporaryDirectory() as folder,
+    ):
+        client = cluster.connect(memory_limit=1000)
+        client.ingest([grib(day(i)) for i in range(3)])
+        result = client.extract({"param": 167, "date": "all", "area": "global"})
+        (child := multiprocessing.get_context("fork").Process(target=work)).start()
+        child.join()
+        got = max(
+            float(row["value"])
+            for row in csv.DictReader(Path(result.save(f"{folder}/a.csv")).read_text().splitlines())
+        )
+    wanted = max(decode(grib(day(i))).max() for i in range(3))
+    assert got == wanted, (
+        f"the parent, which changed nothing, saved a maximum of {got:.2f} K, and ecCodes"
+        f" gives {wanted:.2f} K"
+    )
+
+
+@open_bug(2056, is_race=True)
+def test_a_child_that_is_forked_during_a_pickle_can_pickle():
+    with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
+        client = cluster.connect()
+        client.ingest([grib(day(i)) for i in range(3)])
+        view = client.open_dataset({"param": 167})
+        [gateway] = cluster.names(role="gateway")
+        cluster.pause(gateway)
+        (thread := threading.Thread(target=pickle.dumps, args=[view])).start()
+        time.sleep(1)
+        child = multiprocessing.get_context("fork").Process(
+            target=lambda: pickle.dumps(view["2t"].isel(time=0))
+        )
+        child.start()
+        cluster.resume(gateway)
+        thread.join()
+        child.join(40)
+        status = child.exitcode
+        child.kill()
+    assert status == 0, (
+        "the child still hangs after 40 s"
+        if status is None
+        else f"the child ended with status {status}"
+    )
+
+
+@open_bug(2057, is_race=True)
+def test_threads_read_and_write_netcdf():
+    PROGRAM = textwrap.dedent("""
+        import glob, resource, sys, cubelake, netCDF4, xarray
+        from concurrent.futures import ThreadPoolExecutor
+
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        lake, folder, job, threads = cubelake.connect(sys.argv[1]), *sys.argv[2:]
+        point = dict(
+            model="one",
+            param="tas",
+            date="all",
+            feature={"type": "timeseries", "points": [[50, 10]]},
+        )
+        with ThreadPoolExecutor(int(threads)) as pool:
+            if job == "ingest":
+                list(pool.map(lake.ingest, 4 * sorted(glob.glob(folder + "/in-*.nc"))))
+            else:
+                list(
+                    pool.map(
+                        lambda i: lake.extract(point).save(f"{folder}/out-{i}.nc"), range(100)
+                    )
+                )
+    """)
+
+    def dataset(model, name="tas", **attributes):
+        times = np.datetime64("2000-01-01", "s") + np.arange(4) * np.timedelta64(1, "D")
+        axes = {"time": times, "lat": 48 + np.arange(5.0), "lon": 8 + np.arange(6.0)}
+        return xr.Dataset(
+            {name: ([*axes], np.full((4, 5, 6), 280.0), {"units": "K"} | attributes)},
+            axes,
+            {"source_id": model},
+        )
+
+    failures = []
+    with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as c:
+        c.connect().ingest(dataset("one"))
+        for i in range(50):
+            dataset(f"m{i}").to_netcdf(f"{c.folder.parent}/in-{i}.nc")
+        for job in ["ingest", "save"] * 2:
+            command = [sys.executable, "-c", PROGRAM, c.folder, c.folder.parent, job, "4"]
+            try:
+                done = subprocess.run(
+                    command, capture_output=True, text=True, errors="replace", timeout=120
+                )
+                outcome = (
+                    done.returncode and f"exit {done.returncode} {done.stderr.strip()[-100:]!r}"
+                )
+            except subprocess.TimeoutExpired:
+                outcome = "it hangs"
+            print(f"{job}: {outcome or 'done'}")
+            failures += [job] if outcome else []
+    assert not failures, f"{len(failures)} of 4 programs failed: {failures}"
+
+
+@open_bug(2058, is_race=True)
+def test_follow_keeps_the_step_before_a_cut_message():
+    steps = b"".join(grib(day(i), param=param) for i in range(3) for param in (167, 151))
+    piped = steps + grib(day(3))[:500]
+    with (
+        lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster,
+        tempfile.TemporaryDirectory() as folder,
+    ):
+        command = [
+            sys.executable,
+            "-m",
+            "cubelake",
+            "ingest",
+            str(cluster.folder),
+            "-",
+            "--follow",
+            "--fields",
+            "2",
+            "--site",
+            "orca",
+        ]
+        done = subprocess.run(command, input=piped, cwd=folder, capture_output=True)
+        print("exit", done.returncode, done.stderr.decode().strip())
+        saved = cluster.connect().download({"param": "167/151", "date": day(2)}, partial=True)
+        files = [Path(name).read_bytes() for name in glob.glob(f"{folder}/*")]
+    kept = sum(grib(day(2), param=param) in b"".join([saved, *files]) for param in (167, 151))
+    assert kept == 2, (
+        f"{kept} of the third step's 2 fields are in the lake or in one of {len(files)} files"
+    )
+
+
+@open_bug(2059, is_race=True)
+def test_options_that_clash_exit_with_two():
+    with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
+        commands = [
+            "ingest LAKE - --site orca --fields 2",
+            "ingest LAKE - --site orca --follow --replace",
+            "subscribe LAKE run --after 1 --cursor c",
+        ]
+
+        def arguments(command):
+            return [
+                sys.executable,
+                "-m",
+                "cubelake",
+                *command.replace("LAKE", str(cluster.folder)).split(),
+            ]
+
+        got = {
+            one: subprocess.run(arguments(one), input=b"", capture_output=True).returncode
+            for one in commands
+        }
+    assert set(got.values()) == {2}, f"the exit statuses are {got}"
+
+
+@open_bug(2060, is_race=True)
+def test_follow_saves_a_coupled_model_s_steps_whole():
+    def wave(message):
+        h = ec.codes_new_from_message(message)
+        ec.codes_set(h, "stream", "wave")
+        return ec.codes_get_message(h)
+
+    with lake(sites=["orca"], gateways=1, nodes=1, copies=1) as c:
+        L, bad = (c.connect(), False)
+        for x, more in (("0001", []), ("0002", ["--attempt", "1"])):
+            pipe = b"".join(
+                grib(day(d), expver=x) + wave(grib(day(d), param=165, expver=x)) for d in range(3)
+            )
+            follow = ["--follow", "--fields", "2"]
+            command = [
+                sys.executable,
+                "-m",
+                "cubelake",
+                "ingest",
+                os.fspath(c),
+                "-",
+                "--site",
+                "orca",
+                "--stream",
+                "run" + x,
+            ]
+            done = subprocess.run(command + follow + more, input=pipe, capture_output=True)
+            events = []
+            attempt(lambda: events.extend(L.subscribe("run" + x, timeout=2)))
+            fields = len(list(L.keys({"expver": x})))
+            print(
+                more,
+                f"exit {done.returncode}, {fields} of 6 fields, {len(events)} events for 3 steps",
+                done.stderr.decode()[-110:].strip(),
+            )
+            bad |= (fields, len(events)) != (6, 3)
+    assert not bad, "half steps were saved" if bad else "whole steps were saved"
+
+
+@open_bug(2061, is_race=True)
+def test_an_edr_collection_keeps_its_run():
+    with lake(sites=["orca"], gateways=1, nodes=1, copies=1) as c:
+        L = c.connect()
+
+        def get(path, **query):
+            return requests.get(
+                f"{c.url()}/edr/collections{path}",
+                query,
+                headers={"Authorization": f"Bearer {c.token}"},
+            ).json()
+
+        def value():
+            return get(f"/{name}/position", coords="POINT(10 50)")["coverages"][0]["ranges"]["2t"][
+                "values"
+            ]
+
+        L.ingest(grib(day(0), seed=1), set={"forcing": "sst-4k"})
+        [name] = (one["id"] for one in get("")["collections"])
+        before = value()
+        L.ingest(grib(day(0), seed=2), set={"forcing": "sst+4k"})
+        time.sleep(6)
+        after = value()
+    assert before == after, f"{name} gave {before}, and now gives {after}"

@@ -1,0 +1,277 @@
+"""Nobody is held up, as a user meets it on real processes."""
+
+# Each closure is called within its own turn of the loop.
+# ruff: noqa: B023
+
+import asyncio
+import contextlib
+import itertools
+import os
+import random
+import signal
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import aiohttp
+import eccodes as ec
+import numpy as np
+
+import cubelake
+from tests.as_a_user import POINT, attempt, day, grib, lake, open_bug, show
+
+
+@open_bug(2116, is_race=True)
+def test_an_unread_log_holds_up_no_request():
+    with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as c:
+        c.connect().ingest(grib(day(0)))
+        L, request = (
+            c.connect(timeouts=cubelake.Timeouts(retry=5, silence=15)),
+            {"param": 167, "date": day(0), "feature": POINT},
+        )
+        c.stop("orca-gateway-1")
+        gateway = subprocess.Popen(
+            [sys.executable, "-m", "cubelake", "serve", c.config_path, "orca-gateway-1"],
+            stderr=subprocess.PIPE,
+        )
+        try:
+            assert any(
+                not isinstance(attempt(lambda: L.extract(request)), Exception) for _ in range(12)
+            )
+            answered = 0
+            while answered < 1000 and (
+                not isinstance((got := attempt(lambda: L.extract(request))), Exception)
+            ):
+                answered += 1
+            assert gateway.poll() is None
+        finally:
+            gateway.kill()
+            gateway.wait()
+    assert not answered < 1000, f"{answered} of 1000 points were answered" + (
+        f", and then {show(got)}" if answered < 1000 else ""
+    )
+
+
+@open_bug(2117, is_race=True)
+def test_a_long_baseline_holds_up_no_point():
+    with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
+        client = cluster.connect()
+        client.ingest([grib(day(i), hour * 100) for i in range(10) for hour in (0, 6, 12, 18)])
+        request = {"param": 167, "date": "all", "time": "all", "feature": POINT}
+
+        def peak():
+            return (
+                int(
+                    open(f"/proc/{cluster.pid('orca-gateway-1')}/status")
+                    .read()
+                    .split("VmHWM:")[1]
+                    .split()[0]
+                )
+                // 1024
+            )
+
+        anomaly = {"time": "anomaly", "period": "hour_of_day", "baseline": "2000/to/2999"}
+        before, start = (peak(), time.monotonic())
+        attempt(lambda: client.extract(request, reduce=anomaly))
+        grown, seconds = (peak() - before, time.monotonic() - start)
+        after = attempt(lambda: client.extract(request))
+    assert not grown > 300 and (not seconds > 10) and (not isinstance(after, Exception)), (
+        f"it took {seconds:.0f} s and {grown} MB, and a plain point then got {show(after)}"
+    )
+
+
+@open_bug(1640, is_race=True)
+def test_nodes_that_pause_in_turn_hold_up_no_point():
+    RATE, RUNS, NODES, ANALYSTS = (40, 12, 7, 100)
+    STALLED, SLOW = ([i % NODES for i in range(28)], 1.5)
+
+    async def trial(url, tokens, pids):
+        """Returns the seconds and the status of each point."""
+        clock, answers, asking, places = (asyncio.get_running_loop().time, [], [], random.Random(1))
+
+        async def ask(session, token):
+            feature = {
+                "type": "timeseries",
+                "points": [[places.uniform(-88, 88), places.uniform(0, 359)]],
+            }
+            request = {"param": 167, "expver": f"1/to/{RUNS}", "date": "all", "feature": feature}
+            sent, status = (clock(), None)
+            with contextlib.suppress(TimeoutError, aiohttp.ClientError):
+                async with session.post(
+                    url, json={"request": request}, headers={"Authorization": f"Bearer {token}"}
+                ) as answer:
+                    await answer.read()
+                    status = answer.status
+            answers.append((clock() - sent, status))
+
+        async def keep_asking(session):
+            began = clock()
+            for i in itertools.count():
+                await asyncio.sleep(began + i / RATE - clock())
+                asking.append(asyncio.create_task(ask(session, tokens[i % ANALYSTS])))
+
+        async with aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(limit=0), timeout=aiohttp.ClientTimeout(total=30)
+        ) as session:
+            load = asyncio.create_task(keep_asking(session))
+            await asyncio.sleep(2)
+            for node in STALLED:
+                os.kill(pids[node], signal.SIGSTOP)
+                await asyncio.sleep(2)
+                os.kill(pids[node], signal.SIGCONT)
+                await asyncio.sleep(0.2)
+            load.cancel()
+            await asyncio.gather(*asking)
+        return answers
+
+    with lake(sites=["orca"], nodes=NODES, gateways=1) as cluster:
+        admin, fields = (cluster.connect(), [grib(day(i)) for i in range(128)])
+        for run in range(1, RUNS + 1):
+            admin.ingest(fields, set={"expver": f"{run:04}"})
+        admin.seal()
+        tokens = [admin.issue_token(f"analyst-{i}", "read")["token"] for i in range(ANALYSTS)]
+        pids = [cluster.pid(name) for name in cluster.names(role="node")]
+        points = asyncio.run(trial(cluster.url() + "/v1/extract", tokens, pids))
+    refused, held = (
+        sum((status != 200 for _, status in points)),
+        sum((took > SLOW and status == 200 for took, status in points)),
+    )
+    assert not refused + held > 0.1 * len(points), (
+        f"of {len(points):,} points, {held} waited over {SLOW} s and {refused} were refused"
+    )
+
+
+@open_bug(2118, is_race=True)
+def test_points_do_not_starve_a_basin():
+    RUNS, AT_ONCE, ANALYSTS, PATIENCE = (6, 8, 40, 45)
+    KEY = {"param": 167, "expver": f"1/to/{RUNS}", "date": "all"}
+
+    def basin(north, east):
+        return {
+            "feature": {
+                "type": "polygon",
+                "shape": [[north, east], [north + 3, east], [north + 3, east + 3]],
+            },
+            "reduce": "area-mean",
+        }
+
+    def point(north, east):
+        return {"feature": {"type": "timeseries", "points": [[north, east]]}}
+
+    with lake(
+        sites=["orca"], nodes=1, copies=1, gateways=1, settings={"disk_operations": 100}
+    ) as cluster:
+        admin, fields = (cluster.connect(), [grib(day(i), ni=360, nj=181) for i in range(64)])
+        for run in range(1, RUNS + 2):
+            admin.ingest(fields, set={"expver": f"{run:04}"})
+        admin.seal()
+        asker, *others = [
+            admin.with_token(admin.issue_token(f"analyst-{i}", "read")["token"])
+            for i in range(ANALYSTS + 1)
+        ]
+        done, served, outcome = (threading.Event(), [], [])
+
+        def keep_cold():
+            """A real archive is far larger than the page cache."""
+            while not done.wait(0.05):
+                for path in cluster.data("orca-node-1").rglob("*.shard"):
+                    with contextlib.suppress(OSError), open(path, "rb") as file:
+                        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+        def keep_asking():
+            place = point
+            while not done.is_set():
+                request = KEY | place(random.uniform(-80, 80), random.uniform(0, 350))
+                if isinstance(attempt(lambda: random.choice(others).extract(request)), Exception):
+                    time.sleep(0.1)
+                else:
+                    served.append(time.time())
+
+        def ask_for_the_basin():
+            outcome.append(
+                (
+                    attempt(lambda: asker.extract(KEY | {"expver": RUNS + 1} | basin(45, 5))),
+                    time.time(),
+                )
+            )
+
+        threads = [
+            threading.Thread(target=work, daemon=True)
+            for work in [keep_cold] + [keep_asking] * AT_ONCE
+        ]
+        for thread in threads:
+            thread.start()
+        time.sleep(3)
+        sent, waiter = (time.time(), threading.Thread(target=ask_for_the_basin, daemon=True))
+        waiter.start()
+        waiter.join(PATIENCE)
+        is_starved, stopped = (not outcome, time.time())
+        done.set()
+        for thread in [waiter, *threads]:
+            thread.join(20)
+    answer, ended = outcome[0] if outcome else ("nothing", time.time())
+    passed = sum(sent < at < ended for at in served)
+    got = show(answer) if isinstance(answer, (Exception, str)) else "its answer"
+    after = f", {ended - stopped:.1f} s after the others stopped" if is_starved else ""
+    assert not is_starved, (
+        f"the basin got {got} after {ended - sent:.1f} s{after}; {passed} other requests were"
+        f" answered meanwhile"
+    )
+
+
+@open_bug(2119, is_race=True)
+def test_an_ensemble_s_subscribers_hold_up_no_point():
+    SUBSCRIBERS, LEVELS = (12, range(7, 960, 7))
+
+    def ensemble_step():
+        handle = ec.codes_new_from_message(grib(day(0), number=1, level=500, param=130, ni=8, nj=5))
+        for param in (130, 131, 132, 133, 135, 138):
+            ec.codes_set(handle, "paramId", param)
+            for level in LEVELS:
+                ec.codes_set(handle, "level", level)
+                for number in range(1, 51):
+                    ec.codes_set(handle, "number", number)
+                    yield ec.codes_get_message(handle)
+
+    with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
+        admin = cluster.connect()
+        admin.ingest([grib(day(i), expver="0002") for i in range(10)])
+        admin.ingest(b"".join(ensemble_step()))
+        analysts = [
+            admin.with_token(admin.issue_token(f"analyst-{i}", "read")["token"])
+            for i in range(SUBSCRIBERS)
+        ]
+
+        def first_event(number):
+            lowest = LEVELS[1 + number]
+            selector = {"expver": "0001", "levelist": f"{lowest}/to/{LEVELS[-1]}"}
+            return attempt(
+                lambda: next(iter(analysts[number].subscribe(selector, timeout=120)), None)
+            )
+
+        def wait_for_a_point():
+            began = time.time()
+            attempt(
+                lambda: admin.extract(
+                    {"expver": "0002", "param": 167, "date": "all"}, feature=POINT
+                )
+            )
+            return time.time() - began
+
+        usual, waits, deadline = (
+            np.median([wait_for_a_point() for _ in range(20)]),
+            [],
+            time.time() + 150,
+        )
+        with ThreadPoolExecutor(SUBSCRIBERS) as pool:
+            events = [pool.submit(first_event, number) for number in range(SUBSCRIBERS)]
+            while not all(event.done() for event in events) and time.time() < deadline:
+                waits.append(wait_for_a_point())
+                time.sleep(0.05)
+    stalls = [wait for wait in waits if wait > max(0.5, 50 * usual)]
+    assert not sum(stalls) > 8, (
+        f"a point usually takes {usual:.3f} s; beside the subscribers {len(stalls)} of"
+        f" {len(waits)} stalled, for {sum(stalls):.0f} s in all"
+    )
