@@ -186,6 +186,22 @@ def a_repeated_field_outlasts_the_uploaders_copy(cluster):
     assert read(orca, site="orca") == ({OLD.field(0), OLD.field(0, "msl")}, [])
 
 
+@scene("orca", "lynx")
+def a_field_that_has_expired_at_either_site_is_compared_by_its_checksum(cluster, how):
+    kestrel, orca, lynx = start(cluster)
+    orca.ingest(OLD.field(0), attempt=1, expires="30s" if how == "orca" else None)
+    if how == "orca":
+        kestrel.ingest(OLD.field(0, "msl"), attempt=1)
+    cut(cluster, "lynx")
+    lynx.ingest(OLD.field(0), attempt=2, expires="5s" if how == "lynx" else None)
+    time.sleep(30)
+    heal(cluster, "lynx")
+    if how == "orca":
+        assert read(lynx) == ({OLD.field(0), OLD.field(0, "msl")}, [])
+    else:
+        assert heard(kestrel) == ["step"]
+
+
 @scene()
 def a_lost_field_is_compared_by_its_checksum(cluster):
     _, orca, lynx = start(cluster, settings={"sealing": False})

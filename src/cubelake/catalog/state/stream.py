@@ -43,6 +43,7 @@ STRETCH_ROW = np.dtype(
     [(n, "<i8") for n in ("first", "base", "lead", "base_stride", "lead_stride")]
 )
 STRETCH = struct.Struct("<5q")
+EXPIRED_CHECKSUMS = 1024  # that a stream keeps, to compare with uploads from behind a cut
 EXPIRED = 0.0
 _ENTRY = attrgetter("entry")
 SHORT_TRACK = 16 * EXTENT.size  # quicker to take whole than to search
@@ -556,7 +557,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         if self.parts:
             passed = int(np.frombuffer(self.parts, PART)["sequence"].searchsorted(self.first_kept))
             self.parts = self.parts[passed * PART.itemsize :]
-        self.checksums = self.checksums[max(len(self.checksums) - len(self.expiries) // 2, 0) :]
+        self.checksums = self.checksums[-(len(self.expiries) // 2 + 4 * EXPIRED_CHECKSUMS) :]
         self.sizes = self.sizes[max(len(self.sizes) - len(self.expiries), 0) :]
         self.next_expiry = float(expiries[gone:][self._may_expire()].min(initial=math.inf))
 

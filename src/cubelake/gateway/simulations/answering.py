@@ -27,6 +27,7 @@ from cubelake.gateway.simulations.calls import (
     Surveyed,
     Tell,
 )
+from cubelake.gateway.simulations.expired_fields import CodedKey, CompareExpired, equal_to
 from cubelake.gateway.simulations.occupants import occupants_of, senders_of, steps_with_fields
 from cubelake.gateway.simulations.selecting import summarize
 from cubelake.model.field import Variable
@@ -34,7 +35,7 @@ from cubelake.model.moments import Moment, Moments
 from cubelake.protocol.api import NO_SUPERSEDE, Changed
 from cubelake.runtime import runtime
 from cubelake.simulations import doubt
-from cubelake.simulations.attempts import end_of, member_of
+from cubelake.simulations.attempts import Senders, end_of, member_of
 from cubelake.transport.server import Handlers
 
 NOTE_WAIT = 1.0  # A site whose catalog takes no changes saves nothing, and must still answer.
@@ -46,6 +47,7 @@ class Answerer:
         self.handlers: Handlers = {
             Survey: self._survey,
             Compare: self._compare,
+            CompareExpired: self._compare_expired,
             Preview: self.preview,
             Tell: self._take_news,
         }
@@ -113,6 +115,14 @@ class Answerer:
                         compared.mixed[at] = leftover.attempt.number
         compared.digests = {at: own for at, own in zip(held, digests, strict=True) if own}
         return compared
+
+    async def _compare_expired(
+        self, call: CompareExpired, body: memoryview
+    ) -> list[tuple[CodedKey, Senders]]:
+        view, name = await self._catalog.current(), call.run.name
+        equal = [*equal_to(view, name, dict(call.digests))] if has_run(view, call.run) else []
+        senders = senders_of(view, name, (place for _, place in equal))
+        return [(key, senders[place]) for key, place in equal if place in senders]
 
     async def preview(self, call: Preview, body: memoryview) -> list[Changed]:
         view = await self._catalog.current()

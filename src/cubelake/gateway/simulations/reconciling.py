@@ -21,6 +21,7 @@ from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations.calls import Compared, Key, Place, Run, Span, Tell
 from cubelake.gateway.simulations.comparing import Comparer
+from cubelake.gateway.simulations.expired_fields import CompareExpired, equal_to
 from cubelake.gateway.simulations.occupants import senders_of
 from cubelake.gateway.simulations.selecting import selections_of
 from cubelake.gateway.writing.checksums import compare_lost
@@ -120,9 +121,24 @@ class Reconciler:
             if len(steps := steps[np.isin(stream.moments(steps).sortable(), noted.sortable())]):
                 still |= await self._differing(name, span, stream, steps, or_lost=True)
         if gone := [moment for moment in moments if moment not in still]:
+            if self._catalog.format >= 6:
+                await self._compare_with_expired(name, span.run, Moments.of(gone))
             settled = NoteRivals(default_name, name, b"", Moments.of(gone).pack())
             await self._catalog.propose(settled)
         return still
+
+    async def _compare_with_expired(self, name: str, run: Run, moments: Moments) -> None:
+        """Bytes that only repeat a field which has expired at that site mix no step."""
+        view, codes = self._catalog.view, self._catalog.view.variable_codes()
+        streams = view.streams_by_default_name(run.name).reaching(*moments.ends())
+        numbers = sorted({n for one in streams for n in view.variables_of_run(one, run.name)})
+        for keys in _in_batches(numbers, moments.pairs()):
+            with self._catalog.pinned():
+                own = {(codes[n], at): (one, n) for n, at in keys if (one := view.locate(n, at))}
+                digests = await self._reader.digests([one.address for one, _ in own.values()])
+            if sound := [(key, one) for key, one in zip(own, digests, strict=True) if one]:
+                told = await self._routes.ask(name, CompareExpired(run, sound), 1.0)
+                await self._share_senders(run.name, [(_place(*own[key]), by) for key, by in told])
 
     async def _differing(
         self, name: str, span: Span, stream: Stream, steps: Ints, *, or_lost: bool = False
@@ -141,13 +157,18 @@ class Reconciler:
                 digests = await self._reader.digests([saved.address for saved in own.values()])
                 are_equal = await self._judge(name, own, digests, compared)
             found.update(keys[at][1] for at in own if not are_equal.get(at, not or_lost))
-            equal = {at: (own[at], keys[at][0]) for at in own if are_equal.get(at)}
-            await self._note_same_bytes(
-                [(*equal[at], one) for at, one in compared.versions.items() if at in equal]
-            )
+            equal = {at: _place(own[at], keys[at][0]) for at in own if are_equal.get(at)}
             await self._share_senders(
                 span.run.name,
-                [(*equal[at], one) for at, one in compared.senders.items() if at in equal],
+                [(equal[at], by) for at, by in compared.senders.items() if at in equal],
+            )
+            if or_lost:  # The step was noted while this site's fields were still there.
+                codes, rest = view.variable_codes(), compared.digests.keys() - own.keys()
+                places = {(codes[keys[at][0]], keys[at][1]): at for at in sorted(rest)}
+                told = {key: compared.digests[at] for key, at in places.items()}
+                equal |= {places[key]: one for key, one in equal_to(view, span.run.name, told)}
+            await self._note_same_bytes(
+                [(equal[at], one) for at, one in compared.versions.items() if at in equal]
             )
             await asyncio.sleep(REST)
         return found
@@ -169,22 +190,22 @@ class Reconciler:
         same = await self._comparer.are_same(name, {one: sound[at] for one, at in there.items()})
         return are_equal | {at: True for one, at in there.items() if same.get(one)}
 
-    async def _share_senders(self, name: str, equal: list[tuple[Saved, int, Senders]]) -> None:
-        """Takes fields of this site, each with its variable and the attempts of an equal one."""
-        theirs = {Place(one.stream.name, one.sequence, n): senders for one, n, senders in equal}
-        own, new = senders_of(self._catalog.view, name, theirs), defaultdict(list)
-        for place, senders in theirs.items():
+    async def _share_senders(self, name: str, equal: list[tuple[Place, Senders]]) -> None:
+        """Takes fields of this site, each with the attempts of an equal one."""
+        own, new = senders_of(self._catalog.view, name, dict(equal)), defaultdict(list)
+        for place, senders in equal:
             if place in own and own[place].joined(senders) != own[place]:
                 new[senders].append(place)
         if found := [SentFields(one, by) for by, at in new.items() for one in selections_of(at)]:
             await self._catalog.propose(NoteSenders(name, tuple(found)))
 
-    async def _note_same_bytes(self, equal: list[tuple[Saved, int, Version]]) -> None:
-        """Takes fields of this site, each with its variable and another site's version."""
+    async def _note_same_bytes(self, equal: list[tuple[Place, Version]]) -> None:
+        """Takes fields of this site, each with another site's version."""
         view, pairs = self._catalog.view, defaultdict[str, list[same_bytes.Pair]](list)
-        for saved, variable, theirs in equal:
-            own = saved.stream.version(variable, saved.sequence)
-            pairs[saved.stream.source].append((hash_of(view.variable(variable)), own, theirs))
+        for (name, sequence, variable), theirs in equal:
+            if stream := view.stream(name):
+                own = stream.version(variable, sequence)
+                pairs[stream.source].append((hash_of(view.variable(variable)), own, theirs))
         for name, some in pairs.items():
             found, row = same_bytes.grouped(some), view.simulation(name)
             if row and same_bytes.joined(row.same_bytes, found) != row.same_bytes:
@@ -204,6 +225,10 @@ async def note_rivals(
             await routes.ask(name, Tell(rivals=[NoteRivals(default_name, other, packed)]), 1.0)
         return True
     return False
+
+
+def _place(saved: Saved, variable: int) -> Place:
+    return Place(saved.stream.name, saved.sequence, variable)
 
 
 def _shown_since(stream: Stream, entry: int) -> Ints:
