@@ -80,6 +80,20 @@ def test_other_bytes_under_a_withdrawn_uploads_key_are_refused(cluster, expver, 
     fixed.check_readable(lake, [0], ["2t"])
 
 
+@pytest.mark.parametrize(("expver", "terms"), [("k020", {}), ("k021", {"replace": "true"})])
+def test_a_late_try_at_a_replay_undoes_no_withdrawal_or_correction(cluster, expver, terms):
+    lake, run, fixed = cluster.connect(), Simulation(expver), Simulation(expver, seed=1)
+    lake.ingest(run.field(0), "kestrel")
+    assert post(cluster, expver, run.field(0), **terms) == "replayed"
+    if terms:
+        lake.ingest(fixed.field(0), replace=True)
+    else:
+        lake.withdraw({"expver": expver}, "bad")
+    assert post(cluster, expver, run.field(0), **terms) == "expired"
+    got = lake.download(run.request([0], ["2t"]), partial=True)
+    assert list(got.messages()) == [fixed.field(0)] * bool(terms)
+
+
 def test_another_variable_under_an_earlier_uploads_key_is_refused(cluster):
     run = Simulation("k006")
     cluster.connect().ingest(run.steps([0]))

@@ -160,7 +160,8 @@ def _add_to_simulations(
         versioning.name_steps(state, stream, append.after, append.copies, state.mark().era)
     uploads = [*dict.fromkeys([record.upload, *(part.upload for part in parts)])]
     _remember_uploads(tables, uploads, record)
-    _note_repeats(state, uploads, record.repeated)
+    _note_repeats(state, uploads, record.repeated, state.index)
+    _note_repeats(state, uploads, _merely_replayed(tables, record), 0)
     for name, variables in newcomers.items():
         owner = (record.ownership or r.Ownership()).of_stream(name)
         projects.give(state, tables.streams[name], owner)
@@ -231,7 +232,8 @@ def _log_steps(state: State, record: r.Commit) -> None:
 def _remember_uploads(tables: Tables, uploads: list[int], record: r.Commit) -> None:
     """Lets a retry be recognised even if its steps have since expired or been withdrawn."""
     spans = [(one.stream, one.after + 1, one.after + len(one.expires)) for one in record.appends]
-    repeated = [(one.stream, *ends) for one in record.repeated for ends in one.steps]
+    again = record.repeated + _merely_replayed(tables, record)
+    repeated = [(one.stream, *ends) for one in again for ends in one.steps]
     for upload in filter(None, uploads):
         tables.uploads[upload] = (*tables.uploads.get(upload, ()), *spans, *repeated)
         for name, first, last in spans if tables.format >= 4 else ():
@@ -240,11 +242,18 @@ def _remember_uploads(tables: Tables, uploads: list[int], record: r.Commit) -> N
         del tables.uploads[next(iter(tables.uploads))]
 
 
-def _note_repeats(state: State, uploads: list[int], fields: tuple[FieldSelection, ...]) -> None:
+def _merely_replayed(tables: Tables, record: r.Commit) -> tuple[FieldSelection, ...]:
+    is_known = tables.format >= 6 and record.upload and not (record.appends or record.repeated)
+    return record.replayed if is_known else ()
+
+
+def _note_repeats(
+    state: State, uploads: list[int], fields: tuple[FieldSelection, ...], entry: int
+) -> None:
     for one in fields:
         stream = state.tables.streams[one.stream]
         variables = variables_in(stream, one)
-        stream.repeats = stream.repeats.plus(variables, one.steps, state.index, uploads)
+        stream.repeats = stream.repeats.plus(variables, one.steps, entry, uploads)
         state.note_change(stream)
         state.note_new_steps()
 

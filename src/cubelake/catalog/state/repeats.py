@@ -1,4 +1,7 @@
-"""Which of a stream's fields later uploads have sent again, beside something new."""
+"""Which of a stream's fields later uploads have sent again.
+
+An upload that brought nothing new has the entry 0, since it counts as having saved nothing.
+"""
 
 from collections.abc import Iterator, Sequence
 
@@ -9,6 +12,7 @@ from cubelake.catalog.state.hiding_codes import Ranges
 from cubelake.model.arrays import Ints, aranges, distinct
 
 ROW = np.dtype([("first", "<i4"), ("last", "<i4"), ("entry", "<i8"), ("upload", "<u8")])
+REPLAYS_KEPT = 1024  # rows with the entry 0, for each set of variables
 
 
 class Repeats(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -19,6 +23,10 @@ class Repeats(msgspec.Struct, frozen=True, array_like=True, gc=False):
     ) -> "Repeats":
         rows, new = dict(self.rows), [(*ends, entry, one) for ends in steps for one in uploads]
         rows[variables] = rows.get(variables, b"") + np.array(new, ROW).tobytes()
+        if not entry:
+            own = np.frombuffer(rows[variables], ROW)
+            oldest = np.flatnonzero(own["entry"] == 0)[: -REPLAYS_KEPT - len(new)]
+            rows[variables] = np.delete(own, oldest).tobytes()
         return Repeats(tuple(rows.items()))
 
     def from_step(self, first: int) -> "Repeats":

@@ -33,7 +33,11 @@ from cubelake.gateway.writing.committing.originals import (
     vouched,
 )
 from cubelake.gateway.writing.committing.owners import Owners, refuse_if_taken
-from cubelake.gateway.writing.committing.repeating import add_repeated, add_replayed
+from cubelake.gateway.writing.committing.repeating import (
+    add_repeated,
+    add_replayed,
+    remember_replay,
+)
 from cubelake.gateway.writing.committing.replacing import Replacement, Replacer
 from cubelake.gateway.writing.committing.restoring import Restorer
 from cubelake.gateway.writing.committing.staged import fields_of, place_of
@@ -375,7 +379,7 @@ class Committer:
         record = self._record(order, decision, steps, replayed)
         news = [added.facts.run for added in record.facts if self._is_pressing(added)]
         given = {run: self._orders_given(run) for run, _ in decision.records_seen}
-        if steps or record.lengthen or record.completes or record.facts:
+        if steps or record.lengthen or record.completes or record.facts or record.upload:
             order.named.update(one.address for one in sorting.new)
             if not await self._catalog.propose(record):
                 return False
@@ -470,6 +474,7 @@ class Committer:
             add_replayed(record, decision.sorting)
             if not order.originals:
                 add_repeated(record, steps, decision.mirrored, order.terms.upload)
+                remember_replay(view, record, decision.sorting, order.terms.upload)
         else:
             mark_mirrored(record.appends, steps, decision.mirrored)
             record.unchecked = True

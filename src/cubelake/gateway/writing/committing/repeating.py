@@ -3,6 +3,7 @@
 from collections.abc import Container
 
 from cubelake.catalog.records import Commit
+from cubelake.catalog.view import View
 from cubelake.gateway.simulations.calls import Key, Place
 from cubelake.gateway.simulations.selecting import selections_of
 from cubelake.gateway.writing.committing.steps import Step
@@ -13,6 +14,13 @@ def add_replayed(record: Commit, sorting: Sorting) -> None:
     record.replayed = selections_of(
         Place(saved.stream.name, saved.sequence, one.variable) for one, saved in sorting.replayed
     )
+
+
+def remember_replay(view: View, record: Commit, sorting: Sorting, upload: int) -> None:
+    """A later try at the upload must not save fields that have been hidden since."""
+    known = (view.saved_by(upload, *one.key) for one, _ in sorting.replayed)
+    if upload and view.format >= 6 and not all(known):
+        record.upload = upload
 
 
 def add_repeated(
