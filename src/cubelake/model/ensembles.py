@@ -6,7 +6,7 @@ ROLE_KEY = "ensemble"  # Members of different roles may share a number.
 # These mark what was made from members, such as their spread or a probability.
 _PRODUCT_KEYS = ("derived", "threshold", "percentile", "quantile")
 _PRODUCT_TYPES = {"em", "es", "ses", "taem", "taes", "ep", "pb", "efi", "sot"}
-_CONTROL, _PERTURBED = "cf", "pf"
+MEMBER_TYPES = _CONTROL, _PERTURBED = "cf", "pf"
 
 
 def product_of(key: dict[str, str]) -> tuple[tuple[str, str], ...]:

@@ -48,6 +48,38 @@ def test_each_members_step_waits_for_its_own_parts(lake, expver, attempt):
     assert held(lake, run) == set(of_members(run, [1, 2], [0, 1]))
 
 
+@pytest.mark.parametrize(("expver", "project"), [("p030", None), ("p031", "ice")])
+def test_the_controls_part_joins_the_members_though_their_default_names_differ(
+    lake, expver, project
+):
+    run, keys = Simulation(expver), [{"type": "cf", "number": 0}, {"type": "pf", "number": 1}]
+    terms = {"of": 2, "attempt": 1, "project": project}
+    told = [lake.ingest(run.field(0), part=n, set=own, **terms) for n, own in enumerate(keys)]
+    assert [[step.status for step in one.steps] for one in told] == [["pending"], ["saved"] * 2]
+    request = run.request([0], ["2t"], type="cf/pf", number="all")
+    assert sorted(key["type"] for key in lake.keys(request)) == ["cf", "pf"]
+    assert len(list(acting(lake, "read").keys(request, partial=True))) == (0 if project else 2)
+
+
+def test_realizations_under_one_name_may_have_their_own_jobs_or_share_a_step(lake):
+    run = Simulation("p032")
+
+    def send_part(fields, number, realization):
+        return part(lake, fields, number, stream="p032", set={"realization": realization})
+
+    assert [send_part(run.field(0, PARAMS[n]), n, n + 1) for n in (0, 1)] == ["pending"] * 2
+    assert [send_part(run.field(0, PARAMS[n]), n, 2 - n) for n in (0, 1)] == ["saved"] * 2
+    assert [send_part(run.steps([1]), n, n + 1) for n in (0, 1)] == ["pending", "saved"]
+
+
+def test_a_dry_run_of_a_higher_attempts_part_is_pending_as_the_part_would_be(lake):
+    old, new = versions("p033")
+    lake.ingest(old.steps([0]), attempt=1)
+    assert [part(lake, new.field(0), 0, attempt=2, dry_run=dry) for dry in (True, False)] == [
+        "pending"
+    ] * 2
+
+
 def test_writers_may_share_a_step_by_member(lake):
     run = Simulation("p004")
     halves = of_members(run, [1, 2], [0]), of_members(run, [3], [0])

@@ -134,7 +134,7 @@ class Ingest:
                 order = Order(fields, terms, owners, self.expiry(terms.expires))
                 order.originals = dict(zip(fields, originals, strict=False))
                 if terms.dry_run:
-                    return self._with_access(await self.committer.rehearse(order), order, opened)
+                    return self._with_access(await self._rehearse(order), order, opened)
                 receipt = await self._commit(order)
             assert receipt
             if terms.part is None:
@@ -152,6 +152,11 @@ class Ingest:
         finally:
             self._uploads.remove(upload)
             upload.finish(committed=receipt is not None, named=order.named if order else ())
+
+    async def _rehearse(self, order: Order) -> Receipt:
+        if order.terms.part is None:
+            return await self.committer.rehearse(order)
+        return await self._new_parts(order).rehearse()
 
     async def _commit(self, order: Order) -> Receipt | None:
         """Another try, or another part's writer, may save the upload while it is being judged.

@@ -27,6 +27,7 @@ from cubelake.gateway.writing.committing.staged import (
     fields_of,
     members_of,
     place_of,
+    project_staged_for,
     step_name,
 )
 from cubelake.gateway.writing.committing.steps import is_ended, is_there
@@ -78,6 +79,18 @@ class Parts:
                 return self._receipt
             self._name_steps([one for own in self._waiting.values() for one in own])
         raise Unavailable("the part could not be staged; send it again")
+
+    async def rehearse(self) -> Receipt:
+        """A part of a higher attempt is no half step, since it would wait for the others."""
+        try:
+            return await self._committer.rehearse(self._order)
+        except HalfStep:
+            if self._terms.of == 1:
+                raise
+        self._name_steps(sorted(self._order.fields, key=lambda one: one.moment))
+        self._receipt.steps = [*map(self._pending, self._waiting)]
+        self._receipt.attempt = self._terms.attempt or 0
+        return self._receipt
 
     def _name_steps(self, fields: list[UploadedField]) -> None:
         """Sorts the fields by step, each under the name that its other parts wait under."""
@@ -284,7 +297,8 @@ class Parts:
                 raise Conflict(NO_SUPERSEDE)  # A gateway of an older release took that part.
             # Whether a part adds to a saved step was judged when it came, for its own members.
             terms = dataclasses.replace(self._terms, running=False)
-            order = Order(fields, terms, await self._owners_of(fields), expires, completes)
+            project = _project_of_several_streams(steps)
+            order = Order(fields, terms, await self._owners_of(fields, project), expires, completes)
             return await self._committer.commit(order)
         except Conflict:  # Only this writer hears of it, so the others' parts must go on waiting.
             own = self._terms.part
@@ -292,12 +306,13 @@ class Parts:
             await abandon(self._catalog, refused, own)
             raise
 
-    async def _owners_of(self, fields: list[UploadedField]) -> Owners:
+    async def _owners_of(self, fields: list[UploadedField], project: str | None = None) -> Owners:
         """The other parts may have keys that this writer's have not, such as a coupled model's."""
         view, own = self._catalog.view, self._order
         if by_run(view, fields).keys() <= by_run(view, own.fields).keys():
             return own.owners
-        return await self._find_owners(fields, self._terms)
+        terms = dataclasses.replace(self._terms, project=self._terms.project or project)
+        return await self._find_owners(fields, terms)
 
     def _settle(self, steps: list[str], receipt: Receipt | None) -> None:
         if receipt:
@@ -309,6 +324,13 @@ class Parts:
         first = self._waiting[step][0]
         key = time_key(self._catalog.view.variable(first.variable).axes, *first.moment)
         return StepReceipt(first.stream, key, "pending", len(self._waiting[step]))
+
+
+def _project_of_several_streams(steps: dict[str, Whole]) -> str | None:
+    """The control's writer may have named a project that the last writer did not have to."""
+    shared = (whole for whole in steps.values() if len(set(map(place_of, whole))) > 1)
+    projects = (project_staged_for(name) for whole in shared for name in whole)
+    return next((one for one in projects if one and not doubt.is_stand_in(one)), None)
 
 
 def _staged_like(view: View, part: StagePart) -> bytes | None:

@@ -16,13 +16,24 @@ from cubelake.catalog.state.upload_rows import Staged
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict
 from cubelake.gateway.writing.fields import Terms, UploadedField
-from cubelake.model.ensembles import product_of, type_of_members
+from cubelake.model.ensembles import MEMBER_TYPES, product_of, type_of_members
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moment
 from cubelake.model.run_names import simulation_name
 from cubelake.security.tokens import is_member
 from cubelake.simulations import doubt
 from cubelake.simulations.attempts import MEMBER_KEY, code_of
+
+_REALIZATION = "realization"
+
+
+class _Member(NamedTuple):
+    number: str
+    realization: str
+
+
+def _member_of(variable: Variable) -> _Member:
+    return _Member(variable.key.get(MEMBER_KEY, ""), variable.key.get(_REALIZATION, ""))
 
 
 def step_name(stream: str, moment: Moment, project: str, members: Collection[str] = ()) -> str:
@@ -72,8 +83,13 @@ def fields_of(step: str, parts: Iterable[StagePart]) -> list[UploadedField]:
 
 
 def members_of(view: View, fields: Iterable[UploadedField]) -> set[str]:
-    keys = (view.variable(number).key for number in {one.variable for one in fields})
-    return {key[MEMBER_KEY] for key in keys if MEMBER_KEY in key}
+    """A default name tells realizations apart by itself."""
+    variables = ((view.variable(n), name) for n, name in {(f.variable, f.stream) for f in fields})
+    each = ((_member_of(one), name == simulation_name(one)) for one, name in variables)
+    return {
+        own.number if is_default or not own.realization else "/".join(own)
+        for own, is_default in each
+    } - {""}
 
 
 async def with_project_that_waits(
@@ -96,12 +112,15 @@ async def with_project_that_waits(
 
 class _Contents(NamedTuple):
     runs: set[str]  # by their default names
-    members: set[str]
+    members: set[_Member]
     variables: set[frozenset[tuple[str, str]]]  # their keys, whatever the member
 
     def is_related_to(self, other: "_Contents") -> bool:
         """A coupled model's other component may be of no member, and then goes with any."""
-        is_component = {""} in (self.members, other.members) and self.runs.isdisjoint(other.runs)
+        pairs = itertools.product(self.members, other.members)
+        is_component = self.runs.isdisjoint(other.runs) and any(
+            all(a == b or not (a and b) for a, b in zip(*pair, strict=True)) for pair in pairs
+        )
         return bool(
             self.members & other.members or self.variables & other.variables or is_component
         )
@@ -111,9 +130,9 @@ class Gatherer:
     """Finds all the parts of a step, under whatever names they wait."""
 
     def __init__(self, view: View) -> None:
-        self._view, self._by_place = view, defaultdict[str, list[str]](list)
+        self._view, self._by_moment = view, defaultdict[Moment, list[str]](list)
         for name in view.staged:
-            self._by_place[name.partition("\n")[0]].append(name)
+            self._by_moment[place_of(name)[1]].append(name)
 
     def whole(self, step: str, own: StagePart) -> dict[str, Staged] | None:
         """Returns the parts that make up the step with this one, or None if any is missing.
@@ -123,7 +142,11 @@ class Gatherer:
         """
         found = {step: self._view.staged[step]}
         numbers = set(found[step].parts)
-        rest = [name for name in self._by_place[step.partition("\n")[0]] if name != step]
+        stream, moment = place_of(step)
+        others = [name for name in self._by_moment[moment] if name != step]
+        streams = self._streams_with(step) if others else ()
+        rest = [name for name in others if place_of(name)[0] in streams]
+        rest.sort(key=lambda name: place_of(name)[0] != stream)
         while len(numbers) < own.of:
             fitting = (name for name in rest if self._may_join(name, step, own, numbers))
             name = next((name for name in fitting if self._is_related(name, found)), None)
@@ -132,6 +155,16 @@ class Gatherer:
             found[name] = self._view.staged[name]
             numbers.update(found[name].parts)
         return found
+
+    def _streams_with(self, step: str) -> set[str]:
+        """An ensemble's control and its other members may have different default names."""
+        streams = {place_of(step)[0]}
+        for field in _fields_in({step: self._view.staged[step]})[:1]:
+            one = self._view.variable(field.variable)
+            if one.key.get("type") in MEMBER_TYPES and simulation_name(one) in streams:
+                kinds = (replace(one, key=one.key | {"type": kind}) for kind in MEMBER_TYPES)
+                streams.update(map(simulation_name, kinds))
+        return streams
 
     def _may_join(self, name: str, step: str, own: StagePart, numbers: set[int]) -> bool:
         parts = self._view.staged[name].parts
@@ -143,7 +176,11 @@ class Gatherer:
         )
         return all(map(own.fits, parts.values())) and (
             theirs in projects
-            or (not theirs and all(_is_by_member(one, own) for one in parts.values()))
+            or (
+                not theirs
+                and place_of(name) == place_of(step)
+                and all(_is_by_member(one, own) for one in parts.values())
+            )
         )
 
     def _is_related(self, name: str, found: dict[str, Staged]) -> bool:
@@ -158,7 +195,7 @@ class Gatherer:
         variables = [_as_member(one) for one in known if one.key]  # One may be forgotten by now.
         return _Contents(
             set(map(simulation_name, variables)),
-            {one.key.get(MEMBER_KEY, "") for one in variables},
+            set(map(_member_of, variables)),
             {_for_any_member(one.key) for one in variables},
         )
 
@@ -175,7 +212,7 @@ def _as_member(variable: Variable) -> Variable:
 
 def _for_any_member(key: dict[str, str]) -> frozenset[tuple[str, str]]:
     """What was made from the members, such as their mean, is of their variable too."""
-    own = {MEMBER_KEY, "type", *dict(product_of(key))}
+    own = {MEMBER_KEY, _REALIZATION, "type", *dict(product_of(key))}
     return frozenset(pair for pair in key.items() if pair[0] not in own)
 
 
