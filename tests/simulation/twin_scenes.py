@@ -69,6 +69,22 @@ def it_is_not_reinstated_beside_its_replacement(cluster, how):
     assert fields_in(lake) == 1
 
 
+@scene(*SITES)
+def of_an_upload_and_a_reinstatement_that_race_one_is_refused(cluster, how):
+    lakes = dict(zip(SITES, start(cluster, SITES), strict=True))
+    cluster.links.set(*SITES, delay=0.06, loss=0.0)
+    lake = lakes["kestrel"]
+    for lead, model in enumerate("abcdefghijkl"):
+        lake.ingest(mean("middle", model), "kestrel")
+        lake.withdraw({"model": model}, "wrong stamps")
+        with ThreadPoolExecutor(2) as threads:
+            calls = [threads.submit(lake.reinstate, {"model": model})]
+            time.sleep(lead / 10)
+            calls.append(threads.submit(lakes[how].ingest, mean("end", model), how))
+        (refusal,) = filter(None, (call.exception() for call in calls))
+        assert isinstance(refusal, Conflict) and fields_in(lake, model) == 1
+
+
 @scene()
 def behind_a_cut_both_are_saved_until_one_is_withdrawn(cluster):
     kestrel, orca = start(cluster, SITES)

@@ -12,13 +12,14 @@ from msgspec.structs import replace
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import AddFacts
+from cubelake.catalog.simulations.elsewhere import LONGEST_TURN
 from cubelake.config import Settings
 from cubelake.errors import BadRequest, Forbidden, NotFound, Unavailable
 from cubelake.flow.tasks import all_of
 from cubelake.flow.workshop import Workshop
 from cubelake.gateway.simulations.access import require_owner
 from cubelake.gateway.simulations.amending import Target, described
-from cubelake.gateway.simulations.calls import Run
+from cubelake.gateway.simulations.calls import Run, Span, Survey
 from cubelake.gateway.simulations.mixed_steps import CheckMarks, DescribeSteps, SentTogether
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.versions import choosing, staying, table, whole_steps
@@ -31,6 +32,7 @@ from cubelake.membership.nodes import Nodes
 from cubelake.model.moments import Moment, Moments
 from cubelake.protocol.api import Changed, Reinstated, Reinstatement, Withdrawal, Withdrawn
 from cubelake.protocol.snapshot import is_unheard, parse_snapshot, snapshot_text
+from cubelake.runtime import runtime
 from cubelake.security.tokens import Identity
 from cubelake.simulations import attempts
 from cubelake.simulations.attempts import claims_in
@@ -38,6 +40,7 @@ from cubelake.simulations.orders import Fields, Order
 from cubelake.simulations.record import RunName, RunRecord
 
 LONGEST_REASON = 500
+SHORTEST_TURN = 3.0  # seconds
 Named = dict[RunName, list[Fields]]
 Told = dict[RunName, dict[str, list[SentTogether]]]  # by site
 
@@ -90,6 +93,7 @@ class Withdrawer:
         Only that makes an upload which saves its keys meanwhile supersede it at every site.
         """
         sites, as_of = self._gatherer.sites_named(target), asked.as_of
+        began = runtime().monotonic()
         for is_first_look in True, False:
             found, marks, rank = await self._look(target, sites, as_of, caller)
             as_of = as_of or snapshot_text(marks)
@@ -100,9 +104,12 @@ class Withdrawer:
             _permit(target, found.rows, done.sites, frees=False)
             if asked.dry_run:
                 return done
-            if not (older and is_first_look):
+            may_have_twins = bool(copies and found.stated)
+            if not ((older or may_have_twins) and is_first_look):
                 break
             await self._give(Order("withdrawn", (), rank=0), older)
+            if may_have_twins:
+                await self._hold_uploads(copies, runtime().monotonic() - began)
         # A racing withdrawal then comes before it for all the fields, or after it for all.
         shown = (one for row in found.rows for one in table.live(row.named, "shown") if copies)
         named = await self._threads.run(table.fields_by_record, itertools.chain(copies, shown))
@@ -116,6 +123,16 @@ class Withdrawer:
                 [self._gatherer.ask(at, CheckMarks(run.name)) for at, run in sorted(places)]
             )
         return done
+
+    async def _hold_uploads(self, copies: list[Copy], look_took: float) -> None:
+        """Takes a turn at their steps, as an upload does. See catalog/simulations/elsewhere.py."""
+        moments = defaultdict[Run, list[Moment]](list)
+        for one in copies:
+            moments[Run(one.holding.run.name, None, one.holding.run.project)].append(one.moment)
+        spans = [Span(run, min(own), max(own)) for run, own in moments.items()]
+        turn = min(SHORTEST_TURN + 4 * look_took, 0.9 * LONGEST_TURN)
+        call = Survey(self._nodes.site, spans, [], saving=True, rehearsing=True, turn=turn)
+        await all_of([self._gatherer.ask(site, call) for site in self._gatherer.sites])
 
     async def _attempts_around(self, rows: list[Row]) -> Told:
         """Asks every site about the withdrawn fields' steps, in runs with several attempts."""
