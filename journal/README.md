@@ -172,7 +172,8 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [The checks with mirrors and maintenance](checks-with-mirrors-and-maintenance.md) | Which changes to the model, the judge, the restart trial and other tests are weaker, by commit |
 | [The checks before the release](checks-before-the-release.md) | Which of the last changes to the model and the tests are weaker, and how they were narrowed |
 | [Checking mirrors and maintenance](checking-mirrors-and-maintenance.md) | The model and a second workload gain both, and what they found |
-| [Uploads behind a cut](uploads-behind-a-cut.md) | The rest of a half replaced step is listed as mixed, and nothing is hidden before its bytes are compared |
+| [Uploads behind a cut](uploads-behind-a-cut.md) | The rest of a half replaced step is listed as mixed, and nothing is hidden before its bytes are compared. **Replaced** by the next |
+| [No guesses behind a cut](no-guesses-behind-a-cut.md) | An upload hides only the versions that it has compared, and only a restart hides fields unseen |
 | [When a claim may go](spent-claims.md) | Once no site remembers its steps, so that an operational run does not slow down |
 | [Which sites a request waits for](which-sites-a-request-waits-for.md) | All are asked, a late one that holds nothing is named and not waited for, and keys are filled in from kept summaries |
 | [Reading copies once](reading-copies-once.md) | Far sites skip what nearer ones are thought to have, and versions replace digests |

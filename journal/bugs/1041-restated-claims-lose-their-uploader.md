@@ -11,4 +11,6 @@ Our first guess was a fault that destroyed fields at Orca in the same seconds. I
 
 **Fix.** A claim that is stated again names the site that took the upload.
 
-**Tests.** `restated` in `tests/simulations/cut_scenarios.py`.
+That fix has since been replaced. [An upload hides only what it has compared](../no-guesses-behind-a-cut.md).
+
+**Tests.** `tests/simulation/cut_scenes.py`.

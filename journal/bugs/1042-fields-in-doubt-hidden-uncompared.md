@@ -10,4 +10,6 @@
 
 **Fix.** Fields in doubt are compared when the claims arrive, and the catalog remembers which must stay.
 
-**Tests.** `in doubt` in `tests/simulations/cut_scenarios.py`.
+That fix has since been replaced. [An upload hides only what it has compared](../no-guesses-behind-a-cut.md).
+
+**Tests.** `tests/simulation/cut_scenes.py`.

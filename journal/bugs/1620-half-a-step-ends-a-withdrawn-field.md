@@ -1,6 +1,6 @@
 # 1620. Half a step ends a withdrawn field
 
-**Status.** Fixed, unless the step lies at two silent sites.
+**Status.** Fixed.
 
 **Found by.** A model judging a change of the reference model.
 
@@ -8,7 +8,9 @@
 
 **Cause.** The silent site believed the uploading site, which had seen a whole step.
 
-**Fix.** A site that was not asked looks whether the attempt lacks any of its readable fields. If so, its withdrawn fields can come back, and are `mixed` like the rest.
-It knows only its own fields, so a readable field at a second silent site does not count.
+**Fix.** At first, a site that was not asked looked whether the attempt lacked any of its readable fields. That failed for a step at two silent sites, since each knew only its own.
+Now no upload ends a withdrawn field that it does not send: see [the rules](../no-guesses-behind-a-cut.md).
+
+**Cost.** While a writer of the run is silent, no upload replaces a field.
 
 **Tests.** `tests/simulation/takeover_scenes.py`.

@@ -8,6 +8,9 @@
 
 **Cause.** The site took both facts at once, and so applied the restart first.
 
-**Fix.** It takes them in the order in which they were made. If no site can reach the uploading one to compare the bytes, the restart still hides the copy.
+**Fix.** It takes them in the order in which they were made. That was not enough. If no site could reach the uploading one, the restart still hid the copy, and a step that was kept for a year went with its replay's short expiry.
+Now the restart carries fingerprints of what its attempt has saved in the range, and a site compares its own fields with those.
 
-**Tests.** `tests/simulation/replay_scenes.py`.
+**Cost.** Nine bytes in the run's record for each such field, for at most 50,000.
+
+**Tests.** `tests/simulation/replay_scenes.py`, and the scenes of `cut_scenes.py` beside it that begin with `a_restart_spares`.

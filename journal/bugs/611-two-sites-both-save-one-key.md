@@ -14,6 +14,6 @@ The promise: other bytes for a saved key get `Conflict`, or replace it. The manu
 
 `reinstate` needs no note. An upload sees the other version either as readable, and gets `Conflict`, or as withdrawn, and orders it superseded. That order also hides a field that was reinstated meanwhile.
 
-**Cost:** while a run is written at several sites, each upload waits for one catalog entry at the others. Jobs that write the same step at two sites at one moment take turns. A site whose catalog takes over a second for the note is no better than a silent one, so two versions can then stand, as behind a cut.
+**Cost:** while a run is written at several sites, each upload waits for one catalog entry at the others. Jobs that write the same step at two sites at one moment take turns. At first a site gave up its note after a second, and answered as if it had made it, so a stall of 3 s left two versions. It now says so, and the uploader asks again. Only after 15 s of one stall is it no better than a silent site.
 
-**Tests:** `tests/cluster/writing/test_racing_writers.py::test_other_bytes_for_one_key_at_two_sites_leave_one_version`. The next test there races `reinstate`.
+**Tests:** `tests/cluster/writing/test_racing_writers.py::test_other_bytes_for_one_key_at_two_sites_leave_one_version`. The next test there races `reinstate`, and `test_stalled_catalog.py` beside it stalls a catalog.

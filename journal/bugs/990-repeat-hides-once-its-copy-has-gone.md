@@ -10,4 +10,6 @@
 
 **Fix.** Only bytes that are known to differ hide a field. The uploader keeps the digests of what it saves while a site is silent. A field that still cannot be compared stays, and is `mixed`.
 
-**Tests.** `expired`, `released` and `uncompared` in `tests/simulations/cut_scenarios.py`.
+That fix has since been replaced. [An upload hides only what it has compared](../no-guesses-behind-a-cut.md).
+
+**Tests.** `tests/simulation/cut_scenes.py`.

@@ -10,4 +10,6 @@
 
 **Fix.** The site that compares a field states its finding in the run's record, and every site marks by that.
 
-**Tests.** `two sites` in `tests/simulations/cut_scenarios.py`.
+That fix has since been replaced. [An upload hides only what it has compared](../no-guesses-behind-a-cut.md).
+
+**Tests.** `tests/simulation/cut_scenes.py`.

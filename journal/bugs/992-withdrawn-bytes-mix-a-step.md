@@ -10,4 +10,6 @@
 
 **Fix.** They are compared like readable ones, and their site states its finding.
 
-**Tests.** `tests/simulations/test_uploads_behind_a_cut.py`, and `withdrawn` in `cut_scenarios.py` beside it.
+That fix has since been replaced. [An upload hides only what it has compared](../no-guesses-behind-a-cut.md).
+
+**Tests.** `tests/simulation/cut_scenes.py`.
