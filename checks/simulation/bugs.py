@@ -156,7 +156,7 @@ def keep_quiet_about_maintenance() -> None:
 
 def keep_an_account_as_it_was() -> None:
     """Withdrawals and corrections do not count for the fields of a site in maintenance."""
-    OpenAccount.learn = lambda account, record: None
+    OpenAccount.learn = lambda account, record, judge: asyncio.sleep(0)
 
 
 _OLD = (

@@ -158,3 +158,21 @@ def two_sites_with_each_others_higher_attempts_return(cluster):
         lake.maintenance(site, end=True)
     time.sleep(10)
     RUN.check(everything(lakes[0]), [0, 1])
+
+
+@scene("with digests", "without")
+def a_withdrawal_reaches_the_field_that_a_restart_spared(cluster, how):
+    if how == "without":
+        account_digests.MOST_DIGESTS = 0
+    kestrel, orca = start(cluster, TWO_SITES)
+    kestrel.ingest(RUN.steps([0]), attempt=1)
+    cluster.links.cut(*TWO_SITES)
+    orca.ingest(RUN.field(0), attempt=2)
+    kestrel.maintenance("kestrel")
+    cluster.links.heal(*TWO_SITES)
+    time.sleep(10)
+    kestrel.maintenance("kestrel")
+    assert orca.restart(SELECTOR, 2).hidden[0].fields == (2 if how == "without" else 1)
+    orca.withdraw(day(0), "wrong")
+    kestrel.maintenance("kestrel", end=True)
+    assert served(orca, 0) == []

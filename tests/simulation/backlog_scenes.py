@@ -2,6 +2,7 @@
 
 import datetime
 import functools
+import shutil
 import time
 
 import pytest
@@ -185,3 +186,30 @@ def a_repeated_extension_reaches_the_site_that_missed_it(cluster):
     time.sleep(10)
     assert orca.extend(SELECTOR, next_year).steps == 4
     assert lasts_long(lynx.ingest(RIVAL.steps([1]), "lynx", replace=True))
+
+
+def restore_behind_a_cut(cluster, meanwhile):
+    """Kestrel closes, and is then restored whole from a backup of before that."""
+    folders, orca = [*cluster.folder.glob("data/kestrel-*")], cluster.connect("orca")
+    stop(cluster, "kestrel")
+    for folder in folders:
+        shutil.copytree(folder, f"{folder}.backup")
+    resume(cluster, "kestrel")
+    orca.maintenance("kestrel")
+    meanwhile()
+    stop(cluster, "kestrel")
+    cluster.links.cut("kestrel", "orca")
+    for folder in folders:
+        shutil.rmtree(folder)
+        shutil.copytree(f"{folder}.backup", folder)
+    resume(cluster, "kestrel")
+
+
+@scene()
+def a_site_that_was_restored_from_before_it_closed_gets_the_extension(cluster):
+    kestrel, orca = start(cluster, ["kestrel", "orca"])
+    kestrel.ingest(RUN.steps(DAYS), expires="100s")
+    restore_behind_a_cut(cluster, lambda: orca.extend(day(1), "1y"))
+    cluster.links.heal("kestrel", "orca")
+    time.sleep(120)
+    assert readable(orca) == [1]

@@ -1,13 +1,14 @@
 """A site's account: its catalog, without all that says where its bytes lie or who may call it."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
 from cubelake.catalog import records as r
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.rules.returning import carry_out
-from cubelake.catalog.simulations.recording import foresee_news
+from cubelake.catalog.simulations.recording import foresee_news, take_news
 from cubelake.catalog.state import checkpoints
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.maintenance import Account, Maintenance
@@ -51,8 +52,10 @@ class OpenAccount:
         self.last_changes = {name: row.last for name, row in tables.simulations.items()}
         self.is_altered = False  # whether any field has been hidden or shown since it closed
 
-    def learn(self, record: RunRecord) -> None:
-        """Takes another site's copy of a run's record."""
+    async def learn(
+        self, record: RunRecord, judge: Callable[[RunRecord], Awaitable[r.Learn]]
+    ) -> None:
+        """Takes another site's copy of a run's record. `judge` finds what a restart spares."""
         own = self.view.record(record.run)
         if is_news(own, news := news_since(record, own.seen), self.view.format):
             # Only the site itself can answer an order that came late. See late_withdrawals.py.
@@ -62,8 +65,12 @@ class OpenAccount:
                 for site, given in news.orders.items()
             }
             for piece in in_turns(replace(news, orders=orders), own.seen):
+                judged = await judge(piece) if self.view.format >= 6 else None
                 self._state.index += 1
-                foresee_news(self._state, piece)
+                if judged:
+                    take_news(self._state, judged)
+                else:
+                    foresee_news(self._state, piece)
                 self._note_changes()
             self.is_altered |= own.schedule != self.view.record(own.run).schedule and bool(
                 self.view.streams_of_run(own.run.name)

@@ -27,7 +27,6 @@ from cubelake.gateway.following.logs import Logs
 from cubelake.gateway.listing.directory import Directory
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.maintenance.absent_catalog import AbsentCatalog
-from cubelake.gateway.maintenance.account_digests import AbsentFields
 from cubelake.gateway.maintenance.closing import Closer, only_while_serving
 from cubelake.gateway.maintenance.relying import Accounts
 from cubelake.gateway.operations.access import Access
@@ -258,7 +257,7 @@ class Gateway:
 
     def _answering_for(self, site: str, absent: AbsentCatalog) -> Handlers:
         """Returns the handlers of a site in maintenance, which work on its account."""
-        catalog, reader = cast(Replica, absent), cast(FieldReader, AbsentFields(absent.view))
+        catalog, reader = cast(Replica, absent), absent.reader
         routes, asker, spreader, settings = self.routes, self._asker, self.spreader, self.settings
         section, handlers = self.gateways.config.sites[site], Handlers()
         for part in (

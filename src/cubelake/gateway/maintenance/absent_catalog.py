@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import math
 from collections.abc import Callable
+from typing import cast
 
 from cubelake.catalog import records as r
 from cubelake.catalog.accounts import OpenAccount, news_until
@@ -13,11 +14,15 @@ from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.flow.tasks import all_of
 from cubelake.gateway.following.sources import runs_in
+from cubelake.gateway.maintenance.account_digests import AbsentFields
 from cubelake.gateway.maintenance.backlogs import CHANGES_A_RECORD
 from cubelake.gateway.maintenance.calls import LogAccount, LogBacklog
 from cubelake.gateway.other_sites.asking import Asker
+from cubelake.gateway.reading.fetching.reader import FieldReader
+from cubelake.gateway.simulations import sparing
 from cubelake.host.process import Pacer
 from cubelake.runtime import runtime
+from cubelake.simulations.record import RunRecord
 
 
 def in_maintenance(site: str) -> Unavailable:
@@ -38,6 +43,7 @@ class AbsentCatalog:
     ) -> None:
         self._own, self._asker, self._site, self._period = own, asker, site, period
         self.account, self.view, self.format = account, account.view, account.view.format
+        self.reader = cast(FieldReader, AbsentFields(self.view))
         self._followed: tuple[View | None, int] = None, -1  # how far in this site's own catalog
         self._deferred: tuple[r.Deferrable, ...] = ()
         self._changes: tuple[r.Deferral, ...] = ()
@@ -56,13 +62,11 @@ class AbsentCatalog:
             changes = own.backlog(self._site, self._period).changes
             for change in self._from_first_new(changes):
                 for run, seen in change.follows:
-                    self.account.learn(
-                        news_until(own.record(run), self.view.record(run).seen, seen)
-                    )
+                    await self._learn(news_until(own.record(run), self.view.record(run).seen, seen))
                 self.account.apply(change.records)
                 await pacer.rest()
             for run in own.records_changed_since(index if view is own else -1):
-                self.account.learn(own.record(run))
+                await self._learn(own.record(run))
                 await pacer.rest()
             if account.deferred is not self._deferred:
                 applied = set(map(id, self._deferred))
@@ -72,6 +76,9 @@ class AbsentCatalog:
         return self.view
 
     sync = current
+
+    async def _learn(self, record: RunRecord) -> None:
+        await self.account.learn(record, lambda news: sparing.judged(self.view, self.reader, news))
 
     def _from_first_new(self, changes: tuple[r.Deferral, ...]) -> list[r.Deferral]:
         if changes is self._changes:
