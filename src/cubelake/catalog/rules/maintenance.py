@@ -22,6 +22,8 @@ _WRITES = (
     | r.Declare
     | r.CopySpacing
     | r.Relabel
+    | r.NoteSenders
+    | r.EndMixed
     | r.Expire
     | r.FindOverdue
     | r.Forget
