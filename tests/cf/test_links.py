@@ -65,6 +65,6 @@ def test_a_pickled_chunk_is_not_run(tmp_path, monkeypatch):
     about = store / "mask" / ".zarray"
     about.write_text(json.dumps(json.loads(about.read_text()) | {"compressor": {"id": "pickle"}}))
     (store / "mask" / "0.0").write_bytes(pickle.dumps(Chunk()))
-    with pytest.raises(BadRequest):
+    with pytest.raises(BadRequest, match="can run code"):
         mask_in(store)
     assert not (tmp_path / "made").exists()

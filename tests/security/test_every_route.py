@@ -159,8 +159,12 @@ def fill(cluster):
     kestrel.publish("shown")
     for name in STREAM, "shown", "hidden-start":
         orca.download({"source": name, "param": "all", "date": "all"})
-    cluster.connect("orca").set_quota(PROJECT, QUOTA, "orca")
     mirror = orca.mirror("shown", "orca")
+    eventually(lambda: orca.mirrors("orca")[0].simulations)  # Only then do outsiders see it.
+    cluster.connect("orca").set_quota(PROJECT, QUOTA, "orca")
+    kestrel.ingest(
+        gribs.message({"dataDate": SHOWN_START, "step": 6}), set=FORECAST, stream="shown"
+    )
     lynx.mirror(STREAM, "lynx")
     eventually(lambda: "quota" in (orca.mirrors("orca")[0].trouble or ""))
     eventually(lambda: lynx.mirrors("lynx")[0].caught_up)

@@ -14,7 +14,6 @@ import cubelake
 from cubelake import grib
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.maintenance import Maintenance
-from cubelake.catalog.state.tables import Tables
 from cubelake.cli.operating.moving import tell_gateways
 from cubelake.config import save_config
 from cubelake.gateway.operations.rescue import Findings, install
@@ -118,7 +117,8 @@ def test_found_files_are_not_opened_by_another_site(make_cluster, run_cli, tmp_p
 
 
 def test_a_rescue_reserves_found_keys_at_a_site_in_maintenance():
-    state = State(Tables(format=NEWEST_FORMAT, maintenance=Maintenance(1, "closed")))
+    state = State()
+    state.tables.format, state.tables.maintenance = NEWEST_FORMAT, Maintenance(1, "closed")
     findings = Findings(state, False, 0, None, [], [], [], {}, runs={"lost"})
     asyncio.run(install(mock.AsyncMock(), findings, 0.0, 0.0))
     assert findings.view.record(of_unknown_project("lost")).reserved
