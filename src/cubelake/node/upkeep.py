@@ -1,6 +1,8 @@
 """What a node does for its disk without being asked."""
 
 import asyncio
+import errno
+import logging
 from collections.abc import Callable
 from pathlib import Path
 
@@ -14,6 +16,8 @@ from cubelake.node.shards.store import ShardStore
 from cubelake.node.storage.disk import Disk
 from cubelake.node.storage.removal import Remover
 from cubelake.runtime import runtime
+
+log = logging.getLogger(__name__)
 
 ASIDE_PAUSE = 10.0  # between looks at what has been kept aside for long enough
 SCRUB_WITHIN = 21 * 86400.0  # A node with more than `scrub_rate` reads in this time goes faster.
@@ -64,4 +68,9 @@ class DiskUpkeep:
         rate = Rate(max(self._settings.scrub_rate, self._disk.field_bytes / SCRUB_WITHIN))
         for number in numbers[start:] + numbers[:start]:
             scrubber = self._shard_repairer if self._disk.has_shard(number) else self._copy_repairer
-            await scrubber.scrub(number, rate)
+            try:
+                await scrubber.scrub(number, rate)
+            except OSError as error:
+                log.warning("volume %d cannot be scrubbed: %s", number, error)
+                if error.errno == errno.EIO and self._disk.holds(number):
+                    self._disk.damage.setdefault(number, set())

@@ -87,6 +87,6 @@ def _save(lake: LakeConfig, entry: DiskEntry, folder: Path, shards: tuple[Path, 
     if saved.shortfalls:
         raise BadRequest(
             f"not all is saved, so nothing was changed: {'; '.join(saved.shortfalls)}."
-            " Copy the files STRIPE.shard from the other nodes' disks, and name their folder"
-            " with --shards"
+            " For a volume, check the disk and try again. For a stripe, copy the files STRIPE.shard"
+            " from the other nodes' disks, and name their folder with --shards"
         )

@@ -8,6 +8,7 @@ tests/node/test_removal.py holds the rest of the code to this.
 """
 
 import contextlib
+import errno
 import logging
 import re
 import shutil
@@ -112,8 +113,8 @@ class Remover:
             expired = volume.look_up(table_of(call.expired))
             self.release_fields(volume, expired, unused_too=table_is_sound)
             unnamed = _without(volume.entries(), named)
-            if len(unnamed) and self._copy_aside(volume, unnamed):
-                self.release_fields(volume, unnamed, unused_too=table_is_sound)
+            if len(copied := self._copy_aside(volume, unnamed)):
+                self.release_fields(volume, copied, unused_too=table_is_sound)
         else:
             self.release_fields(volume, named, unused_too=table_is_sound)
         self._disk.recount(volume)
@@ -128,7 +129,13 @@ class Remover:
     @_unavailable_on_failure()
     def delete(self, number: int, call: Delete) -> bool:
         """Frees the volume or puts it aside. False if the clean-up has stopped, and it stays."""
-        volume, slices = self._disk.volume(number), table_of(call.expired)
+        reason = "unnamed" if call.reason in AT_ONCE else call.reason
+        try:
+            volume, slices = self._disk.volume(number), table_of(call.expired)
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            return self._move_aside(number, reason, call.until)  # Its fields are unknown.
         if self._disk.has_shard(number) and call.reason not in AT_ONCE:
             return self._move_aside(number, call.reason, call.until)
         if volume is not None:
@@ -137,7 +144,6 @@ class Remover:
                 if len(expired):
                     self.release_fields(volume, expired, unused_too=False)
                     self._disk.recount(volume)
-                reason = "unnamed" if call.reason in AT_ONCE else call.reason
                 return self._move_aside(number, reason, call.until)
         if volume is not None and call.cached and number not in self._disk.cached.numbers():
             self._disk.detach(number, self._disk.cached.move_in)
@@ -160,6 +166,7 @@ class Remover:
 
     def restore(self) -> None:
         """Puts back all that was kept aside. The janitor uses it, or puts it aside again."""
+        unread = set()
         with self._lock:
             for folder, kept in reversed(list(self._aside.items())):
                 if (shard := shard_file(folder, kept.volume)).exists():
@@ -167,10 +174,19 @@ class Remover:
                         continue  # It may be another of the stripe's shards, so both stay.
                     self._disk.attach_shard(kept.volume, shard, set())
                     sync_folder(self._disk.folder)
-                elif not self._disk.attach(kept.volume, folder):
-                    self._merge(VolumeCopy(folder, kept.volume))
+                elif not (
+                    self._disk.attach(kept.volume, folder)
+                    or self._merge(VolumeCopy(folder, kept.volume))
+                ):
+                    unread.add(kept.volume)
+                    continue
                 log.warning("volume %d: brought back from %s", kept.volume, folder.resolve())
                 self._free(folder)
+        if unread:
+            raise Unavailable(
+                f"not all is restored: what was kept of volume {min(unread)} cannot all be read,"
+                " so it stays aside. Check the disk, and try again"
+            )
 
     def free(self, *, early: bool = False) -> None:
         """Deletes what has been kept aside for long enough, or with `early`, all of it."""
@@ -194,12 +210,14 @@ class Remover:
                 self._disk.detach(number, lambda path: _move(path, folder))
         return True
 
-    def _copy_aside(self, volume: VolumeCopy, entries: Ints) -> bool:
-        """Copies the fields aside. Without room, they stay where they are."""
+    def _copy_aside(self, volume: VolumeCopy, entries: Ints) -> Ints:
+        """Returns the entries that it has copied: those that can be read, if there is room."""
+        if all(volume.read_record(entry) is None for entry in entries):
+            return entries[:0]
         with self._lock:
             fits = (size := int(table.sizes(entries).sum())) < self._disk.measure_spare(size)
             if not (fits and self._may_go(volume.number, "unnamed")):
-                return False
+                return entries[:0]
             with self._new_folder(volume.number, "unnamed") as folder:
                 try:
                     copy = VolumeCopy(folder, volume.number)
@@ -208,7 +226,7 @@ class Remover:
                 except OSError:
                     shutil.rmtree(folder)  # or each attempt would leave half a copy
                     raise
-        return True
+        return entries[np.isin(address_keys(entries), address_keys(copy.entries()))]
 
     def _may_go(self, number: int, reason: str) -> bool:
         if runtime().monotonic() < self._permitted_until:
@@ -241,7 +259,8 @@ class Remover:
         log.warning("volume %d: %d bytes (%s) are kept in %s", number, kept.bytes, reason, place)
         sync_folder(folder)
 
-    def _merge(self, kept: VolumeCopy) -> None:
+    def _merge(self, kept: VolumeCopy) -> bool:
+        """Returns whether the volume now has every field that was kept."""
         volume = self._disk.volume(kept.number)
         entries, present = kept.entries(), volume.entries() if volume else kept.entries()[:0]
         _, mine, theirs = np.intersect1d(
@@ -253,8 +272,11 @@ class Remover:
             )
         damaged = list(self._disk.damage.get(kept.number, ()))
         wanted = _without(entries, present[~np.isin(address_keys(present), damaged)])
+        lacking = len(wanted)
         for sound, records in sound_fields(kept, wanted):
             self._disk.append(kept.number, sound, memoryview(b"".join(records)))
+            lacking -= len(sound)
+        return kept.table_is_whole and not lacking
 
     def _free(self, folder: Path) -> None:
         with contextlib.suppress(FileNotFoundError):

@@ -27,7 +27,7 @@ BATCH_BYTES = 64 << 20  # of messages, in memory
 @dataclass
 class Saved:
     fields: int = 0
-    shortfalls: list[str] = field(default_factory=list)  # that other shards could make up
+    shortfalls: list[str] = field(default_factory=list)
 
 
 def save_aside(root: Path, folder: Path, elsewhere: Iterable[Path]) -> Saved:
@@ -40,7 +40,7 @@ def save_aside(root: Path, folder: Path, elsewhere: Iterable[Path]) -> Saved:
     for source, kept in list_aside(root).items():
         target, own = folder / f"{source.name}.grib", shard_file(source, kept.volume)
         if not own.exists():
-            saved.fields += _write(target, _messages_of_copy(VolumeCopy(source, kept.volume)))
+            _save_copy(source, kept.volume, target, saved)
         elif not (shards := _same_stripe(kept.volume, [own, *by_name[own.name]])):
             saved.shortfalls.append(f"no shard of stripe {kept.volume} can be opened")
         elif len(shards) < (info := next(iter(shards.values())).info).data_shards:
@@ -57,6 +57,19 @@ def save_aside(root: Path, folder: Path, elsewhere: Iterable[Path]) -> Saved:
                 )
     sync_folder(folder)
     return saved
+
+
+def _save_copy(source: Path, number: int, target: Path, saved: Saved) -> None:
+    try:
+        volume = VolumeCopy(source, number)
+    except OSError as error:
+        saved.shortfalls.append(f"volume {number} cannot be opened ({error.strerror})")
+        return
+    saved.fields += (count := _write(target, _messages_of_copy(volume)))
+    if unread := len(volume.entries()) - count:
+        saved.shortfalls.append(f"{unread:,} of volume {number}'s fields cannot be read")
+    if not volume.table_is_whole:
+        saved.shortfalls.append(f"the table of volume {number} is damaged")
 
 
 def _write(target: Path, messages: Iterable[Buffer]) -> int:
