@@ -11,6 +11,7 @@ import cubelake
 from cubelake.catalog import records
 from cubelake.catalog.entries import encode_entry
 from cubelake.catalog.stores import open_store
+from cubelake.config import save_config
 from cubelake.gateway.writing.committing.steps import appends_for
 from cubelake.gateway.writing.fields import UploadedField
 from cubelake.grib.messages.gaps import RESCUE_LABEL
@@ -136,6 +137,25 @@ def test_a_gateway_that_remembers_the_catalog_loses_nothing(make_cluster, rescue
     assert "No acknowledged change to it is lost" in said
     RUN.check_readable(lake, range(3))
     assert lake.ingest(RUN.steps([3]), stream="run").steps[0].sequence == 4
+
+
+def test_a_gateway_that_left_the_config_may_have_acknowledged_more(make_cluster, rescue, tmp_path):
+    cluster = make_cluster(catalog="etcd", gateways=2)
+    lake = cluster.connect()
+    lake.ingest(RUN.steps([0]), stream="run")
+    settled_index(lake)
+    members = cluster.names(role="catalog")
+    cluster.kill("kestrel-gateway-2", ONE, TWO, *members)
+    forget_catalog(cluster)
+    lose_disks(cluster, ONE, TWO)
+    cluster.start(*members, wait=False)
+    config = cluster.config
+    config.sites["kestrel"].gateways.pop()
+    save_config(config, cluster.config_path)
+    eventually(lambda: rescue(cluster, check=False).returncode == 0)
+    said = rescue(cluster).stdout
+    assert "do not remember the catalog: kestrel-gateway-2" in said
+    assert "MAY BE LOST" in said and "mirrors" in said
 
 
 def test_a_moved_volume_is_kept_and_a_silent_node_undoes_nothing(make_cluster, rescue, tmp_path):

@@ -91,8 +91,8 @@ def _risks(findings: Findings, spared_until: float) -> list[str]:
     view, sizes = findings.view, findings.unrecorded_sizes()
     lines = [
         "Later changes MAY BE LOST: steps after those above, other streams, longer expiries,"
-        " cursors, drains, quotas, schedules, grid files, publications, and revocations that no"
-        " other site has heard of.",
+        " mirrors, cursors, drains, quotas, schedules, grid files, publications, and revocations"
+        " that no other site has heard of.",
         "Steps that have since been withdrawn, corrected or replaced by a new attempt MAY BE SERVED"
         " AGAIN, and reinstated ones hidden. Repeat those changes.",
     ]

@@ -39,7 +39,7 @@ from cubelake.gateway.storage import open_storage
 from cubelake.gateway.upkeep.sealing.finding import FoundStripe, find_stripes, unrecorded_in
 from cubelake.grib.messages.gaps import RESCUE_LABEL
 from cubelake.host.process import Background
-from cubelake.membership.gateways import Memory, Recollect
+from cubelake.membership.gateways import Memory, Recollect, identity_of
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.membership.register import new_disk_name
@@ -70,7 +70,7 @@ class Findings:
     failed_entry: int | None
     silent: list[str]  # nodes
     blank: list[str]  # nodes without records
-    forgetful: list[str]  # gateways that are silent, or started after the loss
+    forgetful: list[str]  # gateways that are silent or removed, or started after the loss
     held: dict[NodeLink, set[int]]  # volumes
     # By volume, then node: fields that the state does not name.
     unrecorded: dict[int, dict[NodeLink, Places]] = field(default_factory=dict)
@@ -135,9 +135,9 @@ async def survey(config: LakeConfig, gateway: str, catalog: Replica, nodes: Node
     state, failed = await asyncio.to_thread(_replay_what_applies, checkpoint, history.entries)
     blank = [node.name for node, dump in heard.items() if dump.is_blank]
     # Whatever a client was told, some gateway had applied, and a ready one has missed nothing old.
-    forgetful = [
-        g.name for g in gateways if g.name not in memories or not memories[g.name].value.ready
-    ]
+    # The catalog also lists those that have left the config since the loss.
+    ready = {identity_of(by_name[name]) for name, one in memories.items() if one.value.ready}
+    forgetful = sorted({*map(identity_of, gateways), *state.tables.gateways} - ready)
     doubt = catalog.log_replicas.doubt_rebuild(catalog.log_replicas.standings_of(heard), state)
     proven = doubt is None and state.index >= history.known
     for upgrade in upgrades_to_serve(state.tables.format):
