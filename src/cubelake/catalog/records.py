@@ -609,6 +609,13 @@ class Drain(Record):
     drain: bool
 
 
+class NoteRemoval(Record):
+    """Whether a drained disk or node has left the config. See upkeep/catalog/drains.py."""
+
+    node: str
+    is_removed: bool
+
+
 class Revoke(Record):
     """Tokens by id or subject, as `revocation_name` spells them, and when each was revoked."""
 
@@ -785,6 +792,7 @@ AnyRecord = (
     | MoveCursor
     | DropCursor
     | Drain
+    | NoteRemoval
     | Revoke
     | NoteToken
     | NoteSent

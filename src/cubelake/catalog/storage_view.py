@@ -70,6 +70,10 @@ class StorageView:
         return self._tables.draining
 
     @property
+    def removed(self) -> Set[str]:
+        return self._tables.removed
+
+    @property
     def retired(self) -> Set[str]:
         """The nodes that an earlier release has left out of the log."""
         return self._tables.retired

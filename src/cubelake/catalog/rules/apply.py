@@ -153,6 +153,10 @@ def apply(state: State, record: r.AnyRecord) -> int:
             return cursors.drop(tables, record)
         case r.Drain():
             (tables.draining.add if record.drain else tables.draining.discard)(record.node)
+            tables.removed.discard(record.node)
+        case r.NoteRemoval():
+            is_removed = record.is_removed and record.node in tables.draining
+            (tables.removed.add if is_removed else tables.removed.discard)(record.node)
         case r.Revoke():
             for name, when in record.tokens.items():
                 tables.revoked[name] = max(tables.revoked.get(name, 0.0), when)

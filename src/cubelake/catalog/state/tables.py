@@ -112,6 +112,7 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     digests: bytes = b""  # Only an account has any. See account_digests.py.
     overdue: Overdue | None = None
     corrections: dict[int, Correction] = {}  # that are not confirmed yet, by id
+    removed: set[str] = set()  # those of `draining` that have left the config
 
     def snapshot(self) -> "Tables":
         """A copy that later entries leave alone."""

@@ -141,7 +141,10 @@ async def drain(request: web.Request) -> web.Response:
         kind = "disks" if any(disk.machine for disk in gateway.nodes.all.values()) else "nodes"
         raise BadRequest(f"that would leave {len(left)} {kind} for {copies} copies: add one")
     note(node=order.node, drain=order.drain)
-    await all_of([gateway.catalog.propose(Drain(disk, order.drain)) for disk in disks])
+    names, node = set(disks), gateway.nodes.all[disks[0]].section.name
+    if node not in gateway.nodes.all and (node == order.node or not order.drain):
+        names.add(node)  # It stands for the disks that the node may get later.
+    await all_of([gateway.catalog.propose(Drain(name, order.drain)) for name in sorted(names)])
     return reply(order)
 
 

@@ -8,7 +8,7 @@ import contextlib
 from collections.abc import Awaitable, Callable, Iterable
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import Close, Drain, Expire
+from cubelake.catalog.records import Close, Expire
 from cubelake.catalog.state.volume_rows import Writer
 from cubelake.catalog.view import View
 from cubelake.config import Settings, SiteConfig
@@ -18,6 +18,7 @@ from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.upkeep import decisions
 from cubelake.gateway.upkeep.caching import Caching
 from cubelake.gateway.upkeep.catalog.checkpointing import Checkpointer
+from cubelake.gateway.upkeep.catalog.drains import note_removals
 from cubelake.gateway.upkeep.catalog.overdue import look_for_overdue_steps
 from cubelake.gateway.upkeep.crowding import CrowdingSearch
 from cubelake.gateway.upkeep.readers import RunningRequests
@@ -99,7 +100,7 @@ class Janitor:
         self.repairer.survey.look()
         await self._watch_volumes(view)
         if self._gateways.siblings_agree():
-            await self._forget_removed(view)
+            await note_removals(self._catalog, self._nodes)
         await self._close_orphans(view)
         self.sealer.look()
         if (now := self._nodes.clock.surely_passed()) is not None:
@@ -326,11 +327,6 @@ class Janitor:
                 short[number] = None
                 crowded.add(number)
                 self.scheduler.sealing.review(number)
-
-    async def _forget_removed(self, view: View) -> None:
-        """A drained node that has left the config frees its name for a new one."""
-        for name in sorted(name for name in view.draining if name not in self._nodes.all):
-            await self._catalog.propose(Drain(name, False))
 
     async def _close_orphans(self, view: View) -> None:
         """Volumes whose writer is gone. Closing them frees its half steps."""

@@ -12,6 +12,7 @@ from cubelake.catalog.records import Enrol, Identify
 from cubelake.catalog.view import View
 from cubelake.config import Settings
 from cubelake.errors import Unavailable
+from cubelake.gateway.upkeep.catalog.drains import drains_for
 from cubelake.gateway.upkeep.decisions import names_by_contents
 from cubelake.host.process import until_tick
 from cubelake.membership.belonging import CatalogIdentity, lake_of_site
@@ -115,5 +116,7 @@ async def _enrol(catalog: Replica, nodes: Nodes, node: NodeLink) -> None:
     disk = nodes.disk_of(node)
     if not (node.up and disk and node.vitals and node.vitals.lake):
         return
+    for record in drains_for(catalog.view, nodes, node):
+        await catalog.propose(record)
     if await catalog.propose(Enrol(node.serial, disk, node.name)):
         log.info("%s serves the disk %s", node.name, disk)

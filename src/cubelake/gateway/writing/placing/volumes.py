@@ -123,7 +123,7 @@ class Standard:
         self._catalog, self._nodes, self._choose = catalog, nodes, choose
         self.health = nodes.health()
         self.volume_bytes = self.health.volume_bytes(settings.volume_bytes)
-        copies, draining = nodes.copies, catalog.view.draining
+        copies, draining = nodes.copies, nodes.all.keys() & catalog.view.draining
         writable = [node for node in nodes.by_disk.values() if node.writable]
         self._most = Breadth.of(writable).for_copies(copies)
         self._least = self.health.breadth.for_copies(nodes.least_copies)

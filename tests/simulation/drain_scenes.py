@@ -1,0 +1,61 @@
+"""A drain stays with its disks while the config changes. See scenes.py."""
+
+import functools
+import shutil
+import time
+from pathlib import Path
+
+from cubelake.config import DiskConfig, save_config
+from tests.simulation.scenes import scene_in
+from tests.simulation.spreading_scenes import RUN, settles, start
+
+SCENES = {}
+scene = functools.partial(scene_in, SCENES)
+
+
+def deploy(cluster, config):
+    save_config(config, cluster.config_path)
+    cluster.start(*cluster.names(), wait=False)
+    cluster.reload()
+    time.sleep(8)
+
+
+def drained(lake):
+    return {one["name"]: one["volumes"] for one in lake.status()["nodes"] if one["draining"]}
+
+
+@scene("as it was", "renamed", "empty", "and is then emptied")
+def a_drained_node_returns(cluster, how):
+    lake, config = start(cluster, nodes=4), cluster.config
+    lake.ingest(RUN.steps([0]))
+    node = config.sites["orca"].nodes.pop(0)
+    lake.drain(node.name)
+    cluster.stop(node.name)
+    deploy(cluster, config)
+    if how == "renamed":
+        node.name = "orca-node-9"
+    elif how == "empty":
+        shutil.rmtree(node.data)
+    config.sites["orca"].nodes.append(node)
+    deploy(cluster, config)
+    if how == "and is then emptied":
+        cluster.stop(node.name)
+        shutil.rmtree(node.data)
+        deploy(cluster, config)
+    assert settles(cluster)
+    assert drained(lake) == ({} if how == "empty" else {node.name: 0})
+    RUN.check_readable(lake, [0])
+
+
+@scene("node", "disk", "undone")
+def a_new_disk_is_drained_only_if_its_whole_node_is(cluster, how):
+    lake, config = start(cluster, nodes=4, disks=2), cluster.config
+    node = config.sites["orca"].nodes[0]
+    lake.drain(node.disks[0].name if how == "disk" else node.name)
+    if how == "undone":
+        lake.drain(node.disks[1].name, drain=False)
+    (folder := Path(node.disks[0].data).with_name("new")).mkdir()
+    node.disks.append(DiskConfig("new", str(folder)))
+    deploy(cluster, config)
+    assert settles(cluster)
+    assert drained(lake) == {one.name: 0 for one in node.disks[: 3 if how == "node" else 1]}
