@@ -1,13 +1,15 @@
 # 2055. Forked children share large result
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the clients.
 
 **How it showed.** An answer beyond `memory_limit` is shared between a parent and its forked children. If one child converts its values in place, the parent's and the other children's values change too, and are saved so. A smaller answer is private to each process.
 
-**Cause.** By reading: `client/results/memory.py`, `Budget.matrix` maps its file as shared and writable.
+**Cause.** `client/results/memory.py`, `Budget.matrix` maps its file as shared and writable.
 
-**Fix.** None has been tried.
+**Fix.** Just before a fork, each such file is mapped again at its address, to be copied on write. A private mapping from the start would hold the whole answer in memory, and remapping only in the child would show it the parent's later changes.
 
-**Tests.** `test_a_forked_child_has_its_own_large_result` in `tests/client/test_in_a_program.py` is expected to fail.
+**Cost.** Pages that either process changes after a fork take memory. Each matrix on disk holds one more file descriptor.
+
+**Tests.** `tests/client/test_own_files.py`.

@@ -3,19 +3,16 @@
 # Each closure is called within its own turn of the loop.
 # ruff: noqa: B023
 
-import csv
 import glob
 import multiprocessing
 import os
 import pickle
-import signal
 import subprocess
 import sys
 import tempfile
 import textwrap
 import threading
 import time
-import warnings
 from pathlib import Path
 
 import eccodes as ec
@@ -23,84 +20,7 @@ import numpy as np
 import requests
 import xarray as xr
 
-from tests.as_a_user import attempt, day, decode, grib, lake, open_bug, show
-
-
-@open_bug(2054, is_race=True)
-def test_an_interrupted_save_leaves_a_whole_store():
-    warnings.simplefilter("ignore")
-    with (
-        lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster,
-        tempfile.TemporaryDirectory() as folder,
-    ):
-        cluster.connect().ingest([grib(day(i), ni=720, nj=361) for i in range(120)])
-        store = f"{folder}/a.zarr"
-        command = [
-            sys.executable,
-            "-m",
-            "cubelake",
-            "extract",
-            str(cluster.folder),
-            "param=2t,date=all,area=global",
-            "-o",
-            store,
-        ]
-        for _trial in range(5):
-            subprocess.run(command, check=True, capture_output=True)
-            chunks = [f"{store}/2t/c/{name}" for name in os.listdir(f"{store}/2t/c")]
-
-            def has_begun():
-                return not all(map(os.path.exists, chunks[:3]))
-
-            def default():
-                return signal.signal(signal.SIGINT, signal.SIG_DFL)
-
-            child = subprocess.Popen(command, stderr=subprocess.DEVNULL, preexec_fn=default)
-            while child.poll() is None and (not has_begun()):
-                pass
-            child.send_signal(signal.SIGINT)
-            status = child.wait()
-            try:
-                left = xr.open_zarr(store, chunks=None)
-                lost = int(left["2t"].isnull().all(["latitude", "longitude"]).sum())
-                damage = (
-                    lost
-                    and f"it opens with partial={left.attrs['partial']}, and {lost} of 120"
-                    f" fields are NaN"
-                )
-            except Exception as error:
-                damage = f"it does not open: {show(error)}"
-            if damage:
-                break
-    assert not damage, (
-        f"after exit status {status}, the store is {('damaged: ' + damage if damage else 'whole')}"
-    )
-
-
-@open_bug(2055, is_race=True)
-def test_a_forked_child_has_its_own_large_result():
-    def work():
-        values = result.series()[0].values
-        values -= 273.15
-
-    with (
-        lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster,
-        tempfile.TemporaryDirectory() as folder,
-    ):
-        client = cluster.connect(memory_limit=1000)
-        client.ingest([grib(day(i)) for i in range(3)])
-        result = client.extract({"param": 167, "date": "all", "area": "global"})
-        (child := multiprocessing.get_context("fork").Process(target=work)).start()
-        child.join()
-        got = max(
-            float(row["value"])
-            for row in csv.DictReader(Path(result.save(f"{folder}/a.csv")).read_text().splitlines())
-        )
-    wanted = max(decode(grib(day(i))).max() for i in range(3))
-    assert got == wanted, (
-        f"the parent, which changed nothing, saved a maximum of {got:.2f} K, and ecCodes"
-        f" gives {wanted:.2f} K"
-    )
+from tests.as_a_user import attempt, day, grib, lake, open_bug
 
 
 @open_bug(2056, is_race=True)

@@ -1,7 +1,6 @@
 """Output files appear whole or not at all."""
 
 import contextlib
-import shutil
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -18,8 +17,13 @@ def drafting(path: Path) -> Iterator[Path]:
         with tempfile.TemporaryDirectory(prefix=".cubelake-", dir=path.parent) as folder:
             draft = Path(folder, path.name)
             yield draft
-            if path.is_dir():
-                shutil.rmtree(path)
-            draft.replace(path)
+            old = Path(folder, path.name + ".old")
+            try:
+                if path.is_dir():
+                    path.rename(old)  # It is deleted with the folder, once nobody can open it.
+                draft.replace(path)
+            finally:
+                if old.exists() and not path.exists():
+                    old.rename(path)
     except OSError as error:
         raise BadRequest(f"cannot write {path}: {error.strerror or error}") from error

@@ -1,13 +1,13 @@
 """Where an answer's matrices live: in memory, or past a share of it in a temporary file."""
 
 import functools
-import mmap
 import os
 import tempfile
 
 import numpy as np
 from numpy.typing import NDArray
 
+from cubelake.client.resources.mappings import map_scratch_file
 from cubelake.client.resources.scratch import scratch_folder
 from cubelake.errors import TooLarge
 from cubelake.host.limits import memory_allowed
@@ -41,7 +41,7 @@ class Budget:
                     f"no room for {size:,} bytes of values in {folder} "
                     f"({error.strerror}); point TMPDIR at a larger disk, or ask for less"
                 ) from error
-            return np.ndarray((rows, cells), np.float64, mmap.mmap(file.fileno(), size))
+            return np.ndarray((rows, cells), np.float64, map_scratch_file(file.fileno(), size))
 
     def _allows(self, size: int) -> bool:
         if self._limit is not None:
