@@ -59,6 +59,22 @@ def test_what_may_stand_for_a_message_is_refused_by_its_offset(stray, cause, chu
 
 
 @pytest.mark.parametrize("place", range(3))
+def test_a_zeroed_message_is_no_padding(place):
+    parts = [ONE, TWO]
+    parts.insert(place, bytes(179))
+    with pytest.raises(BadGrib, match="179 blank bytes fill no block or record"):
+        split(b"".join(parts), 999)
+
+
+@pytest.mark.parametrize("block", [120, 512, 4096, 10240])
+def test_messages_and_files_may_be_padded_to_a_block(block):
+    def padded(content):
+        return content + bytes(-len(content) % block)
+
+    assert split(padded(ONE) + padded(TWO)) == split(padded(ONE + TWO)) == [ONE, TWO]
+
+
+@pytest.mark.parametrize("place", range(3))
 def test_room_that_a_download_never_filled_is_no_padding(place):
     parts = [ONE, TWO]
     parts.insert(place, bytes(50_000))
@@ -137,7 +153,7 @@ def test_whole_messages_are_views_of_the_chunk():
 
 
 def test_locate_gives_offsets_in_the_file(tmp_path):
-    content = (gribs.bulletin(ONE) + bytes(30_000) + TWO) * 180  # more than one read
+    content = (gribs.bulletin(ONE) + TWO).ljust(1 << 15, b"\0") * 180  # more than one read
     (tmp_path / "a").write_bytes(content)
     spans = [content[at : at + length] for at, length, _ in locate(tmp_path / "a")]
     assert spans == list(scan(tmp_path / "a")) == [ONE, TWO] * 180
