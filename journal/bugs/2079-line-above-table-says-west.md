@@ -1,13 +1,15 @@
 # 2079. Line above table says west
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model reproducing earlier suspicions.
 
 **How it showed.** Under the line "Longitudes in degrees west", New York and Chicago are read at 70°E and 90°E, with no warning.
 
-**Cause.** By reading: `read_stations` in `client/inputs/stations.py` checks the lines above the header only for stations.
+**Cause.** `read_stations` in `client/inputs/stations.py` checks the lines above the header only for stations.
 
-**Fix.** None has been tried.
+**Fix.** A line above the header that joins south or west with a coordinate, degrees or the word positive is refused, unless the title, the cells or the caller settle the way.
 
-**Tests.** `test_a_line_above_a_table_may_say_west` in `tests/cf/test_grids_of_real_files.py` is expected to fail.
+**Cost.** Only English lines are understood.
+
+**Tests.** `tests/client/test_column_titles.py`.

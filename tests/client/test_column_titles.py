@@ -142,3 +142,29 @@ def test_a_header_may_be_a_comment_or_have_its_units_beside_it(text):
 def test_a_table_whose_other_columns_may_place_it_elsewhere_is_refused(text):
     with pytest.raises(BadRequest, match="--latitude"):
         places(text)
+
+
+@pytest.mark.parametrize(
+    "remark",
+    [
+        "Longitudes in degrees west",
+        "# longitude is positive west, negative east",
+        "West positive",
+        "All values are west longitude",
+        "Units: °N and °W",
+        "Latitudes are south",
+    ],
+)
+def test_a_line_above_that_may_mirror_the_stations_is_refused(remark):
+    with pytest.raises(BadRequest, match="line 1: this may say which way"):
+        places(f"{remark}\nlat;lon\n12.05;77.04")
+    assert places(f"{remark}\nlatitude (°S);longitude (°W)\n12.05;77.04") == [LIMA]
+    assert places(f"{remark}\nlat;lon\n12.05 S;77.04 W") == [LIMA]
+    assert places(f"{remark}\nlat;lon\n-12.05;-77.04", "lat", "lon") == [LIMA]
+
+
+@pytest.mark.parametrize(
+    "remark", ["Stations of the south west", "From 80°W to 70°W", "West longitudes are negative"]
+)
+def test_other_lines_above_may_speak_of_the_west(remark):
+    assert places(f"{remark}\nlat;lon\n-12.05;-77.04") == [LIMA]

@@ -53,6 +53,7 @@ LONGITUDE = Coordinate(
 _PREFIX = "((station|site|decimal|geo) ?)?"
 _DEGREES = "( in)?( decimal)? ?(°|deg|degs|degrees?|dd|decimal|grad)"
 _DATUM = "( ?wgs ?84)?"
+_LINK = r"\W+((is|are|for|to|towards|the|values|given|counted|measured|in|as)\W+)*"
 _LONGEST_TITLE = 60
 _SIDE_TITLE = r"\b(hem|hemi\w*|{}[ /]?{})\b"
 _SIDE = re.compile(
@@ -109,6 +110,22 @@ def _column(
             raise ValueError(f"it is not certain which way {column.title!r} counts. {HOW_TO_NAME}")
         _check_whole(column, titles, units, rows)
     return column
+
+
+def may_be_reversed(column: Column, remark: str, rows: Body) -> bool:
+    """Whether a remark, such as "Longitudes in degrees west", may mirror the column's numbers."""
+    own = column.coordinate
+    letter, word = own.backwards.split("|")
+    side, name = rf"\b({letter}|{word}(ern|wards?)?)\b", rf"\b(({own.words})s?|positive)\b"
+    # After a number, a side belongs to a place. Each clause may speak of another side.
+    clauses = [_plain(clause) for clause in re.split(r"[,;]| and ", remark)]
+    clauses = [re.sub(rf"\d ?(°|deg\w*) {side}", "", clause) for clause in clauses]
+    text = " ".join(clause for clause in clauses if not re.search("negative|minus", clause))
+    if column.direction < 0 or not re.search(
+        rf"({name}|°|\bdeg\w*){_LINK}{side}|{side}{_LINK}{name}", text
+    ):
+        return False
+    return not all(re.search(f"(?i)[{own.hemispheres}]", cells[column.at]) for cells in rows)
 
 
 def _fitting(coordinate: Coordinate, titles: list[str], named: Named) -> list[int]:

@@ -4,7 +4,7 @@ import csv
 import io
 import re
 from collections.abc import Iterable, Iterator
-from itertools import islice
+from itertools import islice, product
 from typing import Any
 
 import numpy as np
@@ -16,6 +16,7 @@ from cubelake.client.inputs.columns import (
     Named,
     coordinate_columns,
     coordinate_places,
+    may_be_reversed,
     titled,
 )
 from cubelake.errors import BadRequest
@@ -71,6 +72,14 @@ def read_stations(table: Rows, source: str, named: Named, unit: str = "row") -> 
     except ValueError as error:
         raise BadRequest(f"{source}: {error}") from None
     _refuse_stations_among(above, columns, f"{source}, {unit}")
+    for (line, cells), column in product(above, columns):
+        name = column.coordinate.name
+        if getattr(named, name) is None and may_be_reversed(column, ",".join(cells), body):
+            raise BadRequest(
+                f"{source}, {unit} {line}: this may say which way the {name} counts. Say so in the"
+                f" column's title, as in `{name} (°{column.coordinate.hemispheres[1]})`, or name"
+                f" the column with `{name}` (--{name}) to have it taken as it is"
+            )
     may_be_a_total = BadRequest(
         f"{source}, {unit} {rows[-1][0]}: this may be a station or a row of totals."
         " Delete it if it is a total, or else move it up"
