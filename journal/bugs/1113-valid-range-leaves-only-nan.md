@@ -8,8 +8,8 @@
 
 **Cause.** The lake masks wherever netCDF4 does.
 
-**Fix.** A variable that loses every value in that way is refused.
+**Fix.** A variable is refused if all its values, or over ten different ones, lie outside its range. Marks of bad data are few, and measurements are many. The first fix refused only the loss of every value, so a range that spared some still masked the rest.
 
-**Cost.** A wrong range that spares some values still masks the others, as in netCDF4.
+**Cost.** A sound range around noisy values is refused too. Up to ten different values are masked, as in netCDF4.
 
-**Tests.** `tests/cf/test_meanings.py`.
+**Tests.** `tests/cf/test_values.py`.

@@ -1,60 +1,10 @@
 """Grids of real files, as a user meets it on real processes."""
 
-import warnings
-
-import eccodes as ec
-import netCDF4
 import numpy as np
 import xarray as xr
 
-from tests.as_a_user import POINT, attempt, day, grib, lake, open_bug, show
+from tests.as_a_user import POINT, attempt, lake, open_bug, show
 from tests.datasets import dataset, differs, months, numbers, saved
-
-
-@open_bug(2072)
-def test_areas_without_units_are_not_taken_for_square_metres():
-    COUNT, SPHERE = (400, 4 * np.pi * 6371229.0**2)
-    handle = ec.codes_grib_new_from_samples("regular_ll_sfc_grib2")
-    mesh = dict(
-        gridDefinitionTemplateNumber=101,
-        numberOfGridUsed=3,
-        numberOfGridInReference=1,
-        numberOfDataPoints=COUNT,
-    )
-    for key, value in (mesh | dict(dataDate=20240101, dataTime=0, paramId=137)).items():
-        ec.codes_set(handle, key, value)
-    ec.codes_set_values(handle, np.ones(COUNT))
-    with (
-        lake(sites=["orca"], nodes=1, copies=1, gateways=1) as c,
-        warnings.catch_warnings(record=True) as warned,
-    ):
-        warnings.simplefilter("always")
-        with netCDF4.Dataset(c.folder / "mesh.nc", "w") as file:
-            file.createDimension("cell", COUNT)
-            lat, lon, area = (
-                file.createVariable(name, "f8", ("cell",)) for name in ("lat", "lon", "cell_area")
-            )
-            lat[:], lat.units = (
-                np.degrees(np.arcsin(1 - (2 * np.arange(COUNT) + 1) / COUNT)),
-                "degrees_north",
-            )
-            lon[:], lon.units = (np.arange(COUNT) * 137.50776 % 360, "degrees_east")
-            area[:] = SPHERE / COUNT / 1000000.0
-
-        def mass():
-            c.connect().ingest(ec.codes_get_message(handle), grid=c.folder / "mesh.nc")
-            return (
-                c.connect()
-                .extract({"param": 137, "area": "global"}, reduce="area-sum")
-                .series()[0]
-                .values.item()
-            )
-
-        got = attempt(mass)
-    told = [str(one.message) for one in warned if "units" in str(one.message)]
-    assert not (not isinstance(got, Exception) and abs(got / SPHERE - 1) > 0.01 and (not told)), (
-        f"expected {SPHERE:.4g} kg, a refusal or a warning; got {show(got)} {told or ''}"
-    )
 
 
 @open_bug(2073)
@@ -207,60 +157,3 @@ def test_coordinates_may_repeat_along_time():
                 )
             )
     assert not differs(got, values[:, 2, 2]), f"the point's series is {show(got)}"
-
-
-@open_bug(2078)
-def test_a_wind_along_the_grid_is_not_regridded():
-    axis = np.arange(-20.0, 21, 2)
-    about = {"units": "m s-1", "grid_mapping": "pole", "standard_name": "x_wind"}
-    data = dataset("u", np.array([10.0]), [0.0], lat=axis, lon=axis, **about).rename(
-        lat="rlat", lon="rlon"
-    )
-    data["rlat"].attrs = {"standard_name": "grid_latitude", "units": "degrees"}
-    data["rlon"].attrs = {"standard_name": "grid_longitude", "units": "degrees"}
-    data["pole"] = (
-        (),
-        0,
-        {
-            "grid_mapping_name": "rotated_latitude_longitude",
-            "grid_north_pole_latitude": 39.25,
-            "grid_north_pole_longitude": -162.0,
-        },
-    )
-    with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
-        client = cluster.connect()
-        client.ingest(saved(data), set={"model": "toy"})
-        got = attempt(
-            lambda: numbers(
-                client.extract({"model": "toy", "area": "64/-20/62/-18", "grid": "1/1"})
-            )
-        )
-    is_unturned = not differs(got, [10])
-    assert not is_unturned, f"10 m/s of {about['standard_name']} on a plain grid gives {show(got)}"
-
-
-@open_bug(2079)
-def test_a_line_above_a_table_may_say_west():
-    TABLE = "Longitudes in degrees west\nname,latitude,longitude\n"
-    with (
-        lake(sites=["orca"], nodes=1, copies=1, gateways=1) as c,
-        warnings.catch_warnings(record=True) as warned,
-    ):
-        warnings.simplefilter("always")
-        c.connect().ingest(grib(day(0)))
-        (file := (c.folder / "stations.csv")).write_text(
-            TABLE + "New York,40.7,74.0\nChicago,41.9,87.6\n"
-        )
-        got = attempt(
-            lambda: [
-                round(x % 360)
-                for x in c.connect()
-                .extract({"param": 167, "date": day(0)}, feature=file)
-                .series()[0]
-                .longitude
-            ]
-        )
-    told = [str(one.message) for one in warned if "west" in str(one.message).lower()]
-    assert not (not isinstance(got, Exception) and got != [290, 270] and (not told)), (
-        f"expected the longitudes [290, 270], a refusal or a warning; got {show(got)} {told or ''}"
-    )

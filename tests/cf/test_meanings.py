@@ -138,15 +138,6 @@ def test_resampled_means_are_not_taken_for_those_of_their_old_frequency():
         list(Reader({}).fields(months.resample(time="QE").mean(keep_attrs=True)))
 
 
-def test_a_valid_range_may_not_mask_a_whole_variable(tmp_path):
-    restated(cmip(), valid_range=np.float32([-90, 60])).to_netcdf(tmp_path / "a.nc")
-    with pytest.raises(BadRequest, match="every value of tas lies outside its `valid_range`"):
-        list(Reader({}).fields(tmp_path / "a.nc"))
-    for own in restated(cmip(), valid_max=np.float32(270)), cmip().assign(tas=cmip().tas * np.nan):
-        own.to_netcdf(tmp_path / "b.nc")
-        assert len(list(Reader({}).fields(tmp_path / "b.nc"))) == 4
-
-
 def test_a_gateway_that_knows_no_cf_gets_no_such_field(lake, monkeypatch):
     upload = Endpoints.upload
 

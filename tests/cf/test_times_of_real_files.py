@@ -12,62 +12,6 @@ from tests.as_a_user import POINT, attempt, lake, open_bug, show
 from tests.datasets import dataset, differs, months, numbers, saved
 
 
-@open_bug(2062)
-def test_a_variable_has_the_time_that_it_names():
-    bounds = months(2000, 3, "360_day")
-    own = bounds[:, 1]
-    data = dataset(
-        "sidive",
-        np.arange(len(own), dtype=float),
-        bounds.mean(1),
-        bounds,
-        "360_day",
-        units="s-1",
-        cell_methods="time: point",
-    )
-    data["time"].attrs["standard_name"] = "time"
-    data = data.assign_coords(
-        time_instant=("time", own, {k: v for k, v in data["time"].attrs.items() if k != "bounds"})
-    )
-    data["sidive"].encoding["coordinates"] = "time_instant"
-    data["siconc"] = (
-        data["sidive"].dims,
-        data["sidive"].values,
-        {"units": "%", "cell_methods": "time: mean"},
-    )
-    data["siconc"].encoding["coordinates"] = None
-    data = data.rename(time="time_counter")
-    with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
-        client = cluster.connect()
-        sent = attempt(lambda: client.ingest(saved(data), set={"model": "toy"}))
-        if isinstance(sent, Exception):
-            return
-        result = client.extract(
-            {"param": "sidive", "date": "all", "time": "all"}, feature=POINT, partial=True
-        )
-    first = str(result.series()[0].times[0])
-    assert first.startswith("2000-02-01 00"), f"the snapshot of 2000-02-01 00:00 is dated {first}"
-
-
-@open_bug(2063)
-def test_timespan_does_not_move_sound_bounds():
-    bounds = months(2001, 12)
-    bounds[0, 0] -= 1 / 48
-    series = np.arange(1.0, 13)
-    data = dataset("TSA", series, bounds[:, 1], bounds, units="K", cell_methods="time: mean")
-    with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
-        client = cluster.connect()
-        sent = attempt(lambda: client.ingest(saved(data), set={"model": "toy", "timespan": "1mo"}))
-        if isinstance(sent, Exception):
-            return
-        got = attempt(
-            lambda: numbers(
-                client.extract({"model": "toy", "date": 20010701, "time": 0}, feature=POINT)
-            )
-        )
-    assert not differs(got, [7]), f"a request for month 7 gives the mean of month {show(got)}"
-
-
 @open_bug(2064)
 def test_bounds_without_a_method_make_a_whole_series():
     bounds = months(2000, 24, "standard")
@@ -189,41 +133,6 @@ def test_runs_in_both_gregorian_calendars_combine():
         }
         got = attempt(lambda: numbers(client.extract(request, feature=POINT)))
     assert not differs(got, np.arange(24.0)), f"the joined series is {show(got)}"
-
-
-@open_bug(2069)
-def test_a_first_period_of_no_length_refuses_no_file():
-    edges = np.arange(6.0)
-    bounds = np.r_[[[edges[0], edges[0]]], np.c_[edges[:-1], edges[1:]]][False:]
-    data = dataset("PSL", bounds[:, 1], bounds[:, 1], bounds, units="Pa", cell_methods="time: mean")
-    with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
-        client = cluster.connect()
-        got = attempt(lambda: client.ingest(saved(data), set={"model": "toy"}))
-        if not isinstance(got, Exception):
-            request = {"model": "toy", "date": "20000102/to/20000105"}
-            got = attempt(lambda: numbers(client.extract(request, feature=POINT)))
-    assert not differs(got, edges[2:]), f"the sound periods give {show(got)}"
-
-
-@open_bug(2070)
-def test_an_early_first_bound_leaves_later_years_whole():
-    bounds = months(2001, 24)
-    bounds[0, 0] -= 1 / 48
-    series = np.arange(float(len(bounds)))
-    data = dataset("TSA", series, bounds[:, 1], bounds, units="K", cell_methods="time: mean")
-    with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
-        client = cluster.connect()
-        got = attempt(lambda: client.ingest(saved(data), set={"model": "toy"}))
-        if isinstance(got, Exception) and "timespan" in str(got):
-            got = attempt(
-                lambda: client.ingest(
-                    saved(data), set={"model": "toy", "timespan": "1mo", "timeoffset": "end"}
-                )
-            )
-        if not isinstance(got, Exception):
-            request = {"model": "toy", "date": "20020101/to/20021231", "time": "all"}
-            got = attempt(lambda: numbers(client.extract(request, feature=POINT)))
-    assert not differs(got, series[12:]), f"the second year gives {show(got)}"
 
 
 @open_bug(2071)

@@ -221,15 +221,15 @@ def test_two_features_are_refused():
 @pytest.mark.parametrize(
     "text",
     [
-        "Cells,,\n,,\nlat,lon,area\n47.5,8.25,10\n  \n-12,0.1,20\n,,\n",
-        "\ufeffsep=;\r\nLat;Lon;Area\r\n47,5;8,25;10\r\n-12;0,1;20\r\n",
-        '"lat"\t"lon"\t"area"\n47.5\t8.25\t10\n-12\t0.1\t20',
+        "Cells,,\n,,\nlat,lon,area\n47.5,8.25,10e12\n  \n-12,0.1,20e12\n,,\n",
+        "\ufeffsep=;\r\nLat;Lon;Area\r\n47,5;8,25;10e12\r\n-12;0,1;20e12\r\n",
+        '"lat"\t"lon"\t"area"\n47.5\t8.25\t10e12\n-12\t0.1\t20e12',
     ],
 )
 def test_a_grid_file_as_spreadsheets_save_it(tmp_path, text):
     (tmp_path / "grid.csv").write_bytes(text.encode())
     columns = read_grid_file(tmp_path / "grid.csv", GridSpec("g", "unstructured_grid", 2))
-    assert np.array(columns).tolist() == [[47.5, -12], [8.25, 0.1], [10, 20]]
+    assert np.array(columns).tolist() == [[47.5, -12], [8.25, 0.1], [10e12, 20e12]]
 
 
 def test_decimal_commas_between_commas_are_not_misread_as_a_grid(tmp_path):

@@ -17,7 +17,7 @@ from tests import gribs
 SIZE = 600
 random = np.random.default_rng(1)
 LATITUDE, LONGITUDE = random.uniform(30, 60, SIZE), random.uniform(-20, 20, SIZE)
-AREA = random.integers(1e6, 9e6, SIZE).astype(float)
+AREA = random.integers(1e6, 9e6, SIZE) * 1024.0  # which float32 holds exactly
 BOX = {"type": "boundingbox", "points": [[40, -5], [50, 10]]}
 INSIDE = np.flatnonzero((abs(LATITUDE - 45) <= 5) & (abs(LONGITUDE - 2.5) <= 7.5))
 
@@ -42,7 +42,7 @@ def icon_file(path, number, size=SIZE):
     variables = {
         "clat": ("cell", np.radians(LATITUDE[:size]), radians),
         "clon": ("cell", np.radians(LONGITUDE[:size]), radians),
-        "cell_area": ("cell", AREA[:size]),
+        "cell_area": ("cell", AREA[:size], {"units": "m2"}),
         "vlat": ("vertex", np.zeros(7), radians),
         "vlon": ("vertex", np.zeros(7), radians),
     }

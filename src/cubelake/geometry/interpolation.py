@@ -1,5 +1,6 @@
 """The cells that interpolation reads, and how much of each goes into each place asked for."""
 
+import re
 from typing import NamedTuple
 
 import numpy as np
@@ -28,6 +29,8 @@ from cubelake.model.measures import check_interpolable
 from cubelake.protocol.answer import Blend, Cells
 
 _BATCH = 1 << 18
+_ALONG_AN_AXIS = re.compile(r"(^|_)([xy]|grid_(east|north)ward)_(?!coordinate)")
+_UNTURNED_GRID = re.compile(r"ll-|[fnoh]\d|reduced-ll|regular-ll|mercator")
 
 
 class Stencil(NamedTuple):
@@ -41,11 +44,17 @@ class Stencil(NamedTuple):
 def check_suits(variable: Variable, how: Interpolation) -> None:
     if how.method == "linear":
         check_interpolable(variable)
-    if how.grid and meaning_of(variable).along_grid:
+    if how.grid and (meaning_of(variable).along_grid or _is_named_along_grid(variable)):
         raise BadRequest(
             f"{variable.short_name} is a component along its own grid's axes, and on another "
             "`grid` it would pass for east or north; ask for it at points, or on its own grid"
         )
+
+
+def _is_named_along_grid(variable: Variable) -> bool:
+    """CF's `x_wind` is eastward only where the grid's rows are parallels."""
+    is_turned = not _UNTURNED_GRID.match(variable.key["gridspec"])
+    return is_turned and bool(_ALONG_AN_AXIS.search(variable.standard_name))
 
 
 def stencil_of(grid: Grid, places: FoundCells, method: str) -> Stencil:

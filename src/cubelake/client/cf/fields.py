@@ -44,6 +44,9 @@ class Reader:
             for name, (grid, times) in found.items():
                 self._note(source, name, grid)
                 yield from _fields_of(source, name, grid, times, keys)
+                if times.begins_empty:
+                    why = "its period has no length"
+                    self.skipped.append(f"the first time of {name} of {name_of(given)}: {why}")
             for name in sorted(source.variables.keys() - source.used):
                 why = reasons.get(name, "it is no field, and gives no key")
                 self.skipped.append(f"{name} of {name_of(given)}: {why}")
@@ -127,13 +130,15 @@ def _fields_of(
     shape, chunks = ([own[at] for at in order] for own in (variable.shape, source.chunks_of(name)))
     dated = len(times.dimensions)
     for place, values in slabs(read, shape, chunks, dated + len(others)):
-        yield writer(*place[dated:]).field_at(values, times.at(place[:dated], shape[:dated]))
-    source.check_range(name)
+        if when := times.at(place[:dated], shape[:dated]):
+            yield writer(*place[dated:]).field_at(values, when)
+    source.range_of(name).check()
 
 
 def _names_of(source: Source, name: str) -> dict[str, str]:
     names = {own: source.text(name, own) for own in ("units", "long_name", "standard_name")}
     names["long_name"] = names["long_name"] or names["standard_name"].replace("_", " ") or name
-    if source.variables[name].attrs.keys() & {"flag_values", "flag_masks"}:
+    has_flags = source.variables[name].attrs.keys() & {"flag_values", "flag_masks"}
+    if has_flags and not source.range_of(name).masks_all_flags:
         names["units"] = "flag table"  # as in GRIB, so that no mean is taken of the codes
     return names

@@ -13,7 +13,7 @@ from cubelake.client.cf import templates
 from cubelake.client.cf.opening import Source
 from cubelake.client.cf.templates import GridKeys
 from cubelake.client.inputs.gridfiles import read_grid_file
-from cubelake.client.inputs.units import factor_of
+from cubelake.client.inputs.units import check_square_metres, factor_of
 from cubelake.errors import BadRequest
 from cubelake.geometry.grids.unstructured import checked_columns
 from cubelake.geometry.sphere import EARTH_RADIUS, degrees_apart, to_vectors
@@ -64,18 +64,18 @@ class Grids:
             grid = mapped or self._by_grid_file(name)
         if not grid or grid.keys:
             return grid and grid._replace(columns=())
-        if own := self._own_areas(name, north, grid.dimensions):
+        if own := self._own_areas(name, north, grid):
             return listed(grid.dimensions, *grid.columns[:2], *own, by_areas=True)
-        areas = _stated_areas(source, name, grid.dimensions)
+        areas = _stated_areas(source, name, grid)
         return listed(grid.dimensions, *grid.columns[:2], *(areas or grid.columns[2:]))
 
-    def _own_areas(self, name: str, north: str | None, dimensions: tuple[str, ...]) -> list[Floats]:
+    def _own_areas(self, name: str, north: str | None, grid: Grid) -> list[Floats]:
         """Those that come with the data. Models that share coordinates may mask other cells."""
         source = self._source
         data = [own for own in source.variables if source.text(own, "standard_name") != "cell_area"]
         measured = (own for own in [name, *data] if source.text(own, "cell_measures"))
         alike = (own for own in measured if _coordinate(source, own, "latitude") == north)
-        found = filter(None, (_stated_areas(source, own, dimensions) for own in alike))
+        found = filter(None, (_stated_areas(source, own, grid) for own in alike))
         return next(found, []) if self._keeps_own_areas and name in data else []
 
     def _by_grid_file(self, name: str) -> Grid | None:
@@ -90,7 +90,7 @@ class Grids:
                 return Grid(tuple(map(str, variable.dims[-count:])), {}, tuple(columns))
             except BadRequest as error:
                 causes.append(str(error))
-        self.misfits += causes[:1]
+        self.misfits += dict.fromkeys(causes)
         return None
 
 
@@ -176,13 +176,15 @@ def _areas_within(latitude: NDArray, longitude: NDArray) -> Floats:
     return np.abs(areas) * EARTH_RADIUS**2
 
 
-def _stated_areas(source: Source, name: str, dimensions: tuple[str, ...]) -> list[Floats]:
+def _stated_areas(source: Source, name: str, grid: Grid) -> list[Floats]:
     """Those that the variable is, or that its `cell_measures` name in the same file."""
     measure = (source.text(name, "cell_measures").partition("area:")[2].split() or [""])[0]
     own = name if source.text(name, "standard_name") == "cell_area" else measure
-    if own not in source.variables or set(source.variables[own].dims) != set(dimensions):
+    if own not in source.variables or set(source.variables[own].dims) != set(grid.dimensions):
         return []
-    areas = source.take(own).transpose(*dimensions).values.astype(np.float64)
+    areas = source.take(own).transpose(*grid.dimensions).values.astype(np.float64)
+    if not source.text(own, "units"):
+        check_square_metres(own, grid.columns[0], grid.columns[1], areas)
     return [np.nan_to_num(areas) * factor_of(source.text(own, "units"), "area", own)]
 
 

@@ -10,9 +10,12 @@ from typing import Any
 import netCDF4
 import numpy as np
 import xarray as xr
+import zarr
 from numpy.typing import NDArray
 
+from cubelake.client.cf.ranges import ValidRange
 from cubelake.client.inputs.links import refuse_hdf5_links, refuse_store_links
+from cubelake.client.inputs.netcdf3 import refuse_cut_file
 from cubelake.errors import BadRequest
 
 Region = tuple[slice, ...]
@@ -38,8 +41,7 @@ class Source:
             *(self.text(name, "coordinates").split() for name in self.variables)
         )
         self.used: set[str] = set()  # the variables that are saved, or that describe saved ones
-        self._with_values: set[str] = set()
-        self._with_invalid: set[str] = set()  # values that xarray has and netCDF4 masks
+        self._ranges: dict[str, ValidRange] = {}
 
     def text(self, name: str, attribute: str) -> str:
         """xarray moves an attribute into `encoding` once it has applied it."""
@@ -79,8 +81,7 @@ class Source:
     def read(self, name: str, region: Region) -> NDArray:
         """With NaN wherever xarray or netCDF4 masks a value."""
         if self._file is None:
-            values = self.variables[name][region].values
-            masked = values == _DEFAULT_FILL if values.dtype.itemsize >= 4 else np.False_
+            values, masked = self.variables[name][region].values, np.ma.getmask(0)
         else:
             stored, variable = self._stored.variables[name], self._file[name]
             variable.set_auto_scale(False)
@@ -91,19 +92,14 @@ class Source:
                 xr.decode_cf(piece, **_ONLY_VALUES)["values"].values,
                 np.ma.getmask(raw),
             )
-        if name not in self._with_values:
-            present = ~np.isnan(values) & (values != _DEFAULT_FILL)
-            if present.any():
-                (self._with_values if (present & ~masked).any() else self._with_invalid).add(name)
+        unwritten = values == _DEFAULT_FILL
+        masked = masked | unwritten | self.range_of(name).mask(values, unwritten)
         return np.where(masked, np.nan, values) if masked.any() else values
 
-    def check_range(self, name: str) -> None:
-        """Once all of it is read. A range outlives a change of units, or ignores the packing."""
-        if name in self._with_invalid - self._with_values:
-            raise BadRequest(
-                f"every value of {name} lies outside its `valid_range`, `valid_min` or"
-                " `valid_max`, so none would be saved: correct or delete that attribute"
-            )
+    def range_of(self, name: str) -> ValidRange:
+        if name not in self._ranges:
+            self._ranges[name] = ValidRange(name, self.variables[name])
+        return self._ranges[name]
 
 
 @contextlib.contextmanager
@@ -134,15 +130,18 @@ def _open(given: Any, stack: contextlib.ExitStack) -> Source:
     if isinstance(given, Path) and given.is_dir():
         refuse_store_links(given)
         _refuse_pickles(given)
-        store = xr.open_dataset(given, engine="zarr", decode_cf=False, cache=False)
+        local: Any = zarr.storage.LocalStore(given, read_only=True)  # A path may pass for URLs.
+        _refuse_groups([*zarr.open_group(local, mode="r", use_consolidated=False).group_keys()])
+        store = xr.open_dataset(local, engine="zarr", decode_cf=False, cache=False)
         return Source(stack.enter_context(store))
     refuse_hdf5_links(given)
     if isinstance(given, Path):
-        file, size = netCDF4.Dataset(given.absolute()), given.stat().st_size
+        file = netCDF4.Dataset(given.absolute())
     else:
-        file, size = netCDF4.Dataset("bytes", memory=bytes(given)), len(given)
+        file = netCDF4.Dataset("bytes", memory=bytes(given))
     stack.enter_context(file)
-    _check_whole(file, size)
+    _refuse_groups([*file.groups])
+    refuse_cut_file(given)
     for variable in file.variables.values() if file.data_model.startswith("NETCDF4") else ():
         variable.set_var_chunk_cache(_CHUNK_CACHE_BYTES)
     dataset = xr.open_dataset(xr.backends.NetCDF4DataStore(file), decode_cf=False, cache=False)
@@ -161,28 +160,6 @@ def _refuse_pickles(store: Path) -> None:
             json.loads(path.read_bytes(), object_hook=check)
 
 
-def _check_whole(file: netCDF4.Dataset, size: int) -> None:
-    """The library reads the lost end of a NetCDF 3 file as zeros. It notices that of NetCDF 4."""
-    if file.groups:
-        raise BadRequest(f"it has groups, such as {min(file.groups)}: open each with xarray")
-    if file.data_model.startswith("NETCDF3") and size < _least_size(file):
-        raise BadRequest("the file is cut short")
-
-
-def _least_size(file: netCDF4.Dataset) -> int:
-    """The bytes of a NetCDF 3 file's header and values, without any optional padding."""
-    count = 8 if file.data_model.endswith("DATA") else 4
-    offset = 4 if file.data_model.endswith("CLASSIC") else 8
-
-    def padded(value: Any) -> int:
-        size = len(value.encode("ascii", "replace")) if isinstance(value, str) else value.nbytes
-        return count + size + -size % 4
-
-    def attributes(of: Any) -> int:
-        return 4 + count + sum(padded(n) + 4 + padded(of.getncattr(n)) for n in of.ncattrs())
-
-    size = 3 * (4 + count) + attributes(file) + sum(padded(n) + count for n in file.dimensions)
-    for name, own in file.variables.items():
-        size += padded(name) + count * (own.ndim + 2) + attributes(own) + 4 + offset
-        size += int(own.size) * own.dtype.itemsize
-    return size
+def _refuse_groups(names: list[str]) -> None:
+    if names:
+        raise BadRequest(f"it has groups, such as {min(names)}: open each with xarray")

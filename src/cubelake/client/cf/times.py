@@ -21,6 +21,7 @@ from cubelake.model.calendars import (
     GREGORIAN,
     STANDARD,
     Calendar,
+    add_months,
     calendar_at,
     first_days,
     months_of,
@@ -37,6 +38,8 @@ _REFERENCE = re.compile(
     r"( ?(Z|UTC?|GMT))?( ?(?P<zone>[+-]\d\d?(:?\d\d)?)| 00?(:?00)?)?( UTC)?"
 )
 _TIMES_AT_ONCE = 1024  # HDF5 takes 6 kB for each chunk of a read, and a time may be a chunk.
+_LONGEST_MODEL_STEP = 3600  # seconds. A first mean may include the step before the run.
+_MOST_OVERHANG = 0.1  # of a period, by which bounds that stand for it may reach beyond it
 _GIVE_A_LENGTH = "Say how long each period is, as in `--set timespan=24h` or `--set timespan=1mo`"
 
 
@@ -45,15 +48,18 @@ class Times(NamedTuple):
     dimensions: tuple[str, ...]
     each: Whens | None  # in the order of a flattened array. A constant has none.
     cell_methods: str  # in which time is called `time`
+    begins_empty: bool = False  # with a period of no length, which is not in `each`
 
     @property
     def is_constant(self) -> bool:
         return self.each is None
 
-    def at(self, place: Sequence[int], shape: Sequence[int]) -> When:
+    def at(self, place: Sequence[int], shape: Sequence[int]) -> When | None:
         flat = 0
         for at, size in zip(place, shape, strict=True):
             flat = flat * size + at
+        if (flat := flat - self.begins_empty) < 0:
+            return None
         return self.each.at(flat) if self.each else When()
 
 
@@ -75,15 +81,24 @@ def times_of(source: Source, name: str, overrides: Mapping[str, str]) -> Times:
         return _forecasts(source, *forecast, overrides)._replace(cell_methods=methods)
     time = _the_time(source, name, dated)
     methods = re.sub(rf"(?<!\w){re.escape(time)}:", "time:", methods)
+    time = _own_time(source, name, time, method_over_time(methods) == INSTANT, overrides)
+    methods = re.sub(rf"(?<!\w){re.escape(time)}:", "time:", methods)
     if source.text(time, "climatology"):
         raise BadRequest(f"{name} is a climatology, whose periods are no stretches of a calendar")
     variable = source.take(time)
     stamps = _seconds(source, time, variable, overrides).ravel()
     if method_over_time(methods) == INSTANT and "timespan" not in overrides:
         each = Whens(stamps, [When()], np.broadcast_to(0, stamps.shape))
-    else:
-        each = periods_between(*_periods(source, name, time, stamps, overrides), stamps)
-    return _along(variable, each, methods)
+        return _along(variable, each, methods)
+    bounds = source.bounds_of(time)
+    ends = None if bounds is None else _seconds(source, time, bounds, overrides)
+    # A model may write its initial state as a mean over no time.
+    lengths = np.empty(0) if ends is None else np.ptp(ends, axis=-1).ravel()
+    first = int(len(lengths) > 1 and not lengths[0] and lengths[1:].all())
+    stated = None if ends is None else (ends[..., 0].ravel()[first:], ends[..., -1].ravel()[first:])
+    stamps = stamps[first:]
+    each = periods_between(*_periods(source, name, time, stamps, stated, overrides), stamps)
+    return _along(variable, each, methods)._replace(begins_empty=bool(first))
 
 
 def _start_and_lead(source: Source, name: str, dated: list[str]) -> tuple[str, str] | None:
@@ -114,6 +129,35 @@ def _the_time(source: Source, name: str, dated: list[str]) -> str:
     return found[0]
 
 
+def _own_time(
+    source: Source, name: str, time: str, is_instant: bool, overrides: Mapping[str, str]
+) -> str:
+    """Means and snapshots may share a dimension, and each name their own times along it."""
+
+    def seconds(own: str) -> Ints:
+        return _seconds(source, own, source.variables[own], overrides)
+
+    rivals = [
+        own
+        for own in source.coordinates_of(name)
+        if own != time
+        and source.text(own, "standard_name") == "time"
+        and source.variables[own].dims == source.variables[time].dims
+        and _holds_dates(source, own)
+        and (is_instant or source.text(own, "bounds") in source.variables)
+    ]
+    named = [own for own in rivals if own in source.text(name, "coordinates").split()]
+    others = [own for own in named or rivals if (seconds(own) != seconds(time)).any()]
+    if others and len(named) == 1:
+        return named[0]
+    if others and is_instant:
+        raise BadRequest(
+            f"{name} has several times, {time} and {others[0]}: name its own alone in its"
+            " `coordinates`, or drop the other"
+        )
+    return time
+
+
 def _forecasts(source: Source, start: str, lead: str, overrides: Mapping[str, str]) -> Times:
     runs, steps = (
         source.take(start),
@@ -141,20 +185,21 @@ def _along(variable: xr.Variable, each: Whens, methods: str) -> Times:
 
 
 def _periods(
-    source: Source, name: str, time: str, stamps: Ints, overrides: Mapping[str, str]
+    source: Source,
+    name: str,
+    time: str,
+    stamps: Ints,
+    stated: tuple[Ints, Ints] | None,
+    overrides: Mapping[str, str],
 ) -> tuple[Ints, Ints]:
     """By `--set timespan`, or else by the bounds, or else by CMIP's `frequency`."""
-    bounds = source.bounds_of(time)
-    ends = None if bounds is None else _seconds(source, time, bounds, overrides)
-    stated = None if ends is None else (ends[..., 0].ravel(), ends[..., -1].ravel())
     if timespan := overrides.get("timespan"):
         if re.search(rf"time:\s*{INSTANT}", source.text(name, "cell_methods")):
             raise BadRequest(f"{name} holds instants, and so takes no `timespan`")
-        if stated and (stated[0] < stated[1]).all():
-            lengths = {own.timespan for own in periods_between(*stated, stamps).kinds}
-            if lengths == {timespan}:
-                return stated
-        return _around(stamps - (overrides.get(TIME_OFFSET_KEY) == END), timespan)
+        within = stamps - (overrides.get(TIME_OFFSET_KEY) == END)
+        if stated is None:
+            return _around(within, timespan)
+        return _mended(time, *stated, stamps, within, timespan)
     frequency = str(source.attributes.get("frequency"))
     usual = _around(stamps, _FREQUENCIES[frequency]) if frequency in _FREQUENCIES else None
     if stated is None:
@@ -166,7 +211,32 @@ def _periods(
         raise BadRequest(f"{time} lies outside its own bounds. {_GIVE_A_LENGTH}")
     if usual and (2 * (ends - starts) < usual[1] - usual[0]).all():
         raise BadRequest(f"the bounds of {time} are too short for {frequency!r}. {_GIVE_A_LENGTH}")
+    for timespan in "24h", "1mo", "1y":
+        first, last = _around(ends - 1, timespan)
+        if ((ends == last) & (starts < first) & (first - starts < _LONGEST_MODEL_STEP)).any():
+            raise BadRequest(
+                f"a period of {time} begins minutes before its day, month or year. {_GIVE_A_LENGTH}"
+            )
     return starts, ends
+
+
+def _mended(
+    time: str, starts: Ints, ends: Ints, stamps: Ints, within: Ints, timespan: str
+) -> tuple[Ints, Ints]:
+    """Bounds of that length stay. Others choose their period, unless their time lies outside."""
+    seconds, months = length_of(timespan)
+    are_exact = ends == (add_months(starts, np.full_like(starts, months)) + (seconds or 0))
+    if are_exact.all():
+        return starts, ends
+    are_sound = (starts < ends) & (starts <= stamps) & (stamps <= ends)
+    first, last = _around(np.where(are_sound, (starts + ends) // 2, within), timespan)
+    first, last = np.where(are_exact, starts, first), np.where(are_exact, ends, last)
+    beyond = np.maximum(first - starts, ends - last) > (last - first) * _MOST_OVERHANG
+    if (are_sound & (beyond | (stamps < first) | (last < stamps))).any():
+        raise BadRequest(
+            f"the bounds of {time} disagree with `timespan={timespan}`: correct or drop either"
+        )
+    return first, last
 
 
 def _are_amid(stamps: Ints, starts: Ints, ends: Ints) -> bool:

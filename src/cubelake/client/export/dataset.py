@@ -142,12 +142,14 @@ def _facts(
 
 
 def write_zarr(result: Extraction, path: Path, progress: Progress | None) -> None:
+    from zarr.storage import LocalStore
+
     dataset = encoded(for_saving(result, progress))
     for variable in dataset.data_vars.values():
         variable.encoding["chunks"] = chunk_shape(variable.shape, CHUNK_VALUES)
     with warnings.catch_warnings():  # about parts of format 3 that are still settling
         warnings.filterwarnings("ignore", message=".*(Zarr V3|Zarr format 3).*")
-        dataset.to_zarr(path)
+        dataset.to_zarr(LocalStore(path))  # A path with `::` would pass for a chain of URLs.
 
 
 def chunk_shape(shape: Sequence[int], room: int) -> tuple[int, ...]:

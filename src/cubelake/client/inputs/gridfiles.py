@@ -7,7 +7,8 @@ from typing import Any
 
 import numpy as np
 
-from cubelake.client.inputs.units import Dimension, factor_of
+from cubelake.client.inputs.netcdf3 import refuse_cut_file
+from cubelake.client.inputs.units import Dimension, check_square_metres, factor_of
 from cubelake.errors import BadRequest
 from cubelake.geometry.grids.unstructured import checked_columns
 from cubelake.geometry.sphere import to_vectors
@@ -70,6 +71,7 @@ def _read_netcdf(path: Path, grid: GridSpec) -> list[Floats]:
 
     refuse_hdf5_links(path)
     with netCDF4.Dataset(path) as file:
+        refuse_cut_file(path)
         stated = str(getattr(file, "uuidOfHGrid", "")).replace("-", "").lower()
         wanted = grid.parameters.get("uuid", "")
         if stated and wanted.strip("0") and stated != wanted:
@@ -92,6 +94,8 @@ def _pick(variables: Mapping[str, Any], grid: GridSpec) -> list[Floats]:
     if has_areas(best):
         each: Dimension = "area" if len(best[2]) == 1 else "length"
         columns.append(np.prod([_numbers(variables, name, each) for name in best[2]], axis=0))
+        if each == "area" and not getattr(variables[best[2][0]], "units", ""):
+            check_square_metres(best[2][0], *checked_columns(grid.size, columns))
         if best[0].startswith("gphi") and len(shape := variables[best[0]].shape) > 1:
             columns[2][_nemo_halo(columns[0], columns[1], shape[-1])] = 0
     return columns

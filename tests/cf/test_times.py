@@ -1,0 +1,60 @@
+"""Which time a variable has, where its file offers several or its bounds are odd."""
+
+import numpy as np
+import pytest
+
+from cubelake.errors import BadRequest
+from tests.cf.reading import read
+from tests.datasets import dataset, months, saved
+
+MEAN = {"units": "K", "cell_methods": "time: mean"}
+
+
+def stamped_at_the_end(bounds):
+    return dataset("tas", np.arange(len(bounds), dtype=float), bounds[:, 1], bounds, **MEAN)
+
+
+def beside_means(coordinates):
+    bounds = months(2000, 2, "360_day")
+    data = dataset("tas", np.zeros(2), bounds.mean(1), bounds, "360_day", **MEAN)
+    about = {"units": data.time.units, "calendar": "360_day", "standard_name": "time"}
+    data["ice"] = data.tas.assign_attrs(cell_methods="time: point")
+    data.coords["instant"] = "time", bounds[:, 1], about
+    data.ice.encoding["coordinates"] = coordinates
+    return data
+
+
+def test_a_variable_has_the_time_that_it_names():
+    assert read(saved(beside_means("instant"))).keys("param", "date") == [
+        ("tas", "20000101"),
+        ("tas", "20000201"),
+        ("ice", "20000201"),
+        ("ice", "20000301"),
+    ]
+
+
+def test_a_snapshot_that_names_neither_time_is_refused():
+    with pytest.raises(BadRequest, match="ice has several times, time and instant"):
+        read(beside_means(None))
+
+
+def test_an_early_first_bound_is_mended_by_timespan_and_moves_no_other():
+    bounds = months(2001, 3)
+    sound = read(stamped_at_the_end(bounds.copy()))
+    bounds[0, 0] -= 1 / 48
+    with pytest.raises(BadRequest, match=r"begins minutes before.*timespan=1mo"):
+        read(stamped_at_the_end(bounds))
+    assert read(stamped_at_the_end(bounds), timespan="1mo") == sound
+
+
+def test_a_timespan_that_the_bounds_contradict_is_refused():
+    with pytest.raises(BadRequest, match="bounds of time disagree with `timespan=24h`"):
+        read(stamped_at_the_end(months(2001, 3)), timespan="24h")
+
+
+def test_a_first_period_of_no_length_is_skipped_by_name():
+    bounds = np.array([[0.0, 0], [0, 1], [1, 2]])
+    got = read(stamped_at_the_end(bounds))
+    assert got.keys("date") == [("20000101",), ("20000102",)]
+    assert got.first_cells() == [1, 2]
+    assert got.skipped == ["the first time of tas of the Dataset: its period has no length"]

@@ -1,0 +1,103 @@
+"""Files, stores and Datasets give the same values, or are refused."""
+
+import netCDF4
+import numpy as np
+import pytest
+import xarray as xr
+
+from cubelake import grib
+from cubelake.errors import BadRequest
+from tests.cf.datasets import cmip
+from tests.cf.reading import read
+from tests.datasets import dataset, saved
+
+DAYS = np.arange(3.0)
+PACKED = {"scale_factor": np.float32(0.1), "add_offset": np.float32(1)}
+
+
+@pytest.fixture(params=["file", "store", "stored Dataset", "decoded Dataset"])
+def given(request, tmp_path):
+    def in_its_form(data):
+        if request.param == "store":
+            data.to_zarr(tmp_path / "a.zarr", zarr_format=2)
+            return tmp_path / "a.zarr"
+        if request.param == "decoded Dataset":
+            return xr.load_dataset(saved(data))
+        return saved(data) if request.param == "file" else data
+
+    return in_its_form
+
+
+@pytest.mark.parametrize(
+    ("stored", "about", "wanted"),
+    [
+        (
+            np.int8([20, -2, -56]),
+            {"_Unsigned": "true", "valid_range": np.int8([0, -56])},
+            [20, np.nan, 200],
+        ),
+        (
+            np.int16([3, 998, 997]),
+            PACKED | {"valid_range": np.int16([3, 997])},
+            [1.3, np.nan, 100.7],
+        ),
+        (np.int16([3, 998, 997]), PACKED | {"valid_range": [0.5, 200.5]}, [1.3, 100.8, 100.7]),
+        (np.float32([-1, 0, 5]), {"valid_min": np.float32(0)}, [np.nan, 0, 5]),
+    ],
+    ids=["unsigned", "packed", "a range that is not packed", "one end"],
+)
+@pytest.mark.filterwarnings("ignore:WARNING. valid_range not used")
+def test_values_outside_the_valid_range_are_missing(given, stored, about, wanted):
+    got = read(given(dataset("v", stored, DAYS, **about))).first_cells()
+    np.testing.assert_allclose(got, wanted, rtol=1e-6)
+
+
+@pytest.mark.parametrize(("values", "cause"), [(DAYS + 70, "every"), (np.arange(50.0, 80), "many")])
+def test_a_stale_range_is_refused(given, values, cause):
+    with pytest.raises(BadRequest, match=f"{cause} .* of v lies? outside its `valid_range`"):
+        read(given(dataset("v", values, values, valid_range=[-90.0, 60])))
+
+
+def test_a_variable_with_a_range_may_have_no_values():
+    assert len(read(dataset("v", DAYS * np.nan, DAYS, valid_max=1.0)).fields) == 3
+
+
+@pytest.mark.parametrize(("most", "units"), [(100, "%"), (254, "flag table")])
+def test_flags_outside_the_range_leave_the_units(given, most, units):
+    about = {"valid_range": np.uint8([0, most]), "flag_values": np.uint8([253, 254])}
+    got = read(given(dataset("ice", np.uint8([20, 254, 90]), DAYS, units="%", **about)))
+    assert grib.describe(got.fields[0]).variable.units == units
+
+
+@pytest.mark.parametrize("kind", ["CLASSIC", "64BIT_OFFSET", "64BIT_DATA"])
+@pytest.mark.parametrize("unlimited", [[], ["time"]])
+def test_a_netcdf_3_file_cut_at_any_byte_of_its_values_is_refused(tmp_path, kind, unlimited):
+    data = dataset("v", np.int16([1, 2, 0x7A7A]), DAYS).assign_attrs(history="edited " * 100)
+    path = tmp_path / "a.nc"
+    last = xr.Dataset(coords=data.coords, attrs=data.attrs).assign(v=data.v)
+    last.to_netcdf(path, format="NETCDF3_" + kind, engine="netcdf4", unlimited_dims=unlimited)
+    with netCDF4.Dataset(path, "a") as file:
+        file.delncattr("history")  # That leaves room in the header.
+    whole = path.read_bytes()
+    end = whole.rindex(b"zz") + 2
+    path.write_bytes(whole[:end])
+    assert read(path).first_cells() == [1, 2, 0x7A7A]
+    for size in range(end - 130, end):
+        path.write_bytes(whole[:size])
+        with pytest.raises(BadRequest, match="cut short"):
+            read(path)
+
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_a_store_with_groups_is_refused(tmp_path, version):
+    for group in None, "ocean":
+        cmip().to_zarr(tmp_path, mode="a", group=group, zarr_format=version, consolidated=False)
+    with pytest.raises(BadRequest, match="it has groups, such as ocean"):
+        read(tmp_path)
+
+
+def test_two_colons_in_a_path_name_no_other_store(tmp_path):
+    for model in "draft", "final":
+        cmip(model=model).to_zarr(tmp_path / model, zarr_format=2)
+    named = (tmp_path / "final").rename(tmp_path / "draft::v2")
+    assert set(read(named).keys("model")) == {("final",)}
