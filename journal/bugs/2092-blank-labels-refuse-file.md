@@ -1,13 +1,15 @@
 # 2092. Blank labels refuse file
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model trying public reports and files.
 
 **How it showed.** An auxiliary array along a dimension with blank labels refuses the sound variables beside it. Two real files are refused so.
 
-**Cause.** By reading: `keys_along` in `client/cf/keys.py` raises for the whole file.
+**Cause.** `keys_along` in `client/cf/keys.py` raises for the whole file.
 
-**Fix.** None has been tried.
+**Fix.** A variable along a dimension whose labels are all blank is named in `skipped`.
 
-**Tests.** `test_blank_labels_refuse_only_their_variable` in `tests/cf/test_values_of_real_files.py` is expected to fail.
+**Cost.** None.
+
+**Tests.** `tests/cf/test_values.py`.

@@ -291,7 +291,10 @@ def with_time(dataset, **about):
         (lambda own: with_time(own, units="day as %Y%m%d"), "time has no units such as"),
         (lambda own: with_time(own, units="days since 1-1-1", calendar="none"), "calendar 'none'"),
         (lambda own: with_time(own, units="days since 1-1-1", climatology="c"), "a climatology"),
-        (lambda own: own.assign_coords(lat=own.lat.where(own.lat > 46)), "have no place"),
+        (
+            lambda own: own.assign_coords(lat=own.lat.where(own.lat > 46)),
+            "latitude or longitude is missing",
+        ),
     ],
 )
 def test_a_refusal_names_the_file_and_the_cause_and_saves_nothing(lake, tmp_path, spoil, cause):

@@ -1,12 +1,15 @@
 """Which cells a file's values belong to, and how large those are."""
 
+import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
 
+from cubelake.client.cf import templates
 from cubelake.errors import BadRequest
 from tests.calendars.runs import POINT
 from tests.cf.datasets import EAST, NORTH, cmip, on_cells
+from tests.cf.reading import read
 from tests.datasets import dataset
 
 ROW, COLUMN = np.mgrid[0:5, 0:6]
@@ -60,3 +63,85 @@ def test_a_store_is_saved_under_a_path_with_two_colons(lake, tmp_path):
     lake.extract({"model": "colons", "date": "all"}, feature=POINT).save(folder / "a.zarr")
     assert list(tmp_path.iterdir()) == [folder]
     assert xr.open_zarr((folder / "a.zarr").rename(tmp_path / "a.zarr")).tas.count() == 4
+
+
+def gridspecs(lake, model):
+    return {key["gridspec"] for key in lake.keys({"model": model})}
+
+
+@pytest.mark.parametrize("together", [False, True])
+def test_each_model_has_its_own_cell_bounds(lake, together):
+    rows, east = np.array([250.0, 290, 300, 285, 255]), np.arange(0.0, 360, 30) + together
+    edges = {
+        f"a{together}": [-90.0, -30, -10, 10, 40, 90],
+        f"b{together}": [-90.0, -55, -15, 20, 55, 90],
+    }
+
+    def bounded(model):
+        data = dataset("tas", np.ones(1), [0.0], lat=[-70.0, -25, 0, 35, 70], lon=east)
+        data.tas.values *= rows[:, None]
+        data["south_north"] = ("lat", "ends"), np.c_[edges[model][:-1], edges[model][1:]]
+        data["west_east"] = ("lon", "ends"), np.c_[east - 15, east + 15]
+        data.lat.attrs["bounds"], data.lon.attrs["bounds"] = "south_north", "west_east"
+        return data.assign_attrs(source_id=model)
+
+    files = list(map(bounded, edges))
+    for sources in 2 * ([files] if together else files):
+        lake.ingest(sources)
+    for model, own in edges.items():
+        [got] = lake.extract({"model": model, "area": "global"}, reduce="area-mean").series()
+        wanted = np.average(rows, weights=np.diff(np.sin(np.radians(own))))
+        assert got.values.item() == pytest.approx(wanted)
+
+
+@pytest.mark.parametrize(
+    "north",
+    [np.linspace(-90, 90, 192)[130:160], 40 + np.arange(1, 60, 2) / 24, np.arange(281, 300) / 10],
+)
+def test_float32_rounding_makes_no_second_grid(north):
+    axes, names = {"lat": north, "lon": np.arange(512) * 360 / 512}, set()
+    for first, then in ("f8", "f8"), ("f4", "f4"), ("f4", "f8"):
+        own = {name: axis.astype(first).astype(then) for name, axis in axes.items()}
+        names.update(read(dataset("tas", np.ones(1), [0.0], **own)).keys("gridspec"))
+    assert len(names) == 1
+
+
+def test_a_model_that_was_saved_on_rounded_axes_stays_on_them(lake, monkeypatch):
+    def ingest(model, day):
+        north = np.linspace(-90, 90, 192, dtype=np.float32)[130:160]
+        lake.ingest(dataset("tas", np.ones(1), [day], lat=north), set={"model": model})
+
+    with monkeypatch.context() as patch:
+        patch.setattr(templates, "unrounded", lambda degrees: degrees)
+        ingest("older", 0.0)
+    ingest("older", 1.0)
+    ingest("newer", 1.0)
+    assert len(gridspecs(lake, "older")) == 1
+    assert gridspecs(lake, "older") != gridspecs(lake, "newer")
+
+
+@pytest.mark.parametrize("missing", [np.nan, netCDF4.default_fillvals["f8"]])
+def test_land_cells_need_no_coordinates(lake, missing):
+    is_sea = (ROW < 3) | (COLUMN > 1)
+    data = curvilinear(np.where(is_sea, LATITUDE, missing))
+    with pytest.raises(BadRequest, match="v has values in cells whose latitude"):
+        read(data)
+    lake.ingest(data.assign(v=data.v.where(is_sea)), set={"model": "sea"})
+    [got] = lake.extract({"model": "sea", "area": "global"}).series()
+    assert got.values[0].tolist() == data.v.values[is_sea].tolist()
+    assert got.latitude == pytest.approx(LATITUDE[is_sea])
+
+
+def test_true_coordinates_are_found_beside_nominal_ones():
+    nominal = {"j": ("j", 48.0 + ROW[:, 0], NORTH), "i": ("i", 8.0 + COLUMN[0], EAST)}
+    assert read(curvilinear().assign_coords(nominal)).fields == read(curvilinear()).fields
+
+
+def test_coordinates_may_repeat_along_time_but_not_move():
+    def two_days(latitude):
+        later = curvilinear(latitude).assign_coords(time=np.datetime64("2000-01-02"))
+        return xr.concat([curvilinear(), later], "time", coords="all", data_vars="all")
+
+    assert read(two_days(LATITUDE)).fields[:1] == read(curvilinear()).fields
+    with pytest.raises(BadRequest, match="lat changes with time"):
+        read(two_days(LATITUDE + 1))

@@ -101,3 +101,18 @@ def test_two_colons_in_a_path_name_no_other_store(tmp_path):
         cmip(model=model).to_zarr(tmp_path / model, zarr_format=2)
     named = (tmp_path / "final").rename(tmp_path / "draft::v2")
     assert set(read(named).keys("model")) == {("final",)}
+
+
+def test_a_name_that_requests_use_gets_an_underscore():
+    assert set(read(dataset("to", DAYS, DAYS)).keys("param")) == {("to_",)}
+
+
+@pytest.mark.parametrize("blank", [np.nan, ""])
+def test_blank_labels_keep_out_only_their_variable(blank):
+    data = dataset("pr", DAYS, DAYS)
+    data["parts"] = data.pr.expand_dims(part=[blank] * 3)
+    got = read(data)
+    assert got.first_cells() == DAYS.tolist()
+    assert "parts of the Dataset: the labels along part are blank" in got.skipped
+    with pytest.raises(BadRequest, match="the labels along part are blank"):
+        read(data.drop_vars("pr"))

@@ -155,36 +155,3 @@ def test_a_daily_rate_has_a_total():
             )
         )
     assert not differs(got, [730]), f"730 mm fell, and the total is {show(got)}"
-
-
-@open_bug(2091)
-def test_a_variable_may_be_named_to():
-    series = np.arange(3.0)
-    data = dataset("so", series, series, units="psu")
-    data["to"] = (data["so"] + 10).assign_attrs(units="degC")
-    with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
-        client = cluster.connect()
-        got = attempt(lambda: client.ingest(saved(data), set={"model": "toy"}))
-        if not isinstance(got, Exception):
-            got = attempt(
-                lambda: np.sort(
-                    numbers(client.extract({"param": "all", "date": "all"}, feature=POINT))
-                )
-            )
-    assert not differs(got, [0, 1, 2, 10, 11, 12]), f"the two variables give {show(got)}"
-
-
-@open_bug(2092)
-def test_blank_labels_refuse_only_their_variable():
-    series = np.arange(3.0)
-    data = dataset("pr", series, series, units="mm s-1")
-    data["date_parts"] = (("time", "part", "lat", "lon"), np.ones((3, 3, 3, 3)))
-    data["part"] = ("part", [np.nan] * 3, {}, {"dtype": "i2", "_FillValue": -32767})
-    with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
-        client = cluster.connect()
-        got = attempt(lambda: client.ingest(saved(data), set={"model": "toy"}))
-        if not isinstance(got, Exception):
-            got = attempt(
-                lambda: numbers(client.extract({"param": "pr", "date": "all"}, feature=POINT))
-            )
-    assert not differs(got, series), f"the point's series is {show(got)}"

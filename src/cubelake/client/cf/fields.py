@@ -1,6 +1,6 @@
 """Turns the variables of files and Datasets into fields, and notes what is left out."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from functools import cache
 from pathlib import Path
 from typing import Any
@@ -14,7 +14,7 @@ from cubelake.client.cf.opening import Region, Source, name_of, opened
 from cubelake.client.cf.slabs import slabs
 from cubelake.client.cf.times import Times, times_of
 from cubelake.errors import BadRequest
-from cubelake.grib.naming.overrides import Overrides
+from cubelake.grib.naming.overrides import REQUEST_WORDS, Overrides
 from cubelake.grib.writer import FieldWriter
 from cubelake.model.calendars import CALENDAR_KEY
 from cubelake.model.run_names import SIMULATION_KEYS
@@ -26,7 +26,13 @@ _UNPLACED = "no latitude and longitude place its values"
 class Reader:
     """Serves one call. `grid_file` has the coordinates or the areas that its sources lack."""
 
-    def __init__(self, overrides: Mapping[str, str], grid_file: Path | None = None) -> None:
+    def __init__(
+        self,
+        overrides: Mapping[str, str],
+        grid_file: Path | None = None,
+        choose_grid: Callable[[Grid, Mapping[str, str]], Grid] = lambda grid, _: grid,
+    ) -> None:
+        self._choose_grid = choose_grid
         parsed = Overrides.parse(overrides.items())
         self._overrides, self._grid_file = parsed.keys, grid_file
         if CALENDAR_KEY in map(canonical_key, overrides):
@@ -41,7 +47,13 @@ class Reader:
             found, reasons = self._fields_in(source)
             if "model" not in keys and self._overrides.keys().isdisjoint(SIMULATION_KEYS):
                 raise BadRequest("no attribute names its model: name the run by `--set model=NAME`")
-            for name, (grid, times) in found.items():
+            run = keys | self._overrides
+            naming = ["model"] if "model" in run else run.keys() & SIMULATION_KEYS
+            grids = {id(grid): grid for grid, _ in found.values()}
+            for own, grid in grids.items():
+                grids[own] = self._choose_grid(grid, {key: run[key] for key in naming})
+            for name, (as_found, times) in found.items():
+                grid = grids[id(as_found)]
                 self._note(source, name, grid)
                 yield from _fields_of(source, name, grid, times, keys)
                 if times.begins_empty:
@@ -75,13 +87,17 @@ class Reader:
     def _fields_in(self, source: Source) -> tuple[dict[str, tuple[Grid, Times]], dict[str, str]]:
         """Returns the variables that are fields, and why others are not."""
         grids, found, reasons = Grids(source, self._grid_file), {}, {}
+        blanks = []
         for name in _candidates(source):
             grid = grids.of(name)
             times = grid and times_of(source, name, self._overrides)
-            if grid and times and set(grid.dimensions).isdisjoint(times.dimensions):
-                found[name] = grid, times
-            else:
+            if not (grid and times and set(grid.dimensions).isdisjoint(times.dimensions)):
                 reasons[name] = _UNPLACED
+            elif blank := _unlabelled(source, name, grid):
+                reasons[name] = f"the labels along {blank} are blank"
+                blanks.append(reasons[name])
+            else:
+                found[name] = grid, times
         self._has_placed |= grids.has_used_file
         constants = [name for name, (_, times) in found.items() if times.is_constant]
         for name in constants:
@@ -91,6 +107,8 @@ class Reader:
             ):
                 reasons[name] = "it has no time, so it is in no step. Ingest it by itself"
                 del found[name]
+        if not found and blanks:
+            raise BadRequest(blanks[0])
         if not found:
             how = "give their coordinates by `--grid FILE`"
             cause = grids.misfits[-1] if grids.misfits else f"if it has cells, {how}"
@@ -104,6 +122,17 @@ def _candidates(source: Source) -> list[str]:
     return [name for name in numbers if name not in describing]
 
 
+def _unlabelled(source: Source, name: str, grid: Grid) -> str | None:
+    """A dimension whose labels would give keys, if they had been written."""
+    for axis, size in source.variables[name].sizes.items():
+        labels = source.variables.get(str(axis))
+        if size > 1 and axis not in grid.dimensions and labels is not None:
+            is_text = labels.dtype.kind in "SUO"
+            if labels.isnull().all() or (is_text and not any(labels.values)):
+                return str(axis)
+    return None
+
+
 def _fields_of(
     source: Source, name: str, grid: Grid, times: Times, keys: dict[str, str]
 ) -> Iterator[bytes]:
@@ -115,12 +144,14 @@ def _fields_of(
     keys = keys | scalar_keys(source, name)
     about = _names_of(source, name) | {"cell_methods": times.cell_methods}
 
+    param = name + "_" * (name.lower() in REQUEST_WORDS)
+
     @cache
     def writer(*places: int) -> FieldWriter:
         own = {
             k: v for labels, at in zip(along, places, strict=True) for k, v in labels[at].items()
         }
-        return FieldWriter(name, grid.keys, keys | own, calendar=times.calendar.name, **about)
+        return FieldWriter(param, grid.keys, keys | own, calendar=times.calendar.name, **about)
 
     order = variable.get_axis_num([*times.dimensions, *others, *grid.dimensions])
 
@@ -131,8 +162,16 @@ def _fields_of(
     dated = len(times.dimensions)
     for place, values in slabs(read, shape, chunks, dated + len(others)):
         if when := times.at(place[:dated], shape[:dated]):
-            yield writer(*place[dated:]).field_at(values, when)
+            yield writer(*place[dated:]).field_at(_at_places(name, values, grid), when)
     source.range_of(name).check()
+
+
+def _at_places(name: str, values: NDArray, grid: Grid) -> NDArray:
+    if grid.placed is None:
+        return values
+    if not np.isnan(values.ravel()[~grid.placed]).all():
+        raise BadRequest(f"{name} has values in cells whose latitude or longitude is missing")
+    return values.ravel()[grid.placed]
 
 
 def _names_of(source: Source, name: str) -> dict[str, str]:

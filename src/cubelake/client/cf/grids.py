@@ -1,6 +1,7 @@
 """Where a variable's cells lie. What fits no template is a list of cells, with a grid file."""
 
 from collections.abc import Callable
+from functools import partial
 from hashlib import sha256
 from pathlib import Path
 from typing import NamedTuple
@@ -17,7 +18,7 @@ from cubelake.client.inputs.units import check_square_metres, factor_of
 from cubelake.errors import BadRequest
 from cubelake.geometry.grids.unstructured import checked_columns
 from cubelake.geometry.sphere import EARTH_RADIUS, degrees_apart, to_vectors
-from cubelake.model.arrays import Floats
+from cubelake.model.arrays import Flags, Floats
 from cubelake.model.field import GridSpec
 
 _NAMES = {"latitude": ("lat", "nav_lat", "clat"), "longitude": ("lon", "nav_lon", "clon")}
@@ -25,6 +26,7 @@ _WAYS = {"latitude": ("north", "n"), "longitude": ("east", "e")}
 _PLANE_AXES = {"Y": ("grid_latitude", "projection_y_coordinate")}
 _PLANE_AXES |= {"X": ("grid_longitude", "projection_x_coordinate")}
 _ROTATED = "rotated_latitude_longitude"
+_UNWRITTEN = 1e19  # and above, as fill values are
 _MAPPING_HOLDS = 0.01  # degrees within which a grid mapping must give the file's own coordinates
 
 
@@ -32,6 +34,9 @@ class Grid(NamedTuple):
     dimensions: tuple[str, ...]  # in the order in which its cells are stored
     keys: GridKeys
     columns: tuple[Floats, ...] = ()  # of its grid file: latitudes, longitudes and perhaps areas
+    placed: Flags | None = None  # which of the file's cells it has, if some have no coordinates
+    rounded_keys: GridKeys | None = None  # for its float32 axes as they are, if those differ
+    may_share_file: bool = False  # with a grid of other areas, since its name leaves its own out
 
 
 class Grids:
@@ -65,9 +70,11 @@ class Grids:
         if not grid or grid.keys:
             return grid and grid._replace(columns=())
         if own := self._own_areas(name, north, grid):
-            return listed(grid.dimensions, *grid.columns[:2], *own, by_areas=True)
-        areas = _stated_areas(source, name, grid)
-        return listed(grid.dimensions, *grid.columns[:2], *(areas or grid.columns[2:]))
+            return _placed_cells(grid, *grid.columns[:2], *own, by_areas=True)
+        columns = *grid.columns[:2], *(_stated_areas(source, name, grid) or grid.columns[2:])
+        is_areas = source.text(name, "standard_name") == "cell_area"
+        may_share_file = self._keeps_own_areas and len(columns) == 3 and not is_areas
+        return _placed_cells(grid, *columns)._replace(may_share_file=may_share_file)
 
     def _own_areas(self, name: str, north: str | None, grid: Grid) -> list[Floats]:
         """Those that come with the data. Models that share coordinates may mask other cells."""
@@ -92,6 +99,24 @@ class Grids:
                 causes.append(str(error))
         self.misfits += dict.fromkeys(causes)
         return None
+
+
+def _placed_cells(grid: Grid, *columns: NDArray, by_areas: bool = False) -> Grid:
+    """An ocean model may give no coordinates for land. Those cells are left out."""
+    placed = np.isfinite(columns[0] + columns[1])
+    if placed.all() or not placed.any():
+        return listed(grid.dimensions, *columns, by_areas=by_areas)
+    kept = (column.ravel()[placed] for column in columns)
+    return listed(grid.dimensions, *kept, by_areas=by_areas)._replace(placed=placed)
+
+
+def _on_template(
+    dimensions: tuple[str, ...], template: Callable[..., GridKeys | None], *axes: NDArray
+) -> Grid:
+    """It has no keys unless the template fits."""
+    keys, rounded = template(*map(templates.unrounded, axes)), template(*axes)
+    keys = rounded and (keys or rounded)
+    return Grid(dimensions, keys or {}, rounded_keys=None if rounded == keys else rounded)
 
 
 def listed(dimensions: tuple[str, ...], *columns: NDArray, by_areas: bool = False) -> Grid:
@@ -119,20 +144,22 @@ def _coordinate(source: Source, name: str, kind: str) -> str | None:
     found = list(filter(is_it, source.coordinates_of(name))) or [
         own for own in others if source.lies_along(own, dimensions) and is_it(own)
     ]
+    if len(found) > 1:  # A curvilinear grid's axes may have nominal degrees.
+        found = [own for own in found if source.variables[own].ndim > 1]
     return found[0] if len(found) == 1 else None
 
 
 def _by_coordinates(source: Source, north: str, east: str, mapped: Grid | None) -> Grid:
     latitude, longitude = (_degrees(source, own, source.take(own)) for own in (north, east))
-    if not (np.isfinite(latitude).all() and np.isfinite(longitude).all()):
-        raise BadRequest(f"{north} or {east} has missing values, so some cells have no place")
+    latitude, longitude = _timeless(source, north, latitude), _timeless(source, east, longitude)
     sizes = {**latitude.sizes, **longitude.sizes}
     dimensions, is_rectangle = tuple(map(str, sizes)), latitude.ndim == longitude.ndim < len(sizes)
     found = ((own, source.bounds_of(own)) for own in (north, east))
     bounds = [_degrees(source, own, ends).values for own, ends in found if ends is not None]
-    keys = is_rectangle and templates.rectangle(latitude.values, longitude.values)
-    if keys and all(map(_touch, bounds)):
-        return Grid(dimensions, keys)
+    if is_rectangle and all(np.isfinite(own).all() for own in (latitude, longitude)):
+        plain = _on_template(dimensions, templates.rectangle, latitude.values, longitude.values)
+        if plain.keys and all(map(_touch, bounds)):
+            return plain
     columns = [
         own.set_dims(sizes).values.astype(np.float64).ravel() for own in (latitude, longitude)
     ]
@@ -152,9 +179,22 @@ def _by_coordinates(source: Source, north: str, east: str, mapped: Grid | None) 
     return Grid(dimensions, {}, tuple(columns))
 
 
+def _timeless(source: Source, name: str, degrees: xr.Variable) -> xr.Variable:
+    """WRF repeats the coordinates of its rows and columns at every time."""
+    if degrees.ndim != 3 or str(degrees.dims[0]).lower() != "time":
+        return degrees
+    if not degrees.broadcast_equals(degrees[0]):
+        raise BadRequest(f"{name} changes with time: ingest each place of a moving grid by itself")
+    return degrees[0]
+
+
 def _degrees(source: Source, name: str, variable: xr.Variable) -> xr.Variable:
     is_radians = source.text(name, "units").lower().startswith("rad")
-    values = variable.values
+    values = (
+        variable.where(abs(variable) < _UNWRITTEN).values
+        if variable.dtype.kind == "f"
+        else variable.values
+    )
     return xr.Variable(variable.dims, np.degrees(values, dtype=float) if is_radians else values)
 
 
@@ -206,7 +246,6 @@ def _by_mapping(source: Source, name: str, *, is_alone: bool) -> Grid | None:
     target = "EPSG:4326" if system.is_projected else system.source_crs or system
     to_degrees = pyproj.Transformer.from_crs(system, target, always_xy=True)
     rows, columns = (source.take(own).values for own in (y, x))
-    keys = about.get("grid_mapping_name") == _ROTATED and templates.rotated(rows, columns, about)
     units, scale = source.text(x, "units"), 1.0
     if system.is_projected and units:
         scale = factor_of(units, "length", x) / system.axis_info[0].unit_conversion_factor
@@ -214,7 +253,10 @@ def _by_mapping(source: Source, name: str, *, is_alone: bool) -> Grid | None:
         _check_lengths(x, units, about)
     axes = rows.astype(np.float64) * scale, columns.astype(np.float64) * scale
     dimensions = tuple(str(source.variables[own].dims[0]) for own in (y, x))
-    return Grid(dimensions, keys or {}, _cells_on_plane(to_degrees.transform, *axes))
+    grid = Grid(dimensions, {})
+    if about.get("grid_mapping_name") == _ROTATED:
+        grid = _on_template(dimensions, partial(templates.rotated, mapping=about), rows, columns)
+    return grid._replace(columns=_cells_on_plane(to_degrees.transform, *axes))
 
 
 def _check_lengths(x: str, units: str, mapping: dict) -> None:

@@ -23,6 +23,7 @@ from cubelake.query.parse.spelling import (
 
 # As values of `endoffset`, these say which holds where a period's steps and stated end differ.
 BY_STEPS, AS_STATED = "steps", "stated"
+REQUEST_WORDS = ("all", "to", "by")  # No request could name these as values.
 
 _NAME = re.compile(r"[a-z][a-z0-9_]{0,63}")
 _VALUE = re.compile(r"[^/,=\x00-\x1f\x7f]{1,128}")
@@ -44,7 +45,7 @@ class Overrides(NamedTuple):
                 date = str(value).strip()
                 continue
             text = canonical_value(name, value)
-            if not _VALUE.fullmatch(text) or text in ("all", "to", "by"):
+            if not _VALUE.fullmatch(text) or text in REQUEST_WORDS:
                 raise bad_value(name, value, "give one value, without '/', ',' or '='")
             if name in TIME_AXES:
                 times[name] = AXIS_PARSERS[name](text)
