@@ -9,7 +9,7 @@
 **Cause.** The rescue asked only the gateways of today's config, and the one that gave the acknowledgements had left it.
 
 **Fix.** Every gateway that the rescued catalog lists must remember it too. The report also names mirrors among what may be lost.
-The config's revision would also tell of a gateway that was added during the hang, which no surviving catalog lists. But every `catalog move` raises it, so no rescue after a move would be whole. That case is not covered.
+The config's revision would also tell of a gateway that was added during the hang, which no surviving catalog lists. But every `catalog move` raises it, so no rescue after a move would be whole. So `federation init` notes the revision with which a gateway last left, and the rescued catalog must have heard of that one.
 
 **Cost.** A rescue ends the site's streams if a gateway has left the config since the loss.
 

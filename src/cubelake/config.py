@@ -17,6 +17,7 @@ FORMAT_VERSION = 1
 NUMBERED = {
     "revisions": "revision of ",
     "moves": "catalog move of ",
+    "departures": "gateway gone from ",
     "new_sites": "new site ",
     "secrets": "secret ",
     "authorities": "authority ",
@@ -254,6 +255,7 @@ class LakeConfig(Section):
     # By site. A gateway serves nothing once it knows of a higher one: see membership/editions.py.
     revisions: dict[str, int] = {}
     moves: dict[str, int] = {}  # by site, the revision with which its catalog last moved
+    departures: dict[str, int] = {}  # by site, the revision with which a gateway last left it
     new_sites: dict[str, int] = {}  # 1 for each site that is yet to be created
     # Digests of all that the lake has had, with rising numbers: see federation/replaced.py.
     secrets: dict[str, int] = {}

@@ -6,6 +6,7 @@ import shutil
 import sqlite3
 
 import pytest
+from msgspec.structs import replace
 
 import cubelake
 from cubelake.catalog import records
@@ -15,6 +16,7 @@ from cubelake.config import save_config
 from cubelake.gateway.writing.committing.steps import appends_for
 from cubelake.gateway.writing.fields import UploadedField
 from cubelake.grib.messages.gaps import RESCUE_LABEL
+from cubelake.security.federation.changes import departures_after, revisions_after
 from tests.cluster.failures.test_recovery import FOUR, ONE, RUN, THREE, TWO, forget_catalog
 from tests.lake import PARAMS, Simulation, eventually, is_mended, volume_files
 
@@ -139,22 +141,29 @@ def test_a_gateway_that_remembers_the_catalog_loses_nothing(make_cluster, rescue
     assert lake.ingest(RUN.steps([3]), stream="run").steps[0].sequence == 4
 
 
-def test_a_gateway_that_left_the_config_may_have_acknowledged_more(make_cluster, rescue, tmp_path):
-    cluster = make_cluster(catalog="etcd", gateways=2)
+@pytest.mark.parametrize("is_listed", [True, False])
+def test_a_gateway_that_left_the_config_may_have_acknowledged_more(make_cluster, rescue, is_listed):
+    cluster = make_cluster(catalog="etcd", gateways=1 + is_listed)
     lake = cluster.connect()
     lake.ingest(RUN.steps([0]), stream="run")
     settled_index(lake)
     members = cluster.names(role="catalog")
-    cluster.kill("kestrel-gateway-2", ONE, TWO, *members)
+    cluster.kill(*cluster.names(role="gateway")[1:], ONE, TWO, *members)
     forget_catalog(cluster)
     lose_disks(cluster, ONE, TWO)
     cluster.start(*members, wait=False)
-    config = cluster.config
-    config.sites["kestrel"].gateways.pop()
+    earlier, config = cluster.config, cluster.config
+    if is_listed:
+        config.sites["kestrel"].gateways.pop()
+    else:
+        gateways = earlier.sites["kestrel"].gateways
+        gateways.append(replace(gateways[0], name="added-meanwhile", port=1))
+        config.revisions = revisions_after(earlier, config)
+        config.departures = departures_after(earlier, config)
     save_config(config, cluster.config_path)
     eventually(lambda: rescue(cluster, check=False).returncode == 0)
     said = rescue(cluster).stdout
-    assert "do not remember the catalog: kestrel-gateway-2" in said
+    assert ("catalog: kestrel-gateway-2" if is_listed else "added and removed") in said
     assert "MAY BE LOST" in said and "mirrors" in said
 
 

@@ -138,6 +138,11 @@ async def survey(config: LakeConfig, gateway: str, catalog: Replica, nodes: Node
     # The catalog also lists those that have left the config since the loss.
     ready = {identity_of(by_name[name]) for name, one in memories.items() if one.value.ready}
     forgetful = sorted({*map(identity_of, gateways), *state.tables.gateways} - ready)
+    revision = max(
+        (one.revisions.get(site, 0) for one in state.tables.editions.values()), default=0
+    )
+    if not forgetful and revision < config.departures.get(site, 0):
+        forgetful = ["one that was added and removed since the last entry that is left"]
     doubt = catalog.log_replicas.doubt_rebuild(catalog.log_replicas.standings_of(heard), state)
     proven = doubt is None and state.index >= history.known
     for upgrade in upgrades_to_serve(state.tables.format):

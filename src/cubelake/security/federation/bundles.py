@@ -18,6 +18,7 @@ from cubelake.host.files import write_private
 from cubelake.security import tokens
 from cubelake.security.certificates import issue_federation
 from cubelake.security.federation.changes import (
+    departures_after,
     require_folders_kept,
     require_store_kept,
     revisions_after,
@@ -89,6 +90,7 @@ def next_config(
             require_store_kept(name, known[name], config.sites[name])
     config.revisions = revisions_after(earlier, config)
     config.moves = earlier.moves | ({moving: config.revisions.get(moving, 0)} if moving else {})
+    config.departures = departures_after(earlier, config)
     config.new_sites = {n: 1 for n in config.sites if n not in known or n in earlier.new_sites}
     config.written = written_after(earlier, config)
     return config

@@ -24,6 +24,16 @@ def revisions_after(earlier: LakeConfig, config: LakeConfig) -> dict[str, int]:
     return revisions
 
 
+def departures_after(earlier: LakeConfig, config: LakeConfig) -> dict[str, int]:
+    """By these a rescue learns of a gateway that came and went without its catalog's knowledge."""
+    return earlier.departures | {
+        name: config.revisions.get(name, 0)
+        for name, site in config.sites.items()
+        if {one.name for one in earlier.sites.get(name, site).gateways}
+        - {one.name for one in site.gateways}
+    }
+
+
 def written_after(earlier: LakeConfig, config: LakeConfig) -> int:
     """By this a config from a restored folder, whose revisions are old, shows that it is new."""
     is_same = config.fingerprint() == earlier.fingerprint()
