@@ -13,6 +13,7 @@ from cubelake.catalog.records import Commit
 from cubelake.errors import Unavailable
 from cubelake.gateway.transfer.target import Drawer
 from tests.lake import Simulation, eventually
+from tests.simulation.drain_scenes import deploy
 from tests.simulation.mirror_scenes import TWO, WHOLE, catch_up, fields, held, user
 from tests.simulation.scenes import scene_in
 from tests.simulation.site_scenes import RIVAL, RUN, start, trouble
@@ -161,6 +162,42 @@ def an_unconfirmed_correction_is_not_released_and_expires_once_it_is_confirmed(c
     assert held(lynx) == fields(RIVAL, [0])
     cluster.links.heal("orca", "lynx")
     eventually(lambda: not held(lynx), 45)
+
+
+def correct_while_orca_is_out(cluster, expires, meanwhile=lambda kestrel: None):
+    """Returns kestrel, a minute after orca was put back."""
+    kestrel, orca, _ = start(cluster)
+    orca.ingest(RUN.steps([0]), expires=expires)
+    orca.copy(WHOLE, "kestrel", expires="30s")
+    whole, without = cluster.config, cluster.config
+    del without.sites["orca"]
+    cluster.stop(*cluster.names("orca"))
+    deploy(cluster, without)
+    kestrel.ingest(RIVAL.steps([0]), replace=True, expires="10s")
+    meanwhile(kestrel)
+    time.sleep(70)
+    deploy(cluster, whole)
+    time.sleep(60)
+    return kestrel
+
+
+@scene("300d", "100s")
+def a_correction_takes_the_expiry_of_a_site_that_is_put_back(cluster, how):
+    kestrel = correct_while_orca_is_out(cluster, how)
+    assert held(kestrel, "kestrel") == (fields(RIVAL, [0]) if how == "300d" else set())
+    if how == "300d":
+        assert days_left(kestrel.ingest(RIVAL.steps([0]), expires="1h")) == [300]
+
+
+def move_to_lynx(kestrel, expires):
+    kestrel.copy(WHOLE, "lynx", expires=expires)
+    kestrel.release(WHOLE, "kestrel")
+
+
+@scene()
+def a_removed_site_holds_up_no_release_of_a_correction(cluster):
+    kestrel = correct_while_orca_is_out(cluster, "1d", lambda lake: move_to_lynx(lake, "1d"))
+    assert set(kestrel.download(RUN.request([0], site="lynx")).messages()) == fields(RIVAL, [0])
 
 
 @scene("orca", "lynx", "withdrawn")

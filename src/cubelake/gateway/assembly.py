@@ -243,7 +243,7 @@ class Gateway:
             self._mixed_steps,
             registry,
             self.restarter,
-            HoldingsServer(catalog, reader, site, self.mirrors.keep_steps),
+            HoldingsServer(catalog, reader, site, self.mirrors.keep_steps, lambda: asker.others),
             LostFields(catalog, reader),
             outlaster,
             RestServer(catalog, site, self._mirrored),

@@ -7,7 +7,7 @@ An extension that comes later still finds the correction: see `Amender.extend`.
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -117,6 +117,7 @@ class Confirmer:
         self._catalog, self._gateways, self._asker = catalog, gateways, asker
         self._spreader, self._outlaster = spreader, Outlaster(catalog, asker)
         self._waiting: set[int] = set()  # at its last look. Newer ones are left to their uploads.
+        self._asked: dict[int, set[str]] = {}  # the lake's other sites, if only removed ones remain
 
     async def confirm_corrections(self) -> None:
         view = self._catalog.view
@@ -124,23 +125,44 @@ class Confirmer:
             due = [one for name, one in view.corrections.items() if name in self._waiting]
             self._waiting, silent = set(view.corrections), set[str]()
             for correction in due:
-                if silent.isdisjoint(correction.sites):
+                is_in_vain = self._asked.get(correction.id) == set(self._asker.others)
+                if silent.isdisjoint(correction.sites) and not is_in_vain:
                     silent |= await self._confirm(correction)
 
     async def _confirm(self, correction: Correction) -> set[str]:
         """Returns the sites that it must still wait for."""
         view, others = self._catalog.view, self._asker.others
         keys = [*_keys_in(view, correction)]
-        runs = {Run(simulation_name(v), None, one.project) for one in keys for v in one.variables}
+        runs = _runs_of(keys)
         asked = {*known_writers(view, runs, others), *correction.sites}.intersection(others)
         records = sorted({run.of_record for run in runs})
         silent = asked.intersection(await self._spreader.spread(records) if records else ())
         if silent:
             return silent
         unheard, is_held = await self._outlaster.outlast(keys, correction.expires, sorted(asked))
-        if not (unheard or is_held):
+        if unheard or is_held:
+            return set(unheard)
+        if removed_writers(view, runs, others):
+            self._asked[correction.id] = set(others)
+        else:
             await self._catalog.propose(ConfirmCorrection(correction.id))
-        return set(unheard)
+            self._asked.pop(correction.id, None)
+        return set()
+
+
+def removed_writers(view: View, runs: Collection[Run], others: Collection[str]) -> list[str]:
+    """Returns the sites that had steps of the runs and have left the config. They may return."""
+    sites = {site for _, site in view.writers}
+    sites.update(*(view.record(run.of_record).sites for run in runs))
+    return known_writers(view, runs, sites - {view.site, *others})
+
+
+def awaits_removed_site(view: View, correction: Correction, others: Collection[str]) -> bool:
+    return bool(removed_writers(view, _runs_of([*_keys_in(view, correction)]), others))
+
+
+def _runs_of(keys: list[Keys]) -> set[Run]:
+    return {Run(simulation_name(v), None, one.project) for one in keys for v in one.variables}
 
 
 def _keys_in(view: View, correction: Correction) -> Iterator[Keys]:

@@ -3,7 +3,7 @@
 import functools
 import itertools
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator
 
 import numpy as np
 
@@ -20,6 +20,7 @@ from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations import selecting
 from cubelake.gateway.simulations.answering import has_run
 from cubelake.gateway.simulations.calls import Place, Run
+from cubelake.gateway.simulations.outlasting import awaits_removed_site
 from cubelake.gateway.simulations.selecting import Chosen
 from cubelake.gateway.versions.calls import (
     DigestFields,
@@ -49,9 +50,10 @@ class HoldingsServer:
         reader: FieldReader,
         site: str,
         extend_mirrored: Callable[[], Awaitable[None]] | None = None,
+        others: Callable[[], Collection[str]] = tuple,
     ) -> None:
         self._catalog, self._reader, self._here = catalog, reader, site
-        self._extend_mirrored = extend_mirrored
+        self._extend_mirrored, self._others = extend_mirrored, others
         self.handlers: Handlers = {
             SelectHoldings: self._select,
             FindHoldings: self._find,
@@ -81,12 +83,14 @@ class HoldingsServer:
         """A release is turned down if its steps last longer than their keepers were told."""
         if self._extend_mirrored and isinstance(call.record, Release):
             await self._extend_mirrored()
-            _refuse_unconfirmed(self._catalog.view, call.record)
+            _refuse_unconfirmed(self._catalog.view, call.record, self._others())
         return bool(await self._catalog.propose(call.record))
 
 
-def _refuse_unconfirmed(view: View, release: Release) -> None:
+def _refuse_unconfirmed(view: View, release: Release, others: Collection[str]) -> None:
     for correction in view.corrections.values():
+        if awaits_removed_site(view, correction, others):
+            continue  # That site may never return.
         for one, other in itertools.product(correction.fields, release.fields):
             if (
                 one.stream == other.stream

@@ -16,7 +16,7 @@ from cubelake.gateway.simulations.answering import known_writers
 from cubelake.gateway.simulations.calls import Key, Place
 from cubelake.gateway.simulations.comparing import Comparer, Elsewhere
 from cubelake.gateway.simulations.lost_fields import LOST
-from cubelake.gateway.simulations.outlasting import Outlaster
+from cubelake.gateway.simulations.outlasting import Outlaster, removed_writers
 from cubelake.gateway.simulations.selecting import selections_of
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.transfer.keeping import MirrorExpiries
@@ -406,7 +406,7 @@ class Committer:
         return True
 
     async def _outlast(self, order: Order, decision: Decision, untold: list[str]) -> bool:
-        """Returns whether a site holds any of the old fields, not knowing their expiry."""
+        """Returns whether the expiry of any old field is unknown: held, or at a removed site."""
         view = self._catalog.view
         runs = order.owners.by_run(view, order.fields)
         asked = sorted(
@@ -417,7 +417,7 @@ class Committer:
         silent, is_held = await self._outlaster.outlast(keys, order.asked_expiry, asked)
         if unconfirmed := sorted({*silent, *untold}.intersection(asked)):
             raise correcting.unconfirmed(unconfirmed)
-        return is_held
+        return is_held or bool(removed_writers(view, runs, self._comparer.others))
 
     def _orders_given(self, run: RunName) -> int:
         return len(self._catalog.view.record(run).orders.get(self._nodes.site, ()))
