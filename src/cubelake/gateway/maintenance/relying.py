@@ -16,7 +16,7 @@ from cubelake.catalog.view import View
 from cubelake.errors import BadRequest, Unavailable
 from cubelake.flow.tasks import answers_from, note_seen
 from cubelake.gateway.maintenance.absent_catalog import AbsentCatalog
-from cubelake.gateway.maintenance.backlogs import catch_up
+from cubelake.gateway.maintenance.backlogs import catch_up, keep
 from cubelake.gateway.maintenance.calls import (
     Backlogs,
     FetchBacklogs,
@@ -36,6 +36,7 @@ from cubelake.simulations.record import RunName
 from cubelake.transport.server import Handlers
 
 ANSWER_WAIT = 2.0
+COPY_EVERY = 5.0  # seconds
 LOOK_EVERY = 0.05  # for an account that another gateway logs
 
 
@@ -52,6 +53,7 @@ class Accounts:
         self._gateways, self._handlers_for = gateways, handlers_for
         self._sure: dict[str, int] = {}  # by site, the period of which it has had word
         self._expected: dict[str, tuple[bytes, float]] = {}  # each account's digest, and until when
+        self._copied, self._next_copy = set[str](), 0.0  # the sites whose backlogs it has copied
         self._stand_ins: dict[tuple[str, int], asyncio.Task[StandIn | None]] = {}
         self.handlers: Handlers = {
             LogAccount: self._log,
@@ -118,6 +120,23 @@ class Accounts:
             told = await answers_from(keepers, lambda one: self._asker.ask(one, FetchBacklogs()))
             await catch_up(self._catalog, told, others, own.period)
 
+    async def _copy_backlogs(self) -> None:
+        """A new or closed site was sent no changes, and those that were may leave the lake."""
+        view, others = self._catalog.view, self._asker.others
+        is_closed = view.maintenance.stage == "closed"
+        sites = [one for one in others if is_closed or one not in self._copied]
+        is_due = runtime().monotonic() >= self._next_copy and self._gateways.leads()
+        if not (sites and is_due and view.format >= 6):
+            return
+        self._next_copy = runtime().monotonic() + COPY_EVERY
+        sites = [one for one in sites if self._gateways.partners(one)]
+        told = await answers_from(sites, lambda one: self._asker.ask(one, FetchBacklogs()))
+        own = (self._routes.here, view.maintenance.period) if is_closed else None
+        for site, period, backlog in (one for kept in told.values() for one in kept):
+            if site in others or (site, period) == own:
+                await keep(self._catalog, site, period, backlog)
+        self._copied.update(told)
+
     async def vouch(self, site: str) -> None:
         """Takes an operator's word that the site has been closed ever since it gave its account."""
         period = (await self._catalog.sync()).sites_in_maintenance.get(site)
@@ -140,6 +159,8 @@ class Accounts:
                 elif not await self._ask_around(site, period):
                     await self._open_if_sure(site, period)
                     await self._catch_up(site, period)
+        with contextlib.suppress(Unavailable):
+            await self._copy_backlogs()
 
     async def _open_if_sure(self, site: str, period: int) -> None:
         if self._sure.get(site) == period and not await self.answering_for(site):

@@ -42,7 +42,7 @@ class Returner:
         """
         catalog, others = self._catalog, self._asker.others
         own_period = catalog.view.maintenance.period
-        told = await self._hear(sites, period, extend=is_known)
+        told = await self._hear(sites, period, [*sites, self._here], extend=is_known)
         if catalog.format < 6 and not any(told.values()):
             return
         await backlogs.catch_up(catalog, told, others, own_period)
@@ -64,7 +64,7 @@ class Returner:
     async def _hear_late(self, awaited: list[str], period: int) -> None:
         question = FetchPeriod(self._here)
         sites = list(await answers_from(awaited, lambda one: self._asker.ask(one, question)))
-        told = await self._hear(sites, period, extend=True)
+        told = await self._hear(sites, period, sites, extend=True)
         backlog = backlogs.united(told, self._here, period, awaited)
         await backlogs.keep(self._catalog, self._here, period, backlog)
         if backlog.is_whole:
@@ -72,14 +72,16 @@ class Returner:
         elif sites:
             await self._catalog.propose(r.NoteHeard(period, sites))
 
-    async def _hear(self, sites: list[str], period: int, *, extend: bool) -> dict[str, Backlogs]:
-        """Applies all that the sites know, but for their backlogs' changes to cursors."""
+    async def _hear(
+        self, sites: list[str], period: int, keepers: list[str], *, extend: bool
+    ) -> dict[str, Backlogs]:
+        """Applies all that the sites know, and the extensions in the `keepers`' backlogs."""
         reached, applied = [-1] * len(sites), set[tuple[float, int]]()
         for is_last in False, True:
             if is_last:
                 ending = LogAccount(r.EndAccount(self._here, period))
                 await all_of([self._ask(site, ending) for site in sites])
-            told = dict(zip(sites, await all_of([*map(self._backlogs_at, sites)]), strict=True))
+            told = dict(zip(keepers, await all_of([*map(self._backlogs_at, keepers)]), strict=True))
             for change in backlogs.united(told, self._here, period, ()).changes if extend else ():
                 if change.place not in applied and not cursor_of(change.records[0]):
                     applied.add(change.place)
