@@ -178,6 +178,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Which sites a request waits for](which-sites-a-request-waits-for.md) | All are asked, a late one that holds nothing is named and not waited for, and keys are filled in from kept summaries |
 | [Reading copies once](reading-copies-once.md) | Far sites skip what nearer ones are thought to have, and versions replace digests |
 | [Maintenance](maintenance.md) | The account is the site's own checkpoint, on which the other sites run its handlers |
+| [What a closed site is owed](what-a-closed-site-is-owed.md) | Backlogs that know whether they are whole, held steps, and digests in an account |
 | [Repeated fields](repeated-fields.md) | An upload's unchanged fields count as saved by it, for a racing withdrawal and for a retry |
 | [Breaking the explicit rules](breaking-the-explicit-rules.md) | What racing calls and faults did to attempts, versions and subscriptions on real processes |
 | [Breaking the full site](breaking-the-full-site.md) | What faults did to nodes with several disks, the log's holders, the sequencer and sealing |

@@ -17,7 +17,7 @@ The checkpoint goes into each other site's log in pieces of 512 KiB. Each gatewa
 The gateway feeds that catalog with its own site's copies of the runs' records, through the ordinary rules. So what a withdrawal or a restart hides is decided by one piece of code, and the callers did not change.
 
 - **Reads.** The account's result names its fields and has a gap for all of them. The rule by which a copy stands in for an unreadable field does the rest.
-- **Bytes.** The account has no digests. Its fields are treated as lost ones, for which there were rules already: a step's checksum recognizes a whole step.
+- **Bytes.** The account at first had no digests, and [now has some](what-a-closed-site-is-owed.md). Fields without one are treated as lost, for which there were rules already: a step's checksum recognizes a whole step.
 - **Extensions and cursors** are no facts in a record. They are kept beside the account at every site, as the very records that the site will log.
 
 ## The order of the steps

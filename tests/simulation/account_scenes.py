@@ -9,7 +9,8 @@ import pytest
 
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.maintenance import account_digests, closing
-from tests.lake import PARAMS
+from cubelake.gateway.writing.committing.commit import Committer
+from tests.lake import PARAMS, Simulation
 from tests.simulation.maintenance_scenes import SELECTOR, day, everything, heard
 from tests.simulation.scenes import scene_in
 from tests.simulation.site_scenes import DAYS, RIVAL, RUN, start
@@ -176,3 +177,41 @@ def a_withdrawal_reaches_the_field_that_a_restart_spared(cluster, how):
     orca.withdraw(day(0), "wrong")
     kestrel.maintenance("kestrel", end=True)
     assert served(orca, 0) == []
+
+
+@scene("withdrawn", "restarted")
+def an_upload_that_the_site_hears_of_only_on_its_return_still_counts(cluster, how):
+    kestrel, orca = start(cluster, TWO_SITES)
+    kestrel.ingest(RUN.steps([0]), attempt=1)
+    if how == "restarted":
+        orca.copy(SELECTOR, "orca")
+    save, stages, step = Committer._save, [], [RIVAL.field(0), RUN.field(0, OTHER)]
+
+    async def once_it_has_closed(*arguments):
+        stages.append("compared")
+        while "closed" not in stages:
+            await asyncio.sleep(0.01)
+        return await save(*arguments)
+
+    Committer._save = once_it_has_closed
+    (job := threading.Thread(target=orca.ingest, args=[step], kwargs={"attempt": 2})).start()
+    while not stages:
+        time.sleep(0.01)
+    kestrel.maintenance("kestrel")
+    stages.append("closed")
+    job.join()
+    assert RIVAL.field(0) in served(orca, 0)
+    if how == "restarted":
+        orca.restart(SELECTOR, 3)
+        orca.ingest(step, attempt=3)
+        orca.withdraw(SELECTOR | {"param": "2t"}, "wrong")
+        orca.restart(SELECTOR, 4)
+        orca.ingest(Simulation(RUN.expver, nside=2, seed=2).steps([0]), attempt=4)
+        assert heard(orca, cursor="c")
+    else:
+        orca.withdraw(SELECTOR, "wrong")
+    due = served(orca, 0)
+    kestrel.maintenance("kestrel", end=True)
+    time.sleep(10)
+    assert served(orca, 0) == due
+    assert how == "withdrawn" or heard(orca, cursor="c") == []

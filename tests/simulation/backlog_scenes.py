@@ -7,6 +7,7 @@ import time
 
 import pytest
 
+from cubelake.config import save_config
 from cubelake.errors import Unavailable
 from tests.lake import PARAMS
 from tests.simulation.maintenance_scenes import SELECTOR, day, everything, heard, listed
@@ -213,3 +214,40 @@ def a_site_that_was_restored_from_before_it_closed_gets_the_extension(cluster):
     cluster.links.heal("kestrel", "orca")
     time.sleep(120)
     assert readable(orca) == [1]
+
+
+def remove(cluster, site):
+    config = cluster.config
+    stop(cluster, site)
+    del config.sites[site]
+    config.routes, config.revisions = {}, dict.fromkeys(config.sites, 1)
+    save_config(config, cluster.config_path)
+    for other in config.sites:
+        cluster.connect(other).call("POST", "/v1/admin/reload", {}, other)
+
+
+@scene()
+def an_extension_outlasts_the_site_that_took_it(cluster):
+    kestrel, orca = start(cluster, ["kestrel", "orca"])
+    kestrel.ingest(RUN.steps(DAYS), expires="20s")
+    kestrel.maintenance("kestrel")
+    orca.extend(day(1), "1y")
+    time.sleep(30)
+    remove(cluster, "orca")
+    kestrel.maintenance("kestrel", end=True)
+    time.sleep(10)
+    assert readable(kestrel) == [1]
+
+
+@scene()
+def a_hold_ends_when_the_stopped_site_is_removed(cluster):
+    kestrel, _ = start(cluster, ["kestrel", "orca"])
+    kestrel.ingest(RUN.steps(DAYS), expires="20s")
+    kestrel.maintenance("kestrel")
+    stop(cluster, "orca")
+    kestrel.maintenance("kestrel", end=True, stopped=["orca"])
+    time.sleep(30)
+    assert readable(kestrel) == list(DAYS)
+    remove(cluster, "orca")
+    time.sleep(10)
+    assert readable(kestrel) == [] and not own_status(kestrel)["awaited"]

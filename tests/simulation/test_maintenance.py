@@ -12,6 +12,20 @@ def test_each_scene(module):
     assert not {name: why for name, why in failures.items() if why}
 
 
-@pytest.mark.xfail(strict=True, reason="nothing on a wholly restored site says that it had closed")
-def test_a_site_that_was_restored_from_before_it_closed_makes_no_answer_short():
-    assert not any(failures_of("tests.simulation.restored_closure_scenes").values())
+@pytest.fixture(scope="module")
+def open_failures():
+    return failures_of("tests.simulation.open_maintenance_scenes")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs, 1755 and 1757")
+@pytest.mark.parametrize(
+    "scene",
+    [
+        "all_has_the_steps_that_a_restored_site_acknowledges",
+        "all_is_answered_after_every_other_gateway_has_restarted",
+        "a_snapshot_has_a_closed_site_whose_fields_have_changed",
+        "a_subscriber_hears_the_correction_of_a_closed_sites_step",
+    ],
+)
+def test_each_open_bug(open_failures, scene):
+    assert not open_failures[scene]

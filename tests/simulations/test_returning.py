@@ -36,3 +36,13 @@ def test_a_returning_mirror_may_add_to_a_step_that_has_just_expired():
         "close site=lynx; wait; ingest params=167 days=3 site=kestrel; reopen",
         seed=232334,
     )
+
+
+def test_a_late_part_with_a_closed_sites_bytes_is_taken():
+    step = "members=2 days=3"
+    assert_agree(
+        f"part {step} params=165 site=orca attempt=1 part=0;"
+        f"ingest {step} site=lynx attempt=3 again; close {step} site=lynx;"
+        f"part {step} params=167 site=orca attempt=1 part=1 again",
+        seed=257214,
+    )
