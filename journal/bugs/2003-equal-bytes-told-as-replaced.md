@@ -1,6 +1,6 @@
 # 2003. Equal bytes told as replaced
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model checking a record of clients' requests.
 
@@ -8,6 +8,6 @@
 
 **Cause.** By reading: The returning site learns both attempts at once. `_hide_overtaken` in `catalog/simulations/recording.py` goes through them from the lowest with one list of spared fields, so attempt 2 hides a field that only attempt 3 changed. The two equal versions are never joined.
 
-**Fix.** None has been tried.
+**Fix.** An upload hides only versions that it has compared. The correction is refused until the silent site returns, which is the cost.
 
-**Tests.** `test_equal_bytes_of_a_higher_attempt_are_no_news` in `tests/cluster/simulations/test_events_across_sites.py` is expected to fail.
+**Tests.** `test_equal_bytes_of_a_higher_attempt_are_no_news` in `tests/cluster/simulations/test_events_across_sites.py`.

@@ -8,6 +8,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
 
+import pytest
+
+import cubelake
 from tests.as_a_user import CELL, POINT, attempt, day, decode, grib, lake, open_bug, show
 
 
@@ -48,7 +51,8 @@ def test_the_withdrawal_of_a_resent_step_is_told():
                     return
 
         listener = threading.Thread(target=listen)
-        (listener.start(), time.sleep(6))
+        listener.start()
+        time.sleep(6)
         hidden = orca.withdraw({"expver": "0001", "date": day(0)}, reason="wrong forcing").hidden
         assert {one.site for one in hidden} == {"orca", "lynx"}, hidden
         (time.sleep(2), lynx.ingest([grib(day(2))]), listener.join())
@@ -92,7 +96,6 @@ def test_a_resent_step_leaves_later_steps_in_order():
     assert not wrong, f"days 1 to 5 were saved in order, and subscribers heard {wrong or 'them so'}"
 
 
-@open_bug(2003, is_race=True)
 def test_equal_bytes_of_a_higher_attempt_are_no_news():
     with lake(sites=["orca", "lynx"], nodes=1, copies=1, gateways=1) as cluster:
         orca, lynx = map(cluster.connect, ["orca", "lynx"])
@@ -100,8 +103,14 @@ def test_equal_bytes_of_a_higher_attempt_are_no_news():
         (first,) = orca.subscribe({"expver": "0001", "param": 167}, timeout=0)
         cluster.kill(*cluster.names("orca"))
         lynx.ingest([grib(day(0)), grib(day(0), param=151)], attempt=2)
-        lynx.ingest([grib(day(0), seed=1), grib(day(0), param=151)], attempt=3)
-        (cluster.start(*cluster.names("orca")), time.sleep(6))
+        corrected = [grib(day(0), seed=1), grib(day(0), param=151)]
+        impatient = cluster.connect("lynx", timeouts=cubelake.Timeouts(retry=0))
+        with pytest.raises(cubelake.Unavailable, match="Try again later"):
+            impatient.ingest(corrected, attempt=3)
+        request = {"param": 167, "date": day(0), "site": "lynx"}
+        assert lynx.download(request) == grib(day(0))
+        cluster.start(*cluster.names("orca"))
+        lynx.ingest(corrected, attempt=3)
         events = [
             (e.kind, e.reason)
             for e in [
@@ -118,9 +127,11 @@ def test_an_unnumbered_step_follows_an_attempt_s_earlier_ones():
         orca, lynx = map(cluster.connect, ["orca", "lynx"])
         orca.ingest([grib(day(0))], attempt=1)
         cluster.links.cut("orca", "lynx")
-        (orca.ingest([grib(day(1)), grib(day(2))], attempt=2), time.sleep(6))
+        orca.ingest([grib(day(1)), grib(day(2))], attempt=2)
+        time.sleep(6)
         lynx.ingest([grib(day(3))])
-        (cluster.links.heal("orca", "lynx"), time.sleep(8))
+        cluster.links.heal("orca", "lynx")
+        time.sleep(8)
         events = [
             (event.kind, int(event.key["date"]) % 100)
             for event in lynx.subscribe({"expver": "0001"}, timeout=3)
