@@ -16,13 +16,14 @@ from checks.simulation.machine.install import rebind
 from checks.simulation.machine.scheduler import current
 from cubelake.catalog.accounts import OpenAccount
 from cubelake.catalog.log import belief
-from cubelake.catalog.simulations import hiding, overtaking
+from cubelake.catalog.simulations import hiding
 from cubelake.catalog.state.stream import Stream
 from cubelake.config import SiteConfig
 from cubelake.gateway.transfer.mirrors import Progress, Running
 from cubelake.gateway.upkeep.decisions import Stray, fate_of_stray
 from cubelake.gateway.upkeep.sealing.repair import StripeRepairer
 from cubelake.gateway.upkeep.strays import Strays
+from cubelake.gateway.writing.committing.replacing import Replacer
 from cubelake.gateway.writing.ingest import Ingest
 from cubelake.membership import clocks
 from cubelake.membership.link import Link
@@ -34,7 +35,6 @@ from cubelake.node.storage.files import write_at
 from cubelake.node.storage.label import DiskLabel
 from cubelake.node.storage.room import Reserves, Room
 from cubelake.query.completeness import gaps
-from cubelake.simulations import attempts
 
 
 def dropped_repairs() -> None:
@@ -111,13 +111,12 @@ def snapshots_are_believed() -> None:
 
 def keep_lower_attempts() -> None:
     """Only `restart` hides what a lower attempt saved at another site."""
-    hide = overtaking.hide_overtaken
+    replaced = Replacer._replaced
 
-    def hide_here(state: Any, before: Any, new: Any, scopes: Any, site: str, *rest: Any) -> None:
-        if site == state.tables.site or attempts.is_open_ended(new).any():
-            hide(state, before, new, scopes, site, *rest)
+    def replaced_here(replacer: Replacer, upload: Any) -> Any:
+        return {one for one in replaced(replacer, upload) if one[1].origin.site == replacer._site}
 
-    rebind(hide, hide_here)
+    Replacer._replaced = replaced_here
 
 
 def reinstate_nothing() -> None:

@@ -1,6 +1,6 @@
 # 1709. A lost or expired field counts as different
 
-**Status.** Fixed.
+**Status.** Open for part of an expired upload, and otherwise fixed.
 
 **Found by.** A model reproducing a known issue on real processes.
 
@@ -13,4 +13,4 @@ So if the other site has only some of the fields that the checksum covers, the s
 
 **Cost.** Up to 4 KiB of catalog for each stream.
 
-**Tests.** `a_lost_field_is_compared_by_its_checksum` and the scene before it in `tests/simulation/cut_scenes.py`.
+**Tests.** `a_lost_field_is_compared_by_its_checksum` and the two scenes before it in `tests/simulation/cut_scenes.py`. `open_cut_scenes.py` beside it shows what is open.

@@ -1,6 +1,6 @@
 # 1716. An upload and a reinstatement give one period two stamps
 
-**Status.** Fixed.
+**Status.** Fixed. Both stamps can still be saved behind a cut.
 
 **Found by.** A model reading the code.
 

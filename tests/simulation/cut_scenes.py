@@ -48,13 +48,15 @@ def assert_rivals(lake, day=0):
         read(lake, ["2t"], day)
 
 
-@scene((None, "replaces"), (1, "replaces"), (1, "joins"))
+@scene((None, "replaces a copy"), (None, "replaces"), (1, "replaces"), (1, "joins"))
 def a_saved_step_is_not_changed_while_a_writer_is_silent_unless_it_is_restarted(cluster, how):
     (first, deed), (_, orca, lynx) = how, start(cluster)
     orca.ingest(OLD.field(0, "msl"), attempt=first)
+    if deed == "replaces a copy":
+        orca.ingest(OLD.field(0))
     lynx.ingest(OLD.field(0), attempt=first)
     cut(cluster, "orca")
-    sent = NEW.field(0) if deed == "replaces" else OLD.field(0) + NEW.field(0, "msl")
+    sent = NEW.field(0) if deed != "joins" else OLD.field(0) + NEW.field(0, "msl")
     with pytest.raises(Unavailable, match=r"orca cannot.*`restart` with attempt=2.*every variable"):
         lynx.ingest(sent, attempt=2)
     assert read(lynx, site="lynx")[0] == {OLD.field(0)}
@@ -202,6 +204,17 @@ def a_field_that_has_expired_at_either_site_is_compared_by_its_checksum(cluster,
         assert heard(kestrel) == ["step"]
 
 
+@scene("lynx", "kestrel")
+def bytes_that_had_expired_at_a_site_that_answers_mix_nothing(cluster, how):
+    _, orca, lynx = start(cluster)
+    lynx.ingest(OLD.field(0), how, attempt=1, expires="5s")
+    orca.ingest(OLD.field(0, "msl"), attempt=1)
+    cut(cluster, "orca")
+    lynx.ingest(OLD.field(0), attempt=3)
+    heal(cluster, "orca")
+    assert read(lynx) == ({OLD.field(0), OLD.field(0, "msl")}, [])
+
+
 @scene()
 def a_lost_field_is_compared_by_its_checksum(cluster):
     _, orca, lynx = start(cluster, settings={"sealing": False})
@@ -243,7 +256,7 @@ def a_restart_spares_equal_bytes_that_were_saved_in_doubt(cluster):
     cut(cluster, "orca", "kestrel")  # The doubt lasts until every site has answered.
     orca.ingest(OLD.steps([0]), attempt=1)
     openly.ingest(OLD.field(0) + NEW.field(0, "msl"), attempt=2)
-    OLD.restart(openly, 0, attempt=2)
+    OLD.restart(lynx, 0, attempt=2)
     heal(cluster, "lynx", "orca")
     heal(cluster, "kestrel")
     assert read(orca, site="orca")[0] == {OLD.field(0)}

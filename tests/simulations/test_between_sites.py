@@ -78,7 +78,8 @@ class Routes:
         self.sites, self._handlers = [site.name for site in sites], {}
         for site in sites:
             logs = Logs(site.name, catalog := Catalog(site), Settings())
-            self._handlers[site.name] = logs.handlers | Spreader(catalog, *[None] * 3).handlers
+            spreader = Spreader(catalog, SimpleNamespace(site=site.name), None, None)
+            self._handlers[site.name] = logs.handlers | spreader.handlers
 
     def check_site(self, name):
         return name

@@ -27,6 +27,7 @@ from cubelake.gateway.simulations.calls import (
     Survey,
     Surveyed,
 )
+from cubelake.gateway.simulations.expired_fields import CompareExpired
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.membership.gateways import Gateways
 from cubelake.model.field import Variable
@@ -117,6 +118,17 @@ class Comparer:
 
     async def are_same(self, site: str, digests: dict[Place, bytes]) -> dict[Place, bool]:
         return await lost_fields.are_same(self._asker, site, digests)
+
+    async def expired_with(
+        self, run: Run, digests: dict[Key, bytes], silent: list[str]
+    ) -> list[tuple[Key, Senders]]:
+        """Returns the attempts of the expired fields with these digests, at sites that answer."""
+        codes = self._catalog.view.variable_codes()
+        keys = {(codes[number], at): (number, at) for number, at in digests}
+        call = CompareExpired(run, [(coded, digests[key]) for coded, key in keys.items()])
+        sites = [site for site in (self._here, *self.others) if site not in silent]
+        told = await answers_from(sites, lambda site: self._asker.ask(site, call))
+        return [(keys[coded], senders) for own in told.values() for coded, senders in own]
 
     async def survey(
         self,

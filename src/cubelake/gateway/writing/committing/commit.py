@@ -68,6 +68,7 @@ from cubelake.membership.nodes import Nodes
 from cubelake.model.slices import VOLUME, Address
 from cubelake.protocol.api import Receipt
 from cubelake.runtime import runtime
+from cubelake.simulations.attempts import Senders
 from cubelake.simulations.record import RunName
 
 TRIES = 20
@@ -260,6 +261,7 @@ class Committer:
         refuse_unverified(catalog.view, sorting, passed, terms.upload)
         replacement.give_up(sorting.unknown, others)
         sorting.save_again(replacement.keys)
+        await self._recognize_expired(sorting.new, replacement, others)
         behind = any(others.is_ahead(run, min(at for _, at in own)) for run, own in keys.items())
         alike = others.digests.keys() - rivals.keys() - replacement.keys
         mirrored = set() if order.originals else alike
@@ -321,6 +323,15 @@ class Committer:
                 if place in known or order.terms.replace:
                     digest = sent[key] if known.get(place) else LOST
                     others.digests.setdefault(key, {})[site] = digest
+
+    async def _recognize_expired(
+        self, new: list[UploadedField], replacement: Replacement, others: Elsewhere
+    ) -> None:
+        """Such bytes must not mix the part of their step that a silent site has."""
+        for run, (keys, rank) in replacement.may_repeat.items():
+            digests = {one.key: one.digest for one in new if one.key in keys and one.digest}
+            for key, senders in await self._comparer.expired_with(run, digests, others.silent):
+                replacement.senders[key] = senders.joined(Senders(rank, rank))
 
     async def _rivals(
         self, fields: list[UploadedField], sorting: Sorting, others: Elsewhere

@@ -22,7 +22,7 @@ from cubelake.gateway.writing.committing.steps import Step
 from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField, key_of
 from cubelake.model.moments import Moment, Moments
 from cubelake.simulations import attempts
-from cubelake.simulations.attempts import Senders, claims_in, rank_from
+from cubelake.simulations.attempts import Rank, Senders, claims_in, rank_from
 from cubelake.simulations.holders import known_holders
 from cubelake.simulations.orders import Fields, Order, fields_of
 from cubelake.simulations.record import RunName, RunRecord, SentFields
@@ -45,6 +45,9 @@ class Replacement:
     given_up: dict[Key, Saved] = field(default_factory=dict)  # lost fields
     senders: dict[Key, Senders] = field(default_factory=dict)  # of copies, as in Compared
     uncompared: list[NoteRivals] = field(default_factory=list)  # as in Commit
+
+    # Keys that an attempt of that rank may be sending with an expired field's bytes, behind a cut.
+    may_repeat: dict[Run, tuple[set[Key], Rank]] = field(default_factory=dict)
 
     def give_up(self, unknown: dict[Key, Saved], others: Elsewhere) -> None:
         """Saves these lost fields as new versions, unless another site vouches for their bytes.
@@ -96,7 +99,7 @@ class Replacer:
         self._sent_before = {one.key for one, _ in sorting.replayed}
         self._sent_before.update(one.key for one in sorting.gone)
         self._unchanged = (self._sent_before | others.digests.keys()) - self._changed
-        self._found = Replacement()
+        self._found, self._judged = Replacement(), list[tuple[RunUpload, Versions]]()
 
     def decide(self, runs: dict[Run, list[UploadedField]], *, is_copy: bool = False) -> Replacement:
         """Raises Conflict if the upload may not replace a field that it has other bytes for."""
@@ -116,6 +119,8 @@ class Replacer:
                     f"{min(sites)} holds different bytes for {key_of(self._view, one)}. Attempts"
                     " are compared once both sites know the run's project: try again later"
                 )
+        for upload, replaced in self._judged:
+            self._refuse_unless_seen_whole(upload, replaced)
         return self._found
 
     def _holding(self, one: UploadedField) -> str:
@@ -131,7 +136,9 @@ class Replacer:
             upload.judge(Likeness(self._changed, self._unchanged, unknown, matched), others)
         claims, scopes = upload.claims()
         replaced = self._replaced(upload)
-        self._refuse_unless_seen_whole(upload, replaced)
+        self._judged.append((upload, replaced))
+        if upload.saved_before and self._silent_writers(run) and self._view.format >= 6:
+            found.may_repeat[run] = upload.saved_before, rank_from(upload.attempt.rank)
         self._note_senders(upload)
         found.uncompared += self._uncompared(upload) if others.silent else []
         found.first_of_attempt |= upload.first_of_attempt
