@@ -12,6 +12,7 @@ from checks.histories.calls import Call, parse, spell
 from checks.histories.drawing import draw, with_maintenance, with_mirror
 from checks.histories.findings import Verdict
 from checks.histories.shrinking import shrink
+from checks.histories.widening import draw_widely
 
 ENVIRONMENT = {"PYTHONHASHSEED": "0", "TZ": "UTC", "OPENBLAS_NUM_THREADS": "1"}
 LIBRARIES = ("aiohttp.web", "eccodes", "numpy", "prometheus_client", "pyproj", "xarray")
@@ -27,10 +28,12 @@ def main() -> int:
     parser.add_argument("--shrink", type=int, default=1, help="histories for each broken rule")
     parser.add_argument("--mirrors", action="store_true", help="add a mirror to each history")
     parser.add_argument("--maintenance", action="store_true", help="close a site in each history")
+    parser.add_argument("--wide", action="store_true", help="draw several faults at a time")
     parser.add_argument("--bug", help="plant this one of checks/simulation/bugs.py")
     options = parser.parse_args()
     seeds = range(*map(int, options.seeds.split(":")))
-    histories = [(seed, draw(seed, options.length)) for seed in seeds]
+    drawn = draw_widely if options.wide else draw
+    histories = [(seed, drawn(seed, options.length)) for seed in seeds]
     if options.mirrors:
         histories = [(seed, with_mirror(seed, history)) for seed, history in histories]
     if options.maintenance:

@@ -2,18 +2,21 @@
 
 from collections import Counter
 
-from checks.histories.calls import DAYS, Call, Key
-from checks.histories.model import Held, Refused, Run, Unspecified
-from checks.histories.uploading import agree, restart
+from checks.histories.calls import DAYS, SITES, Call, Key
+from checks.histories.model import THERE, Held, Refused, Run, Unspecified
+from checks.histories.spreading import cut, heal
+from checks.histories.uploading import restart
 
 NOTHING = "nothing to do"  # The lake may say so with any refusal.
 
 
 def withdraw(run: Run, call: Call) -> None:
     named = _named(run, call)
-    _need_every_site(run)
-    _need_a_field(run, named)
+    _need_every_site(run, call)
+    _need_a_field(run, named, is_enough=call.free)
     if call.site:
+        if all(one.state not in THERE for one in named):
+            raise Unspecified("freeing one site's version where all its fields are gone")
         named = _choose_rivals(run, named)
     for one in named:
         if one.state == "live":
@@ -27,21 +30,21 @@ def withdraw(run: Run, call: Call) -> None:
 def _choose_rivals(run: Run, named: list[Held]) -> list[Held]:
     """One site's versions with their copies, but not those on which several sites agree."""
     rivals, live = run.rivals(), [one for one in named if one.state == "live"]
-    if any(_needs_closed_bytes(run, one) for one in named) and run.either():
-        raise Refused("Unavailable")  # unless a step's checksum tells
     chosen = {(one.key, one.version) for one in live if one.key in rivals}
-    plain = {one.key.step for one in live} - {key.step for key, _ in chosen}
-    alone = {day for _, day in plain} - {key.day for key, _ in chosen}
-    if alone or (plain and run.reads("a step is one member's")) or (not live and run.either()):
-        raise Refused("BadRequest")
-    kept = [one for one in run.held if one.state in ("live", "withdrawn")]
+    kept = [one for one in run.held if one.state in THERE]
+    unsure = [one for one in kept if one.state == "withdrawn" and _is_unsure(run, one)]
+    if unsure and run.either():  # They may have expired.
+        kept = [one for one in kept if one not in unsure]
+    own = [one for one in named if one in kept]
     rivalled = {
-        a.key.step for a in named for b in kept if a.key == b.key and a.version != b.version
+        one.key.day
+        for one in own
+        for other in kept
+        if one.key == other.key and one.version != other.version
+        if other.state in ("live", one.state)
     }
-    hidden = [one for one in named if one.state == "withdrawn" and one.key.step not in rivalled]
-    lasting = {one.key.day for one in hidden if one.least > run.now and not one.doubtful}
-    if lasting - {day for _, day in rivalled} or (hidden and run.either()):
-        raise Refused("BadRequest")  # A withdrawn step is named too, unless it has expired.
+    if {one.key.day for one in own} - rivalled:
+        raise Refused("BadRequest")
     holders = Counter(one.key for one in run.live())
     chosen |= {(one.key, one.version) for one in live if holders[one.key] == 1}
     for one in named:
@@ -50,33 +53,32 @@ def _choose_rivals(run: Run, named: list[Held]) -> list[Held]:
     return [one for one in run.live() if (one.key, one.version) in chosen]
 
 
-def _needs_closed_bytes(run: Run, own: Held) -> bool:
-    """Whether its only possible rival is at the closed site. One upload makes no rival."""
-    if run.versions(run.serving)[own.key] - {own.version}:
-        return False
-    kept = [one for one in run.held if one.key == own.key and one.state in ("live", "withdrawn")]
-    uploads = sum(one.key == own.key and one.version is not None for one in run.claims)
-    return uploads > 1 and own in kept and any(one.site == run.closed for one in kept)
-
-
 def _free(run: Run, step: list[Held], named: list[Held]) -> None:
     """Members of one time that were saved apart may count as one step or as several."""
     left = {one.batch for one in step if one.state == "live"}
     members = {one.key.member for one in step if one.state == "live"}
+    readable = {key.step for key in run.readable()}
+    is_spared = any(
+        one.state == "withdrawn" and one not in named and one.key.step in readable
+        for one in run.held
+        if one.key.day == step[0].key.day
+    )
     for one in step:
         is_kept = one.state == "withdrawn" and one.key.member in members
+        is_kept |= one.state == "withdrawn" and one not in named and one.key.step in readable
         if one.state != "expired" and one.batch not in left and not is_kept:
             one.before_free = one.before_free or (one.least, one.most)
             one.least = min(one.least, run.now + 1)
-            if not left and one in named and one.state == "withdrawn":
+            if not left and not is_spared and one in named and one.state == "withdrawn":
                 one.most = min(one.most, run.now + 1)
 
 
 def reinstate(run: Run, call: Call) -> None:
-    _need_every_site(run)
+    _need_every_site(run, call)
     _need_a_field(run, _named(run, call))
-    back = [one for key in call.keys for one in _coming_back(run, key, call.site)]
+    back = [one for key in call.keys for one in _coming_back(run, key, call)]
     rest = run.live()
+    back = _unmixed(rest, back)
     for one in back:
         one.state = "live"
         one.may_have_expired = one.least <= run.now
@@ -90,9 +92,30 @@ def reinstate(run: Run, call: Call) -> None:
             == (one.site, one.key.member, one.key.day)
         ]
         run.keep(one, max([least, *step]))
+    for key in {one.key for one in back}:
+        _keep_with_other_sites(run, [one for one in back if one.key == key], rest)
 
 
-def _coming_back(run: Run, key: Key, site: str | None) -> list[Held]:
+def _unmixed(readable: list[Held], withdrawn: list[Held]) -> list[Held]:
+    """The higher attempt's fields come back first."""
+    back: list[Held] = []
+    for one in sorted(withdrawn, key=lambda one: -one.rank):
+        if not any(one.mixes(other) or other.mixes(one) for other in readable + back):
+            back.append(one)
+    return back
+
+
+def _keep_with_other_sites(run: Run, copies: list[Held], readable: list[Held]) -> None:
+    for other in (one for one in readable if one.key.step == copies[0].key.step):
+        is_longer = all(one.most < other.least for one in copies) or len(copies) == 1
+        for one in copies:
+            least = max(one.least, other.least) if is_longer else one.least
+            run.keep(one, other.most)
+            one.least, one.owed = least, max(one.owed, other.least)
+
+
+def _coming_back(run: Run, key: Key, call: Call) -> list[Held]:
+    site = call.site
     withdrawn = [one for one in run.held if one.key == key and one.state == "withdrawn"]
     readable = run.versions()[key]
     has_rivals = len(readable | {one.version for one in withdrawn}) > 1
@@ -100,14 +123,12 @@ def _coming_back(run: Run, key: Key, site: str | None) -> list[Held]:
         raise Unspecified("a choice among versions that may have expired")
     if site:
         chosen = {one.version for one in withdrawn if one.site == site}
-        step = [o for o in run.held if o.key.day == key.day and o.state in ("live", "withdrawn")]
-        if chosen and len({(o.key, o.version) for o in step}) > len({o.key for o in step}):
-            has_rivals = has_rivals or run.reads("a version is of a whole step")
+        keys = {each for each in call.keys if each.day == key.day}
+        step = [one for one in run.held if one.key in keys and one.state in THERE]
+        here = (one for one in step if one.site == site)
+        has_rivals = any(a.key == b.key and a.version != b.version for a in here for b in step)
         if chosen and not has_rivals and any(one.site != site for one in withdrawn):
-            origins = {
-                one.origin or one.batch for one in withdrawn
-            }  # Each side of a cut has its own.
-            if len(origins) == 1 or (len(withdrawn) > 2 and run.reads("a copy is of that site's")):
+            if len({one.origin or one.batch for one in withdrawn}) == 1:  # not saved separately
                 raise Refused("BadRequest")
             own = {one.origin or one.batch for one in withdrawn if one.site == site}
             withdrawn = [one for one in withdrawn if (one.origin or one.batch) in own]
@@ -125,14 +146,14 @@ def release(run: Run, call: Call) -> None:
     named = _named(run, call)
     _need_a_field(run, named)
     others = [one for one in run.live(run.side_of(call.site)) if one.site != call.site]
-    others = [one for one in others if one.site != run.closed]
+    others = [one for one in others if one.site not in run.closed]
     going = [
         (one, [other for other in others if (other.key, other.version) == (one.key, one.version)])
         for one in named
         if one.state == "live"
     ]
     if not all(copies for _, copies in going):
-        raise Refused("Unavailable" if run.silent else "Conflict")
+        raise Refused("Unavailable" if run.side_of(call.site) != SITES else "Conflict")
     for one, copies in going:
         for other in copies:
             least = other.least
@@ -150,28 +171,35 @@ def release(run: Run, call: Call) -> None:
 def extend(run: Run, call: Call) -> None:
     named = [one for one in _named(run, call) if one.site in run.side_of(call.site)]
     live = [one for one in named if one.state == "live"]
-    if all(one.most >= call.expires for one in live) and run.either():
-        if any(one.least < call.expires for one in live):  # The lake says that they last.
-            for one in live:
-                one.least = max(one.least, call.expires)
-        raise Refused(NOTHING)
+    is_partial = not call.site and run.side_of(None) != SITES
+    if not live:
+        raise Refused("Unavailable" if is_partial else "Incomplete" if named else "NotFound")
+    may_last = all(one.most > call.expires for one in live)
+    if may_last and (all(one.least > call.expires for one in live) or run.either()):
+        for one in live:  # The lake says that they last.
+            one.least = max(one.least, call.expires)
+        raise Refused("Unavailable" if is_partial else "Conflict")
     for one in live:
+        least = one.least
         run.keep(one, call.expires)
-    if run.silent and not call.site:
+        if is_partial and one.site in run.closed:  # It may or may not count.
+            one.least = least
+    if is_partial:
         raise Refused("Unavailable")
-    readable = run.readable()
-    gone = [one for one in named if one.state != "live" and one.least <= run.now]
-    if any(one.key not in readable or call.site for one in gone) and run.either():
-        raise Refused(NOTHING)
+    days = set() if call.days == DAYS else set(call.days) - {one.key.day for one in live}
+    steps = [[one for one in named if one.key.day == day] for day in days]
+    gone = [step for step in steps if step and all(one.least <= run.now for one in step)]
+    if any(all(one.state == "expired" for one in step) for step in gone) or (gone and run.either()):
+        raise Refused("Incomplete")
 
 
 def copy(run: Run, call: Call) -> None:
     assert call.site
-    _need_every_site(run)
+    _need_every_site(run, call)
     named = [one for one in run.live(run.serving) if one.key in call.keys]
     sources = {one.key: one for one in named if one.site != call.site}
-    if not sources and run.either():
-        raise Refused(NOTHING)
+    if all(one.site == call.site for one in run.live() if one.key in call.keys):
+        raise Refused("NotFound")
     here = {one.key: one for one in run.live([call.site])}
     surely, maybe = run.mixed()
     if sources and surely >= sources.keys():
@@ -187,9 +215,8 @@ def copy(run: Run, call: Call) -> None:
             for one in run.held:
                 if (one.site, one.key, one.state) == (call.site, key, "withdrawn"):
                     one.state = "superseded"
-            here[key] = Held(call.site, key, source.version, source.rank, 0, 0, run.calls)
-            here[key].is_numbered, here[key].saved_as = source.is_numbered, source.saved_as
-            here[key].origin = source.origin or source.batch
+            here[key] = source.copy_to(call.site, run.calls)
+            run.add_writer(call.site)
             run.held.append(here[key])
     for key in {one.key for one in named}:
         least = here[key].least
@@ -199,7 +226,7 @@ def copy(run: Run, call: Call) -> None:
 
 
 def declare(run: Run, call: Call) -> None:
-    stored = {one.key[:2] for one in run.live() if one.site != run.silent}
+    stored = {one.key[:2] for one in run.live(run.side_of(None))}
     if not any(key[:2] in stored for key in call.keys) and run.either():
         raise Refused(NOTHING)
     schedule = "irregular" if call.irregular else "daily" if call.days == DAYS else "dated"
@@ -209,31 +236,9 @@ def declare(run: Run, call: Call) -> None:
 
 def wait(run: Run, call: Call) -> None:
     """It is also long enough for waiting parts to be given up."""
-    if run.silent:
-        raise Unspecified("which fields a silent site has let expire")
     run.now += 1
     run.parts = []
     run.expire_what_is_due()
-
-
-def cut(run: Run, call: Call) -> None:
-    if run.silent:
-        raise Unspecified("a second silent site")
-    run.silent, run.held_at_cut = call.site, len(run.held)
-    uploads = [claim for claim in run.claims if claim.kind != "restart"]
-    if uploads and all(one.site != call.site for one in run.held) and run.either():
-        for claim in uploads:  # A site that has had none of the run need not have heard of them.
-            claim.known_at = run.side_of(None)
-    fresh = {(one.key, one.version): one.site for one in run.held if one.batch == run.calls - 1}
-    spreading = [c for c in uploads if c.kind == "numbered" and (c.key, c.version) in fresh]
-    if spreading and run.either():  # Other sites hear of new steps within a few seconds.
-        for claim in spreading:
-            claim.known_at = run.side_of(next(iter(fresh.values())))
-
-
-def heal(run: Run, call: Call) -> None:
-    run.silent = None
-    agree(run)
 
 
 def forecast(run: Run, call: Call) -> None:
@@ -245,18 +250,18 @@ def _named(run: Run, call: Call) -> list[Held]:
     return [one for one in run.held if one.key in keys and call.site in (None, one.site)]
 
 
-def _need_every_site(run: Run) -> None:
-    if run.silent:
+def _need_every_site(run: Run, call: Call) -> None:
+    if run.side_of(call.site) != SITES:
         raise Refused("Unavailable")
 
 
-def _need_a_field(run: Run, named: list[Held]) -> None:
-    anywhere = [one for one in run.held if one.key in {each.key for each in named}]
-    if named and all(one.state == "expired" and one.was != "released" for one in anywhere):
+def _need_a_field(run: Run, named: list[Held], *, is_enough: bool = True) -> None:
+    """`is_enough` says whether a superseded or released field will do."""
+    if is_enough and any("released" in (one.state, one.was) for one in named):
+        return
+    kept = [one for one in named if one.state in THERE or (is_enough and one.state != "expired")]
+    if all(_is_unsure(run, one) for one in kept) and (not kept or run.either()):
         raise Refused("NotFound")
-    there = [one for one in named if one.state in ("live", "withdrawn")]
-    if all(_is_unsure(run, one) for one in there) and run.either():
-        raise Refused(NOTHING)
 
 
 def _is_unsure(run: Run, one: Held) -> bool:

@@ -1,13 +1,16 @@
 """The calls of a history, and their text."""
 
 from dataclasses import dataclass, fields
-from itertools import product
+from itertools import combinations, product
 from typing import Any, NamedTuple
 
 SITES = ("orca", "lynx", "kestrel")
 MEMBERS, PARAMS, DAYS = (1, 2), (165, 167), (1, 2, 3, 4)
+EVERY_PARAM = (165, 166, 167)  # A run has the third only if one of its calls names it.
 LONG = 9  # an expiry that no history reaches
 MOST_WAITS = 2
+Link = frozenset[str]
+LINKS = [frozenset(pair) for pair in combinations(SITES, 2)]
 
 
 class Key(NamedTuple):
@@ -23,7 +26,7 @@ class Key(NamedTuple):
         return f"{self.member}/{self.param}/{self.day}"
 
 
-EVERY_KEY = frozenset(Key(*each) for each in product(MEMBERS, PARAMS, DAYS))
+EVERY_KEY = frozenset(Key(*each) for each in product(MEMBERS, EVERY_PARAM, DAYS))
 UPLOADS = ("ingest", "step", "part")
 
 
@@ -46,11 +49,20 @@ class Call:
     free: bool = False
     irregular: bool = False  # Otherwise a declaration says daily.
     off: bool = False  # A site that closes for maintenance is then switched off.
+    named: bool = False  # An upload gives a stream name of its own.
+    peer: str | None = None  # A cut or a heal is only of the link to this site.
+    stopped: tuple[str, ...] = ()  # These sites are stopped while a maintenance ends.
 
     @property
     def keys(self) -> list[Key]:
         days = DAYS[self.days[0] - 1 :] if self.onwards else self.days
-        return [Key(*each) for each in product(self.members, self.params, days)]
+        params = EVERY_PARAM if self.kind == "restart" else self.params
+        return [Key(*each) for each in product(self.members, params, days)]
+
+    @property
+    def links(self) -> set[Link]:
+        """Those that a cut or a heal means."""
+        return {link for link in LINKS if {self.site, self.peer} - {None} <= link}
 
     def __str__(self) -> str:
         words = [self.kind]
@@ -68,12 +80,15 @@ class Call:
         for name, _, value in (word.partition("=") for word in words):
             if name in ("members", "params", "days"):
                 given[name] = tuple(map(int, value.split("/")))
+            elif name == "stopped":
+                given[name] = tuple(value.split("/"))
             else:
                 given[name] = int(value) if value.isdigit() else value or True
         return cls(kind, **given)
 
 
 FORECAST = Call("forecast")  # As the first call, it makes the days the steps of one forecast.
+EVERY_EVENT = Call("every-event")  # After it, a subscriber must hear of rivals that are gone.
 
 
 def parse(text: str) -> list[Call]:

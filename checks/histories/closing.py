@@ -1,58 +1,53 @@
-"""The rules of docs/maintenance.md, for one site at a time. It imports nothing of the product.
+"""The rules of docs/maintenance.md. It imports nothing of the product.
 
 Changes count for a closed site's fields at once, so most calls follow their usual rules.
 """
 
-from checks.histories.calls import UPLOADS, Call, Key
+from checks.histories.amending import wait
+from checks.histories.calls import Call
 from checks.histories.mirroring import copy_overdue
 from checks.histories.model import Refused, Run, Unspecified
 
 
 def close(run: Run, call: Call) -> None:
-    if run.closed or run.silent:
-        raise Unspecified("maintenance beside a cut, or of a second site")
+    if len(run.serving) == 1 or (run.closed and run.cuts):
+        raise Unspecified("maintenance of every site, or of a second beside a cut")
     if any(part.call.site == call.site for part in run.parts):
         raise Unspecified("whether parts wait through maintenance")
-    run.closed = call.site
+    run.closed += (str(call.site),)
+    run.unaccounted |= run.cuts & call.links
 
 
 def reopen(run: Run, call: Call) -> None:
-    if not run.closed:
-        raise Unspecified("the end of no maintenance")
-    copy_overdue(run)
-    run.closed = None
+    """The stopped sites are started again before anything is compared."""
+    site = call.site or next(iter(run.closed), None)
+    if site not in run.closed or run.cuts:
+        raise Unspecified("the end of no maintenance, or of one beside a cut")
+    copy_overdue(run, str(site))
+    run.closed = tuple(other for other in run.closed if other != site)
     run.expire_what_is_due()
 
 
-def admit(run: Run, call: Call, versions: dict[Key, int]) -> None:
+def reopen_and_wait(run: Run, call: Call) -> None:
+    """The stopped sites stay so until the wait is over."""
+    wait(run, call)
+    reopen(run, call)
+
+
+def admit(run: Run, call: Call) -> None:
     """Raises unless the call's usual rule applies."""
-    if not run.closed:
+    if not run.closed or call.kind in ("cut", "heal", "reopen", "outwait"):
         return
-    if call.kind == "cut" or (call.site == run.closed and call.kind in ("mirror", "unmirror")):
-        raise Unspecified("a cut during maintenance, or an order at the closed site")
-    if call.site == run.closed:
+    if call.site in run.closed:
+        if call.kind in ("mirror", "unmirror", "close") or run.cuts:
+            raise Unspecified("an order at a closed site, or a call to one beside a cut")
         raise Refused("Unavailable")
+    if call.site not in (None, *run.readers):
+        raise Unspecified("a call at a site that has missed a change to a closed one")
     if call.kind == "copy" and run.shut_in().intersection(call.keys):
         if run.readable(run.serving).keys() & call.keys:
             raise Unspecified("how far a copy gets without the closed site")
         raise Refused("Unavailable")
-    if call.kind in UPLOADS:
-        mates = (part.versions for part in run.parts if call.kind == "part")
-        _need_comparable(run, call, {k: v for each in (*mates, versions) for k, v in each.items()})
 
 
-def _need_comparable(run: Run, call: Call, versions: dict[Key, int]) -> None:
-    """A whole step has a checksum. `replace` with other bytes needs no comparison."""
-    served = run.versions(run.serving)
-    for one in run.live([run.closed]):
-        if one.key not in versions or one.version in served[one.key]:
-            continue
-        step = [o for o in run.held if (o.site, o.key.day) == (one.site, one.key.day)]
-        is_whole = all(o.state == "live" and o.batch == one.batch for o in step)
-        is_whole &= {o.key for o in step} == {key for key in versions if key.day == one.key.day}
-        is_alike = len({versions.get(o.key) == o.version for o in step}) == 1
-        if not (is_whole and is_alike) and not (call.replace and versions[one.key] != one.version):
-            raise Unspecified("what becomes of bytes that are saved uncompared")
-
-
-RULES = {"close": close, "reopen": reopen}
+RULES = {"close": close, "reopen": reopen, "outwait": reopen_and_wait}

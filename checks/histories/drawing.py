@@ -3,7 +3,7 @@
 import random
 from dataclasses import dataclass, replace
 from itertools import takewhile
-from typing import Any
+from typing import Any, TypeVar
 
 from checks.histories.calls import (
     DAYS,
@@ -17,6 +17,7 @@ from checks.histories.calls import (
     Call,
 )
 
+Value = TypeVar("Value", int, str)
 WEIGHTS = {
     **{"ingest": 5, "step": 1, "part": 2, "replace": 2, "restart": 2, "withdraw": 2},
     **{"reinstate": 1, "copy": 2, "release": 0.5, "extend": 1, "declare": 1, "wait": 1.5},
@@ -26,7 +27,7 @@ WEIGHTS = {
 
 def draw(seed: int, length: int = 12) -> list[Call]:
     """Each seed leaves out some kinds of call, so that the others meet more often."""
-    author = _Author(random.Random(seed))
+    author = Author(random.Random(seed))
     while len(author.history) < length:
         author.add()
     return [FORECAST] * (author.dice.random() < 0.2) + author.history
@@ -71,14 +72,16 @@ class _Writer:
     highest: int = 1
 
 
-class _Author:
+class Author:
+    params: tuple[int, ...] = PARAMS
+
     def __init__(self, dice: random.Random) -> None:
         self.dice = dice
         self.history: list[Call] = []
         self.kinds = [kind for kind in WEIGHTS if kind == "ingest" or dice.random() < 0.65]
         self.sites = SITES[: dice.choice([1, 2, 2, 2, 3])]
         self.whole = dice.choice([0.2, 0.5, 0.8])
-        shares = PARAMS if dice.random() < 0.3 else [None]
+        shares = self.params if dice.random() < 0.3 else [None]
         self.writers = [_Writer(dice.choice([0, 0.5, 0.8, 1]), param) for param in shares]
         self.waits = 0
         self.silent: str | None = None
@@ -106,7 +109,7 @@ class _Author:
         call = replace(upload, site=self.dice.choice(sites))
         if self.dice.random() < 0.5:
             return call
-        return self._upload(replace(call, params=self._some(PARAMS), attempt=None))
+        return self._upload(replace(call, params=self._some(self.params), attempt=None))
 
     def _owe_a_choice(self, upload: Call) -> None:
         choice = Call("withdraw", upload.members, upload.params, upload.days)
@@ -115,7 +118,7 @@ class _Author:
             site = self.dice.choice([upload.site, None, None])
             self.owed.append(replace(choice, kind="reinstate", site=site))
 
-    def _some(self, values: tuple[int, ...]) -> tuple[int, ...]:
+    def _some(self, values: tuple[Value, ...]) -> tuple[Value, ...]:
         if self.dice.random() < self.whole:
             return values
         return tuple(sorted(self.dice.sample(values, self.dice.randint(1, len(values) - 1))))
@@ -124,7 +127,7 @@ class _Author:
         dice = self.dice
         site, first = dice.choice(self.sites), dice.choice(DAYS)
         days = DAYS[first - 1 :][: dice.randint(1, 3)] if dice.random() < 0.7 else self._some(DAYS)
-        call = Call(kind, self._some(MEMBERS), self._some(PARAMS), days)
+        call = Call(kind, self._some(MEMBERS), self._some(self.params), days)
         source: str | None = site
         if self.history and dice.random() < (0.3 if kind in UPLOADS else 0.5):
             earlier = dice.choice([each for each in self.history if each.kind in UPLOADS])

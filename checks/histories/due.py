@@ -30,11 +30,7 @@ def surely_missing(run: Run) -> set[Key]:
     daily = set() if run.is_forecast else daily
     days = [key.day for key in readable if series[key[:2]] > 1 or key in daily] or [0]
     missing = {  # a step that is split between sites
-        one.key
-        for one in expired_halves(run)
-        if run.declared.get(one.key) not in ("irregular", "unknown") or _is_last(run, one)
-        if not any(o.key == one.key and "withdrawn" in (o.state, o.was) for o in run.held)
-        if one.ran_out and all(c.rank <= one.rank for c in run.claims if c.key.step == one.key.step)
+        one.key for one in expired_halves(run) if _is_last(run, one)
     }
     expired = {one.key for one in run.held if one.least <= run.now}
     hidden = {one.key for one in run.held if one.state == "withdrawn"}
@@ -77,7 +73,10 @@ def never_missing(run: Run) -> set[Key]:
 
 
 def _is_last(run: Run, one: Held) -> bool:
-    return all(other.ran_out for other in run.held if other.key == one.key)
+    """Whether it was its key's latest version, and no writer has hidden it."""
+    later = (o for o in run.held if o.key == one.key and o.edition >= one.edition)
+    is_hidden = any({"withdrawn", "superseded"} & {other.state, other.was} for other in later)
+    return one.ran_out and not is_hidden and not _is_restarted(run, one)
 
 
 def _is_restarted(run: Run, one: Held) -> bool:

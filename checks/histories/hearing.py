@@ -1,10 +1,12 @@
 """What a subscriber must hear, by docs/subscriptions.md. It imports nothing of the product."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass, field
+from itertools import permutations
 from typing import Any, NamedTuple
 
-from checks.histories.calls import EVERY_KEY, Key
+from checks.histories.calls import EVERY_KEY, SITES, Key
 from checks.histories.findings import Disagreement
 from checks.histories.model import Run
 
@@ -12,59 +14,134 @@ from checks.histories.model import Run
 class News(NamedTuple):
     call: int
     withdrawn: bool
+    edition: int
+
+
+class Progress(NamedTuple):
+    """One way to read the events that a subscriber has had for a key."""
+
+    told: frozenset[News] = frozenset()
+    owed: frozenset[int] = frozenset()  # editions that come again, since a rival was withdrawn
 
 
 @dataclass
 class Chronicle:
-    """Each time that a version became readable at some site, or was hidden at the last.
+    """Each time that a version became readable, or was hidden. Each is announced exactly once.
 
-    A key is contested once the two sides of a cut have disagreed about it. Its changes then have
-    no one order, and some may be left out, so they are only counted.
+    A key is contested once it has had two versions at a time. Changes that knew nothing of each
+    other may then come in either order.
     """
 
     news: defaultdict[Key, list[News]] = field(default_factory=lambda: defaultdict(list))
     contested: set[Key] = field(default_factory=set)
-    most_told: Counter[Key] = field(default_factory=Counter)
-    changed_at: dict[Key, tuple[str, ...]] = field(default_factory=dict)  # during this cut
+    rivals: set[tuple[Key, int, int]] = field(default_factory=set)  # two editions
+    unheard_at: dict[tuple[Key, News], set[str]] = field(default_factory=dict)  # during this cut
+    unordered: set[tuple[Key, News, News]] = field(default_factory=set)
+    may_skip: bool = True  # a rival that was gone before the subscriber reached it
     run: Run = field(default_factory=Run)
-    may_wait: bool = False  # for news of a version that only the closed site has
+    may_wait: bool = False  # for news of a version that only a closed site has
     delayed: set[tuple[Key, News]] = field(default_factory=set)  # until that site's return
 
-    def add(self, run: Run, *, expiry: bool) -> None:
+    def add(self, run: Run) -> None:
         before, self.run = self.run, run
         self.may_wait &= bool(run.closed)
-        if expiry:
-            return
-        old, new = before.versions(), run.versions()
-        was_served, served = before.versions(before.serving), run.versions(run.serving)
-        for key in EVERY_KEY:
-            self.may_wait |= bool(old[key] - new[key] - was_served[key])
-            if new[key] - old[key] - served[key]:
-                self.may_wait = True
-                self.delayed.add((key, News(run.calls, False)))
-            self.news[key] += [News(run.calls, True)] * len(old[key] - new[key])
-            self.news[key] += [News(run.calls, False)] * len(new[key] - old[key])
-        self.contested |= run.rivals()
-        if before.silent and not run.silent:
-            self.contested |= {key for _, key in before.shown().keys() - run.shown().keys()}
-            self.contested |= run.copied_back
-        if not (before.silent and run.silent):
-            self.changed_at.clear()
-        for side in run.sides():
-            was, now = before.versions(side), run.versions(side)
-            for key in EVERY_KEY:
-                self.most_told[key] += len(now[key] - was[key])
-                if was[key] - now[key] or now[key] - old[key]:
-                    is_first = self.changed_at.setdefault(key, side) == side
-                    self.contested.update([] if is_first else [key])
-                if was[key] - now[key] and (old[key] & new[key] or len(old[key]) > 1):
-                    self.most_told[key] += 1  # The other version comes again.
-                    self.contested.add(key)
+        for key in {one.key for one in run.held}:
+            self._add_withdrawals(key, before)
+            self._add_saves(key, before)
+            for pair in permutations(_editions(run, key), 2):
+                self.rivals.add((key, *pair))
+                self.contested.add(key)
+        if not run.is_cut:
+            self.unheard_at.clear()
 
-    def has_one_source(self, key: Key) -> bool:
-        """If both sides of a cut have saved it, an event may be of either call."""
-        saves = sum(not news.withdrawn for news in self.news[key])
-        return key not in self.contested and self.most_told[key] == saves
+    def _add_withdrawals(self, key: Key, before: Run) -> None:
+        run, old, new = self.run, _editions(before, key), _editions(self.run, key)
+        held = [one for one in run.held if one.key == key]
+        editions = {one.edition for one in held}  # Two become one once their bytes are compared.
+        news = self.news[key] = [each for each in self.news[key] if each.edition in editions]
+        for edition, last in {each.edition: each for each in news}.items():
+            left = old.get(edition, set()) - new.get(edition, set())
+            latest = {one.site: one.state for one in held if one.edition == edition}
+            hidden = [site for site in left if latest.get(site) in ("withdrawn", "superseded")]
+            if last.withdrawn and edition in old and edition in new and not run.is_cut:
+                news.remove(last)  # A higher attempt has kept its copy behind the cut.
+            elif hidden and not last.withdrawn and (run.is_cut or edition not in new):
+                restart = max(one.restarted_by for one in held if one.edition == edition)
+                news.append(News(restart or run.calls, True, edition))
+                self.unheard_at[key, news[-1]] = set(SITES).difference(*map(run.side_of, hidden))
+                self.may_wait |= old[edition].issubset(before.closed)
+
+    def _add_saves(self, key: Key, before: Run) -> None:
+        old = _editions(before, key)
+        for edition, sites in _editions(self.run, key).items():
+            if edition in old:
+                continue
+            saved = News(self.run.calls, False, edition)
+            for earlier in self.news[key]:
+                if sites & self.unheard_at.get((key, earlier), set()):
+                    self.unordered.add((key, earlier, saved))
+                    self.rivals.add((key, earlier.edition, edition))
+                    self.contested.add(key)
+            self.news[key].append(saved)
+            if sites.issubset(self.run.closed):
+                self.may_wait = True
+                self.delayed.add((key, saved))
+
+    def readings(self, key: Key, heard: tuple[bool, ...]) -> set[Progress]:
+        """An event does not say which version it means, so there may be several."""
+        readings = {Progress()}
+        for pair in self._gone_rivals(key) if self.may_skip else ():
+            readings |= {Progress(each.told | pair) for each in readings}
+        for withdrawn in heard:
+            readings = {new for old in readings for new in self._advance(key, old, withdrawn)}
+        return readings
+
+    def _gone_rivals(self, key: Key) -> Iterator[set[News]]:
+        """Each one's saving, with its withdrawal unless it has expired."""
+        saves: dict[int, News] = {}
+        for news in self.news[key] if key in self.contested else ():
+            if not news.withdrawn:
+                saves[news.edition] = news
+            elif any((key, news.edition) == each[:2] for each in self.rivals):
+                yield {saves.pop(news.edition), news}
+        for edition in saves.keys() - _editions(self.run, key).keys():
+            if any((key, edition) == each[:2] for each in self.rivals):
+                yield {saves[edition]}
+
+    def _advance(self, key: Key, at: Progress, withdrawn: bool) -> Iterator[Progress]:
+        news = self.news[key]
+        untold = [each for each in news if each not in at.told]
+        for edition in () if withdrawn else at.owed:
+            yield Progress(at.told, at.owed - {edition})
+        for place, due in enumerate(untold):
+            if due.withdrawn != withdrawn or any(
+                self._precedes(key, e, due) for e in untold[:place]
+            ):
+                continue
+            # One call's withdrawal of a key is one event, however many versions it hides.
+            last = {each.edition: each for each in news if each in at.told}
+            standing = {edition for edition, each in last.items() if not each.withdrawn}
+            alike = (each for each in untold if withdrawn and each[:2] == due[:2])
+            told = {due, *(each for each in alike if each.edition in standing)}
+            again = {
+                one for one in standing if withdrawn and (key, one, due.edition) in self.rivals
+            }
+            yield Progress(at.told | told, (at.owed | again) - {each.edition for each in told})
+
+    def _precedes(self, key: Key, earlier: News, later: News) -> bool:
+        if key not in self.contested or earlier.edition == later.edition:
+            return True
+        is_replaced = earlier.withdrawn and not later.withdrawn
+        return is_replaced and (key, earlier, later) not in self.unordered
+
+
+def _editions(run: Run, key: Key) -> dict[int, set[str]]:
+    """The readable ones, with their sites."""
+    editions: dict[int, set[str]] = {}
+    for one in run.held:
+        if one.key == key and one.state == "live":
+            editions.setdefault(one.edition, set()).add(one.site)
+    return editions
 
 
 @dataclass
@@ -72,11 +149,10 @@ class Listener:
     name: str
     keys: frozenset[Key]
     heard: dict[Key, tuple[bool, ...]] = field(default_factory=dict)  # True for a withdrawal
-    settled: dict[Key, tuple[set[int], int, int]] = field(default_factory=dict)
     latest: int = 0  # the last day that it has heard of
 
     def fork(self, name: str) -> "Listener":
-        return Listener(name, self.keys, dict(self.heard), dict(self.settled), self.latest)
+        return Listener(name, self.keys, dict(self.heard), self.latest)
 
     def hear(self, event: Any, named: set[Key], chronicle: Chronicle) -> None:
         withdrawn, said = event.kind == "withdrawn", f"{event.kind} {sorted(named)}"
@@ -96,48 +172,35 @@ class Listener:
 
     def finish(self, chronicle: Chronicle) -> None:
         """The subscription has no more events."""
-        versions = chronicle.run.versions()
         for key in sorted(self.keys):
-            if key in chronicle.contested:
-                self._finish_contested(key, versions[key], chronicle)
-            elif unheard := self._next(key, chronicle):
+            news, staying = chronicle.news[key], _editions(chronicle.run, key)
+            readings = chronicle.readings(key, self.heard.get(key, ()))
+            whole = [each for each in readings if len(each.told) == len(news)]
+            if not whole:
+                told = max((each.told for each in readings), key=len, default=frozenset())
+                unheard = next(each for each in news if each not in told)
                 what = "a withdrawal" if unheard.withdrawn else "a field"
                 raise self._wrong(f"{what} is never announced", f"{key} of call {unheard.call}")
-            told = len(self.heard.get(key, ()))
-            self.settled[key] = versions[key], len(chronicle.news[key]), told
-
-    def _finish_contested(self, key: Key, versions: set[int], chronicle: Chronicle) -> None:
-        """The last that it hears is the version that stays."""
-        heard = self.heard.get(key, ())
-        earlier, changes, told = self.settled.get(key, (set(), 0, 0))
-        is_behind = versions != earlier and changes < len(chronicle.news[key]) and not heard[told:]
-        if versions and (heard.count(False) < len(versions) or heard[-1] or is_behind):
-            raise self._wrong("the version that stays is not the last heard of", str(key))
-        ran_out = any(one.ran_out for one in chronicle.run.held if one.key == key)
-        if not versions and heard and not heard[-1] and not ran_out:
-            raise self._wrong("a withdrawal is never announced", str(key))
+            if all(each.owed & staying.keys() for each in whole):
+                raise self._wrong("the version that stays is not the last heard of", str(key))
 
     def _next(self, key: Key, chronicle: Chronicle) -> News | None:
         return next(iter(chronicle.news[key][len(self.heard.get(key, ())) :]), None)
 
     def _may_hear(self, key: Key, withdrawn: bool, chronicle: Chronicle) -> bool:
-        if key not in chronicle.contested:
-            due = self._next(key, chronicle)
-            return due is not None and due.withdrawn == withdrawn
-        heard = self.heard.get(key, ())
-        most = heard.count(False) if withdrawn else chronicle.most_told[key]
-        return heard.count(withdrawn) < most
+        return bool(chronicle.readings(key, (*self.heard.get(key, ()), withdrawn)))
 
     def _check_order(self, event: Any, named: set[Key], said: str, chronicle: Chronicle) -> None:
         day = min(named).day
         if day > self.latest and event.kind != "step" and self.keys == EVERY_KEY:
             raise self._wrong("a new latest step comes as a backfill", said)
         self.latest = max(day, self.latest)
-        sure = [key for key in named if chronicle.has_one_source(key)]
-        told = {chronicle.news[key][len(self.heard[key]) - 1] for key in sure}
+        sure = named - chronicle.contested
+        told = {chronicle.news[key][len(self.heard[key]) - 1][:2] for key in sure}
         for other in sorted(self.keys - chronicle.contested):
             due = self._next(other, chronicle)
-            if other.day < day and due in told and (other, due) not in chronicle.delayed:
+            is_owed = due and due[:2] in told and (other, due) not in chronicle.delayed
+            if other.day < day and is_owed:
                 raise self._wrong("steps come out of order", f"{said} before {other}")
 
     def _check_lookups(self, event: Any, named: set[Key], said: str, chronicle: Chronicle) -> None:

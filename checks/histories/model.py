@@ -1,7 +1,8 @@
 """What the manual says that a run holds. It imports nothing of the product.
 
-Where the manual allows several outcomes, a rule calls `either`, and `outcomes` gives a run for
-each. The player keeps those that fit what the lake shows, and the lake is wrong once none is left.
+A call has one outcome in a known state. But the manual gives only bounds for two times: that of an
+expiry, and that in which news spreads. Where one of those matters, a rule calls `either`, and
+`outcomes` gives a run for each case. The lake is wrong once none of them fits its answers.
 """
 
 import pickle
@@ -9,12 +10,13 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass, field
 
-from checks.histories.calls import SITES, Call, Key
+from checks.histories.calls import SITES, Call, Key, Link
 
 Shown = dict[tuple[str, Key], int]  # the readable version of each field at each site
 UNREAD = 0  # in place of the version of a field that a site in maintenance is said to have
 Sites = Collection[str | None]
 Step = tuple[int, int]  # member and day
+THERE = ("live", "withdrawn")
 
 
 class Refused(Exception):
@@ -45,21 +47,33 @@ class Held:
     doubtful: bool = False  # whether it is in that state, or hidden for good
     may_have_expired: bool = False  # before it was reinstated
     is_numbered: bool = False
-    saved_as: float = 0  # its rank before any replay
-    mixed_by: float = 0  # an attempt that may have replaced a part of its step, behind a cut
-    is_surely_mixed: bool = False
+    is_named: bool = False  # Otherwise it is under the default stream name.
+    first: int = 0  # the attempt that first saved its bytes, or 0 for none
+    mixed_by: int = 0  # the attempt for which its site has marked it
+    edition: int = 0  # It is the same for all copies of a version, however they were made.
+    known_at: set[str] = field(default_factory=set)  # the sites that have compared it with theirs
     origin: int = 0  # for a copy, the call that saved its original
     is_saved_again: bool = False  # behind a cut, since it was withdrawn
     withdrawn_by: int = 0  # the call
+    restarted_by: int = 0  # the call
     owed: int = 0  # After a release, this copy or another must last until then.
-    unextended: int | None = None  # `least`, before a mirror raised it
-    extended_at: int = 0  # the waits until then
     was: str = ""  # its state when it expired
     ran_out: bool = False  # whether it could be read until it expired
 
     @property
     def attempt(self) -> float | None:
         return self.rank if self.is_numbered else None
+
+    def mixes(self, other: "Held") -> bool:
+        """Whether it makes the other `mixed`, if both can be read."""
+        is_beside = self.key != other.key and self.key.step == other.key.step
+        return is_beside and other.is_numbered and other.rank < self.first
+
+    def copy_to(self, site: str, batch: int) -> "Held":
+        copy = Held(site, self.key, self.version, self.rank, 0, 0, batch)
+        copy.is_numbered, copy.first, copy.edition = self.is_numbered, self.first, self.edition
+        copy.origin, copy.is_named = self.origin or self.batch, self.is_named
+        return copy
 
     def expire(self) -> None:
         self.ran_out |= self.state == "live" and not self.doubtful
@@ -73,10 +87,13 @@ class Claim:
     key: Key
     rank: float
     kind: str  # a restart, or a numbered or unnumbered upload
-    known_at: tuple[str, ...]
-    version: int | None = None
-    saved_as: float = 0
-    renews_step: bool = False  # whether its upload took the step over, with some new bytes
+    asked: tuple[str, ...]  # the sites that answered its call
+    versions: set[int]  # the bytes that it sent, or that a restart spares
+    call: int = 0
+    known_at: set[str] = field(default_factory=set)
+
+    def __post_init__(self) -> None:
+        self.known_at.update(self.asked)
 
 
 @dataclass
@@ -86,20 +103,28 @@ class Part:
 
 
 @dataclass
+class Order:
+    """A mirror."""
+
+    call: Call
+    gone_before: list[int]  # places in `held`
+
+
+@dataclass
 class Run:
     held: list[Held] = field(default_factory=list)
     claims: list[Claim] = field(default_factory=list)
     parts: list[Part] = field(default_factory=list)  # that wait
     declared: dict[Key, str] = field(default_factory=dict)  # daily, dated, irregular or unknown
     afresh: list[tuple[int, int]] = field(default_factory=list)  # series that may have started so
-    readings: dict[str, bool] = field(default_factory=dict)
-    mirror: Call | None = None  # the standing order
-    gone_before_mirror: list[int] = field(default_factory=list)  # places in `held`
-    copied_back: set[Key] = field(default_factory=set)  # perhaps, once a healed cut had hidden them
+    mirrors: list[Order] = field(default_factory=list)
     is_forecast: bool = False
-    silent: str | None = None
-    closed: str | None = None  # the site in maintenance
-    held_at_cut: int = 0  # how many of `held` both sides know of
+    cuts: set[Link] = field(default_factory=set)
+    closed: tuple[str, ...] = ()  # the sites in maintenance
+    unaccounted: set[Link] = field(default_factory=set)  # A closed site's account has not crossed.
+    writers: dict[str, set[str]] = field(default_factory=dict)  # and the sites that know of each
+    rumours: dict[str, set[str]] = field(default_factory=dict)  # and the sites that may know
+    ahead: str | None = None  # the only site to know of a change to a closed one
     now: int = 0  # the waits so far
     calls: int = 0
     # Of the last call:
@@ -115,12 +140,6 @@ class Run:
             self.choices.append(False)
         self.chosen += 1
         return self.choices[self.chosen - 1]
-
-    def reads(self, reading: str) -> bool:
-        """As `either`, for a sentence with two meanings. The lake must keep to one of them."""
-        if reading not in self.readings:
-            self.readings[reading] = self.either()
-        return self.readings[reading]
 
     def outcomes(self, rule: Callable[["Run"], None]) -> Iterator["Run"]:
         self.error, self.pending, self.sent = None, False, set()
@@ -141,16 +160,31 @@ class Run:
             choices[-1] = True
 
     def side_of(self, site: str | None) -> tuple[str, ...]:
-        """The sites that it can reach. A call that names none enters by the larger side."""
-        is_alone = site is not None and site == self.silent
-        return tuple(other for other in SITES if (other == self.silent) == is_alone)
+        """The sites that answer it, if only by an account."""
+        site = site or self.entry
+        return tuple(
+            other
+            for other in SITES
+            if {site, other} not in (self.unaccounted if other in self.closed else self.cuts)
+        )
 
-    def sides(self) -> set[tuple[str, ...]]:
-        return {self.side_of(site) for site in SITES}
+    @property
+    def entry(self) -> str:
+        """The site that takes a call which names none."""
+        return self.ahead or max(self.serving, key=lambda site: len(self.side_of(site)))
+
+    @property
+    def is_cut(self) -> bool:
+        return any(self.side_of(site) != SITES for site in self.serving)
 
     @property
     def serving(self) -> tuple[str, ...]:
-        return tuple(site for site in SITES if site != self.closed)
+        return tuple(site for site in SITES if site not in self.closed)
+
+    @property
+    def readers(self) -> tuple[str, ...]:
+        """The sites of which the model knows how they see a closed one."""
+        return (self.ahead,) if self.ahead else self.serving
 
     def shut_in(self) -> set[Key]:
         """What only the site in maintenance has."""
@@ -158,11 +192,12 @@ class Run:
 
     def expire_what_is_due(self) -> None:
         for one in self.held:
-            if one.most <= self.now and one.site != self.closed:
+            if one.most <= self.now and one.site not in self.closed:
                 one.expire()
 
     def claims_at(self, site: str | None) -> list[Claim]:
-        return [claim for claim in self.claims if self.side_of(site)[0] in claim.known_at]
+        side = set(self.side_of(site))
+        return [claim for claim in self.claims if side.difference(self.closed) & claim.known_at]
 
     def live(self, sites: Sites = SITES) -> list[Held]:
         return [one for one in self.held if one.state == "live" and one.site in sites]
@@ -182,15 +217,35 @@ class Run:
     def rivals(self, sites: Sites = SITES) -> set[Key]:
         return {key for key, versions in self.versions(sites).items() if len(versions) > 1}
 
-    def mixed(self) -> tuple[set[Key], set[Key]]:
-        """The keys that must be called so, and those that may."""
-        may = [one for one in self.live() if one.rank < one.mixed_by]
-        unsure = {one.key for one in self.live() if not (one in may and one.is_surely_mixed)}
-        return {one.key for one in may} - unsure, {one.key for one in may}
+    def mixed(self, sites: Sites = SITES) -> tuple[set[Key], set[Key]]:
+        """The keys that these sites must call so, and those that they may while one is silent."""
+        live = self.live(sites)
+        marked = {one.key for one in live if one.rank < one.mixed_by}
+        surely = marked - {one.key for one in live if one.rank >= one.mixed_by}
+        return surely, marked | {one.key for one in live if self._is_suspect(one)}
 
-    def is_held_behind_the_cut(self, site: str | None) -> bool:
-        holders = {one.site for one in self.held}
-        return not holders.issubset(self.side_of(site))
+    def _is_suspect(self, one: Held) -> bool:
+        """Whether its site has heard of a higher attempt that did not see it, and cannot look."""
+        return any(
+            claim.key.step == one.key.step and claim.key != one.key and claim.rank > one.rank
+            for claim in self.claims
+            if claim.kind == "numbered" and one.site in claim.known_at.difference(claim.asked)
+        ) and (one.is_numbered and self.may_miss_a_writer(one.site))
+
+    def add_writer(self, site: str) -> None:
+        for writers in (self.writers, self.rumours):
+            writers.setdefault(site, set()).update(self.side_of(site))
+
+    def misses_a_writer(self, site: str | None) -> bool:
+        """Whether a known writer of the run is silent. A third site need not have told of it."""
+        return self._misses(site, self.writers) or (self.may_miss_a_writer(site) and self.either())
+
+    def may_miss_a_writer(self, site: str | None) -> bool:
+        return self._misses(site, self.rumours)
+
+    def _misses(self, site: str | None, writers: dict[str, set[str]]) -> bool:
+        side = self.side_of(site)
+        return any(site in known and one not in side for one, known in writers.items())
 
     def keep(self, one: Held, until: int) -> None:
         """The rest of its step may be kept as long, unless that is only a copy of this site's."""
@@ -213,7 +268,7 @@ class Run:
         """Learn from the lake's answers what the manual leaves open."""
         seen = self.with_versions(seen)
         for one in self.live():
-            is_closed = one.site == self.closed
+            is_closed = one.site in self.closed
             elsewhere = any(seen.get((site, one.key)) == one.version for site in SITES)
             if seen.get((one.site, one.key)) == one.version:
                 one.least = one.least if is_closed else max(one.least, self.now + 1)

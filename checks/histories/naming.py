@@ -15,6 +15,7 @@ class Names(NamedTuple):
 
     expver: str
     is_forecast: bool = False
+    params: tuple[int, ...] = PARAMS
 
     @property
     def time(self) -> str:
@@ -28,6 +29,10 @@ class Names(NamedTuple):
     def stream(self) -> str:
         return f"ea_enda_{'fc' if self.is_forecast else 'an'}_{self.expver}"
 
+    @property
+    def own_stream(self) -> str:
+        return f"own-{self.expver}"
+
     def at(self, day: int) -> int:
         return 24 * day if self.is_forecast else EVE + day
 
@@ -36,7 +41,9 @@ class Names(NamedTuple):
 
     def selector(self, call: Call) -> dict[str, str]:
         """It leaves out each key of which the call means every value."""
-        given, whole = self.listed(call), self.listed(Call(call.kind))
+        given, whole = self.listed(call), self.listed(Call(call.kind, params=self.params))
+        if call.kind == "restart":
+            del given["param"]
         if call.onwards:
             given[self.time] = f"{self.at(call.days[0])}/to/.."
         return self.run | {name: values for name, values in given.items() if values != whole[name]}
@@ -58,7 +65,7 @@ class Names(NamedTuple):
                 case words:
                     return [number(word) for word in words]
 
-        axes = values("number", MEMBERS), values("param", PARAMS), values(self.time, DAYS)
+        axes = values("number", MEMBERS), values("param", self.params), values(self.time, DAYS)
         keys = {Key(*each) for each in product(*axes)}
         if "only" not in given:
             return keys

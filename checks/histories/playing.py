@@ -7,11 +7,12 @@ from contextlib import ExitStack
 from functools import partial
 from typing import Any
 
-from checks.histories import amending, closing, mirroring, receipts
-from checks.histories.calls import FORECAST, LONG, PARAMS, SITES, UPLOADS, Call, Key
+from checks.histories import amending, closing, mirroring, receipts, spreading
+from checks.histories.calls import EVERY_EVENT, FORECAST, LONG, PARAMS, SITES, UPLOADS, Call, Key
 from checks.histories.fields import message
 from checks.histories.findings import Disagreement, Verdict
 from checks.histories.following import Subscribers
+from checks.histories.keeping import Ledger
 from checks.histories.model import Run, Shown, Unspecified
 from checks.histories.naming import Names
 from checks.histories.reading import Reader
@@ -23,19 +24,20 @@ DRY = ("ingest", "restart", "withdraw", "reinstate", "release")  # These have dr
 SHORT = 5  # A history of so few calls gets every comparison after each.
 CATCHES_UP_WITHIN = 40  # seconds
 RULES = amending.RULES | mirroring.RULES | closing.RULES
-EXPIRING = ("wait", "reopen")
+EXPIRING = ("wait", "reopen", "outwait")
 MOST_RUNS = 200  # that the model keeps in mind at once
 
 
 def play(stage: Stage, history: list[Call], seed: int) -> Verdict:
-    names = Names(stage.begin(), is_forecast=history[0] == FORECAST)
-    with Player(stage, names, seed, thorough=len(history) <= SHORT) as player:
+    params = sorted({*PARAMS, *(param for call in history for param in call.params)})
+    names = Names(stage.begin(), history[0] == FORECAST, tuple(params))
+    with Player(stage, names, seed, history) as player:
         try:
             for at, call in enumerate(history):
                 player.make(call, last=at == len(history) - 1)
-            if player.runs[0].silent:
+            if player.runs[0].cuts:
                 player.make(Call("heal"), last=True)
-            if player.runs[0].closed:
+            for _ in player.runs[0].closed:
                 player.make(Call("reopen"), last=True)
         except Disagreement as found:
             player.verdict.rule, player.verdict.detail = found.rule, found.detail
@@ -45,23 +47,26 @@ def play(stage: Stage, history: list[Call], seed: int) -> Verdict:
 
 
 class Player(ExitStack):
-    def __init__(self, stage: Stage, names: Names, seed: int, *, thorough: bool) -> None:
+    def __init__(self, stage: Stage, names: Names, seed: int, history: list[Call]) -> None:
         super().__init__()
-        self.thorough = thorough
+        self.thorough = len(history) <= SHORT
         self.stage, self.seed, self.names = stage, seed, names
         self.runs = [Run()]  # all that fit what the lake has shown
         self.before = self.runs[0]
         self.verdict = Verdict([])
         self.lakes = {site: self.enter_context(stage.connect(site)) for site in SITES}
         self.reader = Reader(self.lakes, names, self.require)
-        self.subscribers = Subscribers(self.lakes, names, random.Random(seed))
+        by_name = not any(call.named for call in history)
+        self.subscribers = Subscribers(self.lakes, names, random.Random(seed), by_name=by_name)
+        self.ledger = Ledger()
         self._last: dict[Key, int] = {}  # the version that was last saved
-        self._silent: str | None = None
-        self._mirror = ""  # its id
-        self.callback(self._heal)
-        self.callback(stage.reopen)
+        self._mirrors: dict[Call, str] = {}  # their ids
+        self.callback(stage.mend)
 
     def make(self, call: Call, *, last: bool) -> None:
+        if call == EVERY_EVENT:
+            self.verdict.history.append(call)
+            return self.subscribers.demand_every_event()
         self.before = before = self.runs[0]
         versions = self._versions(call)
         try:
@@ -99,7 +104,7 @@ class Player(ExitStack):
         self.runs = kept
 
     def _unless_late(self, found: Disagreement, call: Call) -> Exception:
-        late = self.stage.is_late(self.before.now + (call.kind == "wait"))
+        late = self.stage.is_late(self.before.now + (call.kind in ("wait", "outwait")))
         return Unspecified("a slow machine") if late and self._is_timed() else found
 
     def _is_timed(self) -> bool:
@@ -116,31 +121,36 @@ class Player(ExitStack):
         answer = self._send(call, versions)
         refused = isinstance(answer, CubelakeError)
         counts[f"{call.kind}{' refused' * refused}"] += 1
-        if not refused and call.kind in DRY + UPLOADS and call.site and call.site == before.silent:
+        if not refused and call.kind in DRY + UPLOADS and len(before.side_of(call.site)) == 1:
             counts["changes at the silent site"] += 1
         self.require(partial(receipts.check_outcome, call=call, answer=answer))
         if not refused:
             self._last |= versions
 
-        order = self.runs[0].mirror
-        if not order:
-            self.require(partial(_check_shown, seen=self.reader.shown(self.runs[0], dice)))
-        elif call.kind in ("reinstate", "reopen"):  # What has expired is neither shown nor copied.
+        self.ledger.note(call, versions, answer)
+        if _needs_a_moment(before, self.runs[0]):
+            time.sleep(self.stage.catching_up)
+        is_mirrored = bool(self._mirrors)
+        if not is_mirrored:
+            self._look(dice)
+        elif call.kind in ("reinstate", *EXPIRING):  # What has expired is neither shown nor copied.
             self.require(partial(Run.settle, seen=self.reader.shown(self.runs[0], dice)))
         if not refused and answer is not None:
             terms: dict[str, Any] = {"names": self.names, "expiry": self.stage.expiry}
             self.require(partial(receipts.check, before=before, call=call, receipt=answer, **terms))
         if plan is not None:
             receipts.check_plan(call, plan, answer)
-        if order:  # A receipt tells of the time before the mirror has copied.
+        if is_mirrored:  # A receipt tells of the time before the mirror has copied.
             self.require(mirroring.catch_up)
-            self._await_mirror(order)
-            self.require(partial(_check_shown, seen=self.reader.shown(self.runs[0], dice)))
+            self.require(spreading.spread)
+            for order in [*self._mirrors] * len(self._mirrors):  # One may copy from another.
+                self._await_mirror(order)
+            self._look(dice)
             counts["calls under a mirror"] += 1
 
         run = self.runs[0]
         counts["calls that leave rival versions"] += bool(run.rivals())
-        self.subscribers.note(run, expiry=call.kind in EXPIRING)
+        self.subscribers.note(run)
         checks = [partial(self.subscribers.check_live, run)]
         if call.kind in EXPIRING:
             checks.append(partial(_check_whole_steps, before, run))
@@ -151,14 +161,23 @@ class Player(ExitStack):
         for each in checks:
             each()
 
+    def _look(self, dice: random.Random) -> None:
+        seen = self.reader.shown(self.runs[0], dice)
+        self.ledger.check(seen)
+        self.require(partial(_check_shown, seen=seen))
+        self.require(spreading.spread)  # What has expired makes nothing mixed.
+
     def _await_mirror(self, order: Call) -> None:
         """A source that is silent or closed may hold `caught_up` back, but not other sources."""
-        began, site = time.time(), str(order.site)
-        is_held_back = self._silent or self.runs[0].shut_in().intersection(order.keys)
-        while site != self.stage.closed:
-            listed = [one for one in self.lakes[site].mirrors(site) if one.id == self._mirror]
-            if not self.runs[0].mirror:
+        began, site, run = time.time(), str(order.site), self.runs[0]
+        troubled = {key.day for key in run.rivals() | run.mixed()[1]}.intersection(order.days)
+        is_held_back = run.is_cut or troubled or run.shut_in().intersection(order.keys)
+        while site not in self.stage.closed and order in self._mirrors:
+            mirrors = self.lakes[site].mirrors(site)
+            listed = [one for one in mirrors if one.id == self._mirrors[order]]
+            if all(order != one.call for one in run.mirrors):
                 if not listed:
+                    del self._mirrors[order]
                     return
             elif not listed:
                 raise Disagreement("a mirror has ended by itself")
@@ -178,8 +197,7 @@ class Player(ExitStack):
 
     def _send(self, call: Call, versions: dict[Key, int], **options: Any) -> Any:
         """Returns the receipt, or the refusal."""
-        entries = [call.site, *(site for site in SITES if site != self._silent)]
-        lake = self.lakes[next(site for site in entries if site and site != self.stage.closed)]
+        lake = self.lakes[call.site if call.site in self.before.serving else self.before.entry]
         named = self.names.selector(call)
         expires = self.stage.expiry(call.expires)
         try:
@@ -201,26 +219,25 @@ class Player(ExitStack):
                 case "copy":
                     return lake.copy(named, call.site, expires)
                 case "mirror":
-                    self._mirror = lake.mirror(named, call.site, expires=expires).id
+                    self._mirrors[call] = lake.mirror(named, call.site, expires=expires).id
                     return None
                 case "unmirror":
-                    lake.end_mirror(self._mirror)
+                    orders = (one.call for one in self.before.mirrors if one.call.site == call.site)
+                    lake.end_mirror(self._mirrors[next(orders)])
                     return None
                 case "declare":
                     return self._declare(lake, call, named)
                 case "wait":
-                    if self.stage.is_late(self.before.now):
-                        raise Unspecified("a slow machine")
-                    return self.stage.wait(self.before.now + 1)
+                    self._wait()
+                    return self.stage.await_links()
                 case "cut":
-                    self._silent = call.site
-                    return self.stage.cut(str(call.site))
+                    return self.stage.cut(call.links)
                 case "close":
                     return self.stage.close(str(call.site), off=call.off)
-                case "reopen":
-                    return self._reopen()
+                case "reopen" | "outwait":
+                    return self._reopen(call)
                 case "heal":
-                    return self._heal()
+                    return self.stage.heal(call.links)
             return self._upload(call, versions, expires=expires, **options)
         except CubelakeError as error:
             return error
@@ -232,20 +249,23 @@ class Player(ExitStack):
             return lake.declare(named, "irregular" if call.irregular else f"step={span}/by/24")
         return lake.declare(named, dates + ("irregular" if call.irregular else "every=1d"))
 
-    def _reopen(self) -> None:
-        """A client that has found the site's gateway off would go on entering by another site."""
-        site = str(self.stage.closed)
-        self.stage.reopen()
-        self.lakes[site] = self.enter_context(self.stage.connect(site))
+    def _wait(self) -> None:
+        if self.stage.is_late(self.before.now):
+            raise Unspecified("a slow machine")
+        self.stage.wait(self.before.now + 1)
 
-    def _heal(self) -> None:
-        if self._silent:
-            self.stage.heal(self._silent)
-        self._silent = None
+    def _reopen(self, call: Call) -> None:
+        """A client that has found a site's gateway off would go on entering by another site."""
+        site = call.site or self.stage.closed[0]
+        self.stage.reopen(site, call.stopped, self._wait if call.kind == "outwait" else None)
+        for each in sorted({site, *call.stopped}.difference(self.stage.closed)):
+            self.lakes[each] = self.enter_context(self.stage.connect(each))
 
     def _upload(self, call: Call, versions: dict[Key, int], **options: Any) -> Any:
         lake = self.lakes[str(call.site)]
         options |= {"site": call.site, "attempt": call.attempt}
+        if call.named:
+            options["stream"] = self.names.own_stream
         messages = [message(self.names, key, version) for key, version in versions.items()]
         if call.kind == "ingest":
             return lake.ingest(messages, replace=call.replace, **options)
@@ -258,10 +278,22 @@ class Player(ExitStack):
 
 
 def _obey(run: Run, call: Call, versions: dict[Key, int]) -> None:
-    closing.admit(run, call, versions)
+    closing.admit(run, call)
+    closed = [(one.state, one.rank) for one in run.held if one.site in run.closed]
     if call.kind in UPLOADS:
-        return upload(run, call, versions)
-    RULES[call.kind](run, call)
+        upload(run, call, versions)
+    else:
+        RULES[call.kind](run, call)
+    is_changed = closed != [(one.state, one.rank) for one in run.held if one.site in run.closed]
+    if is_changed and call.kind in (*UPLOADS, "restart"):
+        run.ahead = call.site
+    mirroring.give_expiry(run)
+    spreading.spread(run)
+
+
+def _needs_a_moment(before: Run, run: Run) -> bool:
+    """The manual gives some seconds for a mark to go, and for news to pass by a third site."""
+    return len(run.cuts) == 1 or bool((before.mixed()[1] - run.mixed()[1]) & run.readable().keys())
 
 
 def _check_shown(run: Run, seen: Shown) -> None:
@@ -279,7 +311,9 @@ def _check_whole_steps(before: Run, run: Run) -> None:
     """A member's step expires as a whole at each site. Across sites, see `due.expired_halves`."""
     for site in SITES:
         had = {one.key for one in before.live([site])}
-        added = set(run.mirror.keys) - had if run.mirror and run.mirror.site == site else set()
+        added = {
+            key for one in before.mirrors if one.call.site == site for key in one.call.keys
+        } - had
         left = {one.key for one in run.live([site])} - added
         gone = had - left
         if halves := [key for key in gone if any(key[::2] == other[::2] for other in left)]:

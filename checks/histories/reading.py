@@ -5,12 +5,13 @@ import random
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 from functools import partial
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
 
 from checks.histories import due
-from checks.histories.calls import DAYS, MEMBERS, PARAMS, SITES, Call, Key
+from checks.histories.calls import DAYS, MEMBERS, SITES, Call, Key
 from checks.histories.fields import POINT, field_of, message
 from checks.histories.findings import Disagreement
 from checks.histories.model import UNREAD, Run, Shown
@@ -44,9 +45,14 @@ class Reader:
         """What each site gives, through a gateway on its side of any cut."""
         shown: Shown = {}
         for site in SITES:
-            entry = dice.choice([one for one in run.side_of(site) if one != run.closed])
+            asking = run.readers if site in run.closed else run.serving
+            entries = [one for one in asking if site in run.side_of(one)]
+            if not entries:  # It closed behind a cut.
+                shown |= {(site, key): UNREAD for key in run.readable([site])}
+                continue
+            entry = dice.choice(entries)
             answer = self._extract(self._lakes[entry], self._all | {"site": site})
-            if answer.fields if site == run.closed else answer.shut_in:
+            if answer.fields if site in run.closed else answer.shut_in:
                 raise Disagreement("a site serves in maintenance, or is wrongly said to be in it")
             shown |= {(site, key): UNREAD for key in answer.shut_in}
             shown |= {(site, key): version for key, version in answer.fields.items()}
@@ -59,17 +65,17 @@ class Reader:
         """With lists, every value is due."""
         axes = (
             sorted(dice.sample(each, dice.randint(1, len(each))))
-            for each in (MEMBERS, PARAMS, DAYS)
+            for each in (MEMBERS, self._names.params, DAYS)
         )
         call = Call("read", *map(tuple, axes))  # type: ignore[arg-type]
-        request, entry = self._names.listed(call), dice.choice(run.serving)
+        request, entry = self._names.listed(call), dice.choice(run.readers)
         answer, lake = self._read(run, entry, request, call.keys), self._lakes[entry]
         if not answer or not run.held:
             return
         lacking = set(call.keys) - answer.fields.keys()
         if unlisted := lacking - answer.missing.keys():
             raise Disagreement("a missing field is not listed", f"{request}: {sorted(unlisted)}")
-        if run.silent:
+        if run.is_cut:
             return
         if extra := answer.missing.keys() - lacking:
             raise Disagreement("a field is wrongly called missing", f"{request}: {sorted(extra)}")
@@ -85,13 +91,13 @@ class Reader:
 
     def check_all(self, run: Run, dice: random.Random) -> None:
         """One judge says what is missing, for `extract`, `keys` and the view."""
-        entry = dice.choice(run.serving)
+        entry = dice.choice(run.readers)
         answer, lake = self._read(run, entry, self._all, run.readable()), self._lakes[entry]
         if not answer:
             return
-        if run.silent and answer.fields and not answer.missing:
+        if run.side_of(entry) != SITES and answer.fields and not answer.missing:
             raise Disagreement("`all` is whole while a site is silent")
-        if run.silent or not answer.fields:
+        if run.is_cut or not answer.fields:
             return
         self._require(partial(_check_due, answer=answer))
         self._remember(run, self._all, answer)
@@ -105,6 +111,8 @@ class Reader:
                 "`keys` and `extract` lack other fields", f"{missing}, {answer.missing}"
             )
         view = self._view(lake)
+        if not answer.mixed == self._mixed(keys.missing) == view.mixed:
+            raise Disagreement("`extract`, `keys` and the view call other fields mixed")
         if view.fields != answer.fields:
             raise Disagreement("the view has other fields", f"{view.fields}, not {answer.fields}")
         if view.missing.keys() != answer.missing.keys():
@@ -112,7 +120,7 @@ class Reader:
             raise Disagreement("the view and `extract` lack other fields", detail)
 
     def check_listings(self, run: Run, dice: random.Random) -> None:
-        if run.silent or run.closed:
+        if run.is_cut or run.closed:
             return
         lake, expver = self._lakes[dice.choice(SITES)], self._run["expver"]
         held = {site: len(run.live([site])) for site in SITES if run.live([site])}
@@ -129,8 +137,8 @@ class Reader:
             raise Disagreement("`ls` miscounts fields", f"{counted}, not {held}")
 
     def check_old(self, run: Run, dice: random.Random) -> None:
-        """A snapshot gives the same answer, until one of its fields may have expired."""
-        if run.silent or run.closed:
+        """A snapshot gives the same answer, until one of its fields may have gone everywhere."""
+        if run.is_cut or run.closed:
             return
         for each in dice.sample(self._old, min(2, len(self._old))):
             self._check_snapshot(run, dice, *each)
@@ -145,12 +153,12 @@ class Reader:
         held = [run.held[at] for at in places if at < len(run.held)]
         detail = f"{request}: {answer}, not {old}"
         if (answer.fields, answer.missing.keys()) == (old.fields, old.missing.keys()):
-            # An expiry is a least lifetime, so a field may last as long as any of its day.
-            kept = {one.key.day for one in run.held if one.most > run.now}
-            if any(key.day not in kept for key in old.fields):
+            if answer.mixed != old.mixed:
+                raise Disagreement("a snapshot calls other fields mixed", detail)
+            if old.fields.keys() - {one.key for one in held if one.most > run.now}:
                 raise Disagreement("a snapshot gives a field that has expired", detail)
             return
-        if all(one.least > run.now for one in held):
+        if old.fields.keys() <= {one.key for one in held if one.least > run.now}:
             what = "other fields" if answer.fields != old.fields else "other gaps"
             raise Disagreement(f"a snapshot gives {what}", detail)
         if answer.fields.items() - old.fields.items() or (
@@ -182,16 +190,20 @@ class Reader:
         is_uncompared = rivals and not rivals & run.rivals(run.serving)
         if is_uncompared and all(answer.missing.get(key) == "unreachable" for key in rivals):
             return None  # as while either is silent
-        if rivals and (not run.silent or rivals & answer.fields.keys()):
+        if rivals and (not run.is_cut or rivals & answer.fields.keys()):
             raise Disagreement("a request for rival versions is answered", str(sorted(rivals)))
-        shut_in = run.shut_in().intersection(asked)
+        served = run.readable(set(side).difference(run.closed))
+        shut_in = (readable.keys() - served.keys()).intersection(asked)
+        if side != SITES:  # A silent site may have it too.
+            shut_in = {key for key in shut_in if answer.missing.get(key) != "unreachable"}
         if answer.shut_in != shut_in:
             detail = f"{request}: {sorted(answer.shut_in)}, not {sorted(shut_in)}"
             raise Disagreement("other fields are put down to maintenance", detail)
         fields = {key: readable[key] for key in asked if key in readable.keys() - shut_in}
-        if answer.fields.items() - fields.items() or (answer.fields != fields and not run.silent):
+        if answer.fields.items() - fields.items() or (answer.fields != fields and not run.is_cut):
             raise Disagreement("an answer has other fields", f"{answer.fields}, not {fields}")
-        self._require(partial(_check_mixed, answer=answer))
+        self._require(partial(_check_mixed, answer=answer, side=side))
+        self._require(partial(_check_silent_rivals, answer=answer, side=side))
         return answer
 
     def _extract(self, lake: Any, request: dict[str, str], **options: Any) -> Answer:
@@ -202,15 +214,13 @@ class Reader:
             if self._names.keys_in(each.key) != {key} or key in fields:
                 raise Disagreement("a field comes twice, or has another's values", str(each.key))
             fields[key] = version
-        mixed = (self._names.keys_in(gap.key) for gap in result.missing if gap.reason == "mixed")
-        return Answer(
-            fields, self._missing(result.missing), result.snapshot, frozenset().union(*mixed)
-        )
+        gaps = result.missing
+        return Answer(fields, self._missing(gaps), result.snapshot, self._mixed(gaps))
 
     def _view(self, lake: Any) -> Answer:
         view = lake.open_dataset(self._run, feature=POINT, partial=True)
         fields: Fields = {}
-        for name, param in (("10u", 165), ("2t", 167)):
+        for name, param in (("10u", 165), ("10v", 166), ("2t", 167)):
             if name in view:
                 variable = view[name].load()
                 for at in zip(*np.nonzero(~np.isnan(variable.values)), strict=True):
@@ -220,18 +230,35 @@ class Reader:
                     if key != (int(member), param, int(cell.time.dt.day)):
                         raise Disagreement("the view has a field in another's place", str(key))
                     fields[key] = version
-        gaps = [gap for gap in json.loads(view.attrs["missing"]) if gap["reason"] != "mixed"]
-        return Answer(
-            fields, {key: gap["reason"] for gap in gaps for key in self._names.keys_in(gap["key"])}
-        )
+        gaps = [SimpleNamespace(**gap) for gap in json.loads(view.attrs["missing"])]
+        return Answer(fields, self._missing(gaps), mixed=self._mixed(gaps))
+
+    def _mixed(self, gaps: Iterable[Any]) -> frozenset[Key]:
+        mixed = (self._names.keys_in(gap.key) for gap in gaps if gap.reason == "mixed")
+        return frozenset().union(*mixed)
 
     def _missing(self, gaps: Iterable[Any]) -> dict[Key, str]:
         gaps = (gap for gap in gaps if gap.reason != "mixed")
         return {key: gap.reason for gap in gaps for key in sorted(self._names.keys_in(gap.key))}
 
 
-def _check_mixed(run: Run, answer: Answer) -> None:
-    surely, maybe = run.mixed()
+def _check_silent_rivals(run: Run, answer: Answer, side: tuple[str, ...]) -> None:
+    """By "Reading behind a cut" in docs/attempts.md."""
+    restarts = [c for c in run.claims if c.kind == "restart" and c.known_at.intersection(side)]
+    for rival in run.live(set(SITES).difference(side)):
+        holders = {
+            one.site
+            for one in run.live(side)
+            if one.key == rival.key and rival.site in one.known_at
+        }
+        is_hidden = any(c.key == rival.key and c.rank > rival.rank for c in restarts)
+        differs = answer.fields.get(rival.key, rival.version) != rival.version
+        if differs and holders & rival.known_at and not is_hidden and not answer.missing:
+            raise Disagreement("a step is whole beside a silent site's rival", str(rival.key))
+
+
+def _check_mixed(run: Run, answer: Answer, side: tuple[str, ...]) -> None:
+    surely, maybe = run.mixed(side)
     if unmarked := (surely & answer.fields.keys()) - answer.mixed:
         raise Disagreement("a step of two attempts is not marked", str(sorted(unmarked)))
     if extra := answer.mixed - maybe:

@@ -20,9 +20,9 @@ Expiry = Callable[[int], datetime]
 
 def check_outcome(run: Run, call: Call, answer: Any) -> None:
     error = _error(answer)
-    if run.closed and call.site == run.closed and isinstance(answer, Unavailable):
+    if call.site in run.closed and isinstance(answer, Unavailable):
         error = "Unavailable"  # A gateway that is switched off gives a subclass.
-    idle = error in REFUSALS or (error == "Unavailable" and run.silent)
+    idle = error in REFUSALS or (error == "Unavailable" and run.is_cut)
     if error != run.error and not (run.error == NOTHING and idle):
         got, due = error or "no refusal", run.error or "no refusal"
         raise Disagreement(f"{call.kind} gets {got}, not {due}", str(answer) if error else "")
@@ -36,13 +36,17 @@ def check(run: Run, before: Run, call: Call, receipt: Any, names: Names, expiry:
     old, new = before.shown().items(), run.shown().items()
     if call.kind in LISTS:
         changed = new - old if call.kind == "reinstate" else old - new
-        listed, due = _by_site(call, receipt), Counter(site for (site, _), _ in changed)
+        asked = before.side_of(call.site)
+        listed = _by_site(call, receipt)
+        due = Counter(site for (site, _), _ in changed if site in asked)
         if listed != due:
             raise Disagreement(
                 f"a receipt miscounts what is {LISTS[call.kind]}", f"{listed}, not {due}"
             )
     if call.kind in (*UPLOADS, "restart") and receipt.attempt != (call.attempt or 0):
         raise Disagreement("a receipt names another attempt", str(receipt.attempt))
+    if call.kind == "reinstate" and not call.site:
+        _check_left(run, call, receipt)
     if call.kind == "copy" and receipt.fields != len(new - old):
         raise Disagreement("a copy miscounts its fields", f"{receipt.fields}, not {len(new - old)}")
     if call.kind in UPLOADS and not run.pending:
@@ -57,6 +61,17 @@ def check_plan(call: Call, plan: Any, answer: Any) -> None:
 
     if told(plan) != told(answer):
         raise Disagreement("a dry run differs from its call", f"{told(plan)}, then {told(answer)}")
+
+
+def _check_left(run: Run, call: Call, receipt: Any) -> None:
+    """It must give a reason for each field that stays withdrawn."""
+    left = [one for one in run.held if one.state == "withdrawn" and one.key in call.keys]
+    told = Counter[str]()
+    for each in receipt.left:
+        told[each.site] += each.fields * (each.reason in ("rival", "mixed"))
+    lasting = Counter(one.site for one in left if one.least > run.now)
+    if not lasting <= told <= Counter(one.site for one in left):
+        raise Disagreement("a receipt miscounts what is left", f"{receipt.left}, not {lasting}")
 
 
 def _check_upload(
@@ -75,7 +90,9 @@ def _check_upload(
         if is_replay and any(step.status != "replayed" for step in steps):
             raise Disagreement("a replay is not called one", str(steps))
         stated = min(step.expires for step in steps)
-        if stated < expiry(call.expires).timestamp() - 1:
+        orders = [order.call for order in run.mirrors if order.call.site == call.site]
+        fitting = [one.expires for one in orders if all(each.key in one.keys for each in sent)]
+        if stated < expiry(max([call.expires, *fitting])).timestamp() - 1:
             raise Disagreement("a receipt states too early an expiry", str(steps))
         for one in sent:  # What a receipt states is promised.
             while one.least < one.most and expiry(one.least + 1).timestamp() <= stated + 1:

@@ -5,14 +5,15 @@ from dataclasses import fields, replace
 from functools import partial
 from typing import Any
 
-from checks.histories.calls import Call
+from checks.histories.calls import EVERY_PARAM, Call
 from checks.histories.findings import Verdict
 
 History = list[Call]
 Edit = Callable[[History], History]
 Play = Callable[[list[History]], list[Verdict]]
 AXES = ("members", "params", "days")
-PLAIN = ("again", "partly", "onwards", "free", "expires", "replace", "attempt")
+KEYLESS = ("wait", "cut", "heal", "forecast", "close", "reopen", "outwait", "unmirror")
+PLAIN = ("again", "partly", "onwards", "free", "expires", "replace", "attempt", "named", "off")
 
 
 def shrink(verdict: Verdict, play: Play, jobs: int) -> Verdict:
@@ -44,13 +45,14 @@ def _narrower(history: History) -> list[Edit]:
         kept = []
         for call in calls:
             rest: dict[str, Any] = {axis: tuple(v for v in getattr(call, axis) if v != value)}
-            if call.kind in ("wait", "cut", "heal", "forecast"):
+            if call.kind in KEYLESS or (call.kind == "restart" and axis == "params"):
                 kept.append(call)
             elif rest[axis]:
                 kept.append(replace(call, **rest))
         return kept
 
-    return [partial(without, axis, value) for axis in AXES for value in getattr(Call(""), axis)]
+    every = Call("", params=EVERY_PARAM)
+    return [partial(without, axis, value) for axis in AXES for value in getattr(every, axis)]
 
 
 def _plainer(history: History) -> list[Edit]:

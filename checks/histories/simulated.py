@@ -40,7 +40,6 @@ class SimulatedStage(Stage):
         """Every process sleeps through most of it, since idle heartbeats would take long."""
         world.now = world.now + self._end_of(waits) - time.time()
         time.sleep(12)
-        self.heal("orca")
 
 
 class Simulator:

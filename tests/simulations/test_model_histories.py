@@ -13,6 +13,7 @@ from checks.histories.findings import Verdict
 from checks.histories.playing import play
 from checks.histories.shrinking import shrink
 from checks.histories.stage import Stage
+from checks.histories.widening import draw_widely
 
 ROOT = Path(__file__).parents[2]
 
@@ -47,7 +48,7 @@ def test_subscribers_hear_in_order_of_steps_that_expired_and_came_again_elsewher
     assert_agree(*histories)
 
 
-def test_an_attempt_behind_a_cut_takes_over_a_step_and_lends_its_rank_to_a_rival():
+def test_an_attempt_behind_a_cut_ends_no_withdrawn_field_and_lends_no_rival_its_rank():
     assert_agree(
         "ingest days=4 site=orca; withdraw; ingest params=167 days=4 site=orca; copy site=lynx;"
         "cut site=lynx; step params=167 days=4 site=lynx attempt=2; heal; reinstate",
@@ -112,7 +113,8 @@ def test_a_restart_of_one_sites_steps_leaves_gaps_among_those_of_another():
     )
 
 
-def test_an_expired_field_cannot_show_that_an_upload_behind_a_cut_changed_nothing():
+@pytest.mark.xfail(strict=True, reason="journal/bugs/1881-bytes-saved-again-make-a-step-mixed.md")
+def test_an_expired_field_shows_that_an_upload_behind_a_cut_changed_nothing():
     assert_agree(
         "ingest members=1 params=165 days=4 site=lynx attempt=1 expires=1;"
         "ingest members=1 params=167 days=4 site=orca attempt=1; wait; cut site=orca;"
@@ -121,7 +123,7 @@ def test_an_expired_field_cannot_show_that_an_upload_behind_a_cut_changed_nothin
     )
 
 
-def test_rivals_share_the_rank_of_their_key():
+def test_rivals_keep_their_own_attempts():
     assert_agree(
         "ingest members=2 params=165 days=3/4 site=orca attempt=0;"
         "ingest members=2 params=165 days=4 site=orca attempt=1; cut site=lynx;"
@@ -187,7 +189,16 @@ def test_seeded_histories_on_real_processes_agree_with_the_model(stage, seed):
 def test_the_model_imports_nothing_of_the_product():
     modules = ", ".join(
         f"checks.histories.{name}"
-        for name in ("amending", "closing", "due", "hearing", "mirroring", "uploading")
+        for name in (
+            "amending",
+            "closing",
+            "due",
+            "hearing",
+            "keeping",
+            "mirroring",
+            "spreading",
+            "uploading",
+        )
     )
     done = python("-c", f"import sys, {modules}; print('cubelake' in sys.modules)")
     assert done.stdout == "False\n", done.stderr
@@ -196,6 +207,7 @@ def test_the_model_imports_nothing_of_the_product():
 def test_a_printed_history_is_read_back():
     for seed in range(100):
         assert parse(spell(draw(seed))) == draw(seed)
+        assert parse(spell(draw_widely(seed))) == draw_widely(seed)
 
 
 def test_a_history_shrinks_to_the_calls_that_break_the_rule():
@@ -212,7 +224,7 @@ def test_a_history_shrinks_to_the_calls_that_break_the_rule():
     assert spell(short.history) == f"ingest {one} site=orca replace; reinstate {one}"
 
 
-def test_a_mirror_may_copy_back_the_bytes_that_a_restart_hid_behind_a_cut():
+def test_a_restart_behind_a_cut_spares_a_mirrors_equal_bytes():
     assert_agree(
         "mirror members=2 days=1/3 site=orca; ingest members=2 days=3 site=orca; cut site=orca;"
         "ingest members=2 params=167 days=3 site=lynx attempt=2 again;"
@@ -221,7 +233,7 @@ def test_a_mirror_may_copy_back_the_bytes_that_a_restart_hid_behind_a_cut():
     )
 
 
-def test_a_correction_need_not_inherit_what_a_mirror_was_about_to_add():
+def test_a_correction_inherits_a_mirrors_expiry_at_once():
     assert_agree(
         "mirror members=1 params=167 days=1 site=orca;"
         "step members=1 days=1 site=orca attempt=2 expires=1;"

@@ -1,0 +1,78 @@
+"""Written and drawn histories with several faults agree with the model of the manual."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from checks.histories.calls import Call, Key
+from checks.histories.findings import Disagreement
+from checks.histories.keeping import Ledger
+from tests.simulations.test_model_histories import assert_agree, python
+
+STEP = "members=1 days=1"
+RIVALS = f"ingest {STEP} site=orca; cut site=orca; ingest {STEP} site=lynx"
+
+
+def test_wide_histories_agree_with_the_model():
+    done = python("-m", "checks.histories", "--wide", "--seeds=1:13", "--shrink=0")
+    assert done.stdout.endswith("\n0 of 12 histories disagree\n"), done.stdout + done.stderr
+
+
+def test_an_upload_behind_a_cut_hides_no_field_that_it_has_not_seen():
+    assert_agree(
+        f"ingest {STEP} params=167 site=orca; ingest {STEP} params=165 site=lynx; cut site=orca;"
+        f"ingest {STEP} params=167 site=lynx attempt=2; heal",
+        f"ingest {STEP} site=lynx attempt=1; cut site=orca; ingest {STEP} site=orca; heal",
+        f"{RIVALS}; ingest {STEP} site=lynx attempt=2 again; heal",
+    )
+
+
+def test_a_restart_that_comes_by_a_third_site_spares_replayed_bytes():
+    assert_agree(
+        f"ingest {STEP} site=orca attempt=1; cut site=orca;"
+        f"ingest {STEP} site=lynx attempt=2 expires=1 again; restart {STEP} site=lynx attempt=2;"
+        "cut site=lynx; heal site=orca peer=kestrel; heal; wait"
+    )
+
+
+def test_half_a_step_ends_no_withdrawn_field_while_two_sites_are_silent():
+    assert_agree(
+        f"ingest {STEP} params=165/166 site=orca; ingest {STEP} params=167 site=kestrel;"
+        f"withdraw {STEP} params=166; cut; ingest {STEP} params=165 site=lynx attempt=2;"
+        "heal site=lynx peer=orca; heal; reinstate"
+    )
+
+
+def test_an_extension_outlasts_a_maintenance_that_ends_without_its_keepers():
+    saved = f"ingest {STEP} site=orca expires=1; close site=orca off; extend"
+    assert_agree(
+        f"{saved}; outwait site=orca stopped=lynx/kestrel",
+        f"{saved}; close site=lynx off; reopen site=orca; wait; reopen",
+    )
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/1880-a-gone-rival-is-never-announced.md")
+@pytest.mark.parametrize(
+    "history",
+    [f"{RIVALS}; restart {STEP} site=orca attempt=2; heal", f"{RIVALS} expires=1; heal; wait"],
+    ids=["hidden", "expired"],
+)
+def test_a_subscriber_hears_of_a_rival_that_is_gone(history):
+    assert_agree(f"every-event; {history}")
+
+
+def test_the_ledger_misses_a_field_unless_it_was_named_or_has_expired():
+    def keep(*calls):
+        ledger, key = Ledger(), Key(1, 165, 1)
+        receipt = SimpleNamespace(steps=[], hidden=[])
+        ledger.note(Call("ingest", site="orca", expires=1), {key: 1}, receipt)
+        ledger.check({("orca", key): 1})
+        for call in calls:
+            ledger.note(Call.parse(call), {}, receipt)
+        ledger.check({})
+
+    keep("wait")
+    keep("restart members=1 attempt=2")
+    for calls in ([], ["extend", "wait"], ["restart members=2 attempt=2"], ["withdraw"]):
+        with pytest.raises(Disagreement, match="an acknowledged field is gone"):
+            keep(*calls)
