@@ -7,6 +7,7 @@ import xarray as xr
 
 from cubelake.client.cf import templates
 from cubelake.errors import BadRequest
+from tests.as_a_user import open_bug
 from tests.calendars.runs import POINT
 from tests.cf.datasets import EAST, NORTH, cmip, on_cells
 from tests.cf.reading import read
@@ -69,8 +70,11 @@ def gridspecs(lake, model):
     return {key["gridspec"] for key in lake.keys({"model": model})}
 
 
-@pytest.mark.parametrize("together", [False, True])
-def test_each_model_has_its_own_cell_bounds(lake, together):
+@pytest.mark.parametrize(
+    ("by", "together"),
+    [("model", False), ("model", True), pytest.param("experiment", False, marks=open_bug(1900))],
+)
+def test_each_run_has_its_own_cell_bounds(lake, by, together):
     rows, east = np.array([250.0, 290, 300, 285, 255]), np.arange(0.0, 360, 30) + together
     edges = {
         f"a{together}": [-90.0, -30, -10, 10, 40, 90],
@@ -83,13 +87,14 @@ def test_each_model_has_its_own_cell_bounds(lake, together):
         data["south_north"] = ("lat", "ends"), np.c_[edges[model][:-1], edges[model][1:]]
         data["west_east"] = ("lon", "ends"), np.c_[east - 15, east + 15]
         data.lat.attrs["bounds"], data.lon.attrs["bounds"] = "south_north", "west_east"
-        return data.assign_attrs(source_id=model)
+        return data.assign_attrs(source_id=model if by == "model" else "one", experiment_id=model)
 
     files = list(map(bounded, edges))
     for sources in 2 * ([files] if together else files):
         lake.ingest(sources)
     for model, own in edges.items():
-        [got] = lake.extract({"model": model, "area": "global"}, reduce="area-mean").series()
+        request = {"model": "one", by: model, "area": "global"}
+        [got] = lake.extract(request, reduce="area-mean").series()
         wanted = np.average(rows, weights=np.diff(np.sin(np.radians(own))))
         assert got.values.item() == pytest.approx(wanted)
 
