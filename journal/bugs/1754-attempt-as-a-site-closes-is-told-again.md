@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Tests.** `an_upload_that_the_site_hears_of_only_on_its_return_still_counts` in `tests/simulation/account_scenes.py`.
+**Tests.** `an_upload_that_the_site_hears_of_only_on_its_return_still_counts` in `tests/simulation/account_scenes.py`. Its `withdrawn` case fails without the fix. Its `restarted` case has two sites where the bug had three, and passes without it too.
