@@ -189,14 +189,13 @@ def a_correction_takes_the_expiry_of_a_site_that_is_put_back(cluster, how):
         assert days_left(kestrel.ingest(RIVAL.steps([0]), expires="1h")) == [300]
 
 
-def move_to_lynx(kestrel, expires):
-    kestrel.copy(WHOLE, "lynx", expires=expires)
-    kestrel.release(WHOLE, "kestrel")
-
-
 @scene()
-def a_removed_site_holds_up_no_release_of_a_correction(cluster):
-    kestrel = correct_while_orca_is_out(cluster, "1d", lambda lake: move_to_lynx(lake, "1d"))
+def a_correction_that_is_moved_still_waits_for_a_removed_site(cluster):
+    def move(kestrel):
+        kestrel.copy(WHOLE, "lynx", expires="30s")
+        kestrel.release(WHOLE, "kestrel")
+
+    kestrel = correct_while_orca_is_out(cluster, "1d", move)
     assert set(kestrel.download(RUN.request([0], site="lynx")).messages()) == fields(RIVAL, [0])
 
 

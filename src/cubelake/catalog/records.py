@@ -407,6 +407,7 @@ class Keep(Record):
     fields: tuple[FieldSelection, ...]  # They must still be readable.
     mark: str  # of the history whose streams those are
     lengthen: list[Lengthen]
+    correction: Correction | None = None  # those of them that are still unconfirmed there
 
 
 class Release(Record):

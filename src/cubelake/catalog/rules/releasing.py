@@ -36,6 +36,8 @@ def keep(state: State, record: Keep) -> bool:
         stream.kept_at = state.index
         state.note_change(stream)
         share_expiry(state, stream, steps)
+    if record.correction:
+        state.tables.corrections[record.correction.id] = record.correction
     return True
 
 

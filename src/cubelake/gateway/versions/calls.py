@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-from cubelake.catalog.records import Keep, NoteRivals, NoteSameBytes, Release
+from cubelake.catalog.records import Correction, Keep, NoteRivals, NoteSameBytes, Release
 from cubelake.catalog.state.hiding_codes import Ranges
 from cubelake.gateway.simulations.calls import Place, StepQuery
 from cubelake.model.field import GridSpec, Variable
@@ -47,6 +47,7 @@ class Holdings(msgspec.Struct):
     twins: list[Twin] = []  # of those that were asked for
     rivals: list[NoteRivals] = []  # that it has noted of the selected runs
     grids: list[tuple[str, GridSpec]] = []  # of each of those runs, if a file must place the cells
+    corrections: list[Correction] = []  # that are unconfirmed there
 
 
 class SelectHoldings(Call[Holdings]):

@@ -5,7 +5,7 @@ from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from typing import TypeVar
 
-from cubelake.catalog.records import NoteRivals
+from cubelake.catalog.records import Correction, NoteRivals
 from cubelake.catalog.simulations.obeying import record_for
 from cubelake.errors import BadRequest, Unavailable
 from cubelake.flow.tasks import all_of, answers_from
@@ -42,6 +42,7 @@ class Gathered:
     twins: list[Twin]
     rivals: list[NoteRivals]
     grids: list[tuple[str, GridSpec]]
+    corrections: list[Correction]
 
 
 class Gatherer:
@@ -80,8 +81,11 @@ class Gatherer:
         twins = [twin for own in found.values() for twin in own.twins]
         rivals = [note for own in named.values() for note in own.rivals]
         grids = [grid for own in named.values() for grid in own.grids]
+        corrections = [one for own in named.values() for one in own.corrections]
         marks_seen = _marks_of(named), _marks_of(found)
-        return Gathered(rows, runs, *marks_seen, _stated_in(named), twins, rivals, grids)
+        return Gathered(
+            rows, runs, *marks_seen, _stated_in(named), twins, rivals, grids, corrections
+        )
 
     async def ask(self, site: str, call: Call[R], seconds: float = 2.0) -> R:
         return await self._routes.ask(site, call, expected=seconds)

@@ -67,7 +67,10 @@ class HoldingsServer:
         return self._catalog.view
 
     async def _select(self, call: SelectHoldings, body: memoryview) -> Holdings:
-        return selected((await self._view()).narrowed(call.steps.projects), self._here, call)
+        view = await self._view()
+        found = selected(view.narrowed(call.steps.projects), self._here, call)
+        found.corrections = list(view.corrections.values())
+        return found
 
     async def _find(self, call: FindHoldings, body: memoryview) -> Holdings:
         return with_keys(await self._view(), self._here, call)

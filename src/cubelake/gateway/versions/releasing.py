@@ -9,13 +9,14 @@ import itertools
 from collections import defaultdict
 from operator import attrgetter
 
-from cubelake.catalog.records import Keep, NoteSameBytes, Release
+from cubelake.catalog.records import Correction, Keep, NoteSameBytes, Release
 from cubelake.catalog.simulations import same_bytes
 from cubelake.errors import BadRequest, Conflict, Forbidden, NotFound, Unavailable
 from cubelake.flow.tasks import all_of, answers_from
 from cubelake.gateway.simulations.access import require_owner
 from cubelake.gateway.simulations.amending import Target, described
 from cubelake.gateway.simulations.calls import Place, Tell
+from cubelake.gateway.simulations.selecting import selections_of
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.transfer.grid_files import DigestGridFile
 from cubelake.gateway.versions import table
@@ -72,6 +73,7 @@ class Releaser:
             keep = Keep(
                 table.selections_of(copies), found.found_at[keeper], table.expiries_of(copies)
             )
+            keep.correction = _unconfirmed(found, [one for one in pairs if one[1].site == keeper])
             calls.append(self._gatherer.ask(keeper, LogMove(keep)))
         calls += (self._gatherer.ask(keeper, LogMove(note)) for keeper, note in _notes(pairs))
         if not all(await all_of(calls)):
@@ -151,6 +153,22 @@ def _others(row: Row, own: Copy) -> list[Copy]:
     others = (one for one in live(row.copies, "shown") if one.site != own.site)
     alike = (one for one in others if one.holding.run == own.holding.run and row.are_same(one, own))
     return sorted(alike, key=attrgetter("expires", "site"))
+
+
+def _unconfirmed(found: Gathered, pairs: list[Pair]) -> Correction | None:
+    """The kept copies of corrections that have yet to learn their whole expiry."""
+    listed = [one for correction in found.corrections for one in correction.fields]
+    places = [
+        there
+        for own, kept in (pairs if listed else ())
+        for here, there in zip(own.places, kept.places, strict=True)
+        if any(
+            one.stream == here.stream and one.has(here.variable, here.sequence) for one in listed
+        )
+    ]
+    if not places:
+        return None
+    return Correction(runtime().random.getrandbits(63), selections_of(places), (), 0.0)
 
 
 def _notes(pairs: list[Pair]) -> list[tuple[str, NoteSameBytes]]:
