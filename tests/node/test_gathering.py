@@ -83,7 +83,8 @@ def test_shards_that_were_checked_and_fall_short_are_not_asked_again(sound, call
 
     async def read_own(call):
         asked.append(call.verify)
-        return Reply(sound, [bytes(10)])
+        digest = call.digest(sound, [bytes(10)]) if call.with_digest else b""
+        return Reply(sound + digest, [bytes(10)])
 
     def steps():
         for failures in range(4):
