@@ -42,6 +42,7 @@ def test_a_child_that_is_forked_during_a_pickle_can_pickle():
         child.join(40)
         status = child.exitcode
         child.kill()
+        child.join()
     assert status == 0, (
         "the child still hangs after 40 s"
         if status is None

@@ -124,7 +124,8 @@ def test_a_job_that_is_given_up_leaves_its_worker_to_the_next(start, tmp_path, m
     assignment = Assignment(order, str(tmp_path), 1 << 20, "test")
 
     def own_workers():
-        return {c.pid for c in psutil.Process().children() if "conversion" in str(c.cmdline())}
+        children = psutil.Process().children()  # `as_dict` allows for other tests' zombies.
+        return {one.pid for one in children if "conversion" in str(one.as_dict(["cmdline"]))}
 
     async def scenario():
         with contextlib.closing(pools.Workers(cluster.config, GATEWAY, 1, 0)) as pool:

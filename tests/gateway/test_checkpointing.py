@@ -22,6 +22,7 @@ def test_a_site_is_not_settled_until_new_holders_of_its_log_have_a_checkpoint():
     janitor = SimpleNamespace(
         _view=site.view, _checkpointer=checkpointer, scheduler=scheduler, _asking=[]
     )
+    janitor._crowding = SimpleNamespace(is_owed=False)
     assert not waiting()
     site.state.tables.log_holders = "n0", "n1", "n2"
     assert waiting()
