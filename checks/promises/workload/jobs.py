@@ -44,12 +44,25 @@ def run_jobs(clients: Clients, dice: random.Random, pace: float) -> None:
 
 def sweep_jobs(clients: Clients, dice: random.Random, entries: Sequence[record.Entry]) -> None:
     for run in sorted({e.run for e in entries if isinstance(e, JobStep) and e.saved}):
+        _settle_rivals(clients, dice, run)
         for joined in (False, True):
             read_jobs(clients, dice, run, joined=joined)
     saved = {e.run for e in entries if isinstance(e, JobStep) and e.saved and e.attempt in ATTEMPTS}
     positions = {e.run: e.events[-1].position for e in entries if type(e) is JobFollow and e.events}
     for run in sorted(saved):
         _hear(clients, dice, run, positions.get(run))
+
+
+def _settle_rivals(clients: Clients, dice: random.Random, run: int) -> None:
+    """Restarts each step that gets a conflict, with the lowest number that helps."""
+    key = _key(run, PARAMS[0], 0)
+    keys = {"generation": key.generation, "realization": key.realization}
+    for day in DAYS:
+        step = keys | {"expver": _expver(clients, 1), "date": date_text(day)}
+        for attempt in ATTEMPTS[1:]:
+            if _read(clients, dice, run, [day], joined=False).error != "conflict":
+                break
+            clients.lakes[clients.pick_entry(dice)].restart(step, attempt)
 
 
 def _follow(
@@ -73,7 +86,13 @@ def _hear(clients: Clients, dice: random.Random, run: int, after: str | None) ->
 def read_jobs(clients: Clients, dice: random.Random, run: int, *, joined: bool) -> None:
     first = 0 if clients.final else dice.choice(DAYS)
     days = list(DAYS[first : None if clients.final else dice.randint(first + 1, len(DAYS))])
-    key = _key(run, PARAMS[0], first)
+    _read(clients, dice, run, days, joined=joined)
+
+
+def _read(
+    clients: Clients, dice: random.Random, run: int, days: list[int], *, joined: bool
+) -> JobRead:
+    key = _key(run, PARAMS[0], days[0])
     request: dict[str, Any] = dict(fields.SHARED_KEYS if dice.random() < 0.7 else {})
     request |= {"generation": key.generation, "realization": key.realization}
     request |= {"expver": _expver(clients, 1), "param": PARAMS, "date": list(map(date_text, days))}
@@ -87,6 +106,7 @@ def read_jobs(clients: Clients, dice: random.Random, run: int, *, joined: bool) 
         answer: Any = lake.download(request, partial=True)
         call.answered_by = tried[-1]
         call.digests, call.missing = list(map(record.digest, answer.messages())), answer.missing
+    return call
 
 
 def _noting_sites(lake: Lake) -> tuple[Lake, list[str]]:

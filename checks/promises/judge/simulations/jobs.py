@@ -1,8 +1,11 @@
-"""Judges attempts that write side by side: for each step the highest wins, and none is mixed."""
+"""Judges attempts that write side by side: for each step the highest wins, and none is mixed.
+
+Two uploads that a fault kept from seeing each other are rivals, until the sweep restarts them.
+"""
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from itertools import permutations
+from itertools import combinations, permutations
 
 from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.gaps import Gap
@@ -24,21 +27,25 @@ def judge_jobs(history: History) -> Iterator[Finding]:
     for run in sorted({life.run for life in history.all(JobFollow)}):
         lives = [life for life in history.all(JobFollow) if life.run == run]
         own = [s for s in history.all(JobStep) if s.run == run and s.attempt != SECOND_RUN]
-        if breach := next(_event_breaches(lives, own), None):
+        rivalled = {step.day for step in own if _may_be_rivals(history, steps[run, step.day])}
+        if breach := next(_event_breaches(lives, own, rivalled), None):
             heard = [f"{e.kind} {e.day} {e.site}" for life in lives for e in life.events]
             yield Finding(
                 Promise.EXACTLY_ONCE, breach, f"{heard}, of {_describe(own)}", lives[0].start
             )
 
 
-def _event_breaches(lives: list[JobFollow], steps: list[JobStep]) -> Iterator[str]:
+def _event_breaches(
+    lives: list[JobFollow], steps: list[JobStep], rivalled: set[int]
+) -> Iterator[str]:
     """Jobs side by side have no order. But each step comes once, and the winner's is the last."""
     standing: dict[int, str] = {}  # by day, its site
     unheard = Counter((step.day, step.site) for step in steps)
     for sequence, event in enumerate((event for life in lives for event in life.events), 1):
         if event.sequence != sequence:
             yield "a simulation's events are not counted from 1"
-        if (event.kind == "withdrawn") != (event.day in standing):
+        is_rival = event.kind != "withdrawn" and event.day in rivalled
+        if (event.kind == "withdrawn") != (event.day in standing) and not is_rival:
             yield "a step and its withdrawal are announced out of turn"
         if event.kind == "withdrawn":
             standing.pop(event.day, None)
@@ -56,7 +63,10 @@ def _event_breaches(lives: list[JobFollow], steps: list[JobStep]) -> Iterator[st
 def _judge_reads(history: History, steps: Steps) -> Iterator[Finding]:
     known = {digest(grib) for step in history.all(JobStep) for grib in step.messages.values()}
     for read in history.all(JobRead):
-        if read.error == "conflict":
+        days = {key.day for key in read.keys}
+        is_settled = read.final and len(days) > 1  # The sweep first looks at each day by itself.
+        may_conflict = any(_may_be_rivals(history, steps[read.run, day]) for day in days)
+        if read.error == "conflict" and (is_settled or not may_conflict):
             yield Finding(Promise.SNAPSHOT, "two attempts conflict", str(read), read.start)
     for read in (read for read in history.all(JobRead) if not read.error):
         if not known.issuperset(read.digests) or len(set(read.digests)) < len(read.digests):
@@ -130,12 +140,10 @@ class _Day:
         # A site that is cut off serves the attempts that it knows. It must be the answering one.
         answering = read.answered_by or read.entry
         is_cut_off = is_named or _may_be_parted(self._history, read, answering, owed.site)
-        # Of two uploads, it is the later one that has to find the other.
-        later = [one for one, other in permutations((owed, step)) if other.start < one.end]
-        is_unseen = any(_may_be_parted(self._history, one, owed.site, step.site) for one in later)
+        is_unseen = _are_unseen(self._history, owed, step)
         since = max(owed.end, step.end)
         is_unheard = self._history.may_not_have_heard(owed.site, step.site, since, read.start)
-        if not (is_cut_off and is_unseen and is_unheard):
+        if not (is_unseen and (is_named or (is_cut_off and is_unheard))):
             yield Promise.SNAPSHOT, "a lower attempt is delivered after a higher one was saved"
 
     def _left_out(self) -> Iterator[tuple[Promise, str]]:
@@ -148,6 +156,17 @@ class _Day:
             is_racing = any(step.start < read.end and read.start < step.end for step in higher)
             if not (is_racing and any(gap.reason == "superseded" for gap in self._gaps)):
                 yield Promise.SNAPSHOT, "an acknowledged step of an attempt is left out"
+
+
+def _are_unseen(history: History, *steps: JobStep) -> bool:
+    """Of two uploads, it is the later one that has to find the other."""
+    later = [one for one, other in permutations(steps) if other.start < one.end]
+    return any(_may_be_parted(history, one, steps[0].site, steps[1].site) for one in later)
+
+
+def _may_be_rivals(history: History, steps: list[JobStep]) -> bool:
+    own = [step for step in steps if step.attempt != SECOND_RUN]
+    return any(_are_unseen(history, *pair) for pair in combinations(own, 2))
 
 
 def _fields_of(step: JobStep, read: JobRead) -> int:
