@@ -8,7 +8,8 @@
 
 **Cause.** Parts joined only under one stream name, and `cf` and `pf` have different default names.
 
-**Fix.** Under default names, parts that differ only so are gathered together, if they are of one project.
+**Fix.** Under default names, parts that differ only so are gathered together, if they are of one project, and the control has all the members' variables.
+At first one shared variable was enough. Half a step of the control's own job then joined the members' job.
 
 **Cost.** The last writer's receipt lists both names.
 

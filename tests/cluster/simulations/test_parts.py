@@ -61,6 +61,14 @@ def test_the_controls_part_joins_the_members_though_their_default_names_differ(
     assert len(list(acting(lake, "read").keys(request, partial=True))) == (0 if project else 2)
 
 
+def test_the_controls_own_job_does_not_join_the_members_job(lake):
+    run, control = Simulation("p034"), {"type": "cf", "number": 0}
+    assert part(lake, run.field(0), 0, set=control) == "pending"
+    assert part(lake, run.steps([0]), 1, set={"type": "pf", "number": 2}) == "pending"
+    assert part(lake, run.field(0, "msl"), 1, set=control) == "saved"
+    assert part(lake, run.steps([0]), 0, set={"type": "pf", "number": 1}) == "saved"
+
+
 def test_realizations_under_one_name_may_have_their_own_jobs_or_share_a_step(lake):
     run = Simulation("p032")
 

@@ -188,7 +188,16 @@ class Gatherer:
             self._contents(field.variable for field in _fields_in(steps))
             for steps in ({name: self._view.staged[name]}, found)
         )
-        return one.is_related_to(other)
+        return one.is_related_to(other) and self._has_whole_control([name, *found])
+
+    def _has_whole_control(self, names: list[str]) -> bool:
+        """A control under another name that lacks any of the members' variables has its own job."""
+        if len(set(map(place_of, names))) == 1:
+            return True
+        fields = _fields_in({name: self._view.staged[name] for name in names})
+        every = {one.variable for one in fields}
+        control = (one for one in every if _as_member(own := self._view.variable(one)) != own)
+        return self._contents(control).variables == self._contents(every).variables
 
     def _contents(self, numbers: Iterable[int]) -> _Contents:
         known = map(self._view.variable, numbers)
