@@ -8,8 +8,9 @@
 
 **Cause.** The claim covered the whole run, and only sites with that name were asked what it would hide.
 
-**Fix.** A writer's own name stands for the members that are saved under it, and every site is asked. If a writer of the run is silent, the run must be selected by its keys.
+**Fix.** A writer's own name stands for the members that are saved under it, and every site is asked. If any site is silent, the run must be selected by its keys.
+The first fix waited only for known writers, and counted only readable fields. A tester then lost a name that had begun behind a cut, and one that was withdrawn.
 
-**Cost.** Such a restart waits for every known writer.
+**Cost.** Such a restart waits for every site.
 
-**Tests.** The first three scenes of `tests/simulation/restart_scenes.py`.
+**Tests.** The first four scenes of `tests/simulation/restart_scenes.py`.

@@ -55,12 +55,27 @@ def a_writers_own_name_is_not_enough_while_a_writer_is_silent(cluster):
 
 
 @scene()
-def a_name_does_not_reach_its_members_steps_under_another_sites_name(cluster):
+def a_name_does_not_reach_one_that_began_behind_a_cut(cluster):
+    _, orca, lynx = start(cluster)
+    lynx.ingest(OLD.field(0), stream="atmosphere", attempt=1)
+    cut(cluster, "orca")
+    orca.ingest(OLD.field(0, "msl"), stream="ocean", attempt=1)
+    with pytest.raises(Unavailable, match="by its keys"):
+        lynx.restart("atmosphere", attempt=2)
+    heal(cluster, "orca")
+    assert count(lynx, expver="0001") == 2
+
+
+@scene("readable", "withdrawn")
+def a_name_does_not_reach_its_members_steps_under_another_sites_name(cluster, how):
     _, orca, lynx = start(cluster)
     orca.ingest(OLD.steps([0]), stream="spinup", attempt=1)
     lynx.ingest(OLD.steps([1]), stream="scenario", attempt=1)
+    if how == "withdrawn":
+        orca.withdraw("spinup", "to be checked")
     with pytest.raises(BadRequest, match="under the name 'spinup'"):
         lynx.restart("scenario", attempt=2)
+    orca.reinstate("spinup")
     assert count(lynx, expver="0001") == 4
 
 

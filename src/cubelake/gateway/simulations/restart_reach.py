@@ -14,7 +14,6 @@ from cubelake.gateway.simulations.answering import known_writers
 from cubelake.gateway.simulations.calls import Run, StepQuery
 from cubelake.model import run_names
 from cubelake.model.calendars import Calendar, calendar_at
-from cubelake.protocol.api import Changed
 from cubelake.query import Request
 from cubelake.security.tokens import Projects, is_member
 from cubelake.simulations.attempts import member_of
@@ -79,7 +78,7 @@ def facts_for(
     for run in sorted({one.run for one in found}):
         own = [one for one in found if one.run == run]
         members = {member for one in own for some in one.members.values() for member in some}
-        is_whole = not _silent_writers(view, run, silent)
+        is_whole = not known_writers(view, [Run(run.name, None, run.project)], silent)
         facts += [
             restart_ranges.facts_for(view.record(run), dated, attempt, forecast, members)
             for forecast in _forecasts_meant(request, own, is_whole=is_whole)
@@ -89,25 +88,21 @@ def facts_for(
 
 
 def check_names(
-    view: View, request: Request, found: list[FoundRun], hidden: list[Changed], silent: set[str]
+    request: Request, found: list[FoundRun], reached: set[str], silent: set[str]
 ) -> None:
     """Refuses a restart by a writer's own name that may hide steps under another."""
     by_own_name = {one.run for one in found if one.members}
-    if sites := [site for run in by_own_name for site in _silent_writers(view, run, silent)]:
+    if by_own_name and silent:
         raise Unavailable(
-            f"nothing was restarted, since {min(sites)} cannot be asked under which names it has"
+            f"nothing was restarted, since {min(silent)} cannot be asked under which names it has"
             " the run. Select the run by its keys, with `number` for some members"
         )
-    unnamed = {one.stream for one in hidden}.difference(request.streams or ())
+    unnamed = reached.difference(request.streams or ())
     if unnamed and by_own_name == {one.run for one in found}:
         raise BadRequest(
             f"nothing was restarted, since the run also has steps in that range under the"
             f" name {min(unnamed)!r}: list that too, or select the run by its keys"
         )
-
-
-def _silent_writers(view: View, run: RunName, silent: set[str]) -> list[str]:
-    return known_writers(view, [Run(run.name, None, run.project)], silent)
 
 
 def _recorded_at(

@@ -10,6 +10,8 @@ from typing import Any, NamedTuple
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import AddFacts, Commit
+from cubelake.catalog.state.hiding_codes import sequences_in
+from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
 from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.asking import Asker
@@ -53,6 +55,7 @@ class FindSavedAhead(Call[list[list[int]]]):
 class Previewed(NamedTuple):
     hidden: list[Changed]
     staying: list[Changed]  # fields with no number, which the attempt is too low to hide
+    names: set[str]  # under which it ends any field, even a withdrawn one
     # The rest have one item for each of the facts.
     lasting: list[list[VariableSet]]  # as in Scope
     spared: list[tuple[FieldSelection, ...]]
@@ -97,7 +100,8 @@ class Restarter:
                 f" were saved with no number, and do not rank below attempt {order.attempt}. Give a"
                 " number above all that the run has had"
             )
-        restart_reach.check_names(self._catalog.view, request, found, changes, silent)
+        reached = {name for one in previews.values() for name in one.names}
+        restart_reach.check_names(request, found, reached, silent)
         if not order.dry_run:
             await self._record(facts, previews, silent)
             await self._catalog.until_visible()
@@ -183,10 +187,15 @@ class Restarter:
         return Previewed(
             summarize(view, view.site, view.readable_among(hidden)),
             summarize(view, view.site, view.readable_among(staying)),
+            {view.stream_of(one).source for one in hidden if _has_live_step(view, one)},
             list(map(view.lasting_through, facts)),
             spared,
             [one.matched for one in found],
         )
+
+
+def _has_live_step(view: View, fields: FieldSelection) -> bool:
+    return bool(view.stream_of(fields).are_live(sequences_in(fields.steps)).any())
 
 
 def _sparing(facts: list[RunRecord], by_site: Iterable[Sequence[Iterable[int]]]) -> list[RunRecord]:
