@@ -1,6 +1,7 @@
 """Before format 6, an upload's claims hid fields by themselves."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
@@ -13,10 +14,18 @@ from tests.simulations.paper import Site
 from tests.simulations.test_between_sites import Catalog
 
 
-def learn(site, other):
-    catalog = Catalog(site)
-    catalog.format = site.view.format
-    asyncio.run(Learner(catalog, None, None).learn(news_since(other.record, site.record.seen)))
+def learn(site, other, theirs=None):
+    """The site's fields all have the digest `same`. With no `theirs`, the other is silent."""
+
+    async def ask(name, call, work):
+        if not theirs:
+            raise Unavailable("cut off")
+        return dict.fromkeys(range(len(call.fields.which) // 8), theirs)
+
+    catalog, asker = Catalog(site), SimpleNamespace(others=[other.name], ask=ask)
+    reader = SimpleNamespace(digests=lambda asked: asyncio.sleep(0, [b"same"] * len(asked)))
+    learner = Learner(catalog, asker, reader, SimpleNamespace(spawn=asyncio.create_task), None)
+    asyncio.run(learner.learn(news_since(other.record, site.record.seen)))
 
 
 def test_new_steps_go_on_with_claims_that_an_older_site_can_read():
@@ -48,7 +57,18 @@ def test_a_stored_claim_of_format_5_still_hides_what_it_took():
     assert not orca.holds(0)
 
 
-def test_news_of_an_upload_that_compared_nothing_waits_until_it_hides_nothing():
+@pytest.mark.parametrize("theirs", [b"same", b"other"])
+def test_a_site_in_format_5_compares_an_upload_before_it_takes_its_restart(theirs):
+    orca, lynx = Site("orca", version=5), Site("lynx", version=5)
+    orca.save(0, 1, attempt=1)
+    lynx.save(0, 2, attempt=2)
+    lynx.restart(0, 3, attempt=2)
+    learn(orca, lynx, theirs)
+    assert not orca.record.lacks(lynx.record.seen)
+    assert bool(orca.holds(0)) == (theirs == b"same")
+
+
+def test_news_of_a_silent_sites_upload_waits_until_it_hides_nothing():
     orca, lynx = Site("orca", version=5), Site("lynx")
     orca.save(0, 1, attempt=1)
     lynx.save(0, 2, attempt=2)

@@ -36,9 +36,9 @@ def test_a_new_gateway_sends_news_first_and_every_old_record_in_the_end():
     assert sent.index(RUN) <= 500 and sorted(sent) == sorted([RUN, *old])
 
 
-def test_a_record_without_newer_facts_is_sent_as_format_4_reads_it():
+def test_a_record_without_newer_facts_is_sent_as_format_5_reads_it():
     plain = RunRecord(RunName("a"), frozenset(["orca"]))
     ordered = RunRecord(RunName("a"), orders={"orca": (Order("withdrawn", ()),)})
-    assert len(msgspec.msgpack.decode(encode_record(plain))) == 11
+    assert len(msgspec.msgpack.decode(encode_record(plain))) == 14
     for record in plain, ordered:
         assert msgspec.msgpack.decode(encode_record(record), type=RunRecord) == record

@@ -150,7 +150,7 @@ class Gateway:
 
         # Writes.
         self._asker = asker = Asker(routes, settings)
-        learner = Learner(catalog, reader, background)
+        learner = Learner(catalog, asker, reader, background, self._compare_noted)
         self.spreader = spreader = Spreader(catalog, nodes, gateways, asker, learner.learn)
         comparer = Comparer(catalog, gateways, asker, spreader, reader)
         self.registry = registry = Registry(catalog, gateways, asker, spreader)
@@ -230,7 +230,7 @@ class Gateway:
             SealNow: self._seal_now,
             **self.token_lister.handlers,
         }
-        always = siblings, forwarder, spreader, self.access, self._keeper, self.mirrors
+        always = siblings, forwarder, spreader, learner, self.access, self._keeper, self.mirrors
         for part in (*always, self.usage, self.accounts, self._spent_claims):
             routes.handlers |= part.handlers
         for serving in (
@@ -254,6 +254,9 @@ class Gateway:
             CopySource(site, catalog, reader),
         ):
             routes.handlers |= only_while_serving(catalog, site, serving.handlers)
+
+    async def _compare_noted(self, default_name: str) -> None:
+        await self._reconciler.compare_noted(default_name)
 
     def _answering_for(self, site: str, absent: AbsentCatalog) -> Handlers:
         """Returns the handlers of a site in maintenance, which work on its account."""

@@ -1,24 +1,37 @@
-"""Takes other sites' news of a run. It needs no other site for that."""
+"""Takes other sites' news of a run. From format 6 on, no silent site holds that up."""
 
 import asyncio
+import contextlib
+import functools
+from collections.abc import Awaitable, Callable
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Learn
 from cubelake.catalog.view import View
+from cubelake.errors import Unavailable
+from cubelake.gateway.other_sites.asking import Asker
 from cubelake.gateway.reading.fetching.reader import FieldReader
-from cubelake.gateway.simulations import sparing
+from cubelake.gateway.simulations import older_news, sparing
 from cubelake.host.process import Background
-from cubelake.runtime import runtime
-from cubelake.simulations import attempts
 from cubelake.simulations.record import RunName, RunRecord, in_turns
+from cubelake.transport.server import Handlers
 
 ROUNDS = 5  # of comparing, since fields may be saved during each
 
 
 class Learner:
-    def __init__(self, catalog: Replica, reader: FieldReader, background: Background) -> None:
-        self._catalog, self._reader, self._background = catalog, reader, background
+    def __init__(
+        self,
+        catalog: Replica,
+        asker: Asker,
+        reader: FieldReader,
+        background: Background,
+        compare_noted: Callable[[str], Awaitable[None]],
+    ) -> None:
+        self._catalog, self._asker, self._reader = catalog, asker, reader
+        self._background, self._compare_noted = background, compare_noted
         self._comparing: dict[RunName, asyncio.Task[None]] = {}
+        self.handlers: Handlers = {older_news.Brought: functools.partial(older_news.answer, asker)}
 
     async def learn(self, news: RunRecord) -> None:
         """Leaves the record as it is if the news cannot be taken yet.
@@ -27,10 +40,8 @@ class Learner:
         in which they were made. What a restart hides depends on that order too.
         """
         view = self._catalog.view
-        restarts = attempts.is_restart(attempts.claims_in(news.claims)).any()
-        keeps_order = (restarts or not view.maintenance.serves) and view.streams_of_run(
-            news.run.name
-        )
+        is_returning, streams = not view.maintenance.serves, view.streams_of_run(news.run.name)
+        keeps_order = streams and (is_returning or _has_restart(news))
         for piece in in_turns(news, view.record(news.run).seen) if keeps_order else [news]:
             await self._learn(piece)
             if self._catalog.view.record(news.run).lacks(piece.seen):
@@ -39,10 +50,8 @@ class Learner:
     async def _learn(self, news: RunRecord) -> None:
         while earlier := self._comparing.get(news.run):
             await asyncio.wait([earlier])
-        if (view := self._catalog.view).format < 6:
-            if record := _judged_in_format_5(view, news):
-                await self._catalog.propose(record)
-        elif view.comparisons_for_news(news):
+        view = self._catalog.view
+        if view.contested_by(news) or view.comparisons_for_news(news) or _meets_rivals(view, news):
             # After a long cut this takes longer than the caller waits, and must then go on.
             self._comparing[news.run] = task = self._background.spawn(self._compare_and_learn(news))
             await asyncio.wait([task])
@@ -51,25 +60,27 @@ class Learner:
 
     async def _compare_and_learn(self, news: RunRecord) -> None:
         try:
+            if _meets_rivals(self._catalog.view, news):
+                await self._compare_noted(news.run.name)
             for _ in range(ROUNDS):
-                with self._catalog.pinned():
-                    record = await sparing.judged(self._catalog.view, self._reader, news)
-                await self._catalog.propose(record)
+                with contextlib.suppress(Unavailable), self._catalog.pinned():
+                    await self._catalog.propose(await self._judged(news))
                 if not self._catalog.view.record(news.run).lacks(news.seen):
                     return
         finally:
             del self._comparing[news.run]
 
+    async def _judged(self, news: RunRecord) -> Learn:
+        if (view := self._catalog.view).format < 6:
+            return await older_news.judged(view, self._reader, self._asker, news)
+        return await sparing.judged(view, self._reader, news)
 
-def _judged_in_format_5(view: View, news: RunRecord) -> Learn | None:
-    """Its claims hide fields. News of an upload that did not compare them waits for format 6."""
-    if view.format < 5:
-        return Learn(news)
-    record = Learn(news, different=(), at=runtime().wall_time())
-    for one in view.contested_by(news):
-        if one.scope.changes and view.site in one.scope.counted:
-            record.different = (*(record.different or ()), *one.fields)
-        else:
-            record.uncompared += tuple(one.fields)
-    # A site cannot be upgraded before its maintenance has ended.
-    return None if record.uncompared and view.maintenance.serves else record
+
+def _has_restart(news: RunRecord) -> bool:
+    return any(one.restart for one in news.scopes.values())
+
+
+def _meets_rivals(view: View, news: RunRecord) -> bool:
+    """A restart from before an upgrade has no fingerprints, so overlaps are compared first."""
+    is_bare = any(one.restart and not one.unchanged for one in news.scopes.values())
+    return is_bare and view.format >= 6 and any(name == news.run.name for name, _ in view.rivals)

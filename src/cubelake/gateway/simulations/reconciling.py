@@ -75,6 +75,13 @@ class Reconciler:
                     still = await self._recheck(default_name, name, Moments.unpack(packed))
                     self._rechecked[default_name, name] = Moments.of(sorted(still)).pack()
 
+    async def compare_noted(self, default_name: str) -> None:
+        """Compares a run's possible rivals now, with the sites that answer."""
+        for (run, name), packed in list(self._catalog.view.rivals.items()):
+            with contextlib.suppress(Unavailable):
+                if run == default_name and name in self._comparer.others:
+                    await self._recheck(run, name, Moments.unpack(packed))
+
     async def _compare_steps(self, call: CompareSteps, body: memoryview) -> None:
         """A subscriber is waiting for these, so they do not wait for their turn."""
         moments = Moments.unpack(call.moments)
