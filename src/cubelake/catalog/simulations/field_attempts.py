@@ -90,10 +90,10 @@ def ranked(
 
 
 def near_claims(
-    state: State, record: RunRecord, claims: Claims, scopes: Scopes, left_out: int = SUPERSEDED
+    state: State, record: RunRecord, claims: Claims, scopes: Scopes
 ) -> Iterator[tuple[Ranked, Ranks]]:
     """Yields the fields around some claims, each group with the ranks of those on its keys."""
-    for stream in streams_reached(state, record.run, claims, left_out):
+    for stream in streams_reached(state, record.run, claims):
         if len(steps := stream.steps_between(*ends(claims))):
             ranking = Ranking(claims, scopes, stream.moments(steps))
             for one in ranked(state, record, stream, steps, ranking):
@@ -136,11 +136,9 @@ def ends(claims: Claims) -> tuple[Bound, Bound]:
     return (first.real, first.imag), (last.real, last.imag)
 
 
-def streams_reached(
-    state: State, run: RunName, claims: Claims, left_out: int = SUPERSEDED
-) -> list[Stream]:
+def streams_reached(state: State, run: RunName, claims: Claims) -> list[Stream]:
     streams = state.by_default_name.get(run.name, NO_STREAMS)
-    near = streams.reaching(*ends(claims), left_out) if len(claims) else []
+    near = streams.reaching(*ends(claims), SUPERSEDED) if len(claims) else []
     return [one for one in near if state.tables.simulations[one.source].project == run.project]
 
 

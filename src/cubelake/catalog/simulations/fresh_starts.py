@@ -7,10 +7,13 @@ between those would no longer show. So the restart says what goes on at the othe
 from collections import defaultdict
 from collections.abc import Iterable
 
+import numpy as np
+
 from cubelake.catalog.rules import scheduling
 from cubelake.catalog.simulations import field_attempts
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import ALL_TIME, NO_STREAMS, SUPERSEDED
+from cubelake.model.moments import Moment, Moments
 from cubelake.simulations.attempts import NO_NUMBER, Claims, claims_in, member_of
 from cubelake.simulations.ranking import Ranking
 from cubelake.simulations.record import FieldSelection, RunName, RunRecord
@@ -32,6 +35,25 @@ def start_afresh(
     numbers = {number for one in taken for number in one.variables or ()}
     ended = numbers and numbers - _lasting(state, run, restarts, scopes)
     scheduling.start_afresh(state, sorted(n for n in ended if not lasts_elsewhere(n)))
+
+
+def reached_to_the_end(
+    state: State, before: RunRecord, restarts: Claims, scopes: Scopes
+) -> list[FieldSelection]:
+    """Selects the variables whose last step the restarts take, even if the site has released it."""
+    found, knowns = [], state.tables.variables
+    for stream in state.by_default_name[before.run.name].of_each_kind():
+        by_end = defaultdict[Moment, list[int]](list)
+        if state.tables.simulations[stream.source].project == before.run.project:
+            for number in field_attempts.variables_of_run(state, stream, before.run.name):
+                if latest := knowns[number].latest:
+                    by_end[latest].append(number)
+        for latest, numbers in by_end.items():
+            old = Ranking(claims_in(before.claims), before.scopes, end := Moments.of([latest]))
+            new, each = Ranking(restarts, scopes, end), ((n, knowns[n].variable) for n in numbers)
+            if own := [n for n, one in each if new.of(one)[0] > np.maximum(old.of(one)[0], 0)]:
+                found.append(FieldSelection(stream.name, (), frozenset(own)))
+    return found
 
 
 def lasting_through(state: State, facts: RunRecord) -> list[VariableSet]:

@@ -11,7 +11,6 @@ from cubelake.catalog.simulations.field_attempts import Ranked, ends
 from cubelake.catalog.simulations.field_states import change_fields
 from cubelake.catalog.state.hiding_codes import SHOWN, Hiding, ranges_of, sequences_in
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.spans import SUPERSEDED
 from cubelake.model.arrays import without
 from cubelake.simulations import attempts, fingerprints
 from cubelake.simulations.attempts import NO_NUMBER, Claims
@@ -26,11 +25,9 @@ class Comparison(NamedTuple):
     fields: list[FieldSelection]
 
 
-def _below(
-    state: State, before: RunRecord, claims: Claims, scopes: Scopes, left_out: int = SUPERSEDED
-) -> list[Ranked]:
+def _below(state: State, before: RunRecord, claims: Claims, scopes: Scopes) -> list[Ranked]:
     restarts = attempts.chosen(claims, attempts.is_restart(claims))
-    near = field_attempts.near_claims(state, before, restarts, scopes, left_out)
+    near = field_attempts.near_claims(state, before, restarts, scopes)
     return [one.only(ranks > np.maximum(one.last, 0)) for one, ranks in near]
 
 
@@ -44,14 +41,6 @@ def overtaken(state: State, before: RunRecord, new: Claims, scopes: Scopes) -> l
         one.only(np.isin(one.steps, one.stream.without_withdrawals().unhidden(number, one.steps)))
         for one in _below(state, before, new, scopes)
         for number in one.variables[:1]
-    )
-
-
-def released(state: State, before: RunRecord, new: Claims, scopes: Scopes) -> list[FieldSelection]:
-    """Returns the fields that the restarts would take, had this site not released them."""
-    return _selections(
-        one.only(one.stream.are_released(np.full(len(one.steps), one.variables[0]), one.steps))
-        for one in _below(state, before, new, scopes, left_out=0)
     )
 
 

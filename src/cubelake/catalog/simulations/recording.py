@@ -238,7 +238,7 @@ def _hide_overtaken(
         if state.tables.format < 6:
             taken = takeovers.hide_overtaken(state, before, own, scopes, site, spared)
         elif len(restarts):
-            taken = overtaking.released(state, before, restarts, scopes)
+            taken = fresh_starts.reached_to_the_end(state, before, restarts, scopes)
             taken += overtaking.hide_restarted(state, before, restarts, scopes, site, spared)
         else:
             continue
