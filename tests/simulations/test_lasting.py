@@ -77,7 +77,7 @@ def test_a_correction_takes_up_an_extension_that_came_while_it_was_saved():
 
     outlaster = Outlaster(SimpleNamespace(view=site.view, sync=sync, propose=propose), None)
     keys = Keys("", VARIABLES[:1], Moments.of([(DAY, 0)]).pack())
-    assert asyncio.run(outlaster.outlast([keys], 0.0, [])) == []
+    assert asyncio.run(outlaster.outlast([keys], 0.0, [])) == ([], False)
     site.apply(records.Expire(2e9))
     assert site.holds(1)
 

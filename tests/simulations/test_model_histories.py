@@ -113,7 +113,6 @@ def test_a_restart_of_one_sites_steps_leaves_gaps_among_those_of_another():
     )
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/1881-bytes-saved-again-make-a-step-mixed.md")
 def test_an_expired_field_shows_that_an_upload_behind_a_cut_changed_nothing():
     assert_agree(
         "ingest members=1 params=165 days=4 site=lynx attempt=1 expires=1;"
