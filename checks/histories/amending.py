@@ -13,10 +13,8 @@ NOTHING = "nothing to do"  # The lake may say so with any refusal.
 def withdraw(run: Run, call: Call) -> None:
     named = _named(run, call)
     _need_every_site(run, call)
-    _need_a_field(run, named, is_enough=call.free)
+    _need_a_field(run, named, is_enough=call.free and not call.site)
     if call.site:
-        if all(one.state not in THERE for one in named):
-            raise Unspecified("freeing one site's version where all its fields are gone")
         named = _choose_rivals(run, named)
     for one in named:
         if one.state == "live":

@@ -15,7 +15,8 @@ def close(run: Run, call: Call) -> None:
     if any(part.call.site == call.site for part in run.parts):
         raise Unspecified("whether parts wait through maintenance")
     run.closed += (str(call.site),)
-    run.unaccounted |= run.cuts & call.links
+    run.untold |= run.cuts & call.links
+    run.unaccounted |= run.untold
 
 
 def reopen(run: Run, call: Call) -> None:
@@ -45,6 +46,8 @@ def admit(run: Run, call: Call) -> None:
     if call.site not in (None, *run.readers):
         raise Unspecified("a call at a site that has missed a change to a closed one")
     if call.kind == "copy" and run.shut_in().intersection(call.keys):
+        if run.cuts:
+            raise Unspecified("a copy that may wait an hour for a closed site's link")
         if run.readable(run.serving).keys() & call.keys:
             raise Unspecified("how far a copy gets without the closed site")
         raise Refused("Unavailable")

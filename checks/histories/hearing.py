@@ -15,6 +15,11 @@ class News(NamedTuple):
     call: int
     withdrawn: bool
     edition: int
+    is_named: bool = False  # An upload may save one stream's steps before another's.
+
+    @property
+    def change(self) -> tuple[int, bool, bool]:
+        return self.call, self.withdrawn, self.is_named
 
 
 class Progress(NamedTuple):
@@ -76,7 +81,8 @@ class Chronicle:
         for edition, sites in _editions(self.run, key).items():
             if edition in old:
                 continue
-            saved = News(self.run.calls, False, edition)
+            new = (one for one in self.run.held if (one.key, one.edition) == (key, self.run.calls))
+            saved = News(self.run.calls, False, edition, any(one.is_named for one in new))
             for earlier in self.news[key]:
                 if sites & self.unheard_at.get((key, earlier), set()):
                     self.unordered.add((key, earlier, saved))
@@ -121,7 +127,7 @@ class Chronicle:
             # One call's withdrawal of a key is one event, however many versions it hides.
             last = {each.edition: each for each in news if each in at.told}
             standing = {edition for edition, each in last.items() if not each.withdrawn}
-            alike = (each for each in untold if withdrawn and each[:2] == due[:2])
+            alike = (each for each in untold if withdrawn and each.change == due.change)
             told = {due, *(each for each in alike if each.edition in standing)}
             again = {
                 one for one in standing if withdrawn and (key, one, due.edition) in self.rivals
@@ -196,10 +202,10 @@ class Listener:
             raise self._wrong("a new latest step comes as a backfill", said)
         self.latest = max(day, self.latest)
         sure = named - chronicle.contested
-        told = {chronicle.news[key][len(self.heard[key]) - 1][:2] for key in sure}
+        told = {chronicle.news[key][len(self.heard[key]) - 1].change for key in sure}
         for other in sorted(self.keys - chronicle.contested):
             due = self._next(other, chronicle)
-            is_owed = due and due[:2] in told and (other, due) not in chronicle.delayed
+            is_owed = due and due.change in told and (other, due) not in chronicle.delayed
             if other.day < day and is_owed:
                 raise self._wrong("steps come out of order", f"{said} before {other}")
 

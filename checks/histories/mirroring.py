@@ -1,6 +1,6 @@
 """The rules of docs/mirrors.md. It imports nothing of the product."""
 
-from checks.histories.calls import Call, Key
+from checks.histories.calls import Call
 from checks.histories.model import THERE, Held, Order, Run, Unspecified
 
 
@@ -33,7 +33,12 @@ def catch_up(run: Run) -> None:
     for order in _working(run) * len(run.mirrors):
         site = order.call.site
         sources = [one for one in run.side_of(site) if one != site and one not in run.closed]
-        troubled = _troubled(run, sources)
+        troubled = run.known_trouble()
+        lacking = set(order.call.keys) - run.readable([site]).keys()
+        wanted = {(one.site, one.key.day) for one in run.live(sources) if one.key in lacking}
+        unknown = set() if run.troubled is None else troubled - run.troubled
+        if any((at, key.day) in wanted for at, key in unknown):
+            raise Unspecified("whether a mirror copies a step before the sites have compared it")
         left_out = {(source, key.day) for source, key in troubled if key in order.call.keys}
         for source in sorted(run.live(sources), key=lambda one: one.doubtful):
             if source.key not in order.call.keys or source.key in run.readable([site]):
@@ -66,19 +71,6 @@ def _extend(run: Run, order: Call, fields: list[Held]) -> None:
     for one in fields:
         if one.key.step in steps and one.least < order.expires and not one.may_have_expired:
             run.keep(one, order.expires)
-
-
-def _troubled(run: Run, sources: list[str]) -> set[tuple[str, Key]]:
-    """The fields that their sites know to be mixed, or to have a rival."""
-    live = run.live()
-    return {
-        (one.site, one.key)
-        for one in run.live(sources)
-        if one.rank < one.mixed_by
-        or any(
-            o.key == one.key and o.version != one.version and one.site in o.known_at for o in live
-        )
-    }
 
 
 def _copy(run: Run, order: Order, source: Held) -> None:

@@ -121,7 +121,8 @@ class Run:
     is_forecast: bool = False
     cuts: set[Link] = field(default_factory=set)
     closed: tuple[str, ...] = ()  # the sites in maintenance
-    unaccounted: set[Link] = field(default_factory=set)  # A closed site's account has not crossed.
+    untold: set[Link] = field(default_factory=set)  # A closed site's account has not crossed these.
+    unaccounted: set[Link] = field(default_factory=set)  # It is not in use beyond these.
     writers: dict[str, set[str]] = field(default_factory=dict)  # and the sites that know of each
     rumours: dict[str, set[str]] = field(default_factory=dict)  # and the sites that may know
     ahead: str | None = None  # the only site to know of a change to a closed one
@@ -130,6 +131,7 @@ class Run:
     # Of the last call:
     error: str | None = None
     pending: bool = False
+    troubled: set[tuple[str, Key]] | None = None  # as the sites knew before it, if it was a heal
     sent: set[Key] = field(default_factory=set)  # with the other part's
     choices: list[bool] = field(default_factory=list, compare=False)
     chosen: int = field(default=0, compare=False)
@@ -142,7 +144,7 @@ class Run:
         return self.choices[self.chosen - 1]
 
     def outcomes(self, rule: Callable[["Run"], None]) -> Iterator["Run"]:
-        self.error, self.pending, self.sent = None, False, set()
+        self.error, self.pending, self.sent, self.troubled = None, False, set(), None
         saved = pickle.dumps(self)
         choices: list[bool] = []
         while True:
@@ -230,7 +232,18 @@ class Run:
             claim.key.step == one.key.step and claim.key != one.key and claim.rank > one.rank
             for claim in self.claims
             if claim.kind == "numbered" and one.site in claim.known_at.difference(claim.asked)
-        ) and (one.is_numbered and self.may_miss_a_writer(one.site))
+        ) and (one.is_numbered and self.keeps_marks(one.site))
+
+    def known_trouble(self) -> set[tuple[str, Key]]:
+        """The fields that their sites know to be mixed, or to have a rival."""
+        live = self.live()
+        rivalled = {
+            (one.site, one.key)
+            for one in live
+            for other in live
+            if one.key == other.key and one.version != other.version and one.site in other.known_at
+        }
+        return rivalled | {(one.site, one.key) for one in live if one.rank < one.mixed_by}
 
     def add_writer(self, site: str) -> None:
         for writers in (self.writers, self.rumours):
@@ -242,6 +255,9 @@ class Run:
 
     def may_miss_a_writer(self, site: str | None) -> bool:
         return self._misses(site, self.rumours)
+
+    def keeps_marks(self, site: str) -> bool:
+        return site in self.closed or self.may_miss_a_writer(site)
 
     def _misses(self, site: str | None, writers: dict[str, set[str]]) -> bool:
         side = self.side_of(site)

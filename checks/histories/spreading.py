@@ -3,7 +3,7 @@
 It imports nothing of the product.
 """
 
-from itertools import permutations
+from itertools import permutations, product
 
 from checks.histories.calls import SITES, Call
 from checks.histories.model import THERE, Claim, Held, Run, Sites
@@ -25,19 +25,29 @@ def cut(run: Run, call: Call) -> None:
 
 def heal(run: Run, call: Call) -> None:
     """The operator then repeats the command of each maintenance, as the manual says."""
+    run.troubled = run.known_trouble()
     run.cuts -= call.links
-    run.unaccounted -= call.links
+    run.untold -= call.links
+    for site, closed in product(run.serving * 2, run.closed):
+        others = [one for one in run.serving if one != site and {site, one} not in run.cuts]
+        link = frozenset({site, closed})
+        hears_a_user = any(closed in run.side_of(one) for one in others)
+        if link not in run.untold and (hears_a_user or len(others) == len(run.serving) - 1):
+            run.unaccounted.discard(link)
 
 
 def spread(run: Run) -> None:
     """The few seconds after a call."""
     if not run.is_cut:
         run.ahead = None
+    is_restarting = any(c.kind == "restart" and len(c.known_at) < len(SITES) for c in run.claims)
+    if run.troubled is not None and is_restarting and run.either():
+        _compare(run)  # After a heal, both take "seconds", so either may come first.
     sides = [run.side_of(site) for site in run.serving]
     for side in sides * 2:  # A site passes on what it has heard.
         tellers = set(side).difference(run.closed if run.is_cut else ())
         for holder in {one.site for one in run.held}.intersection(side):
-            run.writers[holder].update(run.side_of(holder))
+            run.add_writer(holder)
         for known in run.rumours.values():
             known.update(side if known & tellers else ())
         for claim in (claim for claim in run.claims if claim.known_at & tellers):
@@ -99,7 +109,7 @@ def _join(run: Run, one: Held, other: Held) -> None:
 def _mark(run: Run) -> None:
     for site in SITES:
         seen = run.live(run.side_of(site) if run.is_cut else SITES)
-        keeps_marks = run.is_cut and run.may_miss_a_writer(site)
+        keeps_marks = run.keeps_marks(site)
         for one in run.live([site]):
             higher = [other.first for other in seen if other.mixes(one)]
             one.mixed_by = max([one.mixed_by if keeps_marks else 0, *higher])

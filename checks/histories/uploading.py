@@ -11,7 +11,6 @@ Versions = dict[Key, int]
 
 
 def upload(run: Run, call: Call, versions: Versions) -> None:
-    run.add_writer(str(call.site))
     (_add_part if call.kind == "part" else _save)(run, call, versions)
 
 
@@ -49,10 +48,20 @@ class _Step:
         self.claims = [claim for claim in run.claims_at(call.site) if claim.key.step == step]
         self.changed = [o for o in self.live if self.sent.get(o.key, o.version) != o.version]
         repeated = {one.key for one in self.live if one not in self.changed}
+        own = {one.key for one in self.here if one not in self.changed}
+        self.changed = [o for o in self.changed if not (o.key in own and self._may_repeat(o.key))]
         self.new = self.sent.keys() - repeated
         self.highest = max((claim.rank for claim in run.claims_at(call.site)), default=0)
         self.number = call.attempt
         self.is_taken = False
+
+    def _may_repeat(self, key: Key) -> bool:
+        """Whether the site's own bytes are a replay, though the key has a rival."""
+        if self.call.replace:
+            return False
+        if self.call.attempt is None:
+            return all(claim.kind != "restart" for claim in self.claims)
+        return self.call.attempt == max((c.rank for c in self.claims if c.key == key), default=0)
 
     def judge(self) -> None:
         if self.number is not None:
@@ -92,7 +101,8 @@ class _Step:
         own = {one.key for one in self.live if one.attempt == number}
         is_whole = all(one.key in self.sent or one.key in own for one in self.live)
         is_whole &= any(one.key in self.sent for one in self.there)
-        senders = (one.rank for one in self.live if one.key in keys)  # of rivals too
+        senders = [one.rank for one in self.live if one.key in keys]  # of rivals too
+        senders += [c.rank for c in self.claims for one in self.changed if c.key == one.key]
         self.is_taken = is_whole and number > max([0, *senders])
         self.is_taken &= number >= self.highest or all(one.is_numbered for one in self.live)
         others = {one.attempt for one in self.there if one.key not in self.new | own}
@@ -154,6 +164,7 @@ def _save(run: Run, call: Call, versions: Versions) -> None:
         step.judge()
     if is_blind and any(step.needs_every_writer() for step in steps):
         raise Refused("Unavailable")
+    run.add_writer(str(call.site))
     corrections = [one for step in steps for one in step.store()]
     for one in corrections:  # only now, since what this call replaces is not kept with the rest
         _keep_the_rest(run, one, call.expires)
@@ -187,6 +198,8 @@ def _add_part(run: Run, call: Call, versions: Versions) -> None:
         raise Unspecified("parts that overlap")
     steps = _steps(run, call, versions)
     here = [one for step in steps for one in step.here]
+    if versions.keys().isdisjoint(one.key for one in here):
+        here = [one for one in here if one.is_named == call.named]
     counted = (one for one in here if one.is_numbered or (one.rank == 0 and one.key in versions))
     if any(one.rank >= call.attempt for one in counted):  # 3
         if versions.items() - {(one.key, one.version) for one in here}:
