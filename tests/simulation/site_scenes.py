@@ -257,7 +257,8 @@ def no_key_is_filled_in_while_a_dead_site_has_an_unknown_run(cluster, how):
 def a_sound_site_is_read_again_if_a_step_moves_to_it_while_another_breaks_off(cluster):
     kestrel, orca, lynx = start(cluster, settings={"silence": 60})
     lynx.ingest(RUN.steps(DAYS))
-    kestrel = cluster.connect("kestrel", timeouts=cubelake.Timeouts(connect=60, retry=0))
+    # The pause outlasts `silence`, and the client must not turn to another site meanwhile.
+    kestrel = cluster.connect("kestrel", timeouts=cubelake.Timeouts(connect=600, retry=0))
     answers = []
     request = RUN.request(DAYS, feature=BOX, reduce="area-mean") | {"date": "all"}
     asking = threading.Thread(target=lambda: answers.append(kestrel.extract(request, partial=True)))
