@@ -45,6 +45,7 @@ def rules(*entries):
 
 SAVED = step(SECOND_RUN, "orca", 1), step(1, "orca", 5), step(2, "lynx", 10)
 LOWER = "a lower attempt is delivered after a higher one was saved"
+CONFLICT, TWO_DAYS = replace(read(), error="conflict"), [Key(1, 1, 167, day) for day in (0, 1)]
 
 
 @pytest.mark.parametrize(
@@ -60,7 +61,10 @@ LOWER = "a lower attempt is delivered after a higher one was saved"
         ([replace(read(1, 1), entry="lynx", answered_by="orca"), CUT], None),
         ([read(gap="unreachable")], None),
         ([read(gap="superseded")], "an acknowledged step of an attempt is left out"),
-        ([replace(read(), error="conflict"), CUT], "two attempts conflict"),
+        ([CONFLICT], "two attempts conflict"),
+        ([CONFLICT, replace(CUT, start=25.0)], "two attempts conflict"),
+        ([CONFLICT, CUT], None),
+        ([replace(CONFLICT, final=True, keys=TWO_DAYS), CUT], "two attempts conflict"),
         ([read()], "a key is neither delivered nor listed"),
         ([read(-1, -1)], "a field is delivered that was not sent or not asked for"),
         ([read(-1, -1, joined=True), CUT], "a join passes over a step of its first run unmarked"),

@@ -41,10 +41,16 @@ def _event_breaches(
     """Jobs side by side have no order. But each step comes once, and the winner's is the last."""
     standing: dict[int, str] = {}  # by day, its site
     unheard = Counter((step.day, step.site) for step in steps)
-    for sequence, event in enumerate((event for life in lives for event in life.events), 1):
+    sequence, before = 0, None
+    for event in (event for life in lives for event in life.events):
+        last, before = before, (event.kind, event.day, event.sequence)
+        is_rival = event.kind != "withdrawn" and event.day in rivalled
+        if is_rival and last == ("withdrawn", event.day, event.sequence):
+            standing[event.day] = event.site  # The change that hides one tells the other again.
+            continue
+        sequence += 1
         if event.sequence != sequence:
             yield "a simulation's events are not counted from 1"
-        is_rival = event.kind != "withdrawn" and event.day in rivalled
         if (event.kind == "withdrawn") != (event.day in standing) and not is_rival:
             yield "a step and its withdrawal are announced out of turn"
         if event.kind == "withdrawn":
