@@ -1,0 +1,37 @@
+# What the fixes of format 6 cost
+
+The fixes changed how an upload is judged, how expiry is given and how disks are chosen, so reading and ingest were timed beside 0.4.
+
+## Speed
+
+00f00b94 and 24ade4a6 ran in turn, three times each, on an otherwise idle virtual machine with 32 cores of an AMD EPYC.
+
+```sh
+cubelake up a --detach --nodes 6 && cubelake bench ingest a --steps 300 && cubelake down a
+cubelake up b --detach --nodes 6 && cubelake bench load b --years 2
+cubelake bench once b --runs 20 --seed 1 --class point --class full --lead-in 30
+```
+
+| Each run | 00f00b94 | 24ade4a6 | Ratio of the medians |
+| --- | --- | --- | --- |
+| Fields ingested a second | 269, 393, 330 | 316, 380, 351 | 1.07 |
+| A step's acknowledgement, p50 in ms | 22.5, 17.4, 22.0 | 21.5, 18.3, 20.0 | 0.91 |
+| The lake's CPU for a field, ms | 5.9, 3.9, 4.4 | 5.1, 4.2, 4.1 | 0.95 |
+| A cold point, ms | 16.4, 13.4, 13.7 | 16.5, 14.5, 12.0 | 1.06 |
+| The lake's CPU for it, ms | 36.0, 28.5, 26.2 | 38.1, 32.2, 28.7 | 1.13 |
+| A cold basin, ms | 36.3, 31.2, 27.0 | 35.7, 33.7, 29.4 | 1.08 |
+| The lake's CPU for it, ms | 110, 99, 86 | 104, 115, 94 | 1.04 |
+
+Every new median lies within the old range. But a point took 2 to 4 ms more CPU in each pair, which may be a real cost.
+The archive had two years, not the main job's 30. Later commits, uploads that replace fields, mirrors and maintenance were not timed.
+
+## Availability and space
+
+- While one of a run's sites is silent, an upload that would replace a field or join another attempt's step is refused. A job that moves must call `restart`.
+- After a power cut, a site waits for every disk, unless `never_restored` is set.
+- A site of three nodes refuses ingest when one is full.
+- Any silent source stops a mirror's `caught_up`.
+- Only an admin of every site can restart an open run while a site has been silent since it began.
+- Steps stay past their expiry while a correction is unconfirmed, or a site that left maintenance with `--stopped` has heard no other. Corrections of a run that was at a retired site stay until they are withdrawn.
+- Only 0.4 upgrades without a stop, and several changes to saved runs wait for the upgrade's end.
+- A lake of format 2 or 3 now reaches format 5 before its disks note an era. So a known disk that has fields and notes no era needs proof only from format 6 on.
