@@ -1,6 +1,6 @@
 # A variable's first units labelled all its fields
 
-**Status.** Fixed.
+**Status.** Fixed. Open: `kelvin` is refused after `K`.
 
 **Found by.** [An independent tester](../breaking-prepared-reads.md).
 
@@ -13,3 +13,4 @@
 **Cost.** Units are compared as written, so `K` and `kelvin` differ. Wrong units are corrected [under a key that requests may leave out](1305-wrong-units-and-other-stamps.md).
 
 **Tests.** `tests/cf/test_meanings.py`.
+`test_kelvin_may_follow_k` in `tests/cf/test_open_bugs_of_files.py` is expected to fail.

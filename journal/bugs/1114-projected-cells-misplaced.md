@@ -1,6 +1,6 @@
 # Cells of some projections lay degrees off
 
-**Status.** Fixed.
+**Status.** Fixed. Open: axes in km with a false origin in metres are refused.
 
 **Found by.** [An independent tester](../breaking-prepared-reads.md).
 
@@ -13,3 +13,4 @@
 **Cost.** A file with axes in km and a false origin in metres was read rightly, and is now refused. Nothing tells the two kinds apart.
 
 **Tests.** `tests/cf/test_ingest.py`.
+`test_axes_in_km_may_have_a_false_origin_in_metres` in `tests/cf/test_open_bugs_of_files.py` is expected to fail.

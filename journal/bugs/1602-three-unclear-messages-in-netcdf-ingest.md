@@ -9,3 +9,5 @@
 | A time axis of length 0 | "it has no numbers that a latitude and a longitude place", with advice to give `--grid` | Saying that the file has no times |
 | 5,000 hourly times, as float32 days from day 4,000 on | The file is saved with its times as they are, which are seconds off the hour. `date=all,time=all` then gets `TooLarge`, for 18 million times by the inferred schedule, with advice to `declare` | Saying at ingest that float32 cannot hold these times |
 | A scratch file that cannot grow, as under `ulimit -f 2000` | "[Errno 27] File too large". Nothing is saved | Naming the scratch folder, and `TMPDIR` |
+
+**Tests.** `test_float32_hours_are_readable_or_refused_at_ingest`, `test_an_empty_time_axis_is_named` and `test_a_full_scratch_folder_is_named` in `tests/cf/test_open_bugs_of_files.py` are expected to fail.

@@ -1,6 +1,6 @@
 # 1807. A site is created twice, from two machines
 
-**Status.** Fixed.
+**Status.** Fixed. Open: a machine that cannot write the record creates the site again.
 
 **Found by.** A model that turned a known limit into a script.
 
@@ -13,3 +13,4 @@
 **Cost.** All of a site's gateways must run when it is created.
 
 **Tests.** `test_a_site_is_not_created_again_from_another_gateways_machine` in `tests/operations/test_unmounted_disks.py`.
+`test_a_site_is_not_created_twice_where_no_record_can_be_written` in `tests/operations/test_open_bugs_of_sites.py` is expected to fail.

@@ -1,6 +1,6 @@
 # 1810. A refused copy of a disk displaces its original
 
-**Status.** Fixed.
+**Status.** Fixed. Open: a gateway that never heard the original takes the copy, and then refuses the original.
 
 **Found by.** A model testing disks, placement and the catalog.
 
@@ -13,3 +13,4 @@
 **Cost.** A new field in format 6. A disk that is both restored and moved waits until its old node has another disk or leaves the config.
 
 **Tests.** `a_copy_stays_refused_through_a_restart_of_the_originals` and the scene after it, in `tests/simulation/disk_scenes.py`.
+`a_stale_copy_of_a_disk_is_refused_by_a_gateway_that_never_heard_the_original` in `tests/simulation/open_upkeep_scenes.py` is expected to fail.

@@ -1,6 +1,6 @@
 # Another site saves a rescue's private fields as open
 
-**Status.** Fixed.
+**Status.** Fixed. Open: without the lines between them, the messages are saved as open at a site that has not heard of the rescue.
 
 **Found by.** A model reproducing a known limit.
 
@@ -13,3 +13,4 @@
 **Cost.** The files are no longer bare messages. `grib_copy` drops the lines.
 
 **Tests.** `test_found_files_are_not_opened_by_another_site` and `test_a_rescue_reserves_found_keys_at_a_site_in_maintenance` in `tests/cluster/failures/test_after_a_rescue.py`.
+`test_found_messages_stay_private_without_the_lines_between_them` in `tests/security/test_open_gaps.py` is expected to fail.

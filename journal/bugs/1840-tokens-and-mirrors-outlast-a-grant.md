@@ -1,6 +1,6 @@
 # A view's token and a mirror outlast their user's grant
 
-**Status.** Fixed.
+**Status.** Fixed. Open: issued tokens outlast their admin's leaving a group at the provider.
 
 **Found by.** A model testing rights and libraries.
 
@@ -13,3 +13,4 @@
 **Cost.** Removing `sign_in`, or changing its issuer, ends the tokens that signed-in admins have issued. The lake is not told when the provider takes a user out of a group, so revoke such a user.
 
 **Tests.** `tests/security/test_lost_grants.py`.
+`test_issued_tokens_end_when_their_admin_has_left_the_group` in `tests/security/test_open_gaps.py` is expected to fail.

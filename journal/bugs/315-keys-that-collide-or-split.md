@@ -16,3 +16,4 @@ A key for analyses would split every series of them that is still growing, and e
 **Cost.** Files with such ends need `--set endoffset=`.
 
 **Tests.** `tests/grib/test_times.py`. `tests/client/test_open_doubts.py` tests the two refusals and their cures.
+`test_a_second_grid_breaks_no_request_that_worked` and `test_an_analysis_and_step_0_are_both_saved` in `tests/client/test_open_bugs_of_one_site.py` are expected to fail.

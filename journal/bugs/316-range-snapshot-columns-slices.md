@@ -1,6 +1,6 @@
 # 316. Ranges, a snapshot, names of columns, and slices of a view
 
-**Status:** fixed.
+**Status:** fixed. Open: with chunks, a backward slice from before the axis of runs or steps raises.
 
 **Found by** a model reading the journal's open leads.
 
@@ -15,3 +15,4 @@ With chunks, a slice that starts before the axis of runs or steps still raises, 
 **Cost.** None.
 
 **Tests.** `tests/frontends/test_polytope.py`, `tests/gridded/test_same_place.py`, `tests/client/test_export.py` and `tests/gridded/test_lazy.py`.
+`test_a_backward_slice_from_before_an_axis_is_empty` in `tests/client/test_open_bugs_of_one_site.py` is expected to fail.

@@ -1,6 +1,6 @@
 # 411. Some memory has no bound
 
-**Status:** partly fixed.
+**Status:** partly fixed. Open: records of withdrawals stay for good, and a tangled outline on a grid file takes the gateway's memory.
 
 **Found by** a model reading the journal for what was left unfixed.
 
@@ -24,3 +24,4 @@ stored cursors and records of attempts have no limit in all. See [sizes of work]
 **Cost.** On a grid file, an outline that is more than small work is redrawn twice, and the second time still takes the gateway's own memory.
 
 **Tests.** `tests/cluster/reading/test_sizes.py`, `tests/node/test_deposits.py`, `tests/transport/test_encrypted.py` and `tests/catalog/test_forgetting.py`.
+`the_withdrawals_of_forgotten_forecasts_are_forgotten` in `tests/simulation/open_upkeep_scenes.py` is expected to fail.

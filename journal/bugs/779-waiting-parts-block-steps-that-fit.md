@@ -1,6 +1,6 @@
 # Waiting parts keep out steps that fit the quota
 
-**Status.** Fixed. The fix for [728](728-waiting-parts-pass-a-quota.md) caused it.
+**Status.** Fixed. The fix for [728](728-waiting-parts-pass-a-quota.md) caused it. Open: waiting parts can pass a quota.
 
 **Found by** a model testing the fixes of freeing, corrections and owners.
 
@@ -14,3 +14,4 @@ The promise: only ingest past a quota gets `OverQuota` (A9).
 **Cost.** Waiting parts can pass a quota. If writers send in order, they take about twice as much with four writers, and five times with a hundred. Saved steps never pass it.
 
 **Tests.** `tests/cluster/writing/test_waiting_parts.py`.
+`test_waiting_parts_stay_within_a_quota` in `tests/client/test_open_bugs_of_one_site.py` is expected to fail.

@@ -1,6 +1,6 @@
 # A signed running total is clipped at 0
 
-**Status.** Fixed.
+**Status.** Fixed. Open: the reset of a total that no table names gives a negative amount.
 
 **Found by.** A model reviewing input and statistics.
 
@@ -13,3 +13,4 @@
 **Cost.** An unknown total that a model empties is no longer noticed. Statistics over time of such running totals need upgraded gateways and clients.
 
 **Tests.** `tests/reductions/test_totals.py`.
+`test_the_reset_of_a_total_that_no_table_names_is_no_negative_amount` in `tests/client/test_open_bugs_of_one_site.py` is expected to fail.

@@ -1,0 +1,15 @@
+# 1950. Four kinds of card are untrue
+
+**Status.** Open.
+
+**Found by.** A model that used the web page in Chromium.
+
+**How it showed.** The bar breaks where a run goes on at a second site the next day. A reinstated end is called "growing". Only the earlier of two expiries is shown. A seasonal forecast has other dates than From and To.
+
+**Cause.** By reading: `cards.js` ends each site's bar at its last time, and shows `first_expiry` and valid times. `catalog.js` takes any later end for growth.
+
+**Fix.** None has been tried.
+
+**Cost.** None so far.
+
+**Tests.** `test_the_bar_is_unbroken_where_a_run_goes_on_at_another_site`, `test_a_reinstated_end_is_no_growth_to_a_page_that_never_saw_it`, `test_a_card_has_both_expiries` and `test_a_seasonal_card_has_the_dates_of_its_plot` in `tests/frontends/test_page_open_bugs.py` are expected to fail.

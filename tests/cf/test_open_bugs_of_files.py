@@ -1,0 +1,99 @@
+"""Sound NetCDF is saved, and the error for other files names the cause."""
+
+import os
+import resource
+import signal
+
+import numpy as np
+import pytest
+
+import cubelake
+from tests.as_a_user import POINT, attempt, open_bug
+from tests.datasets import dataset, months, numbers, saved
+
+
+@pytest.fixture(scope="module")
+def cluster(make_module_cluster):
+    return make_module_cluster(nodes=1, copies=1, settings={"silence": 10})
+
+
+@pytest.fixture
+def lake(cluster):
+    return cluster.connect()
+
+
+def tas(times, units="K", **about):
+    return dataset("tas", np.full(len(times), 280.0), times, units=units, **about)
+
+
+def read(lake, model, **options):
+    request = {"model": model, "param": "tas", "date": "all", "time": "all"}
+    return list(numbers(lake.extract(request, feature=POINT, **options)))
+
+
+@open_bug(1602)
+def test_float32_hours_are_readable_or_refused_at_ingest(lake):
+    hours = (4000 + np.arange(5000) / 24).astype(np.float32)
+    outcome = attempt(lambda: lake.ingest(saved(tas(hours)), set={"model": "single"}))
+    assert "float32" in str(outcome) or read(lake, "single") == [280] * 5000
+
+
+@open_bug(1602)
+def test_an_empty_time_axis_is_named(lake):
+    with pytest.raises(cubelake.CubelakeError, match=r"\btimes?\b"):
+        lake.ingest(saved(tas(np.arange(0.0))), set={"model": "empty"})
+
+
+@open_bug(1602)
+def test_a_full_scratch_folder_is_named(cluster, run_cli, tmp_path):
+    def limit_files():
+        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (2**20, 2**20))
+
+    data = tas(np.arange(40.0), lat=np.arange(-89.5, 90), lon=np.arange(360.0))
+    data["tas"].encoding["chunksizes"] = 40, 10, 10
+    env = os.environ | {"TMPDIR": str(tmp_path), "PYTHONDONTWRITEBYTECODE": "1"}
+    command = "ingest", cluster, saved(data), "--set", "model=large", "--site", "kestrel"
+    done = run_cli(*command, check=False, env=env, preexec_fn=limit_files)
+    assert done.returncode == 0 or str(tmp_path) in done.stderr, done.stderr
+
+
+@open_bug(1111)
+def test_kelvin_may_follow_k(lake):
+    lake.ingest(saved(tas([0.0, 1.0])), set={"model": "spelled"})
+    lake.ingest(saved(tas([2.0, 3.0], "kelvin")), set={"model": "spelled"})
+    assert read(lake, "spelled") == [280] * 4
+
+
+@open_bug(1114)
+def test_axes_in_km_may_have_a_false_origin_in_metres(lake):
+    """A false origin of 4,321,000 km would lie far off the Earth."""
+    data = tas([0.0]).rename(lat="y", lon="x")
+    for axis, origin in ("x", 4321.0), ("y", 3210.0):
+        about = {"units": "km", "standard_name": f"projection_{axis}_coordinate"}
+        data[axis] = axis, origin + np.array([-10, 0, 10]), about
+    mapping = {"grid_mapping_name": "lambert_azimuthal_equal_area"}
+    mapping |= {"latitude_of_projection_origin": 50.0, "longitude_of_projection_origin": 10.0}
+    data["crs"] = (), 0, mapping | {"false_easting": 4321e3, "false_northing": 3210e3}
+    data["tas"].attrs["grid_mapping"] = "crs"
+    data["tas"].values[0, 1, 1] = 290
+    lake.ingest(saved(data), set={"model": "projected"})
+    assert read(lake, "projected") == [290]
+
+
+@open_bug(1956)
+def test_a_time_reference_needs_no_hyphens(lake):
+    data = tas([0.0, 1.0])
+    data["time"].attrs["units"] = "days since 20000101"
+    lake.ingest(saved(data), set={"model": "compact"})
+    assert list(numbers(lake.extract("model=compact,date=20000102", feature=POINT))) == [280]
+
+
+@open_bug(1957)
+def test_months_that_end_at_their_last_sample_give_a_yearly_mean(lake):
+    bounds = months(2000, 12) - [0, 0.25]
+    means = np.full(12, 280.0)
+    data = dataset("ts", means, bounds.mean(axis=1), bounds, units="K", cell_methods="time: mean")
+    lake.ingest(saved(data), set={"model": "cdo"})
+    result = lake.extract("model=cdo,date=all,time=all", feature=POINT, reduce="yearly-mean")
+    assert list(numbers(result)) == [pytest.approx(280)]

@@ -1,0 +1,110 @@
+"""Wrong answers and needless refusals that take one site and no fault."""
+
+import contextlib
+
+import numpy as np
+import pytest
+
+import cubelake
+from tests import gribs
+from tests.as_a_user import POINT, attempt, day, grib, open_bug
+from tests.frontends.conftest import Http
+from tests.reductions.test_meanings import by_day, field
+
+
+@pytest.fixture(scope="module")
+def cluster(make_module_cluster):
+    return make_module_cluster(nodes=1, copies=1, settings={"silence": 10})
+
+
+@pytest.fixture
+def lake(cluster):
+    return cluster.connect()
+
+
+@open_bug(895)
+def test_the_reset_of_a_total_that_no_table_names_is_no_negative_amount(lake):
+    keys = {"productDefinitionTemplateNumber": 8, "typeOfStatisticalProcessing": 1}
+    keys |= {"parameterCategory": 1, "parameterNumber": 250}
+    totals = {"0-24": 4, "0-48": 8, "0-72": 12, "0-96": 4, "0-120": 8}
+    sent = [field(0, keys | {"stepRange": span}, totals[span], mars=False) for span in totals]
+    lake.ingest(sent, set={"case": "emptied"})
+    request = {"case": "emptied", "step": "all", "feature": POINT}
+    amounts = attempt(lambda: by_day(lake, request, "daily-total"))
+    assert isinstance(amounts, cubelake.BadRequest) or min(amounts.values()) >= 0, amounts
+
+
+@open_bug(1953, is_race=True)
+def test_follow_saves_no_step_with_fewer_fields_than_it_was_told(cluster, lake, run_cli, tmp_path):
+    sent = [(0, 167), (0, 151), (1, 167), (2, 167), (2, 151)]
+    piped = tmp_path / "output.grib"
+    piped.write_bytes(b"".join(grib(day(n), param=param, expver="f001") for n, param in sent))
+    with piped.open("rb") as pipe:
+        command = "ingest", cluster, "-", "--follow", "--fields", 2, "--site", "kestrel"
+        run_cli(*command, stdin=pipe, cwd=tmp_path, check=False)
+    dates = [int(key["date"]) for key in lake.keys({"expver": "f001"})]
+    assert (dates.count(day(0)), dates.count(day(1))) == (2, 0)
+
+
+@open_bug(1954)
+def test_csv_says_that_it_rests_on_an_inferred_schedule(cluster, lake):
+    lake.ingest([grib(day(n), expver="i001") for n in (0, 2, 4)])
+    request = {"expver": "i001", "date": "all", "feature": POINT}
+    with Http(cluster) as http:
+        answer = http.post("/v1/extract?format=csv", json={"request": request})
+    assert "date" in answer.headers["X-Inferred"]
+    assert "inferred" in answer.text
+
+
+@open_bug(1955)
+def test_a_partial_grib_answer_names_many_missing_keys(cluster, lake):
+    held = np.random.default_rng(0).random((40, 12)) < 0.5
+    cells = np.argwhere(held).tolist()
+    lake.ingest([grib(day(n), param=130, level=100 + z, expver="m001") for n, z in cells])
+    request = {"expver": "m001", "date": "all", "levelist": "100/to/111/by/1"}
+    with Http(cluster) as http:
+        answer = http.post("/v1/download?format=grib", json={"request": request, "partial": True})
+    assert answer.ok, answer.text
+    assert "too many to list" not in answer.headers["X-Missing"]
+
+
+@open_bug(315)
+def test_a_second_grid_breaks_no_request_that_worked(lake):
+    case = {"case": "two-grids"}
+    lake.ingest(gribs.message(grid="regular_ll"), set=case)
+    [before] = lake.extract(request := case | {"area": "50/0/40/10"}).series()
+    with contextlib.suppress(cubelake.Conflict):
+        lake.ingest(gribs.message(grid="global_ll"), set=case)
+    assert any(np.array_equal(one.values, before.values) for one in lake.extract(request).series())
+
+
+@open_bug(315)
+def test_an_analysis_and_step_0_are_both_saved(lake):
+    for process in 0, 2:
+        message = gribs.message({"typeOfGeneratingProcess": process}, mars=False)
+        lake.ingest(message, set={"case": "both"})
+    assert len(list(lake.keys({"case": "both"}))) == 2
+
+
+@open_bug(316)
+@pytest.mark.parametrize("axis", [0, 1], ids=["runs", "steps"])
+def test_a_backward_slice_from_before_an_axis_is_empty(lake, axis):
+    lake.ingest(
+        [grib(day(n), 0, step, cls="od", expver="b001") for n in range(3) for step in (0, 24, 48)]
+    )
+    view = lake.open_dataset({"expver": "b001"}, chunks={})["2t"]
+    assert view.isel({view.dims[axis]: slice(-9, None, -1)}).compute().size == 0
+
+
+@open_bug(779)
+def test_waiting_parts_stay_within_a_quota(lake):
+    def part(n, writer):
+        return grib(day(n), param=130, level=100 + writer, expver="q001")
+
+    lake.set_quota("small", quota := sum(len(part(n, 0)) for n in range(8)))
+    for writer in range(3):
+        with contextlib.suppress(cubelake.OverQuota):
+            for n in range(8):
+                lake.ingest(part(n, writer), project="small", part=writer, of=4, attempt=1)
+    [project] = lake.status()["projects"]
+    assert project["bytes"] <= quota

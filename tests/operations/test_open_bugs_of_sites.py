@@ -1,0 +1,77 @@
+"""Bad entries, outages, old fields and a second creation should cost a site nothing."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from cubelake import Timeouts
+from cubelake.catalog import records
+from cubelake.catalog.entries import encode_entry
+from cubelake.catalog.log.creating import creation_record
+from cubelake.catalog.stores import open_store
+from cubelake.config import save_config
+from cubelake.gateway.writing.committing.steps import appends_for
+from cubelake.gateway.writing.fields import UploadedField
+from tests.as_a_user import open_bug
+from tests.cluster.failures.test_rescue import GATEWAY, RUN, settled_index
+from tests.compatibility.store_bad_references import ARCHIVE, BAD
+from tests.compatibility.test_stored_clusters import GLOBE, unpacked
+from tests.membership.test_clocks import DAY, Site
+
+
+@open_bug(1958)
+def test_a_gateway_outlives_an_entry_that_cannot_be_applied(make_cluster):
+    cluster = make_cluster(nodes=1, copies=1)
+    (lake := cluster.connect()).ingest(RUN.steps([0]), stream="run")
+    settled_index(lake)
+
+    async def append_a_step_without_its_size():
+        step = {("run", 2): [UploadedField(0, "run", (2**32, 0), (1, 0, 1), 1, None)]}
+        entry = encode_entry([records.Commit(appends_for(step, 2.0**32), [], {})])
+        store = open_store(cluster.config, "kestrel", GATEWAY)
+        page = await store.read(0)
+        assert await store.append(page.generation, page.head + 1, entry)
+        await store.close()
+
+    asyncio.run(append_a_step_without_its_size())
+    cluster.connect(timeouts=Timeouts(retry=3)).extend("run", "90d")
+    RUN.check_readable(lake, [0])
+
+
+@open_bug(1959)
+def test_expiry_catches_up_with_a_site_s_outage(monkeypatch):
+    site = Site(monkeypatch, 3)
+    site.elapsed += DAY
+    site.reboot()
+    site.run(7 * DAY)
+    assert site.true_time - site.clock.surely_passed() < 120
+
+
+@open_bug(1960)
+def test_a_partial_answer_leaves_out_a_field_whose_reference_is_no_number(make_cluster):
+    lake = unpacked(ARCHIVE, make_cluster).up().connect()
+    request = {"case": "copy_grid_ccsds", "date": [20200101, 20200100 + min(BAD)]}
+    result = lake.extract(request, feature=GLOBE, partial=True)
+    assert result.missing and len(result.series()[0].times) == 1
+
+
+@open_bug(1807, is_race=True)
+def test_a_site_is_not_created_twice_where_no_record_can_be_written(
+    make_cluster, run_cli, tmp_path
+):
+    cluster = make_cluster(nodes=1, copies=1, start=False)
+    save_config(replace(cluster.config, new_sites={"kestrel": 1}), config := tmp_path / "lake.yaml")
+    # Unlike a folder's mode, a link to nowhere also keeps root from writing.
+    creation_record(config, "kestrel").symlink_to(tmp_path / "nowhere" / "record")
+
+    def create():
+        for order in cluster.folder.rglob("create.kestrel"):
+            order.unlink()
+        cluster.start(*cluster.names(), wait=False)
+        return run_cli("site", "create", config, GATEWAY, check=False)
+
+    assert (first := create()).returncode == 0, first.stderr
+    cluster.connect().ingest(RUN.steps([0]))
+    cluster.down()
+    (cluster.folder / "data").rename(tmp_path / "unmounted")
+    assert create().returncode != 0

@@ -1,0 +1,136 @@
+"""Bugs of upkeep, disks and removed sites that are still open. See scenes.py."""
+
+import contextlib
+import functools
+import time
+
+import msgspec
+
+from cubelake.catalog.rules import forgetting
+from cubelake.config import save_config
+from cubelake.errors import CubelakeError
+from cubelake.gateway import assembly
+from cubelake.gateway.upkeep.catalog.spent_claims import SpentClaims
+from tests.cluster.failures.test_loss import flip_a_byte, spoil
+from tests.lake import COPIES, PARAMS, Simulation
+from tests.simulation import cache_scenes, disk_scenes
+from tests.simulation.backlog_scenes import readable, resume, stop
+from tests.simulation.forgetting_scenes import forecast
+from tests.simulation.maintenance_scenes import SELECTOR, day
+from tests.simulation.scenes import scene_in
+from tests.simulation.site_scenes import DAYS, RUN, start
+
+SCENES = {}
+scene = functools.partial(scene_in, SCENES)
+
+
+@scene("withdrawal", "restart", "extension")
+def a_change_reaches_a_closed_site_though_its_taker_is_removed(cluster, how):
+    kestrel, orca = start(cluster, ["kestrel", "orca"])
+    kestrel.ingest(RUN.steps([0, 1]), expires="20s" if how == "extension" else "1y")
+    kestrel.maintenance("kestrel")
+    stop(cluster, "kestrel")
+    if how == "withdrawal":
+        orca.withdraw(day(1), "wrong")
+    elif how == "restart":
+        RUN.restart(orca, 1, attempt=2)
+    else:
+        orca.extend(day(0), "1y")
+    time.sleep(30)
+    stop(cluster, "orca")
+    config = cluster.config
+    del config.sites["orca"]
+    config.routes, config.revisions = {}, {"kestrel": 1}
+    save_config(config, cluster.config_path)
+    resume(cluster, "kestrel")
+    kestrel.maintenance("kestrel", end=True)
+    time.sleep(90)
+    assert (days := readable(kestrel, [0, 1])) == [0], days
+
+
+@scene()
+def a_late_extension_reaches_the_copy_of_a_released_step(cluster):
+    kestrel, orca, lynx = start(cluster)
+    kestrel.ingest(RUN.steps([0, 1]), expires="200s")
+    lynx.maintenance("lynx")
+    kestrel.maintenance("kestrel")
+    assert orca.extend(SELECTOR | {"site": "kestrel"}, "1y").steps == 2
+    stop(cluster, "orca")
+    for site in "lynx", "kestrel":
+        lynx.maintenance(site, end=True, stopped=["orca"])
+    cluster.links.cut("kestrel", "orca")
+    resume(cluster, "orca")
+    lynx.copy(day(0), "lynx", "200s")
+    with contextlib.suppress(CubelakeError):
+        lynx.release(day(0), "kestrel")
+    cluster.links.heal("kestrel", "orca")
+    time.sleep(240)
+    assert (days := readable(orca, [0, 1])) == [0, 1], days
+
+
+@scene()
+def a_stale_copy_of_a_disk_is_refused_by_a_gateway_that_never_heard_the_original(cluster):
+    lake = disk_scenes.with_a_stale_copy(cluster, copies=3)
+    cluster.stop(disk_scenes.ORIGINAL)
+    time.sleep(10)
+    cluster.stop("orca-gateway-1")
+    cluster.start("orca-gateway-1")
+    time.sleep(20)
+    disk_scenes.add_the_copy(cluster)
+    time.sleep(10)
+    lake.ingest([run.steps([2]) for run in disk_scenes.RUNS])
+    cluster.start(*cluster.names(), wait=False)
+    time.sleep(30)
+    assert (refused := disk_scenes.refused(lake)) == [disk_scenes.COPY], refused
+
+
+@scene()
+def a_volume_of_released_fields_that_has_lost_one_holds_up_no_sealing(cluster):
+    cluster.configure(sites=["kestrel", "orca"], nodes=3, gateways=1, settings=COPIES)
+    cluster.start(*cluster.names())
+    lake, run = cluster.connect("kestrel"), Simulation()
+    orca = cluster.connect("orca")
+    for part, param in enumerate(PARAMS):
+        orca.ingest(run.steps([0, 1], [param]), part=part, of=2, attempt=1)
+        cluster.kill("orca-gateway-1")  # Each part gets a volume of its own.
+        cluster.start("orca-gateway-1")
+        time.sleep(10)
+    lake.copy(run.request([0, 1]), "kestrel")
+    lake.release(run.request([0, 1], ["2t"]), "orca")
+    spoil(cluster, "orca", 1, lambda data: flip_a_byte(data, run.field(1)))
+    cluster.stop(*cluster.names())
+    cluster.configure(settings={"sealing": True})
+    cluster.start(*cluster.names())
+    lake.seal("orca", timeout=120)
+
+
+@scene()
+def an_emptied_cached_copy_leaves_no_table(cluster):
+    lake = cache_scenes.start(cluster, cache_scenes.BY_VARIABLE, scrub_pause=5.0)
+    cache_scenes.save(lake, cache_scenes.DAYS)
+    (data,) = cache_scenes.files(cluster)
+    data.write_bytes(b"")
+    assert cache_scenes.from_cache(lake, DAYS) == 0
+    time.sleep(30)
+    assert not cache_scenes.files(cluster, kind="table")
+
+
+@scene()
+def the_withdrawals_of_forgotten_forecasts_are_forgotten(cluster):
+    forgetting.SPENT_KEPT, forgetting.FORGOTTEN_AT_ONCE, assembly.DROP_EVERY = 1, 1, 5.0
+    catalogs = []
+
+    def noted(catalog, *others):
+        catalogs.append(catalog)
+        return SpentClaims(catalog, *others)
+
+    assembly.SpentClaims = noted
+    (lake,) = start(cluster, ["kestrel"], settings={"keep_aside": 5})
+    for number in range(1, 7):
+        lake.ingest(forecast(number, 0), expires=f"{20 + number}s")
+        lake.withdraw({"class": "od", "date": 20200100 + number}, f"slip {number}")
+    lake.ingest(forecast(7, 0))
+    time.sleep(300)
+    view = catalogs[0].view
+    assert len(lake.ls().sites[0].streams) < 4
+    assert b"slip 1" not in msgspec.msgpack.encode(view.record(*view.records_changed_since(-1)))
