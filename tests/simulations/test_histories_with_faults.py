@@ -61,6 +61,23 @@ def test_a_subscriber_hears_of_a_rival_that_is_gone(history):
     assert_agree(f"every-event; {history}")
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/1882-a-closed-sites-rival-is-passed-over.md")
+def test_a_closed_mirrors_copy_is_a_rival_though_its_original_has_expired():
+    assert_agree(
+        f"mirror site=orca; ingest {STEP} site=lynx attempt=1 expires=1; wait; cut site=kestrel;"
+        f"close site=orca; ingest {STEP} site=kestrel; heal site=kestrel peer=lynx"
+    )
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/1883-a-new-view-is-refused-in-maintenance.md")
+def test_a_view_loads_though_a_closed_site_has_missed_an_attempt():
+    assert_agree(
+        f"ingest {STEP} site=orca attempt=1; cut site=lynx; close site=orca;"
+        f"ingest {STEP} params=165 site=lynx attempt=2 again;"
+        f"ingest {STEP} site=kestrel attempt=1 again; heal"
+    )
+
+
 def test_the_ledger_misses_a_field_unless_it_was_named_or_has_expired():
     def keep(*calls):
         ledger, key = Ledger(), Key(1, 165, 1)
