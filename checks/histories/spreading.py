@@ -34,15 +34,15 @@ def heal(run: Run, call: Call) -> None:
         hears_a_user = any(closed in run.side_of(one) for one in others)
         if link not in run.untold and (hears_a_user or len(others) == len(run.serving) - 1):
             run.unaccounted.discard(link)
+    is_restarting = any(c.kind == "restart" and len(c.known_at) < len(SITES) for c in run.claims)
+    if is_restarting and run.either():
+        _compare(run)  # This and the restart both take "seconds", so either may come first.
 
 
 def spread(run: Run) -> None:
     """The few seconds after a call."""
     if not run.is_cut:
         run.ahead = None
-    is_restarting = any(c.kind == "restart" and len(c.known_at) < len(SITES) for c in run.claims)
-    if run.troubled is not None and is_restarting and run.either():
-        _compare(run)  # After a heal, both take "seconds", so either may come first.
     sides = [run.side_of(site) for site in run.serving]
     for side in sides * 2:  # A site passes on what it has heard.
         tellers = set(side).difference(run.closed if run.is_cut else ())
