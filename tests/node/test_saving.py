@@ -1,5 +1,7 @@
 """Shards that were kept aside come back as the GRIB that they were made of."""
 
+import os
+
 import numpy as np
 import pytest
 import xxhash
@@ -78,3 +80,27 @@ def test_shards_of_another_history_do_not_count(tmp_path):
     write_stripe(tmp_path / "other", sealed.Code(2, 2), seed=1)
     saved, grib = save(tmp_path, paths[0], "other")
     assert (saved.shortfalls, grib) == (["stripe 7 needs 2 shards, and has 1 here"], b"")
+
+
+def fail_reads(monkeypatch, path):
+    read = file.read_range
+
+    def failing(fd, *arguments, **options):
+        is_bad = os.path.samestat(os.fstat(fd), path.stat())
+        return None if is_bad else read(fd, *arguments, **options)
+
+    monkeypatch.setattr(file, "read_range", failing)
+
+
+def test_another_disks_unreadable_shard_is_passed_over(tmp_path, monkeypatch):
+    paths, messages = write_stripe(tmp_path / "site", sealed.Code(2, 2))
+    fail_reads(monkeypatch, paths[1])
+    assert save(tmp_path, paths[0], "site") == (saving.Saved(COUNT), b"".join(messages))
+
+
+def test_another_history_does_not_stand_in_for_an_unreadable_shard(tmp_path, monkeypatch):
+    paths, _ = write_stripe(tmp_path / "site", sealed.Code(2, 2))
+    write_stripe(tmp_path / "other", sealed.Code(2, 2), seed=1)
+    fail_reads(monkeypatch, paths[0])
+    saved, grib = save(tmp_path, paths[0], "other")
+    assert (saved.shortfalls, grib) == (["no shard of stripe 7 can be opened"], b"")

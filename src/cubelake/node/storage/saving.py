@@ -87,11 +87,18 @@ def _messages_of_copy(volume: VolumeCopy) -> Iterator[Buffer]:
 
 
 def _same_stripe(stripe: int, paths: Iterable[Path]) -> dict[int, Shard]:
-    """By index, those of the first one's history. Another may have used the same number."""
+    """By index, those of the first one's history. Another may have used the same number.
+
+    So none counts while the first cannot be read.
+    """
     shards = []
-    for path in paths:
-        with contextlib.suppress(DamagedShard, sealed.BadHead):
-            shards.append(Shard(path, stripe))
+    for number, path in enumerate(paths):
+        try:
+            with contextlib.suppress(DamagedShard, sealed.BadHead):
+                shards.append(Shard(path, stripe))
+        except OSError:
+            if number == 0:
+                return {}
     return {one.info.index: one for one in shards[::-1] if one.info.mark == shards[0].info.mark}
 
 
