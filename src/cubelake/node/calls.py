@@ -519,6 +519,7 @@ class KeptAside(msgspec.Struct, frozen=True):
     since: int  # by the site's clocks
     bytes: int
     until: int | None = None  # as in Delete
+    folder: str = ""  # its name
 
     def due(self, keep_aside: float) -> float:
         """When it is deleted."""
@@ -537,6 +538,7 @@ class Cleanup(Call[CleanupReport]):
     go_on: bool = False
     restore: bool = False
     free: bool = False
+    only: list[str] | None = None  # the folders to free, if not all
 
 
 class Inventory(Call[list[int]]):

@@ -453,7 +453,7 @@ class DiskService:
             finally:
                 self._restorations += 1  # so that the janitor looks, as after a restart
         if call.free:
-            remover.free(early=True)
+            remover.free(early=True, only=call.only)
         if call.go_on:
             remover.go_on()
         return calls.CleanupReport(remover.kept(), self._settings.keep_aside, len(remover.held))

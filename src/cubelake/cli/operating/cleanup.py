@@ -52,11 +52,15 @@ def cleanup(
     disks = lake.disks_named(name)
     if restore and free:
         raise BadRequest("give either --restore or --free")
+    saved: dict[str, list[str]] = {}
     if save:
         for one in disks:
+            if free:  # What the node sets aside from now on may not be saved, so it stays.
+                report = asyncio.run(ask_disk(lake, one, Cleanup()))
+                saved[one.disk.name] = [kept.folder for kept in report.kept]
             _save(lake, one, save / one.disk.name if len(disks) > 1 else save, shards)
     for one in disks:
-        order = Cleanup(go_on=go_on, restore=restore, free=free)
+        order = Cleanup(go_on=go_on, restore=restore, free=free, only=saved.get(one.disk.name))
         _show(one.disk.name, asyncio.run(ask_disk(lake, one, order)))
 
 

@@ -56,7 +56,9 @@ def list_aside(root: Path) -> dict[Path, KeptAside]:
     for folder in sorted((root / ASIDE).glob("*")):
         if name := FOLDER_NAME.fullmatch(folder.name):
             since, until = int(name[1]), int(name[4]) if name[4] else None
-            found[folder] = KeptAside(int(name[2]), name[3], since, _stored_bytes(folder), until)
+            found[folder] = KeptAside(
+                int(name[2]), name[3], since, _stored_bytes(folder), until, folder.name
+            )
     return found
 
 
@@ -188,11 +190,14 @@ class Remover:
                 " so it stays aside. Check the disk, and try again"
             )
 
-    def free(self, *, early: bool = False) -> None:
-        """Deletes what has been kept aside for long enough, or with `early`, all of it."""
+    def free(self, *, early: bool = False, only: Sequence[str] | None = None) -> None:
+        """Deletes what has been kept aside for long enough, or with `early`, all of it.
+
+        `only` names the folders to which `early` applies.
+        """
         with self._lock:
             for folder, kept in list(self._aside.items()):
-                if early or self._is_due(folder):
+                if (early and (only is None or folder.name in only)) or self._is_due(folder):
                     log.info("volume %d: freed what was kept in %s", kept.volume, folder.resolve())
                     self._free(folder)
 
@@ -252,7 +257,9 @@ class Remover:
         for parent in (folder.parent, self._disk.root):
             sync_folder(parent)
         yield folder
-        kept = self._aside[folder] = KeptAside(number, reason, since, _stored_bytes(folder), until)
+        kept = self._aside[folder] = KeptAside(
+            number, reason, since, _stored_bytes(folder), until, folder.name
+        )
         self._seen_at[folder] = runtime().monotonic()
         self._disk.aside_bytes += kept.bytes
         place = folder.resolve()  # The disk's anchor means nothing outside this process.
