@@ -185,7 +185,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Breaking prepared reads](breaking-prepared-reads.md) | What changes, silent sites and files as users save them did to the read path and to CF ingest |
 | [Calendars](calendars.md) | A time shows its calendar, and a request is read again in that of each run |
 | [NetCDF and Zarr](netcdf-and-zarr.md) | The client makes fields of them, so there is one storage path |
-| [Naming a file's grid](naming-grids.md) | A better name is used unless the model has fields under the older one |
+| [Naming a file's grid](naming-grids.md) | A name follows from the file alone, since names that depended on the site split runs |
 | [A reference model](reference-model.md) | Random histories against the new manual: what they found, and five that still disagree |
 | [Admission by work done here](admission-by-work-done-here.md) | Waiting for another site takes no turn, and a busy site is sent only what it can do |
 | [Reads round a machine](reads-round-a-machine.md) | Rebuilds share their calls and are priced, and late disks are counted by node |

@@ -11,7 +11,7 @@ The splitter skipped anything without a message's end, so an error page cost a s
 | **Allow only what is known** | Padding, the WMO's and NOAA's headers, and record markers that state their message's length |
 
 Of the real files at hand, three have bulletin headers, and all that were accepted before still are.
-A message that a downloader left as zeros looks like padding, so padding must [end with a block or record](bugs/2080-zeroed-message-passes-as-padding.md) of up to 32 KiB.
+A message that a downloader left as zeros cannot be told from padding, so over 32 KiB of padding are refused ([2080](bugs/2080-zeroed-message-passes-as-padding.md)).
 
 A plain tar had worked only because its headers were skipped. `tarfile` would serve paths, but not pipes or uploads.
 So a filter passes over headers and notes, and each other member is judged as a file by itself. Compressed members are refused.

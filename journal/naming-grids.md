@@ -1,14 +1,14 @@
 # Naming a file's grid
 
-**Problem.** A grid's name is part of every key. It told too much apart where axes differed by float32 rounding ([2074](bugs/2074-float32-axis-splits-grid.md)), and too little where cells had other bounds ([2073](bugs/2073-second-files-bounds-ignored.md)). A new rule for names would split every stored run that goes on.
+**Problem.** A grid's name is part of every key. It tells too much apart where axes differ by float32 rounding ([2074](bugs/2074-float32-axis-splits-grid.md)), and too little where cells have other bounds ([2073](bugs/2073-second-files-bounds-ignored.md)). A new rule for names would split every stored run that goes on.
 
 | Option | Outcome |
 | --- | --- |
 | Round every axis to float32 | Not built. It renames exact grids, and moves their cells by up to 0.000015° |
 | Put the areas into every name | Not built. It renames every stored grid with bounds |
 | Refuse a second set of bounds | Not built. Two sound models could not share a site |
-| **Use the better name, unless the model has fields under the older one** | Stored runs go on unsplit |
+| Take a float32 axis for the simplest fractions that round to it | Built and undone. It split decimal axes ([1901](bugs/1901-decimal-float32-axis-splits-grid.md)) and stored runs ([1902](bugs/1902-upgrade-renames-float32-grid.md)) |
+| Put areas into a name if the site has others for those coordinates | Built and undone. Another model's file could split a run ([1903](bugs/1903-mask-without-bounds-moves-run.md), [1904](bugs/1904-other-models-file-splits-run.md), [1905](bugs/1905-grid-option-splits-run.md)) |
+| **Name a grid by what is sent, whatever the site holds** | Every client and site agrees, and both bugs stay open |
 
-A float32 axis is taken for the simplest even fractions that round to it. Areas enter a name only if the site has other ones for those coordinates.
-
-**Cost.** A name can depend on what the site held first, so one model may get two names at two sites. The client asks the site before it writes such fields.
+The wrong guess was that a run stays whole if its model keeps the name that it has fields under. A run spans sites and clients, and a model may have fields under both names.

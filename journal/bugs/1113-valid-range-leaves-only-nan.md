@@ -1,6 +1,6 @@
 # A stale valid range saved nothing but NaN
 
-**Status.** Fixed.
+**Status.** Open.
 
 **Found by.** [An independent tester](../breaking-prepared-reads.md).
 
@@ -8,8 +8,6 @@
 
 **Cause.** The lake masks wherever netCDF4 does.
 
-**Fix.** A variable is refused if all its values, or over ten different ones, lie outside its range. Marks of bad data are few, and measurements are many. The first fix refused only the loss of every value, so a range that spared some still masked the rest.
+**Fix.** A variable that loses every value is refused, but a range that spares some still masks the rest, as in netCDF4. Refusing over ten different values outside the range failed, and was undone: it refused sound files with noisy values ([1907](1907-outliers-refuse-file.md)).
 
-**Cost.** A sound range around noisy values is refused too. Up to ten different values are masked, as in netCDF4.
-
-**Tests.** `tests/cf/test_values.py`.
+**Tests.** `test_a_stale_range_is_refused` in `tests/cf/test_values.py` is expected to fail for a range that spares some values.

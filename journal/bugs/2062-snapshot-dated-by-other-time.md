@@ -8,7 +8,7 @@
 
 **Cause.** `_the_time` in `client/cf/times.py` prefers the dimension's times to those that the variable names.
 
-**Fix.** A variable that names one coordinate with the standard name `time` is dated by it. A snapshot that names none or several, where they differ from its dimension's, is refused.
+**Fix.** A snapshot that names one coordinate with the standard name `time` is dated by it. One that names none or several, where they differ from its dimension's, is refused. The first fix dated means so too ([1906](1906-corrected-time-axis-ignored.md)).
 
 **Cost.** Such snapshots that were saved before keep their wrong dates, and must be withdrawn and sent again.
 

@@ -1,6 +1,6 @@
 # 2073. Second files bounds ignored
 
-**Status.** Fixed.
+**Status.** Open.
 
 **Found by.** A model testing rights and libraries.
 
@@ -8,8 +8,6 @@
 
 **Cause.** `client/cf/grids.py`, `Grids._find`, puts areas into the grid's name only if they come from `cell_measures`. `client/write/grids.py`, `save_columns`, then accepts any saved file.
 
-**Fix.** The client compares a file's areas with each version of the site's grid file, and with those of the same upload. If they differ by over 1%, they become part of the grid's name. Naming every grid by its areas would have moved stored runs to another grid as they go on.
+**Fix.** One failed, and was undone. It put the areas into the name where they differed from the site's by over 1%. A name then depended on what came first, which [split runs in three ways](../naming-grids.md).
 
-**Cost.** An upload on such a grid downloads the site's grid file. A model that has fields on the shared grid stays there whatever its bounds, and needs `--replace-grid` for other areas. Two first uploads at the same moment may still share one file.
-
-**Tests.** `tests/cf/test_places.py`.
+**Tests.** `test_each_run_has_its_own_cell_bounds` in `tests/cf/test_places.py` is expected to fail.

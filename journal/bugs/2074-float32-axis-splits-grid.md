@@ -1,6 +1,6 @@
 # 2074. Float32 axis splits grid
 
-**Status.** Fixed.
+**Status.** Open.
 
 **Found by.** A model trying public reports and files.
 
@@ -8,8 +8,6 @@
 
 **Cause.** `rectangle` in `client/cf/templates.py` keeps the corners and steps to a millionth of a degree, and they name the grid.
 
-**Fix.** A float32 axis is taken for the simplest even fractions that round to exactly it. A model that has fields on the rounded grid stays there. Rounding float64 axes to float32 instead would have renamed and moved exact grids.
+**Fix.** One failed, and was undone. It took a float32 axis for the simplest even fractions that round to it, which [split other axes and stored runs](../naming-grids.md).
 
-**Cost.** One listing of keys for each such file. Axes that were computed in float32, or that are no fractions with a denominator up to 3,600, still make a grid of their own.
-
-**Tests.** `tests/cf/test_places.py`.
+**Tests.** `test_float32_rounding_makes_no_second_grid` in `tests/cf/test_places.py` is expected to fail.

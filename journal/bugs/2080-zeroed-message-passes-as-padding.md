@@ -1,6 +1,6 @@
 # 2080. Zeroed message passes as padding
 
-**Status.** Fixed.
+**Status.** Open.
 
 **Found by.** A model reproducing earlier suspicions.
 
@@ -8,8 +8,6 @@
 
 **Cause.** `Gap.fault` in `grib/messages/gaps.py` takes any run of zeros up to 32 KiB for padding, wherever it ends.
 
-**Fix.** Blank bytes that could hold a message must be shorter than a block and end with it, or be counted by their Fortran record. Blocks have 120 or 10,240 bytes, or a power of two, and count from the message or from the file's start.
+**Fix.** One failed, and was undone. Padding had to end with a Fortran record, or a block of 120 or 10,240 bytes or a power of two. That refused sound files in fixed records of other lengths ([1910](1910-fixed-records-refused.md)). Also allowing equal strides between all messages has not been tried.
 
-**Cost.** Other padding needs `grib_copy`. A zeroed message that ends just where such a block does is byte for byte a padded file, and still passes.
-
-**Tests.** `tests/grib/test_splitting.py`.
+**Tests.** `test_a_zeroed_message_is_no_padding` in `tests/grib/test_splitting.py` is expected to fail.

@@ -58,3 +58,19 @@ def test_a_first_period_of_no_length_is_skipped_by_name():
     assert got.keys("date") == [("20000101",), ("20000102",)]
     assert got.first_cells() == [1, 2]
     assert got.skipped == ["the first time of tas of the Dataset: its period has no length"]
+
+
+def test_means_follow_an_axis_that_was_corrected():
+    bounds = months(2000, 2, "360_day")
+    data = dataset("tos", np.zeros(2), bounds.mean(1) + 3600, bounds + 3600, "360_day", **MEAN)
+    about = data.time.attrs | {"standard_name": "time", "bounds": "centred_bounds"}
+    data.coords["centred"] = "time", bounds.mean(1), about
+    data["centred_bounds"] = ("time", "ends"), bounds
+    assert read(saved(data)).keys("date") == [("20100101",), ("20100201",)]
+
+
+def test_a_snapshot_outside_the_bounds_of_its_axis_is_refused():
+    data = beside_means("instant")
+    data.coords["instant"] = data.instant.copy(data=data.instant.values - 3600)
+    with pytest.raises(BadRequest, match="instant, which lies outside the bounds of time"):
+        read(saved(data))

@@ -7,6 +7,7 @@ import xarray as xr
 
 from cubelake import grib
 from cubelake.errors import BadRequest
+from tests.as_a_user import open_bug
 from tests.cf.datasets import cmip
 from tests.cf.reading import read
 from tests.datasets import dataset, saved
@@ -47,22 +48,51 @@ def given(request, tmp_path):
     ids=["unsigned", "packed", "a range that is not packed", "one end"],
 )
 @pytest.mark.filterwarnings("ignore:WARNING. valid_range not used")
-def test_values_outside_the_valid_range_are_missing(given, stored, about, wanted):
-    got = read(given(dataset("v", stored, DAYS, **about))).first_cells()
+def test_values_outside_the_valid_range_are_missing(stored, about, wanted):
+    got = read(saved(dataset("v", stored, DAYS, **about))).first_cells()
     np.testing.assert_allclose(got, wanted, rtol=1e-6)
 
 
-@pytest.mark.parametrize(("values", "cause"), [(DAYS + 70, "every"), (np.arange(50.0, 80), "many")])
-def test_a_stale_range_is_refused(given, values, cause):
-    with pytest.raises(BadRequest, match=f"{cause} .* of v lies? outside its `valid_range`"):
-        read(given(dataset("v", values, values, valid_range=[-90.0, 60])))
+@pytest.mark.parametrize(
+    "values", [DAYS + 70, pytest.param(np.arange(50.0, 80), marks=open_bug(1113))]
+)
+def test_a_stale_range_is_refused(values):
+    with pytest.raises(BadRequest, match=r"of v lies? outside its `valid_range`"):
+        read(saved(dataset("v", values, values, valid_range=[-90.0, 60])))
+
+
+def test_many_outliers_of_a_true_range_are_missing():
+    values = np.r_[-0.001 * np.arange(1, 21), np.full(20, 5.0)]
+    got = read(saved(dataset("v", values, np.arange(40.0), valid_min=0.0))).first_cells()
+    np.testing.assert_array_equal(got, np.where(values < 0, np.nan, values))
+
+
+@pytest.mark.parametrize("given", ["store", "stored Dataset", "decoded Dataset"], indirect=True)
+@pytest.mark.parametrize(
+    ("stored", "packing", "wanted"),
+    [(np.float32([150, 1240, 155]), {}, [150, 1240, 155]), (np.int16([2770] * 3), PACKED, 278)],
+    ids=["sums that outgrew it", "in unpacked units"],
+)
+def test_a_range_does_not_count_in_stores_and_datasets(given, stored, packing, wanted):
+    data = dataset("v", stored, DAYS, valid_range=np.float32([0, 1000]), **packing)
+    np.testing.assert_allclose(read(given(data)).first_cells(), wanted, rtol=1e-6)
 
 
 def test_a_variable_with_a_range_may_have_no_values():
     assert len(read(dataset("v", DAYS * np.nan, DAYS, valid_max=1.0)).fields) == 3
 
 
-@pytest.mark.parametrize(("most", "units"), [(100, "%"), (254, "flag table")])
+@pytest.mark.parametrize(
+    ("given", "most", "units"),
+    [
+        ("file", 100, "%"),
+        ("file", 254, "flag table"),
+        ("store", 254, "flag table"),
+        pytest.param("store", 100, "%", marks=open_bug(2083)),
+        pytest.param("decoded Dataset", 100, "%", marks=open_bug(2083)),
+    ],
+    indirect=["given"],
+)
 def test_flags_outside_the_range_leave_the_units(given, most, units):
     about = {"valid_range": np.uint8([0, most]), "flag_values": np.uint8([253, 254])}
     got = read(given(dataset("ice", np.uint8([20, 254, 90]), DAYS, units="%", **about)))

@@ -1,6 +1,6 @@
 """Turns the variables of files and Datasets into fields, and notes what is left out."""
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from functools import cache
 from pathlib import Path
 from typing import Any
@@ -26,13 +26,7 @@ _UNPLACED = "no latitude and longitude place its values"
 class Reader:
     """Serves one call. `grid_file` has the coordinates or the areas that its sources lack."""
 
-    def __init__(
-        self,
-        overrides: Mapping[str, str],
-        grid_file: Path | None = None,
-        choose_grid: Callable[[Grid, Mapping[str, str]], Grid] = lambda grid, _: grid,
-    ) -> None:
-        self._choose_grid = choose_grid
+    def __init__(self, overrides: Mapping[str, str], grid_file: Path | None = None) -> None:
         parsed = Overrides.parse(overrides.items())
         self._overrides, self._grid_file = parsed.keys, grid_file
         if CALENDAR_KEY in map(canonical_key, overrides):
@@ -47,13 +41,7 @@ class Reader:
             found, reasons = self._fields_in(source)
             if "model" not in keys and self._overrides.keys().isdisjoint(SIMULATION_KEYS):
                 raise BadRequest("no attribute names its model: name the run by `--set model=NAME`")
-            run = keys | self._overrides
-            naming = ["model"] if "model" in run else run.keys() & SIMULATION_KEYS
-            grids = {id(grid): grid for grid, _ in found.values()}
-            for own, grid in grids.items():
-                grids[own] = self._choose_grid(grid, {key: run[key] for key in naming})
-            for name, (as_found, times) in found.items():
-                grid = grids[id(as_found)]
+            for name, (grid, times) in found.items():
                 self._note(source, name, grid)
                 yield from _fields_of(source, name, grid, times, keys)
                 if times.begins_empty:

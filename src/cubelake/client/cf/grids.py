@@ -1,7 +1,6 @@
 """Where a variable's cells lie. What fits no template is a list of cells, with a grid file."""
 
 from collections.abc import Callable
-from functools import partial
 from hashlib import sha256
 from pathlib import Path
 from typing import NamedTuple
@@ -35,8 +34,6 @@ class Grid(NamedTuple):
     keys: GridKeys
     columns: tuple[Floats, ...] = ()  # of its grid file: latitudes, longitudes and perhaps areas
     placed: Flags | None = None  # which of the file's cells it has, if some have no coordinates
-    rounded_keys: GridKeys | None = None  # for its float32 axes as they are, if those differ
-    may_share_file: bool = False  # with a grid of other areas, since its name leaves its own out
 
 
 class Grids:
@@ -72,9 +69,7 @@ class Grids:
         if own := self._own_areas(name, north, grid):
             return _placed_cells(grid, *grid.columns[:2], *own, by_areas=True)
         columns = *grid.columns[:2], *(_stated_areas(source, name, grid) or grid.columns[2:])
-        is_areas = source.text(name, "standard_name") == "cell_area"
-        may_share_file = self._keeps_own_areas and len(columns) == 3 and not is_areas
-        return _placed_cells(grid, *columns)._replace(may_share_file=may_share_file)
+        return _placed_cells(grid, *columns)
 
     def _own_areas(self, name: str, north: str | None, grid: Grid) -> list[Floats]:
         """Those that come with the data. Models that share coordinates may mask other cells."""
@@ -108,15 +103,6 @@ def _placed_cells(grid: Grid, *columns: NDArray, by_areas: bool = False) -> Grid
         return listed(grid.dimensions, *columns, by_areas=by_areas)
     kept = (column.ravel()[placed] for column in columns)
     return listed(grid.dimensions, *kept, by_areas=by_areas)._replace(placed=placed)
-
-
-def _on_template(
-    dimensions: tuple[str, ...], template: Callable[..., GridKeys | None], *axes: NDArray
-) -> Grid:
-    """It has no keys unless the template fits."""
-    keys, rounded = template(*map(templates.unrounded, axes)), template(*axes)
-    keys = rounded and (keys or rounded)
-    return Grid(dimensions, keys or {}, rounded_keys=None if rounded == keys else rounded)
 
 
 def listed(dimensions: tuple[str, ...], *columns: NDArray, by_areas: bool = False) -> Grid:
@@ -157,9 +143,9 @@ def _by_coordinates(source: Source, north: str, east: str, mapped: Grid | None) 
     found = ((own, source.bounds_of(own)) for own in (north, east))
     bounds = [_degrees(source, own, ends).values for own, ends in found if ends is not None]
     if is_rectangle and all(np.isfinite(own).all() for own in (latitude, longitude)):
-        plain = _on_template(dimensions, templates.rectangle, latitude.values, longitude.values)
-        if plain.keys and all(map(_touch, bounds)):
-            return plain
+        keys = templates.rectangle(latitude.values, longitude.values)
+        if keys and all(map(_touch, bounds)):
+            return Grid(dimensions, keys)
     columns = [
         own.set_dims(sizes).values.astype(np.float64).ravel() for own in (latitude, longitude)
     ]
@@ -246,6 +232,7 @@ def _by_mapping(source: Source, name: str, *, is_alone: bool) -> Grid | None:
     target = "EPSG:4326" if system.is_projected else system.source_crs or system
     to_degrees = pyproj.Transformer.from_crs(system, target, always_xy=True)
     rows, columns = (source.take(own).values for own in (y, x))
+    keys = about.get("grid_mapping_name") == _ROTATED and templates.rotated(rows, columns, about)
     units, scale = source.text(x, "units"), 1.0
     if system.is_projected and units:
         scale = factor_of(units, "length", x) / system.axis_info[0].unit_conversion_factor
@@ -253,10 +240,7 @@ def _by_mapping(source: Source, name: str, *, is_alone: bool) -> Grid | None:
         _check_lengths(x, units, about)
     axes = rows.astype(np.float64) * scale, columns.astype(np.float64) * scale
     dimensions = tuple(str(source.variables[own].dims[0]) for own in (y, x))
-    grid = Grid(dimensions, {})
-    if about.get("grid_mapping_name") == _ROTATED:
-        grid = _on_template(dimensions, partial(templates.rotated, mapping=about), rows, columns)
-    return grid._replace(columns=_cells_on_plane(to_degrees.transform, *axes))
+    return Grid(dimensions, keys or {}, _cells_on_plane(to_degrees.transform, *axes))
 
 
 def _check_lengths(x: str, units: str, mapping: dict) -> None:

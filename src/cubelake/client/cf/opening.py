@@ -97,8 +97,11 @@ class Source:
         return np.where(masked, np.nan, values) if masked.any() else values
 
     def range_of(self, name: str) -> ValidRange:
+        """Only a NetCDF file's counts. xarray keeps a range on sums that have outgrown it."""
         if name not in self._ranges:
-            self._ranges[name] = ValidRange(name, self.variables[name])
+            variable = self.variables[name]
+            about = {} if self._file is None else variable.attrs
+            self._ranges[name] = ValidRange(name, variable, about)
         return self._ranges[name]
 
 

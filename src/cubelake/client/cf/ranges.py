@@ -6,14 +6,12 @@ from numpy.typing import ArrayLike, NDArray
 
 from cubelake.errors import BadRequest
 
-_MOST_CODES = 10  # More distinct values than these are measurements, and no marks of bad ones.
-
 
 class ValidRange:
     """Of a decoded variable. It counts in packed values, and is ignored unless it fits those."""
 
-    def __init__(self, name: str, variable: xr.Variable) -> None:
-        about, self._packing = variable.attrs, variable.encoding
+    def __init__(self, name: str, variable: xr.Variable, about: dict) -> None:
+        self._packing = variable.encoding
         self._name, self._type = name, np.dtype(self._packing.get("dtype", variable.dtype))
         ends = self._as_stored(about.get("valid_range", ()))
         if len(ends) != 2:
@@ -23,7 +21,7 @@ class ValidRange:
             ends += (-0.5, 0.5)  # Unpacking rounds.
         self._ends = np.sort(self._unpacked(ends))
         self._flags = self._unpacked(self._as_stored(about.get("flag_values", ())))
-        self._outside: set[float] = set()
+        self._outlier: float | None = None
         self._has_valid = False
 
     @property
@@ -36,22 +34,17 @@ class ValidRange:
             return np.False_
         present, outside = ~(absent | np.isnan(values)), self._excludes(values)
         self._has_valid |= bool((present & ~outside).any())
-        most = _MOST_CODES + len(self._flags)
-        self._outside.update(np.unique(values[present & outside])[: most + 1].tolist())
-        if len(self._outside) > most:
-            raise self._stale(f"many different values of {self._name} lie")
+        if (outliers := values[present & outside]).size:
+            self._outlier = float(outliers[0])
         return outside
 
     def check(self) -> None:
         """Once all values are read. A range outlives a change of units, or ignores the packing."""
-        if self._outside and not self._has_valid:
-            raise self._stale(f"every value of {self._name} lies")
-
-    def _stale(self, which: str) -> BadRequest:
-        return BadRequest(
-            f"{which} outside its `valid_range`, `valid_min` or `valid_max`, such as"
-            f" {min(self._outside):g}: correct or delete that attribute, or make them NaN"
-        )
+        if self._outlier is not None and not self._has_valid:
+            raise BadRequest(
+                f"every value of {self._name} lies outside its `valid_range`, `valid_min` or"
+                f" `valid_max`, such as {self._outlier:g}: correct or delete that attribute"
+            )
 
     def _excludes(self, values: NDArray) -> NDArray:
         low, high = self._ends.astype(values.dtype) if values.dtype.kind == "f" else self._ends

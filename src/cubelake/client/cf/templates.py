@@ -13,27 +13,7 @@ GridKeys = dict[str, int | float | str]
 
 SAME_PLACE = 1e-4  # degrees. Files round a grid's coordinates, often to float32.
 _GRIBS_PRECISION = 1e-6
-_MOST_PARTS = 3600  # of a degree
 _FINEST_GAUSSIAN = 4000
-
-
-def unrounded(degrees: NDArray) -> NDArray:
-    """The evenly spaced fractions with the least denominator that round to this float32 axis.
-
-    Any other axis is returned as it is. One in float64 may have been float32 before.
-    """
-    narrow = degrees.astype(np.float32)
-    if len(degrees) < 2 or degrees.dtype.kind != "f" or (narrow != degrees).any():
-        return degrees
-    parts, count = np.arange(1, _MOST_PARTS + 1), len(degrees) - 1
-    firsts = np.rint(parts * float(degrees[0]))
-    steps = np.rint(parts * (float(degrees[-1]) - float(degrees[0])) / count)
-    ends = (np.array([firsts, firsts + count * steps]) / parts).astype(np.float32)
-    for at in np.flatnonzero((ends[0] == narrow[0]) & (ends[1] == narrow[-1])):
-        exact: Floats = (firsts[at] + steps[at] * np.arange(count + 1)) / parts[at]
-        if (exact.astype(np.float32) == narrow).all():
-            return exact
-    return degrees
 
 
 def rectangle(latitudes: NDArray, longitudes: NDArray) -> GridKeys | None:

@@ -81,8 +81,9 @@ def times_of(source: Source, name: str, overrides: Mapping[str, str]) -> Times:
         return _forecasts(source, *forecast, overrides)._replace(cell_methods=methods)
     time = _the_time(source, name, dated)
     methods = re.sub(rf"(?<!\w){re.escape(time)}:", "time:", methods)
-    time = _own_time(source, name, time, method_over_time(methods) == INSTANT, overrides)
-    methods = re.sub(rf"(?<!\w){re.escape(time)}:", "time:", methods)
+    if method_over_time(methods) == INSTANT:
+        time = _own_time(source, name, time, overrides)
+        methods = re.sub(rf"(?<!\w){re.escape(time)}:", "time:", methods)
     if source.text(time, "climatology"):
         raise BadRequest(f"{name} is a climatology, whose periods are no stretches of a calendar")
     variable = source.take(time)
@@ -129,10 +130,8 @@ def _the_time(source: Source, name: str, dated: list[str]) -> str:
     return found[0]
 
 
-def _own_time(
-    source: Source, name: str, time: str, is_instant: bool, overrides: Mapping[str, str]
-) -> str:
-    """Means and snapshots may share a dimension, and each name their own times along it."""
+def _own_time(source: Source, name: str, time: str, overrides: Mapping[str, str]) -> str:
+    """A snapshot may share a dimension with means, and name its own times along it."""
 
     def seconds(own: str) -> Ints:
         return _seconds(source, own, source.variables[own], overrides)
@@ -144,13 +143,19 @@ def _own_time(
         and source.text(own, "standard_name") == "time"
         and source.variables[own].dims == source.variables[time].dims
         and _holds_dates(source, own)
-        and (is_instant or source.text(own, "bounds") in source.variables)
     ]
     named = [own for own in rivals if own in source.text(name, "coordinates").split()]
     others = [own for own in named or rivals if (seconds(own) != seconds(time)).any()]
     if others and len(named) == 1:
+        if (bounds := source.bounds_of(time)) is not None:
+            ends, stamps = _seconds(source, time, bounds, overrides), seconds(named[0])
+            if ((stamps < ends.min(axis=-1)) | (ends.max(axis=-1) < stamps)).any():
+                raise BadRequest(
+                    f"{name} names {named[0]}, which lies outside the bounds of {time}:"
+                    " correct or drop either"
+                )
         return named[0]
-    if others and is_instant:
+    if others:
         raise BadRequest(
             f"{name} has several times, {time} and {others[0]}: name its own alone in its"
             " `coordinates`, or drop the other"

@@ -50,11 +50,8 @@ class Arrays:
     def fields_of(self, source: Any) -> Iterator[bytes]:
         with naming_extras("grib,xarray"):
             from cubelake.client.cf.fields import Reader
-            from cubelake.client.write.known_grids import KnownGrids
 
-            if not self._reader:
-                known = KnownGrids(self._lake, self._site)
-                self._reader = Reader(self._overrides, self._grid_file, known.choose)
+            self._reader = self._reader or Reader(self._overrides, self._grid_file)
             piece, size = [], 0
             for field in self._reader.fields(source):
                 piece.append(field)

@@ -6,8 +6,6 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Protocol
 
-import numpy as np
-
 from cubelake import grib
 from cubelake.client.inputs.gridfiles import read_grid_file
 from cubelake.errors import BadRequest, Conflict
@@ -21,8 +19,6 @@ class GridStore(Protocol):
 
     @property
     def keys(self) -> Callable[..., Any]: ...
-    @property
-    def download(self) -> Callable[..., Any]: ...
     @property
     def ingest(self) -> Callable[..., Any]: ...
 
@@ -62,7 +58,7 @@ def save_columns(
     dry_run: bool = False,
 ) -> None:
     """`grid` has the keys that a FieldWriter takes. With `replace` None, any saved file will do."""
-    like = _field_on(grid)
+    like = grib.FieldWriter("like", grid, {}).field(columns[0], None)
     name = grib.describe_stored(like).grid.name
     if replace is not None or (version := _latest_version(lake, site, name)) is None:
         messages = gridfields.to_fields(like, columns)
@@ -71,15 +67,6 @@ def save_columns(
         with contextlib.suppress(Conflict):  # A project uses only a file that a member has sent.
             _save(lake, site, name, gridfields.to_fields(like, columns), version, dry_run)
         sent.update([] if dry_run else [(site, name, version)])
-
-
-def gridspec_of(grid: Mapping[str, Any]) -> str:
-    return grib.describe_stored(_field_on(grid)).grid.name
-
-
-def _field_on(grid: Mapping[str, Any]) -> bytes:
-    size = grid.get("numberOfDataPoints") or grid["Ni"] * grid["Nj"]
-    return grib.FieldWriter("like", grid, {}).field(np.zeros(size, np.float32), None)
 
 
 def _latest_version(lake: GridStore, site: str, name: str) -> int | None:

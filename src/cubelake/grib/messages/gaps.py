@@ -34,11 +34,8 @@ _ALLOWED = re.compile(
     re.VERBOSE,
 )
 _PADDING = re.compile(rb"([\0 ])\1{7}\1++")
-_KEPT_PADDING = 8
 _KEPT_BYTES = 4096  # No gap that is allowed is as long, once its padding is shortened.
 _MOST_PADDING = 1 << 15  # to the end of a block, or of a Fortran record
-_BLOCKS = (120, 10240, *(1 << power for power in range(7, 16)))  # ECMWF's, a tape's and disks'
-_SHORTEST_MESSAGE = 72  # bytes, less those that are kept of a run of padding
 
 
 def other_format(start: bytes) -> str | None:
@@ -47,13 +44,9 @@ def other_format(start: bytes) -> str | None:
 
 
 class Gap:
-    """The bytes before, between or after messages. `before` is the last message's length.
+    """The bytes before, between or after messages. `before` is the last message's length."""
 
-    `offset` is where they begin in their file.
-    """
-
-    def __init__(self, before: int = 0, offset: int = 0) -> None:
-        self._offset = offset
+    def __init__(self, before: int = 0) -> None:
         self.length = 0
         self._before = before
         self._start = b""
@@ -67,9 +60,7 @@ class Gap:
             self._holds_an_end |= END in self._tail + piece
             self._tail = (self._tail + piece)[-3:]
             if len(self._start) < _KEPT_BYTES:
-                self._start = _PADDING.sub(rb"\1" * _KEPT_PADDING, self._start + piece)[
-                    :_KEPT_BYTES
-                ]
+                self._start = _PADDING.sub(rb"\1" * 8, self._start + piece)[:_KEPT_BYTES]
 
     @property
     def has_rescue_label(self) -> bool:
@@ -83,8 +74,6 @@ class Gap:
         if len(self._start) < _KEPT_BYTES and any(map(_ALLOWED.fullmatch, readings)):
             if self.length > _MOST_PADDING:
                 return f"{self.length} blank bytes are too many for padding (a broken download?)"
-            if self._may_hide_a_message():
-                return f"{self.length} blank bytes fill no block or record (a broken download?)"
             return None
         rest = _ALLOWED.sub(b"", self._start, count=1)
         if name := other_format(rest):
@@ -93,31 +82,14 @@ class Gap:
             return "a message's end has no 'GRIB' before it: its start is damaged"
         return f"{self.length} bytes are not GRIB, padding or a bulletin's header: {rest[:40]!r}"
 
-    def _may_hide_a_message(self) -> bool:
-        """Padding is shorter than its block and ends with it, or its record's length counts it."""
-        if (blank := self.length - len(self._start)) < _SHORTEST_MESSAGE:
-            return False
-        header = len(self._start.lstrip(b"\0 "))  # that of the next message, after the padding
-        lengths = self.length, self.length - header
-        ends = [start + own for start in (self._before, self._offset) for own in lengths]
-        if any(
-            blank + _KEPT_PADDING < block and not end % block for block in _BLOCKS for end in ends
-        ):
-            return False
-        words = (self._start[at : at + 4] for at in self._places_of_marker())
-        return not any(_is_marker(word, self._before + blank) for word in words if self._before)
-
-    def _places_of_marker(self) -> range:
-        """Of the one that ends the last message's record, and may itself begin with zeros."""
-        padding = len(self._start) - len(self._start.lstrip(b"\0"))
-        return range(max(padding - 3, 0), padding + 1)
-
     def _without_markers(self, after: int) -> Iterator[bytes]:
         """Yields the gap as it is, and without whatever may be a marker at either end.
 
         Fortran writes a record's length on both sides of it, in four bytes or eight.
         """
-        whole, places = self._start, self._places_of_marker()
+        whole = self._start
+        padding = len(whole) - len(whole.lstrip(b"\0"))
+        places = range(max(padding - 3, 0), padding + 1)
         ends = (at + 4 for at in places if _is_marker(whole[at : at + 4], self._before))
         for rest in (whole[end:] for end in (0, *ends)):
             yield rest

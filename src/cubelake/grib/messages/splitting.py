@@ -59,7 +59,7 @@ class Splitter:
                     yield self._offset, len(message), fields
                     self._found += 1
                     self._offset += len(message)
-                    self._gap = Gap(len(message), self._offset - self._file_start)
+                    self._gap = Gap(len(message))
 
     def finish(self) -> None:
         with self._placing_errors():
