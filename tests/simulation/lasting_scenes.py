@@ -199,6 +199,20 @@ def a_correction_that_is_moved_still_waits_for_a_removed_site(cluster):
     assert set(kestrel.download(RUN.request([0], site="lynx")).messages()) == fields(RIVAL, [0])
 
 
+@scene()
+def an_unconfirmed_correction_keeps_the_rest_of_its_step(cluster):
+    kestrel, orca, _ = start(cluster)
+    orca.ingest(RUN.steps([0, 1]), expires="60s")
+    orca.copy(WHOLE, "kestrel", expires="60s")
+    without = cluster.config
+    del without.sites["orca"]
+    cluster.stop(*cluster.names("orca"))
+    deploy(cluster, without)
+    kestrel.ingest(RIVAL.field(0), replace=True, expires="10s")
+    time.sleep(150)
+    assert held(kestrel, "kestrel") == {RIVAL.field(0), RUN.field(0, "msl")}
+
+
 @scene("orca", "lynx", "withdrawn")
 def a_correction_stays_under_the_name_of_its_run(cluster, how):
     orca, lynx = start(cluster, TWO)
