@@ -60,3 +60,29 @@ def a_new_disk_is_drained_only_if_its_whole_node_is(cluster, how):
     deploy(cluster, config)
     assert settles(cluster)
     assert drained(lake) == {one.name: 0 for one in node.disks[: 3 if how == "node" else 1]}
+
+
+def give_away_a_drained_name(cluster, how):
+    """Returns the lake, and the name that the drained disk has now."""
+    lake, config = start(cluster, nodes=4, disks=2 if how == "swapped" else 1), cluster.config
+    lake.ingest(RUN.steps([0]))
+    node, other = config.sites["orca"].nodes[:2]
+    first, second = node.disks if how == "swapped" else (node, other)
+    lake.drain(first.name)
+    cluster.stop(node.name, other.name)
+    spare = Path(first.data).rename(Path(first.data).with_name("spare"))
+    Path(second.data).rename(first.data)
+    spare.rename(second.data)
+    deploy(cluster, config)
+    return lake, second.name
+
+
+@scene("swapped", "renamed")
+def a_disk_keeps_its_drain_when_another_takes_its_name(cluster, how):
+    lake, name = give_away_a_drained_name(cluster, how)
+    assert name in drained(lake)
+    for other in drained(lake).keys() - {name}:
+        lake.drain(other, drain=False)
+    assert settles(cluster)
+    assert drained(lake) == {name: 0}
+    RUN.check_readable(lake, [0])

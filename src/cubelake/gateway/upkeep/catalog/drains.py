@@ -25,7 +25,7 @@ def drains_for(view: View, nodes: Nodes, disk: NodeLink) -> list[Drain]:
     known, node = view.disks.get(disk.serial), disk.section.name
     reused = {n for n in (disk.name, node) if n in view.removed and not _is_back(view, nodes, n)}
     if known:
-        is_drained = known.node in view.draining and known.node not in nodes.all
+        is_drained = known.node in view.draining
     else:
         is_drained = node in view.draining and node not in reused
     return [Drain(disk.name, True)] if is_drained else [Drain(n, False) for n in sorted(reused)]
