@@ -195,3 +195,21 @@ Telling a change in parts would end the circles, but a position would then have 
 
 On 178e7131, all 5,000 of `--seeds 250000:255000` agreed. With `--mirrors --maintenance`, one of the 600 of `--seeds 257000:257600` disagreed: the lake [refused a late part](bugs/1642-late-part-is-refused-in-maintenance.md).
 Several changes to the model came before these runs, and some of them allow more than it did.
+
+## The rules of format 6
+
+The rules were again rewritten from the manual, without the source. Where a call had two outcomes, the manual was made to state one, and the model took that. Several first readings were wrong, such as that a refused upload makes a known writer.
+Three things still have two outcomes, since the manual only bounds their times: an expiry, news that spreads, and whether a restart or a comparison comes first after a heal. Each single order of the last was tried, and each disagreed with the lake.
+
+The goal was 5,000 histories in the simulator and 100 on real processes. **It was missed.** These are the last runs of each kind. Both the lake and the model changed between them.
+
+| Run | Result |
+| --- | --- |
+| `--seeds 4001:4121` | 1 of 120 disagreed |
+| `--seeds 221:321 --mirrors --maintenance` | All 100 agreed |
+| `--wide --seeds 1001:1361` | 15 of 360 disagreed, six of them through a crash of the model that is mended |
+| `--wide --seeds 3001:3121` | 3 of 120 disagreed |
+| `--real --seeds 401:425`, and `--real --wide --seeds 2001:2013` | All 36 agreed |
+| `--wide --seeds 1:41` on the source of 00f00b94 | 13 of 40 disagreed. Three lacked a field, and five only lacked a new refusal |
+
+They left bugs [1880](bugs/1880-a-gone-rival-is-never-announced.md), [1882](bugs/1882-a-closed-sites-rival-is-passed-over.md), [1883](bugs/1883-a-new-view-is-refused-in-maintenance.md), [1884](bugs/1884-a-saved-step-under-another-name.md) and [1885](bugs/1885-four-histories-that-disagree.md).

@@ -69,8 +69,7 @@ class Chronicle:
             latest = {one.site: one.state for one in held if one.edition == edition}
             hidden = [site for site in left if latest.get(site) in ("withdrawn", "superseded")]
             if last.withdrawn and edition in old and edition in new and not run.is_cut:
-                # A restart hid one copy, and a higher attempt kept another behind the cut.
-                news.append(News(run.calls, False, edition))
+                news.remove(last)  # A higher attempt has kept its copy behind the cut.
             elif hidden and not last.withdrawn and (run.is_cut or edition not in new):
                 restart = max(one.restarted_by for one in held if one.edition == edition)
                 news.append(News(restart or run.calls, True, edition))

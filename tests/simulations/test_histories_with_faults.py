@@ -84,6 +84,15 @@ def test_a_part_can_only_repeat_a_step_that_has_another_stream_name():
     assert_agree(f"{saved}; part {STEP} site=orca attempt=1 part=0")
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/1885-four-histories-that-disagree.md")
+@pytest.mark.parametrize(
+    "options", ["1025:1026 --wide", "1335:1336 --wide", "3079:3080 --wide", "4089:4090"]
+)
+def test_a_history_that_has_not_been_traced_agrees(options):
+    done = python("-m", "checks.histories", "--shrink=0", "--seeds", *options.split())
+    assert done.stdout.endswith("\n0 of 1 histories disagree\n"), done.stdout + done.stderr
+
+
 def test_the_ledger_misses_a_field_unless_it_was_named_or_has_expired():
     def keep(*calls):
         ledger, key = Ledger(), Key(1, 165, 1)
