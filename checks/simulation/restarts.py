@@ -62,12 +62,14 @@ class Trial:
         writer.start()
         time.sleep(2)
         self._take_snapshots()
-        self._disturb()
+        stopped = self._disturb()
         is_cut.set()
         for name in filter(self._rig.cluster.pid, self._rig.cluster.names()):
             self._rig.servers.cut_power(name)
         writer.join()
-        self._restart()
+        if not self._nodes_have_whole_log():
+            self._fail("the nodes lack part of the log", "before any disk was harmed")
+        self._restart(stopped)
 
     def _start_site(self) -> None:
         rig, dice = self._rig, self._dice
@@ -91,7 +93,7 @@ class Trial:
             self._rig.snapshot(folder, self._backup(folder))
         self._rig.cluster.resume(*self._rig.cluster.names())
 
-    def _disturb(self) -> None:
+    def _disturb(self) -> list[str]:
         """Stops some holders, or has others named, while the writer goes on."""
         rig, dice = self._rig, self._dice
         stopped = self._draw("stopped before", sorted(self._holders[0]), [0, 0, 1, 2, 3])
@@ -104,8 +106,9 @@ class Trial:
         for _ in range(dice.choice([5, 20, 100])):
             time.sleep(0.1)
             self._note_holders()
+        return stopped
 
-    def _restart(self) -> None:
+    def _restart(self, stopped: list[str]) -> None:
         rig, dice = self._rig, self._dice
         holders = set[str]().union(*self._holders)
         reach = {name: max(set().union(*self._journal(name)), default=0) for name in self._nodes}
@@ -134,7 +137,9 @@ class Trial:
             disks.rotate(folders, spare=self._backup(Path("spare")))
             dead[0] = swapped[0]
 
-        has_log = self._nodes_have_whole_log()
+        # Only harm to every running holder may take the log, whatever the journals say.
+        is_spared = all(some.difference(stopped, set_back, emptied) for some in self._holders)
+        has_log = is_spared or self._nodes_have_whole_log()
         if (
             never_restored := not (set_back or self.faults["store set back"])
             and dice.random() < 0.7
