@@ -16,8 +16,9 @@ SCENES = {}
 scene = functools.partial(scene_in, SCENES)
 
 
-def saved_apart(cluster, at_kestrel, at_orca):
-    account_digests.MOST_DIGESTS = 0  # as for a site with too many fields
+def saved_apart(cluster, at_kestrel, at_orca, account="no digests"):
+    if account == "no digests":
+        account_digests.MOST_DIGESTS = 0  # as for a site with too many fields
     kestrel, orca, _ = start(cluster)
     for site in "orca", "lynx":
         cluster.links.cut("kestrel", site)
@@ -47,15 +48,32 @@ def the_choice_waits_for_bytes_that_no_checksum_tells(cluster, how):
 
 
 @scene()
-def a_checksum_shows_that_whole_steps_are_equal(cluster):
-    kestrel, orca = saved_apart(cluster, RUN.steps([0]), RUN.steps([0]))
+def digests_show_that_one_field_of_equal_steps_has_no_rival(cluster):
+    kestrel, orca = saved_apart(cluster, RUN.steps([0]), RUN.steps([0]), "digests")
+    with switched_off(cluster, kestrel), pytest.raises(BadRequest, match="no other site has"):
+        orca.withdraw(RUN.request([0], PARAMS[:1]), "a stray job", site="orca")
+
+
+@scene()
+def digests_show_which_field_of_a_step_differs(cluster):
+    theirs = RUN.field(0, PARAMS[0]) + RIVAL.field(0, PARAMS[1])
+    kestrel, orca = saved_apart(cluster, theirs, RUN.steps([0]), "digests")
+    with switched_off(cluster, kestrel):
+        (hidden,) = orca.withdraw(RUN.request([0], PARAMS), "a stray job", site="orca").hidden
+    assert (hidden.site, hidden.fields) == ("orca", 1)
+    assert b"".join(orca.download(RUN.request([0], PARAMS[1:])).messages()) in theirs
+
+
+@scene("digests", "no digests")
+def a_checksum_shows_that_whole_steps_are_equal(cluster, how):
+    kestrel, orca = saved_apart(cluster, RUN.steps([0]), RUN.steps([0]), how)
     with switched_off(cluster, kestrel), pytest.raises(BadRequest, match="no other site has"):
         orca.withdraw(day(0), "a stray job", site="orca")
 
 
-@scene()
-def a_checksum_shows_that_the_only_field_of_a_step_differs(cluster):
-    kestrel, orca = saved_apart(cluster, RIVAL.field(0), RUN.field(0))
+@scene("digests", "no digests")
+def a_checksum_shows_that_the_only_field_of_a_step_differs(cluster, how):
+    kestrel, orca = saved_apart(cluster, RIVAL.field(0), RUN.field(0), how)
     with switched_off(cluster, kestrel):
         orca.withdraw(day(0), "a stray job", site="orca")
     RIVAL.check_readable(orca, [0], ["2t"])

@@ -253,12 +253,13 @@ def no_key_is_filled_in_while_a_dead_site_has_an_unknown_run(cluster, how):
         RUN.check(point(orca), DAYS)
 
 
-@scene()
-def a_sound_site_is_read_again_if_a_step_moves_to_it_while_another_breaks_off(cluster):
-    kestrel, orca, lynx = start(cluster, settings={"silence": 60})
+@scene((30, 60), (60, 65))
+def a_sound_site_is_read_again_if_a_step_moves_to_it_while_another_breaks_off(cluster, how):
+    silence, patience = how
+    kestrel, orca, lynx = start(cluster, settings={"silence": silence})
     lynx.ingest(RUN.steps(DAYS))
     # The pause outlasts `silence`, and the client must not turn to another site meanwhile.
-    kestrel = cluster.connect("kestrel", timeouts=cubelake.Timeouts(connect=600, retry=0))
+    kestrel = cluster.connect("kestrel", timeouts=cubelake.Timeouts(connect=patience, retry=0))
     answers = []
     request = RUN.request(DAYS, feature=BOX, reduce="area-mean") | {"date": "all"}
     asking = threading.Thread(target=lambda: answers.append(kestrel.extract(request, partial=True)))
