@@ -122,3 +122,40 @@ def test_a_lower_attempt_is_read_only_if_the_later_upload_was_cut_off():
     before = replace(CUT, start=-50.0, end=-30.0)
     assert not rules(higher, lower, read(1, 1), CUT)
     assert LOWER in rules(higher, lower, read(1, 1), before, replace(CUT, start=25.0))
+
+
+def test_a_conflict_needs_two_whole_uploads_that_have_begun():
+    half = replace(step(2, "lynx", 10, saved=False), messages={167: b"2 167"})
+    for other in half, step(2, "lynx", 40):
+        assert rules(step(1, "orca", 5), other, CONFLICT, CUT) == ["two attempts conflict"]
+
+
+def test_a_known_rival_at_a_silent_site_is_listed_for_its_own_step():
+    cuts = replace(CUT, end=12.0), replace(CUT, start=290.0, end=400.0)
+    late = replace(read(1, 1, gap="unreachable"), start=300, end=301)
+    assert not rules(*SAVED, *cuts, late)
+    elsewhere = [Missing({"date": "20000105"}, "unreachable", 2, "lynx")]
+    assert rules(*SAVED, *cuts, replace(late, missing=elsewhere)) == [LOWER]
+
+
+@pytest.mark.parametrize(
+    ("then", "rule"),
+    [
+        ("3 withdrawn orca, 3 backfill lynx", None),
+        (
+            "3 withdrawn lynx, 3 backfill lynx",
+            "a version is told again that is hidden, or was never announced",
+        ),
+        (
+            "3 withdrawn orca, 3 backfill lynx, 4 withdrawn orca, 4 backfill lynx",
+            "a step and its withdrawal are announced out of turn",
+        ),
+    ],
+)
+def test_only_the_rival_that_stays_is_told_again_and_only_once(then, rule):
+    events = [
+        Told(30.0, int(sequence), kind, 0, site, False, None, "")
+        for sequence, kind, site in map(str.split, f"1 step orca,2 backfill lynx,{then}".split(","))
+    ]
+    life = JobFollow(run=0, entry="orca", after=None, events=events, final=True)
+    assert rules(*SAVED, CUT, life) == ([rule] if rule else [])

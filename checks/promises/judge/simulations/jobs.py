@@ -27,7 +27,7 @@ def judge_jobs(history: History) -> Iterator[Finding]:
     for run in sorted({life.run for life in history.all(JobFollow)}):
         lives = [life for life in history.all(JobFollow) if life.run == run]
         own = [s for s in history.all(JobStep) if s.run == run and s.attempt != SECOND_RUN]
-        rivalled = {step.day for step in own if _may_be_rivals(history, steps[run, step.day])}
+        rivalled = {(step.day, step.site) for step in _possible_rivals(history, own)}
         if breach := next(_event_breaches(lives, own, rivalled), None):
             heard = [f"{e.kind} {e.day} {e.site}" for life in lives for e in life.events]
             yield Finding(
@@ -36,16 +36,19 @@ def judge_jobs(history: History) -> Iterator[Finding]:
 
 
 def _event_breaches(
-    lives: list[JobFollow], steps: list[JobStep], rivalled: set[int]
+    lives: list[JobFollow], steps: list[JobStep], rivalled: set[tuple[int, str]]
 ) -> Iterator[str]:
     """Jobs side by side have no order. But each step comes once, and the winner's is the last."""
     standing: dict[int, str] = {}  # by day, its site
     unheard = Counter((step.day, step.site) for step in steps)
     sequence, before = 0, None
+    unhidden = set[tuple[int, str]]()  # announced, and not withdrawn since
     for event in (event for life in lives for event in life.events):
         last, before = before, (event.kind, event.day, event.sequence)
-        is_rival = event.kind != "withdrawn" and event.day in rivalled
+        is_rival = event.kind != "withdrawn" and (event.day, event.site) in rivalled
         if is_rival and last == ("withdrawn", event.day, event.sequence):
+            if (event.day, event.site) not in unhidden:
+                yield "a version is told again that is hidden, or was never announced"
             standing[event.day] = event.site  # The change that hides one tells the other again.
             continue
         sequence += 1
@@ -55,7 +58,13 @@ def _event_breaches(
             yield "a step and its withdrawal are announced out of turn"
         if event.kind == "withdrawn":
             standing.pop(event.day, None)
+            if (event.day, event.site) in rivalled - unhidden:
+                yield "a step and its withdrawal are announced out of turn"
+            unhidden.discard((event.day, event.site))
             continue
+        if (event.day, event.site) in rivalled & unhidden:
+            yield "a step and its withdrawal are announced out of turn"
+        unhidden.add((event.day, event.site))
         standing[event.day] = event.site
         unheard[event.day, event.site] -= 1
         if unheard[event.day, event.site] < 0:
@@ -71,8 +80,8 @@ def _judge_reads(history: History, steps: Steps) -> Iterator[Finding]:
     for read in history.all(JobRead):
         days = {key.day for key in read.keys}
         is_settled = read.final and len(days) > 1  # The sweep first looks at each day by itself.
-        may_conflict = any(_may_be_rivals(history, steps[read.run, day]) for day in days)
-        if read.error == "conflict" and (is_settled or not may_conflict):
+        begun = [step for day in days for step in steps[read.run, day] if step.start < read.end]
+        if read.error == "conflict" and (is_settled or not _possible_rivals(history, begun)):
             yield Finding(Promise.SNAPSHOT, "two attempts conflict", str(read), read.start)
     for read in (read for read in history.all(JobRead) if not read.error):
         if not known.issuperset(read.digests) or len(set(read.digests)) < len(read.digests):
@@ -149,7 +158,8 @@ class _Day:
         is_unseen = _are_unseen(self._history, owed, step)
         since = max(owed.end, step.end)
         is_unheard = self._history.may_not_have_heard(owed.site, step.site, since, read.start)
-        if not (is_unseen and (is_named or (is_cut_off and is_unheard))):
+        is_listed = any(gap.names_silent(owed.site) for gap in self._gaps)
+        if not (is_unseen and (is_listed or (is_cut_off and is_unheard))):
             yield Promise.SNAPSHOT, "a lower attempt is delivered after a higher one was saved"
 
     def _left_out(self) -> Iterator[tuple[Promise, str]]:
@@ -170,9 +180,11 @@ def _are_unseen(history: History, *steps: JobStep) -> bool:
     return any(_may_be_parted(history, one, steps[0].site, steps[1].site) for one in later)
 
 
-def _may_be_rivals(history: History, steps: list[JobStep]) -> bool:
-    own = [step for step in steps if step.attempt != SECOND_RUN]
-    return any(_are_unseen(history, *pair) for pair in combinations(own, 2))
+def _possible_rivals(history: History, steps: list[JobStep]) -> list[JobStep]:
+    """A job that died after its first part saved nothing."""
+    own = [step for step in steps if step.attempt != SECOND_RUN and len(step.messages) > 1]
+    pairs = [(one, other) for one, other in combinations(own, 2) if one.day == other.day]
+    return [step for pair in pairs if _are_unseen(history, *pair) for step in pair]
 
 
 def _fields_of(step: JobStep, read: JobRead) -> int:
