@@ -1,6 +1,6 @@
 # The checks under format 6
 
-A reader who wrote none of them judged five changes to fault checks against [the rules for attempts](../docs/attempts.md). Other changes were not read.
+A reader who wrote none of them judged five changes to fault checks against [the rules for attempts](../docs/attempts.md). Other changes were not reviewed, and nor were the reference model's new allowances.
 A new excuse, rest or longer limit counts as weaker, however good its reason. By that rule all five were weaker. One is restored in full, and four in part.
 
 | Commit | What it let pass | What replaced it | Now |
@@ -26,5 +26,5 @@ A bound of 63 s on the scene's whole request failed, since it takes 77 s. With t
 
 The restart trial kept its promises in 25 seeds. With the journals deleted before the harm, it reports the missing log.
 
-The narrower judge found nothing in four seeds of the whole workload under cuts. Nor did it in four seeds of jobs alone, two of which had 22 reads with a conflict between them. It has not been run on real processes.
+The narrower judge found nothing in five seeds of the whole workload under cuts. Nor did it in four seeds of jobs alone, two of which had 22 reads with a conflict between them. It has not been run on real processes.
 `tests/promises/test_judge_jobs.py` has records that it now rejects.
