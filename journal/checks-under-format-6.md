@@ -28,3 +28,12 @@ The restart trial kept its promises in 25 seeds. With the journals deleted befor
 
 The narrower judge found nothing in five seeds of the whole workload under cuts. Nor did it in four seeds of jobs alone, two of which had 22 reads with a conflict between them. It has not been run on real processes.
 `tests/promises/test_judge_jobs.py` has records that it now rejects.
+
+## The reference model: not reviewed
+
+These are the new allowances in `checks/histories`, as their author lists them. We did not read the code. Each is a rest, an excuse or a case left out, so each counts as **weaker**.
+
+- A rest of 3 s after a mark must go, or while exactly one link is cut.
+- Three open outcomes: a writer that is known only through a third site, a restart that races a comparison at a heal, and the order of events across two stream names.
+- No copy from a closed site is drawn during a cut.
+- A history ends at a heal that shows a rival in a step that a mirror lacks.
