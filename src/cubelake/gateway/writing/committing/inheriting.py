@@ -44,11 +44,19 @@ def under_old_names(
     for (key, _), place in sorted(others.places.items()):
         elsewhere.setdefault(key, []).append(without_side(place.stream))
 
-    def name_of(one: UploadedField) -> str:
+    named: dict[object, str] = {}
+    of_step: dict[object, str] = {}
+    for one in fields:
         saved = view.locate(*one.key)
         names = [*([saved.stream.source] if saved else []), *elsewhere.get(one.key, ())]
-        chosen = (own for own in names or _withdrawn_in(view, one) if not view.is_terminated(own))
-        return next((own for own in chosen if own != one.stream), one.stream)
+        if names := names or list(_withdrawn_in(view, one)):
+            chosen = (own for own in names if own != one.stream and not view.is_terminated(own))
+            named[one.key] = next(chosen, one.stream)
+            of_step.setdefault((one.stream, one.moment), named[one.key])
+
+    def name_of(one: UploadedField) -> str:
+        """A new key goes with the fields that the upload corrects in its step."""
+        return named.get(one.key) or of_step.get((one.stream, one.moment), one.stream)
 
     return [replace(one, stream=name_of(one)) for one in fields]
 
