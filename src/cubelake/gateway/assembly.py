@@ -167,7 +167,10 @@ class Gateway:
         self._confirmer = Confirmer(catalog, gateways, asker, spreader)
         self.access = Access(catalog, nodes, gateways, routes, credentials)
         self._mirrored = MirrorExpiries(
-            nodes.now, settings.default_expiry, self.access.has_lost_its_rights
+            nodes.now,
+            settings.default_expiry,
+            self.access.has_lost_its_rights,
+            self.access.as_granted,
         )
         committer = Committer(
             catalog, nodes, reader, comparer, spreader, restorer, outlaster, self._mirrored

@@ -71,15 +71,15 @@ def base_in_name(name: str, simulation: str) -> int | None:
 
 
 def simulation_name(variable: Variable) -> str:
-    return "_".join(_UNSAFE.sub("-", part) for part in _name_parts(variable))
+    return "_".join(_UNSAFE.sub("-", part) for part in _name_parts(variable).values())
 
 
 def exact_name(variable: Variable) -> str:
     """Tells apart the keys that one default name stands for, such as `sst+4k` and `sst-4k`."""
-    return EXACTLY + ", ".join(_name_parts(variable))
+    return EXACTLY + ", ".join(f"{name}={part}" for name, part in _name_parts(variable).items())
 
 
-def _name_parts(variable: Variable) -> list[str]:
+def _name_parts(variable: Variable) -> dict[str, str]:
     key = simulation_keys(variable)
     if "realization" in key and CELL_METHODS in variable.step_type:
         key["realization"] = key["realization"].removeprefix("r")  # as in r1i1p1f1
@@ -87,7 +87,7 @@ def _name_parts(variable: Variable) -> list[str]:
         del key["domain"]
     if is_operational_forecast(variable) or ("dataset" in key and key.get("type") == "fc"):
         key.pop("type", None)  # a run's control and members share their steps
-    return [SIMULATION_KEYS[name].format(value) for name, value in key.items()]
+    return {name: SIMULATION_KEYS[name].format(value) for name, value in key.items()}
 
 
 def may_have_keys(name: str, choices: Mapping[str, Sequence[str]]) -> bool:

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from typing import Any
 
 import jwt
+from msgspec.structs import replace
 
 from cubelake.config import Grant, SignInConfig
 from cubelake.errors import Forbidden, Unauthorized
@@ -76,6 +77,15 @@ def is_still_granted(config: SignInConfig | None, identity: Identity) -> bool:
     needed = [(None, identity.role), *((one, least) for one in (None, *identity.projects))]
     needed += [pair for pair in identity.project_roles if pair[0] in identity.projects]
     return identity.sees is not None and all(is_given(*pair) for pair in needed)
+
+
+def with_projects_left(config: SignInConfig | None, identity: Identity) -> Identity:
+    """Returns a sign-in's identity without the projects that its grants no longer give."""
+    if not identity.signed_in:
+        return identity
+    each = (replace(identity, projects=(name,)) for name in identity.projects)
+    left = (one.projects[0] for one in each if is_still_granted(config, one))
+    return replace(identity, projects=tuple(left))
 
 
 def _mark(config: SignInConfig, grant: Grant) -> str:

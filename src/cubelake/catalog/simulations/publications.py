@@ -16,7 +16,13 @@ from cubelake.catalog.state.schema import Schema
 from cubelake.catalog.state.simulation_rows import SimulationRow
 from cubelake.catalog.state.stream import Stream
 from cubelake.model.arrays import distinct
-from cubelake.model.run_names import is_operational_forecast, run_name, simulation_name
+from cubelake.model.run_names import (
+    EXACTLY,
+    exact_name,
+    is_operational_forecast,
+    run_name,
+    simulation_name,
+)
 from cubelake.simulations.record import RunRecord
 
 
@@ -72,7 +78,28 @@ def open_names(state: State, names: Iterable[str]) -> None:
         if any(one and one.published for one in records.values()) and all(
             run.is_published(records.get(run.name)) for run in runs_in(state, streams)
         ):
+            if state.tables.format >= 6 and _has_other_keys(state, streams.of_each_kind(), records):
+                continue
             change_owner(state, replace(row, published=True))
+
+
+def _has_other_keys(
+    state: State, streams: Iterable[Stream], records: dict[str, RunRecord | None]
+) -> bool:
+    """Whether any keys only share the default name of those that were published."""
+    schemas = {stream.schema for stream in streams}
+    for number in {number for one in schemas for number in one.variables.tolist()}:
+        variable = state.tables.variables[number].variable
+        record = records.get(simulation_name(variable))
+        if record and was_left_out(exact_name(variable), record):
+            return True
+    return False
+
+
+def was_left_out(exact: str, record: RunRecord) -> bool:
+    """Whether the run was published for other exact names. Earlier releases recorded none."""
+    names = record.published
+    return exact not in names and any(name.startswith(EXACTLY) for name in names)
 
 
 def change_owner(state: State, simulation: SimulationRow) -> None:

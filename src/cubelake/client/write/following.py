@@ -11,6 +11,7 @@ from typing import NamedTuple
 from cubelake import grib
 from cubelake.client.write.step import Step
 from cubelake.errors import BadGrib
+from cubelake.grib.messages.gaps import RESCUE_LABEL
 from cubelake.grib.messages.splitting import Splitter
 from cubelake.model.arrays import Buffer
 from cubelake.model.moments import Moment
@@ -57,8 +58,9 @@ def follow(
         yield from map(save, known_to_be_whole())
         left.update(begun.keys() & earlier)
 
+    splitter = Splitter()
     try:
-        for offset, field in _fields_in(pipe):
+        for offset, field in _fields_in(pipe, splitter):
             try:
                 name, base, lead = grib.peek(field, overrides)
             except BadGrib as error:
@@ -73,7 +75,7 @@ def follow(
             if name not in begun:
                 ending = contextlib.ExitStack()
                 begun[name] = _Begun((base, lead), ending.enter_context(new_step()), ending)
-            begun[name].step.put(field)
+            begun[name].step.put(RESCUE_LABEL + field if splitter.has_rescue_label else field)
             fields[name] += 1
         yield from map(save, known_to_be_whole())
         if begun:
@@ -104,9 +106,8 @@ def _set_aside(steps: Iterable[Step], count: int, whole: int | None) -> BadGrib:
     )
 
 
-def _fields_in(pipe: io.BufferedIOBase) -> Iterator[tuple[int, Buffer]]:
+def _fields_in(pipe: io.BufferedIOBase, splitter: Splitter) -> Iterator[tuple[int, Buffer]]:
     """Each as soon as its last byte has come."""
-    splitter = Splitter()
     while chunk := pipe.read1(READ_BYTES):
         for offset, _, fields in splitter.messages(chunk):
             yield from ((offset, field) for field in fields)

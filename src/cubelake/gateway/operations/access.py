@@ -24,7 +24,7 @@ from cubelake.host.process import Background
 from cubelake.membership.gateways import GatewayLink, Gateways
 from cubelake.membership.nodes import Nodes
 from cubelake.security import tokens
-from cubelake.security.claims import is_still_granted
+from cubelake.security.claims import is_still_granted, with_projects_left
 from cubelake.security.provider import Provider, check_config
 from cubelake.security.tokens import FOLDER_SUBJECT, KNOWN_TOKENS, SIGN_IN, Identity, Issuer
 from cubelake.transport import Call, Credentials
@@ -170,7 +170,10 @@ class Access:
         """For what was ordered with a token, and outlasts its lifetime and further deploys."""
         if tokens.serial_of(owner.id):
             return self._has_ended(owner, lambda: True)
-        return self.is_revoked(owner)
+        return self.is_revoked(self.as_granted(owner))
+
+    def as_granted(self, owner: Identity) -> Identity:
+        return with_projects_left(self._gateways.config.sign_in, owner)
 
     def _has_ended(self, identity: Identity, was_deployed: Callable[[], bool]) -> bool:
         revoked, sign_in = self._catalog.view.revoked, self._gateways.config.sign_in

@@ -53,6 +53,11 @@ class MirrorExpiries:
     now: Callable[[], float]
     default_expiry: float
     is_revoked: Callable[[Identity], bool]
+    as_granted: Callable[[Identity], Identity] = lambda owner: owner
+
+    def narrowed(self, row: MirrorRow) -> MirrorRow:
+        """Returns the mirror with only those projects that its owner still has."""
+        return replace(row, order=replace(row.order, owner=self.as_granted(row.order.owner)))
 
     def of_order(self, order: OrderMirror, since: float | None = None) -> float:
         """Returns until when it keeps a step that came then, or now. 0 if it keeps none."""
@@ -68,7 +73,7 @@ class MirrorExpiries:
             return {}
         fitting, found = _Fitting(view, arrivals), dict[Step, float]()
         for row in view.mirrors.values():
-            fitted = fitting.steps(steps_of(row.order))
+            fitted = fitting.steps(steps_of(self.narrowed(row).order))
             if expires := self.of_order(row.order) if fitted else 0.0:
                 found |= {step: max(expires, found.get(step, 0.0)) for step in fitted}
         return found

@@ -32,6 +32,7 @@ from cubelake.transport.server import Handlers
 
 RECORD_EVERY = 60.0  # seconds, so that a mirror's lag outlasts a restart
 SIBLING_WAIT = 1.0
+NARROWED = "it leaves out a project that its owner has lost: order it again, and end this one"
 REVOKED = "the token that ordered it was revoked, or lost its rights: order it again, or end it"
 UNTOLD = "the members of its project can see why"
 
@@ -55,7 +56,7 @@ class Running:
 
     def __init__(self, means: Means, row: MirrorRow, sites: list[str]) -> None:
         steps, turns = steps_of(row.order), FairQueue(1)
-        self.changed, self.sites = row.changed, sites
+        self.changed, self.sites, self.owner = row.changed, sites, row.order.owner
         self._feeds = [Feed(means, row, steps, site, turns) for site in sites]
 
     async def mirror(self) -> None:
@@ -153,11 +154,14 @@ class Mirrors:
         self, view: View, reader: Identity, heard: list[dict[str, Progress]]
     ) -> tuple[list[Mirror], float]:
         shown, longest = [], 0.0
-        for name, row in sorted(view.mirrors.items()):
-            mirror = self._describe(view, row, [own[name] for own in heard if name in own])
+        for name, stored in sorted(view.mirrors.items()):
+            mirror = self._describe(view, stored, [own[name] for own in heard if name in own])
+            row = (
+                self._means.expiries.narrowed(stored) if reader.subject == mirror.owner else stored
+            )
             longest = max(longest, mirror.lag)
             if mirror.trouble and not _sees_as_much(reader, row.order.owner):
-                is_general = mirror.trouble in (REVOKED, _in_maintenance(name))
+                is_general = mirror.trouble in (REVOKED, NARROWED, _in_maintenance(name))
                 mirror.trouble = mirror.trouble if is_general else UNTOLD
             if self._may_see(view, reader, row, mirror.simulations):
                 shown.append(mirror)
@@ -171,6 +175,11 @@ class Mirrors:
         current = [one for one in heard if one.changed == row.changed] or [Progress(row.changed)]
         best = max(current, key=lambda one: one.caught_up or 0.0)
         caught_up = max(best.caught_up or 0.0, row.caught_up or 0.0) or None
+        narrowing = (
+            NARROWED
+            if self._means.expiries.as_granted(order.owner).sees != order.owner.sees
+            else None
+        )
         return Mirror(
             order.id,
             site_of(order.id),
@@ -181,7 +190,7 @@ class Mirrors:
             caught_up,
             sorted({one.stream.source for one in self._fitted_by(view, row)}),
             best.left,
-            REVOKED if self._is_revoked(order.owner) else best.trouble,
+            REVOKED if self._is_revoked(order.owner) else best.trouble or narrowing,
         )
 
     def _fitted_by(self, view: View, row: MirrorRow, since: int = -1) -> list[Chosen]:
@@ -215,10 +224,16 @@ class Mirrors:
     async def keep_running(self) -> None:
         """Starts and stops mirrors as orders, sites and the site's janitor change."""
         rows = self._catalog.view.mirrors if self._catalog.ready and self._gateways.leads() else {}
-        due = {name: row for name, row in rows.items() if not self._is_revoked(row.order.owner)}
+        narrowed = self._means.expiries.narrowed
+        due = {
+            name: narrowed(row)
+            for name, row in rows.items()
+            if not self._is_revoked(row.order.owner)
+        }
         for name, (running, task) in list(self._running.items()):
             row = due.get(name)
-            if not row or (row.changed, self._sites(row)) != (running.changed, running.sites):
+            terms = row and (row.changed, self._sites(row), row.order.owner)
+            if terms != (running.changed, running.sites, running.owner):
                 task.cancel()
                 del self._running[name]
         for name, row in due.items():
@@ -240,6 +255,7 @@ class Mirrors:
             if not row or row.kept == EVERY_ENTRY or view.maintenance.stage != "over":
                 continue
             if expires := self._means.expiries.of_order(row.order):
+                row = self._means.expiries.narrowed(row)
                 record = keeping(view, row, self._fitted_by(view, row, row.kept), expires)
                 if record.lengthen or row.saved or record.entry == EVERY_ENTRY:
                     await self._catalog.propose(record)

@@ -46,7 +46,11 @@ async def admit_schedule(
         declared = reduce(
             Declarations.merge, (one.for_variable(variable) for one in orders), Declarations()
         )
-        return declared.already_hold(declarations_for(parts, variable, 0.0), days)
+        wanted = declarations_for(parts, variable, 0.0)
+        if declared:
+            return declared.already_hold(wanted, days)
+        of_others = (declarations_for(one.parts, variable, one.issued) for one in orders)
+        return any(one.already_hold(wanted, days) for one in of_others)
 
     def changed_among(records: Iterable[RunRecord]) -> list[RunName]:
         known = ((one.run, schedules.orders_in(one.schedule)) for one in records)

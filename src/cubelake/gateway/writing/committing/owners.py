@@ -6,7 +6,7 @@ from dataclasses import dataclass, field, replace
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import OPEN, Owner, Ownership
-from cubelake.catalog.simulations.publications import SingleRun
+from cubelake.catalog.simulations.publications import SingleRun, was_left_out
 from cubelake.catalog.view import View
 from cubelake.errors import BadRequest, Conflict, Forbidden, OverQuota, Unavailable
 from cubelake.gateway.other_sites.summaries import Summaries
@@ -16,7 +16,7 @@ from cubelake.gateway.simulations.owning import Holders, Registry, check_may_beg
 from cubelake.gateway.writing.committing.staged import waiting_bytes
 from cubelake.gateway.writing.fields import Terms, UploadedField, by_run
 from cubelake.model.field import GRID_FILE_KEY, Variable
-from cubelake.model.run_names import EXACTLY, exact_name, simulation_name
+from cubelake.model.run_names import exact_name, simulation_name
 from cubelake.security.tokens import NO_PROJECT, Projects, is_member
 from cubelake.simulations import doubt
 from cubelake.simulations.first_writers import signature
@@ -147,13 +147,14 @@ async def find_owners(
 
 
 def _refuse_to_open_other_keys(view: View, samples: list[UploadedField], owners: Owners) -> None:
-    new = (one for one in samples if owners.project_of(one) and not view.streams_of(one.variable))
+    def is_new(one: UploadedField) -> bool:
+        return not (view.streams_of(one.variable) and view.owner_by_name(one.stream))
+
+    new = (one for one in samples if owners.project_of(one) and is_new(one))
     for one in (one for one in new if owners.by_name[one.stream].published):
         variable = view.variable(one.variable)
         record = view.record(RunName(simulation_name(variable), owners.project_of(one)))
-        if (own := exact_name(variable)) in record.published:
-            continue
-        if any(name.startswith(EXACTLY) for name in record.published):
+        if was_left_out(own := exact_name(variable), record):
             raise Conflict(
                 f"{own} have the default name of a published run, {record.run.name!r}, and would"
                 " be open with it. Nothing was saved: give them another `expver`"
