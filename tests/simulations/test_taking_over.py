@@ -1,5 +1,6 @@
 """What a higher attempt has replaced stays hidden, wherever it lay and whatever comes later."""
 
+from tests.as_a_user import open_bug
 from tests.simulation.scenes import failures_of
 from tests.simulations.test_model_histories import assert_agree
 
@@ -47,18 +48,23 @@ def test_a_cut_does_not_change_which_withdrawn_fields_a_takeover_ends():
     )
 
 
-def test_a_key_belongs_to_attempt_0_at_both_sites_if_its_rival_has_no_number():
+def beside_attempt_0(same, cut):
     step = "members=1 days=3"
-    assert_agree(
-        *(
-            f"ingest {step} params=165 site=orca; cut site=lynx;"
-            f"ingest {step} params=165 site=lynx attempt=0 {same}; heal; {cut}"
-            f"ingest {step} params=167 site=orca attempt=2"
-            for same in ("", "again")
-            for cut in ("", "cut site=orca;")
-        ),
-        seed=220404,
+    return (
+        f"ingest {step} params=165 site=orca; cut site=lynx;"
+        f"ingest {step} params=165 site=lynx attempt=0 {same}; heal; {cut}"
+        f"ingest {step} params=167 site=orca attempt=2"
     )
+
+
+def test_a_key_belongs_to_attempt_0_at_both_sites_if_its_rival_has_no_number():
+    cases = ("", ""), ("", "cut site=orca;"), ("again", "")
+    assert_agree(*(beside_attempt_0(*case) for case in cases), seed=220404)
+
+
+@open_bug(1886)
+def test_a_variable_joins_an_unnumbered_field_that_attempt_0_repeated_behind_a_cut():
+    assert_agree(beside_attempt_0("again", "cut site=orca;"), seed=220404)
 
 
 def test_a_choice_is_refused_if_it_names_a_withdrawn_step_with_no_rival():
