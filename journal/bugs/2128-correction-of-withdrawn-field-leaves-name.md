@@ -1,13 +1,15 @@
 # 2128. Correction of withdrawn field leaves name
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model trying to break a fix.
 
 **How it showed.** No fault. A named run's field is withdrawn, and corrected at another site. It takes the default name and expiry, `extend` by name misses it, and half the step goes. 00f00b94 too.
 
-**Cause.** By reading: `_withdrawn_in` in `inheriting.py` looks only at this site.
+**Cause.** Other sites told only of their readable fields.
 
-**Fix.** None has been tried.
+**Fix.** They also tell the names of the withdrawn ones.
 
-**Tests.** `test_a_correction_has_the_name_of_a_field_withdrawn_elsewhere` in `tests/cluster/simulations/test_names_of_corrections.py` is expected to fail.
+**Cost.** None.
+
+**Tests.** `test_a_correction_has_the_name_of_a_field_withdrawn_elsewhere` in `tests/cluster/simulations/test_names_of_corrections.py`.

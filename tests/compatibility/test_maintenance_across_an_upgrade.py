@@ -1,53 +1,60 @@
 """Maintenance across an upgrade, as a user meets it on real processes."""
 
+import contextlib
 import time
 
-from tests.as_a_user import attempt, day, grib, lake, open_bug, show
+import pytest
+
+from cubelake.errors import Conflict, Unavailable
+from tests.as_a_user import day, grib, lake
 from tests.compatibility.test_mixed_releases import release, restart
+from tests.lake import eventually
 
 __all__ = ["release"]
+STEPS = [grib(day(number)) for number in range(4)]
 
 
-@open_bug(2129, is_race=True)
+def lasts_a_year(receipt):
+    return min(step.expires for step in receipt.steps) > time.time() + 360 * 86400
+
+
+def end_maintenance(client, site):
+    """It is refused until the sites that have just started can be reached."""
+
+    def has_ended():
+        with contextlib.suppress(Conflict, Unavailable):
+            return client.maintenance(site, end=True)
+
+    eventually(has_ended)
+
+
 def test_an_extension_outlasts_a_stopped_end_in_format_5(release, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", release(5)["PYTHONPATH"])
     with lake(sites=["kestrel", "orca"], nodes=1, copies=1, gateways=1) as c:
         monkeypatch.undo()
-        kestrel, orca = (c.connect("kestrel"), c.connect("orca"))
-        old = (
-            kestrel.ingest([grib(day(i)) for i in range(4)], site="kestrel", expires="70s")
-            .steps[0]
-            .expires
-        )
+        kestrel, orca = c.connect("kestrel"), c.connect("orca")
+        kestrel.ingest(STEPS, site="kestrel", expires="1h")
         kestrel.maintenance("kestrel")
         c.stop(*c.names("kestrel"))
         assert orca.extend({"expver": "0001"}, expires="1y").steps == 4
         c.start(*c.names("kestrel"))
         time.sleep(8)
         c.stop(*c.names("orca"))
-        print(show(attempt(lambda: kestrel.maintenance("kestrel", end=True, stopped=["orca"]))))
+        with pytest.raises(Conflict, match="until the upgrade is finished"):
+            kestrel.maintenance("kestrel", end=True, stopped=["orca"])
+        assert kestrel.status("kestrel")["maintenance"]["stage"] == "closed"
         c.start(*c.names("orca"))
-        time.sleep(4)
-        kestrel.maintenance("kestrel", end=True)
-        assert time.time() < old - 15, (
-            "the machine is too slow: orca must be back well before the old expiry"
-        )
-        time.sleep(old + 10 - time.time())
-        got = orca.download({"param": 167, "date": f"{day(0)}/to/{day(3)}"}, partial=True)
-    assert len(got.messages()) == 4, (
-        f"{len(got.messages())} of 4 steps that were extended for a year are readable;"
-        f" missing: {[m.reason for m in got.missing]}"
-    )
+        end_maintenance(kestrel, "kestrel")
+        assert lasts_a_year(kestrel.ingest(STEPS, site="kestrel", expires="1h"))
 
 
-@open_bug(2130, is_race=True)
 def test_a_correction_has_an_extension_from_format_5(release, monkeypatch):
     run, sites = {"expver": "0001"}, ["kestrel", "orca", "lynx"]
     monkeypatch.setenv("PYTHONPATH", release(5)["PYTHONPATH"])
-    with lake(nodes=1, copies=1, gateways=1, settings={"default_expiry": 15}) as c:
+    with lake(nodes=1, copies=1, gateways=1) as c:
         monkeypatch.undo()
         kestrel, orca, lynx = map(c.connect, sites)
-        kestrel.ingest([grib(day(i)) for i in range(4)], site="kestrel")
+        kestrel.ingest(STEPS, site="kestrel", expires="1h")
         kestrel.maintenance("kestrel")
         lynx.maintenance("lynx")
         assert orca.extend(run, expires="1y").steps == 4
@@ -55,12 +62,9 @@ def test_a_correction_has_an_extension_from_format_5(release, monkeypatch):
             restart(c, c.names(site))
             time.sleep(2)
         time.sleep(12)
-        lynx.maintenance("lynx", end=True)
-        lynx.ingest((fixed := grib(day(1), seed=1)), site="lynx", replace=True)
-        kestrel.maintenance("kestrel", end=True)
-        time.sleep(25)
-        got = orca.download({"param": 167, "date": f"{day(0)}/to/{day(3)}"}, partial=True)
-    assert fixed in got.messages(), (
-        f"{len(got.messages())} of 4 steps that were extended for a year are readable;"
-        f" missing: {[m.reason for m in got.missing]}"
-    )
+        end_maintenance(lynx, "lynx")
+        fixed = grib(day(1), seed=1)
+        assert lasts_a_year(lynx.ingest(fixed, site="lynx", replace=True))
+        end_maintenance(kestrel, "kestrel")
+        got = orca.download({"param": 167, "date": f"{day(0)}/to/{day(3)}"})
+    assert set(got.messages()) == {STEPS[0], fixed, *STEPS[2:]}

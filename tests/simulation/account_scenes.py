@@ -108,8 +108,8 @@ def an_upload_as_the_site_closes_waits_for_its_account(cluster):
     kestrel.ingest(RUN.steps(DAYS), attempt=1)
     advance, has_closed = closing.Closer._advance, []
 
-    async def slowly(self, period, stage):
-        own = await advance(self, period, stage)
+    async def slowly(self, period, stage, *keepers):
+        own = await advance(self, period, stage, *keepers)
         if stage == "closed":
             has_closed.append(True)
             await asyncio.sleep(0.5)

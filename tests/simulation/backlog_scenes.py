@@ -8,8 +8,9 @@ import time
 import pytest
 
 from cubelake.config import save_config
-from cubelake.errors import Unavailable
+from cubelake.errors import Conflict, Unavailable
 from tests.lake import PARAMS
+from tests.simulation.drain_scenes import deploy
 from tests.simulation.maintenance_scenes import SELECTOR, day, everything, heard, listed
 from tests.simulation.scenes import scene_in
 from tests.simulation.site_scenes import DAYS, POINT, RIVAL, RUN, start
@@ -234,9 +235,79 @@ def an_extension_outlasts_the_site_that_took_it(cluster):
     orca.extend(day(1), "1y")
     time.sleep(30)
     remove(cluster, "orca")
+    with pytest.raises(Conflict, match="--stopped orca"):
+        kestrel.maintenance("kestrel", end=True)
+    kestrel.maintenance("kestrel", end=True, stopped=["orca"])
+    time.sleep(10)
+    assert readable(kestrel) == [1]
+
+
+@scene("withdrawal", "restart", "extension")
+def a_maintenance_waits_for_the_removed_site_that_took_a_change(cluster, how):
+    kestrel, orca = start(cluster, ["kestrel", "orca"])
+    kestrel.ingest(RUN.steps([0, 1]), expires="20s" if how == "extension" else "1y")
+    kestrel.maintenance("kestrel")
+    stop(cluster, "kestrel")
+    if how == "withdrawal":
+        orca.withdraw(day(1), "wrong")
+    elif how == "restart":
+        RUN.restart(orca, 1, attempt=2)
+    else:
+        orca.extend(day(0), "1y")
+    stop(cluster, "orca")
+    whole, without = cluster.config, cluster.config
+    del without.sites["orca"]
+    without.routes = {}
+    deploy(cluster, without)
+    with pytest.raises(Conflict, match="Put orca back"):
+        kestrel.maintenance("kestrel", end=True)
+    time.sleep(60)
+    assert own_status(kestrel)["stage"] == "closed"
+    deploy(cluster, whole)
+    kestrel.maintenance("kestrel", end=True)
+    remove(cluster, "orca")
+    time.sleep(30)
+    assert readable(kestrel, [0, 1]) == [0]
+
+
+@scene()
+def a_maintenance_needs_no_removed_site_if_another_stayed_in_service(cluster):
+    kestrel, orca, _ = start(cluster)
+    kestrel.ingest(RUN.steps(DAYS), expires="20s")
+    kestrel.maintenance("kestrel")
+    orca.extend(day(1), "1y")
+    remove(cluster, "orca")
+    time.sleep(30)
     kestrel.maintenance("kestrel", end=True)
     time.sleep(10)
     assert readable(kestrel) == [1]
+
+
+@scene("whole", "one variable", "and corrected")
+def a_late_extension_reaches_the_copy_of_a_released_step(cluster, how):
+    kestrel, orca, lynx = start(cluster)
+    kestrel.ingest(RUN.steps([0, 1, 2]), expires="100s")
+    lynx.maintenance("lynx")
+    kestrel.maintenance("kestrel")
+    for number in 0, 2:
+        assert orca.extend(day(number) | {"site": "kestrel"}, "1y").steps == 1
+    stop(cluster, "orca")
+    for site in "lynx", "kestrel":
+        lynx.maintenance(site, end=True, stopped=["orca"])
+    cluster.links.cut("kestrel", "orca")
+    resume(cluster, "orca")
+    for number in 0, 1:
+        moved = day(number) | ({"param": "2t"} if how == "one variable" else {})
+        lynx.copy(moved, "lynx", "60s")
+        lynx.release(moved, "kestrel")
+    if how == "and corrected":
+        lynx.ingest(RIVAL.steps([0]), replace=True, expires="10s")
+    time.sleep(150)
+    assert readable(lynx, [0, 1, 2]) == [0, 1, 2]
+    cluster.links.heal("kestrel", "orca")
+    time.sleep(90)
+    assert readable(orca, [0, 1, 2]) == [0, 2]
+    assert len(orca.download(RUN.request([0, 2], PARAMS)).messages()) == 2 * len(PARAMS)
 
 
 @scene()

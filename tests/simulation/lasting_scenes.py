@@ -286,3 +286,27 @@ def a_mirror_by_name_keeps_its_fields_under_another_name_once(cluster, how):
         cluster.start(*cluster.names("lynx"))
         time.sleep(wait)
         assert not held(lynx)
+
+
+@scene("copy", "mirror", "upload")
+def a_copied_correction_waits_for_a_removed_site(cluster, how):
+    kestrel, orca, lynx = start(cluster)
+    orca.ingest(RUN.steps([0]), expires="1y")
+    orca.copy(WHOLE, "kestrel", expires="60s")
+    config = cluster.config
+    removed = config.sites.pop("orca")
+    cluster.stop(*cluster.names("orca"))
+    deploy(cluster, config)
+    kestrel.ingest(RIVAL.steps([0]), replace=True, expires="10s")
+    if how == "upload":
+        lynx.ingest(RIVAL.steps([0]), expires="60s")
+    else:
+        getattr(kestrel, how)(WHOLE, "lynx", expires="60s")
+    time.sleep(10)
+    cluster.stop(*cluster.names("kestrel"))
+    del config.sites["kestrel"]
+    deploy(cluster, config)
+    config.sites["orca"] = removed
+    deploy(cluster, config)
+    time.sleep(120)
+    assert held(lynx) == fields(RIVAL, [0])

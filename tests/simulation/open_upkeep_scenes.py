@@ -1,71 +1,22 @@
 """Bugs of upkeep, disks and removed sites that are still open. See scenes.py."""
 
-import contextlib
 import functools
 import time
 
 import msgspec
 
 from cubelake.catalog.rules import forgetting
-from cubelake.config import save_config
-from cubelake.errors import CubelakeError
 from cubelake.gateway import assembly
 from cubelake.gateway.upkeep.catalog.spent_claims import SpentClaims
 from tests.cluster.failures.test_loss import flip_a_byte, spoil
 from tests.lake import COPIES, PARAMS, Simulation
 from tests.simulation import cache_scenes, disk_scenes
-from tests.simulation.backlog_scenes import readable, resume, stop
 from tests.simulation.forgetting_scenes import forecast
-from tests.simulation.maintenance_scenes import SELECTOR, day
 from tests.simulation.scenes import scene_in
-from tests.simulation.site_scenes import DAYS, RUN, start
+from tests.simulation.site_scenes import DAYS, start
 
 SCENES = {}
 scene = functools.partial(scene_in, SCENES)
-
-
-@scene("withdrawal", "restart", "extension")
-def a_change_reaches_a_closed_site_though_its_taker_is_removed(cluster, how):
-    kestrel, orca = start(cluster, ["kestrel", "orca"])
-    kestrel.ingest(RUN.steps([0, 1]), expires="20s" if how == "extension" else "1y")
-    kestrel.maintenance("kestrel")
-    stop(cluster, "kestrel")
-    if how == "withdrawal":
-        orca.withdraw(day(1), "wrong")
-    elif how == "restart":
-        RUN.restart(orca, 1, attempt=2)
-    else:
-        orca.extend(day(0), "1y")
-    time.sleep(30)
-    stop(cluster, "orca")
-    config = cluster.config
-    del config.sites["orca"]
-    config.routes, config.revisions = {}, {"kestrel": 1}
-    save_config(config, cluster.config_path)
-    resume(cluster, "kestrel")
-    kestrel.maintenance("kestrel", end=True)
-    time.sleep(90)
-    assert (days := readable(kestrel, [0, 1])) == [0], days
-
-
-@scene()
-def a_late_extension_reaches_the_copy_of_a_released_step(cluster):
-    kestrel, orca, lynx = start(cluster)
-    kestrel.ingest(RUN.steps([0, 1]), expires="200s")
-    lynx.maintenance("lynx")
-    kestrel.maintenance("kestrel")
-    assert orca.extend(SELECTOR | {"site": "kestrel"}, "1y").steps == 2
-    stop(cluster, "orca")
-    for site in "lynx", "kestrel":
-        lynx.maintenance(site, end=True, stopped=["orca"])
-    cluster.links.cut("kestrel", "orca")
-    resume(cluster, "orca")
-    lynx.copy(day(0), "lynx", "200s")
-    with contextlib.suppress(CubelakeError):
-        lynx.release(day(0), "kestrel")
-    cluster.links.heal("kestrel", "orca")
-    time.sleep(240)
-    assert (days := readable(orca, [0, 1])) == [0, 1], days
 
 
 @scene()

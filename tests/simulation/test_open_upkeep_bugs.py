@@ -6,10 +6,6 @@ from tests.as_a_user import open_bug
 from tests.simulation.scenes import failures_of
 
 PAGES = {
-    "a_change_reaches_a_closed_site_though_its_taker_is_removed withdrawal": 1964,
-    "a_change_reaches_a_closed_site_though_its_taker_is_removed restart": 1964,
-    "a_change_reaches_a_closed_site_though_its_taker_is_removed extension": 1964,
-    "a_late_extension_reaches_the_copy_of_a_released_step": 1965,
     "a_stale_copy_of_a_disk_is_refused_by_a_gateway_that_never_heard_the_original": 1810,
     "a_volume_of_released_fields_that_has_lost_one_holds_up_no_sealing": 1361,
     "an_emptied_cached_copy_leaves_no_table": 1961,

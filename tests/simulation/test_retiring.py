@@ -14,8 +14,3 @@ def failures():
 @open_bug("1927-drain-also-stays-with-the-name.md", is_race=True)
 def test_a_disk_does_not_take_a_drain_with_a_name(failures):
     assert not failures["a_disk_does_not_take_a_drain_with_a_name"]
-
-
-@open_bug("1928-copied-correction-expires-early.md", is_race=True)
-def test_a_copied_correction_waits_for_a_removed_site(failures):
-    assert not failures["a_copied_correction_waits_for_a_removed_site"]

@@ -641,6 +641,7 @@ class AdvanceMaintenance(Record):
 
     period: int
     stage: MaintenanceStage
+    keepers: tuple[str, ...] = ()  # further sites that have been given its account
 
 
 class AccountPiece(Record):

@@ -2,7 +2,10 @@
 
 import time
 
-from tests.as_a_user import attempt, day, grib, lake, open_bug, show
+import pytest
+
+from cubelake.errors import BadRequest, Conflict
+from tests.as_a_user import day, grib, lake
 
 
 def test_a_new_variable_stays_with_the_correction_beside_it():
@@ -20,34 +23,56 @@ def test_a_new_variable_stays_with_the_correction_beside_it():
     )
 
 
-@open_bug(2127, is_race=True)
-def test_a_correction_joins_no_other_run_of_its_name():
+@pytest.fixture(scope="module")
+def sites():
     with lake(sites=["orca", "lynx"], nodes=1, copies=1, gateways=1) as c:
-        orca, lynx = map(c.connect, ["orca", "lynx"])
-        orca.ingest([grib(day(i), expver="a001") for i in range(2)], stream="ctl")
-        lynx.ingest(grib(day(0), expver="b001"), stream="ctl")
-        lynx.ingest(grib(day(1), expver="a001", seed=1), replace=True)
-        print(show(attempt(lambda: orca.withdraw("ctl", reason="wrong", free=True).sites)))
-        got = lynx.download({"expver": "b001", "param": 167, "date": day(0)}, partial=True)
-    assert got.messages(), (
-        f"Lynx's experiment has {len(got.messages())} of 1 fields; missing:"
-        f" {[m.reason for m in got.missing]}"
-    )
+        yield c.connect("orca"), c.connect("lynx")
 
 
-@open_bug(2128, is_race=True)
-def test_a_correction_has_the_name_of_a_field_withdrawn_elsewhere():
-    with lake(
-        sites=["orca", "lynx"], nodes=1, copies=1, gateways=1, settings={"default_expiry": 10}
-    ) as c:
-        orca, lynx = map(c.connect, ["orca", "lynx"])
-        orca.ingest([grib(day(0), param=p) for p in (167, 151)], stream="myrun", expires="1y")
-        orca.withdraw({"expver": "0001", "param": 167}, reason="wrong")
-        lynx.ingest(grib(day(0), seed=1), replace=True)
-        orca.extend("myrun", expires="2y")
-        time.sleep(20)
-        got = orca.download({"param": [167, 151], "date": day(0)}, partial=True)
-    assert len(got.messages()) == 2, (
-        f"{len(got.messages())} of the extended step's 2 fields are readable; missing:"
-        f" {[m.reason for m in got.missing]}"
-    )
+def fields_of(site, expver):
+    asked = {"expver": expver, "param": 167, "date": day(0)}
+    return site.download(asked, partial=True).messages()
+
+
+def test_a_correction_joins_no_other_run_of_its_name(sites):
+    orca, lynx = sites
+    orca.ingest(old := grib(day(0), expver="a001"), stream="ctl")
+    lynx.ingest(other := grib(day(0), expver="b001"), stream="ctl")
+    with pytest.raises(Conflict, match="Send the correction to orca, or give it a `stream`"):
+        lynx.ingest(grib(day(0), expver="a001", seed=1), replace=True)
+    assert fields_of(lynx, "a001") == [old]
+    for site, seed, stream in (orca, 1, None), (lynx, 2, "fix"):
+        site.ingest(new := grib(day(0), expver="a001", seed=seed), replace=True, stream=stream)
+        with pytest.raises(BadRequest, match="different runs"):
+            orca.withdraw("ctl", reason="wrong", free=True)
+        assert (fields_of(lynx, "a001"), fields_of(lynx, "b001")) == ([new], [other])
+
+
+def test_a_copy_makes_no_one_run_of_two_with_the_same_name(sites):
+    orca, lynx = sites
+    orca.ingest(grib(day(0), expver="a002"), stream="base")
+    lynx.ingest(grib(day(0), expver="b002"), stream="base")
+    orca.copy({"expver": "a002"}, "lynx")
+    with pytest.raises(BadRequest, match="different runs"):
+        orca.withdraw("base", reason="wrong", free=True)
+    assert fields_of(lynx, "a002") and fields_of(lynx, "b002")
+
+
+def test_a_correction_joins_the_copied_part_of_its_coupled_run(sites):
+    orca, lynx = sites
+    orca.ingest([grib(day(0), expver=own) for own in ("a003", "b003")], stream="coupled")
+    orca.copy({"expver": "a003"}, "lynx")
+    receipt = lynx.ingest(grib(day(0), expver="b003", seed=1), replace=True)
+    assert [step.stream.startswith("coupled") for step in receipt.steps] == [True]
+    orca.withdraw("coupled", reason="wrong")
+    assert not (fields_of(lynx, "a003") or fields_of(lynx, "b003"))
+
+
+def test_a_correction_has_the_name_of_a_field_withdrawn_elsewhere(sites):
+    orca, lynx = sites
+    orca.ingest([grib(day(0), param=p) for p in (167, 151)], stream="myrun", expires="1y")
+    orca.withdraw({"expver": "0001", "param": 167}, reason="wrong")
+    lynx.ingest(fixed := grib(day(0), seed=1), replace=True, expires="1h")
+    extended = orca.extend("myrun", expires="2y")
+    (step,) = lynx.ingest(fixed, expires="1h").steps
+    assert (step.stream, step.expires) == ("myrun", extended.expires)

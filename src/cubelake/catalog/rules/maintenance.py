@@ -62,8 +62,10 @@ def advance(tables: Tables, record: r.AdvanceMaintenance, index: int) -> None:
     elif record.period == before.period:
         stage = max(before.stage, record.stage, key=_STAGES.index)
         closed_at = before.closed_at or index * (stage != "stopping")
-        tables.maintenance = Maintenance(before.period, stage, closed_at)
-        if before.stage == "stopping" != stage:
+        keepers = tuple(sorted({*before.keepers, *record.keepers}))
+        tables.maintenance = Maintenance(before.period, stage, closed_at, keepers)
+        # A site that closed before format 6 has yet to note what it may have missed.
+        if before.stage in ("stopping", "closed") and stage != before.stage:
             leave_service(tables)
 
 

@@ -11,6 +11,7 @@ class Maintenance(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_f
     period: int = 0  # Each has a higher number than the last.
     stage: MaintenanceStage = "over"
     closed_at: int = 0  # the entry from which the site served nothing
+    keepers: tuple[str, ...] = ()  # the sites that were given its account
 
     @property
     def serves(self) -> bool:

@@ -3,10 +3,18 @@
 from collections.abc import Collection, Iterable
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import MergeBacklog
-from cubelake.catalog.rules.backlogs import merged
-from cubelake.catalog.state.maintenance import Backlog
-from cubelake.gateway.maintenance.calls import Backlogs
+from cubelake.catalog.records import (
+    Defer,
+    Deferrable,
+    DropCursor,
+    Lengthen,
+    MergeBacklog,
+    MoveCursor,
+)
+from cubelake.catalog.rules.backlogs import is_outdated, merged
+from cubelake.catalog.state.maintenance import Account, Backlog
+from cubelake.gateway.maintenance.calls import Backlogs, FetchDeferred
+from cubelake.gateway.simulations.spreading import Ask
 
 CHANGES_A_RECORD = 64
 
@@ -25,13 +33,28 @@ async def keep(catalog: Replica, site: str, period: int, backlog: Backlog) -> No
         await catalog.propose(MergeBacklog(site, period, new[at : at + CHANGES_A_RECORD]))
 
 
+async def fetch_deferred(
+    catalog: Replica, ask: Ask, keepers: Iterable[str], site: str, period: int
+) -> None:
+    """What was acknowledged before format 6 is kept with the account, and in no backlog."""
+    for keeper in keepers:
+        told = await ask(keeper, FetchDeferred(site, period))
+        known = list(catalog.view.accounts.get(site, Account()).deferred)
+        changes = (one for one in told if isinstance(one, Lengthen | MoveCursor | DropCursor))
+        new: list[Deferrable] = [one for one in changes if not is_outdated(one, known)]
+        for at in range(0, len(new), CHANGES_A_RECORD):
+            await catalog.propose(Defer(site, period, new[at : at + CHANGES_A_RECORD]))
+
+
 async def catch_up(
-    catalog: Replica, told: dict[str, Backlogs], others: Collection[str], own_period: int
+    catalog: Replica, ask: Ask, told: dict[str, Backlogs], others: Collection[str], own_period: int
 ) -> None:
     """The sites must have been asked after they gave up this one's account of `own_period`."""
     keys = {(site, period) for kept in told.values() for site, period, _ in kept}
     for site, period in sorted(keys.union(catalog.view.sites_in_maintenance.items())):
         if site in others:
+            if catalog.view.sites_in_maintenance.get(site) == period:
+                await fetch_deferred(catalog, ask, told, site, period)
             await keep(catalog, site, period, backlog := united(told, site, period, others))
             if backlog.is_whole and not catalog.view.backlog(site, period).is_whole:
                 await catalog.propose(MergeBacklog(site, period, [], own_period))

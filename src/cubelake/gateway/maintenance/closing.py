@@ -90,7 +90,7 @@ class Closer:
         absent = self._catalog.view.sites_in_maintenance
         others = [site for site in self._asker.others if site not in absent]
         given = await answers_from(await self._periods_at(others), hand_over)
-        self._require_begun(own := await self._advance(period, "closed"), period)
+        self._require_begun(own := await self._advance(period, "closed", given), period)
         eras = self._catalog.view.eras
         terms = RelyOnAccount(self._here, period, digest, len(pieces), own.closed_at, eras)
         told = await answers_from(given, lambda site: self._log_at(site, terms))
@@ -98,9 +98,9 @@ class Closer:
         return MaintenanceReceipt(self._here, list(told), untold)
 
     async def end(self, stopped: Collection[str]) -> MaintenanceReceipt:
-        if self._here in map(self._routes.check_site, stopped):
-            raise BadRequest(f"{self._here} is the site that returns, so it cannot be stopped")
         own = (await self._catalog.sync()).maintenance
+        if self._here in (self._routes.check_site(s) for s in stopped if s not in own.keepers):
+            raise BadRequest(f"{self._here} is the site that returns, so it cannot be stopped")
         if own.stage == "over":
             return MaintenanceReceipt(self._here, [], [])
         return await self._end(own, stopped)
@@ -115,14 +115,35 @@ class Closer:
                 " and may take it to be in maintenance. Try again later. If all gateways there are"
                 f" stopped, say so with --stopped {unnamed[0]}"
             )
+        latest = max([period, *periods.values()])  # A rescue may have lost it.
+        is_known = own.stage != "rescued" or latest > period
+        if silent and is_known and own.stage != "stopping" and self._catalog.format < 6:
+            raise Conflict(
+                f"{self._here} stays in maintenance, since {', '.join(silent)} may have extended"
+                " its steps, and it cannot hold them until the upgrade is finished. Start the"
+                " gateways there, or remove a site that will not return"
+            )
+        if own.stage in ("closed", "ending"):
+            await self._require_keepers(own, others, stopped)
         own = await self._advance(period, "ending")
         if own.period != period or own.stage == "over":  # Another call has ended it meanwhile.
             return MaintenanceReceipt(self._here, [], [])
-        latest = max([period, *periods.values()])  # A rescue may have lost it.
-        is_known = own.stage != "rescued" or latest > period
         await self._returner.take_over(others, latest, is_known=is_known)
         await self._advance(period, "over")
         return MaintenanceReceipt(self._here, others, silent)
+
+    async def _require_keepers(
+        self, own: Maintenance, answering: list[str], stopped: Collection[str]
+    ) -> None:
+        """Refuses to end while sites that have left the lake may be alone in knowing a change."""
+        gone = [site for site in own.keepers if site not in (*self._asker.others, *stopped)]
+        if gone and not await self._returner.is_kept_whole(answering, own.period):
+            raise Conflict(
+                f"{self._here} stays in maintenance, since only {', '.join(gone)} may know what was"
+                f" withdrawn, restarted or extended meanwhile. Put {gone[0]} back into the lake"
+                " until the maintenance has ended. If it is gone for good, give those changes up"
+                f" with --stopped {gone[0]}"
+            )
 
     async def finish_returning(self) -> None:
         """Asks again for what a rescue, or an end without some sites, has left it lacking."""
@@ -132,8 +153,11 @@ class Closer:
                 if (own := (await self._catalog.sync()).maintenance).stage == "rescued":
                     await self._end(own, ())
 
-    async def _advance(self, period: int, stage: MaintenanceStage) -> Maintenance:
-        await self._catalog.propose(AdvanceMaintenance(period, stage))
+    async def _advance(
+        self, period: int, stage: MaintenanceStage, keepers: Collection[str] = ()
+    ) -> Maintenance:
+        noted = tuple(keepers) if self._catalog.format >= 6 else ()
+        await self._catalog.propose(AdvanceMaintenance(period, stage, noted))
         return self._catalog.view.maintenance
 
     def _require_begun(self, own: Maintenance, period: int) -> None:

@@ -118,7 +118,7 @@ class Accounts:
         if view.format >= 6 and own.stage == "over" and not view.backlog(site, period).is_whole:
             keepers = [one for one in others if one != site]
             told = await answers_from(keepers, lambda one: self._asker.ask(one, FetchBacklogs()))
-            await catch_up(self._catalog, told, others, own.period)
+            await catch_up(self._catalog, self._asker.ask, told, others, own.period)
 
     async def _copy_backlogs(self) -> None:
         """A new or closed site was sent no changes, and those that were may leave the lake."""

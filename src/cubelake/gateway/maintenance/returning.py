@@ -24,6 +24,8 @@ from cubelake.gateway.maintenance.calls import (
 from cubelake.gateway.maintenance.run_records import pass_record_until, pass_records
 from cubelake.gateway.other_sites.asking import Asker
 from cubelake.gateway.other_sites.routes import Routes
+from cubelake.gateway.simulations.answering import known_writers
+from cubelake.gateway.simulations.outlasting import MatchExpiries, released_while_held, runs_of
 from cubelake.transport import Call
 
 RECORDS_AT_ONCE = 256
@@ -44,13 +46,20 @@ class Returner:
         own_period = catalog.view.maintenance.period
         told = await self._hear(sites, period, [*sites, self._here], extend=is_known)
         if catalog.format < 6 and not any(told.values()):
+            for closed in list(catalog.view.sites_in_maintenance.items()):
+                await backlogs.fetch_deferred(catalog, self._ask, sites, *closed)
             return
-        await backlogs.catch_up(catalog, told, others, own_period)
+        await backlogs.catch_up(catalog, self._ask, told, others, own_period)
         if is_known and (backlog := backlogs.united(told, self._here, period, others)).is_whole:
             await self._finish(period, backlog.changes)
         elif is_known:
             await backlogs.keep(catalog, self._here, period, backlog)
             await catalog.propose(r.HoldSteps(period, [one for one in others if one not in sites]))
+
+    async def is_kept_whole(self, sites: list[str], period: int) -> bool:
+        """Whether any of the sites is sure to have all that was acknowledged for this one."""
+        told = (one for own in await all_of([*map(self._backlogs_at, sites)]) for one in own)
+        return any(one.is_whole for *key, one in told if key == [self._here, period])
 
     async def hear_awaited(self) -> None:
         for period in sorted(self._catalog.view.holds):
@@ -122,5 +131,14 @@ class Returner:
     async def _apply(self, period: int, records: Sequence[r.Deferrable]) -> None:
         if self._catalog.format >= 6:
             await self._catalog.propose(r.ApplyDeferred(period, list(records)))
+            await self._pass_on(one for one in records if isinstance(one, r.Lengthen))
         else:
             await all_of(list(map(self._catalog.propose, records)))
+
+    async def _pass_on(self, extensions: Iterable[r.Lengthen]) -> None:
+        """Extends other sites' copies of the fields that were released while they were held."""
+        for one in extensions:
+            if keys := released_while_held(self._catalog.view, one):
+                sites = known_writers(self._catalog.view, runs_of(keys), self._asker.others)
+                await all_of([self._ask(site, MatchExpiries(keys, one.expires)) for site in sites])
+                await self._ask(self._here, MatchExpiries(keys, one.expires))  # if copied back

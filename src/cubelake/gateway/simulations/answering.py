@@ -10,7 +10,7 @@ import numpy as np
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import NoteInquiry, NoteWriter, Reach, Record
 from cubelake.catalog.simulations.numbering import latest_step
-from cubelake.catalog.state.spans import HIDDEN
+from cubelake.catalog.state.spans import HIDDEN, SUPERSEDED
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.other_sites.asking import Asker
@@ -96,11 +96,17 @@ class Answerer:
             sent = ((numbers[variable], moment) for variable, moment in fields)
             compared.occupants = occupants_of(view, call.span, members, sent)
             compared.twins = _twins(view, call.variables, fields)
+            has_withdrawn = any(one.is_sent and not one.is_readable for one in compared.occupants)
             for at, (variable, moment) in enumerate(fields):
                 number = numbers[variable] if latest[variable] else None
                 if number is not None and (saved := view.locate(number, moment)):
                     held[at] = saved, number, saved.stream.expiry(saved.sequence)
+                elif has_withdrawn and (name := withdrawn_in(view, numbers[variable], moment)):
+                    compared.withdrawn_in[at] = name
+            names = {*compared.withdrawn_in.values(), *(s.stream.source for s, *_ in held.values())}
+            compared.runs_by_name = {name: sorted(runs_under(view, name)) for name in sorted(names)}
             places = {at: Place(s.stream.name, s.sequence, n) for at, (s, n, _) in held.items()}
+            compared.unconfirmed = _unconfirmed(view, places)
             senders = senders_of(view, run.name, places.values()) if view.format >= 6 else {}
             compared.senders = {at: senders[one] for at, one in places.items() if one in senders}
             digests = await self._reader.digests([saved.address for saved, *_ in held.values()])
@@ -157,6 +163,29 @@ def has_run(view: View, run: Run) -> bool:
         or doubt.may_become(here, run.project)
         or doubt.may_become(run.project, here)
     )
+
+
+def withdrawn_in(view: View, variable: int | None, moment: Moment) -> str | None:
+    """Returns the name under which the site has a key that cannot be read, if it is withdrawn."""
+    if variable is not None:
+        for stream in view.streams_of(variable).reaching(moment, moment, SUPERSEDED):
+            steps = stream.steps_between(moment, moment)
+            if len(stream.without_withdrawals().readable(variable, steps)):
+                return stream.source
+    return None
+
+
+def runs_under(view: View, name: str) -> set[str]:
+    """Returns the default names of the runs that have live steps under a name."""
+    return {run for one in view.streams_in(name) if one.expiries for run in one.default_names}
+
+
+def _unconfirmed(view: View, places: dict[int, Place]) -> list[int]:
+    streams = {place.stream for place in places.values()}
+    listed = [
+        one for own in view.corrections.values() for one in own.fields if one.stream in streams
+    ]
+    return [at for at, place in places.items() if any(map(place.is_in, listed))]
 
 
 def _twins(

@@ -76,6 +76,9 @@ class Place(NamedTuple):
     sequence: int
     variable: int
 
+    def is_in(self, fields: FieldSelection) -> bool:
+        return fields.stream == self.stream and fields.has(self.variable, self.sequence)
+
 
 class Occupants(NamedTuple):
     """Some fields that one member has in steps of an upload."""
@@ -100,6 +103,9 @@ class Compared(msgspec.Struct):
     mixed: dict[int, int] = {}  # for each left-over field, the attempt that left it
     twins: list[tuple[Variable, list[int]]] = []  # each with the fields whose periods it has
     senders: dict[int, Senders] = {}  # as `versions`, from format 6 on
+    unconfirmed: list[int] = []  # the fields that have yet to learn their whole expiry
+    withdrawn_in: dict[int, str] = {}  # the name under which it has each withdrawn field
+    runs_by_name: dict[str, list[str]] = {}  # the default names of the runs under its fields' names
 
 
 class Compare(Call[Compared]):

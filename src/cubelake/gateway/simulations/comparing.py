@@ -66,6 +66,9 @@ class Elsewhere:
     expiries: dict[tuple[Key, str], float] = field(default_factory=dict)
     seen: dict[tuple[Run, str], Versions] = field(default_factory=dict)  # of each site's record
     taken: dict[str, str] = field(default_factory=dict)  # as in Surveyed
+    unconfirmed: set[Key] = field(default_factory=set)  # The rest are as in Compared.
+    withdrawn_in: dict[tuple[Key, str], str] = field(default_factory=dict)
+    runs_by_name: dict[str, dict[str, list[str]]] = field(default_factory=dict)
 
     def is_ahead(self, run: Run, moment: Moment) -> bool:
         return moment < self.heads.get(run, moment)
@@ -220,6 +223,9 @@ class Comparer:
             found.senders.setdefault(keys[at], {})[name] = senders
         found.places |= {(keys[at], name): place for at, place in compared.places.items()}
         found.versions |= {(keys[at], name): one for at, one in compared.versions.items()}
+        found.unconfirmed.update(keys[at] for at in compared.unconfirmed)
+        found.withdrawn_in |= {(keys[at], name): own for at, own in compared.withdrawn_in.items()}
+        found.runs_by_name.setdefault(name, {}).update(compared.runs_by_name)
         found.twins |= {keys[at]: twin for twin, own in compared.twins for at in own}
         found.mixed |= {keys[at]: attempt for at, attempt in compared.mixed.items()}
         found.expiries |= {(keys[at], name): when for at, when in compared.expiries.items()}

@@ -14,7 +14,7 @@ import numpy as np
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import OPEN, Commit, ConfirmCorrection, Correction, Lengthen
-from cubelake.catalog.state.hiding_codes import SUPERSEDED, ranges_of, sequences_in
+from cubelake.catalog.state.hiding_codes import SUPERSEDED, Hiding, ranges_of, sequences_in
 from cubelake.catalog.state.spans import HIDDEN
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
@@ -43,7 +43,7 @@ class Keys(NamedTuple):
 class MatchExpiries(Call[list[list[float]]]):
     """Asks until when the site keeps the corrected fields of each moment, or 0 if it has none.
 
-    It is infinity for fields that it holds, since it has yet to hear of an extension.
+    It is infinity for held fields, even released ones, since it has yet to hear of an extension.
     Its part of those steps is to last until `expires`, so that no step expires by halves.
     """
 
@@ -97,6 +97,9 @@ class Outlaster:
                     places = _places(stream, steps, moments)
                     until = np.where(stream.are_held(steps), math.inf, _expiries(stream, steps))
                     latest[places] = np.maximum(latest[places], until)
+                if view.holds:
+                    steps = _released(view, stream, number, stream.steps_at(moments))
+                    latest[_places(stream, steps, moments)] = math.inf
             found.append(latest.tolist())
             for source in _sources(view, keys) if call.expires else ():
                 records += _for_whole_steps(view, source, moments, call.expires)
@@ -133,7 +136,7 @@ class Confirmer:
         """Returns the sites that it must still wait for."""
         view, others = self._catalog.view, self._asker.others
         keys = [*_keys_in(view, correction)]
-        runs = _runs_of(keys)
+        runs = runs_of(keys)
         asked = {*known_writers(view, runs, others), *correction.sites}.intersection(others)
         records = sorted({run.of_record for run in runs})
         silent = asked.intersection(await self._spreader.spread(records) if records else ())
@@ -158,10 +161,10 @@ def removed_writers(view: View, runs: Collection[Run], others: Collection[str]) 
 
 
 def awaits_removed_site(view: View, correction: Correction, others: Collection[str]) -> bool:
-    return bool(removed_writers(view, _runs_of([*_keys_in(view, correction)]), others))
+    return bool(removed_writers(view, runs_of([*_keys_in(view, correction)]), others))
 
 
-def _runs_of(keys: list[Keys]) -> set[Run]:
+def runs_of(keys: list[Keys]) -> set[Run]:
     return {Run(simulation_name(v), None, one.project) for one in keys for v in one.variables}
 
 
@@ -170,9 +173,36 @@ def _keys_in(view: View, correction: Correction) -> Iterator[Keys]:
     for one in correction.fields:
         stream, steps = view.stream(one.stream), sequences_in(one.steps)
         if stream and len(steps := steps[stream.are_live(steps)]):
-            project = (view.owner_by_name(stream.name) or OPEN).project
-            variables = [view.variable(number) for number in sorted(one.variables or ())]
-            yield Keys(project, variables, stream.moments(steps).pack())
+            yield _keys_of(view, stream, sorted(one.variables or ()), steps)
+
+
+def released_while_held(view: View, extension: Lengthen) -> list[Keys]:
+    """Returns the keys of those of its fields that other sites now keep in this one's place."""
+    if not ((stream := view.stream(extension.stream)) and view.holds):
+        return []
+    steps = np.arange(extension.first, min(extension.last, stream.last) + 1)
+    return [
+        _keys_of(view, stream, alike, own)
+        for alike in stream.alike(stream.schema.variables.tolist())
+        if len(own := _released(view, stream, alike[0], steps))
+    ]
+
+
+def _released(view: View, stream: Stream, variable: int, steps: Ints) -> Ints:
+    """Returns the steps whose field of the variable was released during a hold that still lasts."""
+    steps = stream.in_state(SUPERSEDED, variable, steps)
+    hidings, places = stream.hidings_of(variable, steps)
+
+    def last_held(hiding: Hiding) -> int:
+        entries = [one.entry for one in view.holds.values() if one.entry < hiding.entry]
+        return stream.last_at(max(entries)) if entries and hiding.kind == "released" else 0
+
+    return steps[steps <= np.array([*map(last_held, hidings)], int)[places]]
+
+
+def _keys_of(view: View, stream: Stream, numbers: list[int], steps: Ints) -> Keys:
+    project = (view.owner_by_name(stream.name) or OPEN).project
+    return Keys(project, [*map(view.variable, numbers)], stream.moments(steps).pack())
 
 
 def _streams_with(view: View, keys: Keys) -> Iterator[tuple[int, Stream]]:

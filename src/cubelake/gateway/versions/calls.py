@@ -47,7 +47,7 @@ class Holdings(msgspec.Struct):
     twins: list[Twin] = []  # of those that were asked for
     rivals: list[NoteRivals] = []  # that it has noted of the selected runs
     grids: list[tuple[str, GridSpec]] = []  # of each of those runs, if a file must place the cells
-    corrections: list[Correction] = []  # that are unconfirmed there
+    corrections: list[Correction] = []  # that are unconfirmed there, and its held steps
 
 
 class SelectHoldings(Call[Holdings]):

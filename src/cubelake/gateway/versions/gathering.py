@@ -70,8 +70,11 @@ class Gatherer:
         named, found = await self._look(calls, needs_all)
         if await self._share_records(found):  # What a site has just learnt may have hidden some.
             named, found = await self._look(calls, needs_all)
-        alive = (one for one in _all_in(named) if one.expiries)
+        alive = [one for one in _all_in(named) if one.expiries]
         check_names_agree(steps, ((one.site, one.source, one.run.name) for one in alive))
+        # A copy may have brought two runs together under the name that each had at its own site.
+        by_origin = ((one.fields.origin.site, one.source, one.run.name) for one in alive)
+        check_names_agree(steps, (one for one in by_origin if one[0] in named))
         check_one_is_meant(steps, (own.keys for own in named.values()))
         rows = await self._threads.run(_rows, _all_in(named), _all_in(found))
         await self._compare(

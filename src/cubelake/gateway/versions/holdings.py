@@ -9,7 +9,7 @@ import numpy as np
 
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import OPEN, Release
+from cubelake.catalog.records import OPEN, Correction, Release
 from cubelake.catalog.simulations.obeying import record_for
 from cubelake.catalog.simulations.overtaking import apart_from
 from cubelake.catalog.state.hiding_codes import KINDS, Hiding, ranges_of, sequences_in
@@ -69,7 +69,7 @@ class HoldingsServer:
     async def _select(self, call: SelectHoldings, body: memoryview) -> Holdings:
         view = await self._view()
         found = selected(view.narrowed(call.steps.projects), self._here, call)
-        found.corrections = list(view.corrections.values())
+        found.corrections = [*view.corrections.values(), *_held_among(view, found.holdings)]
         return found
 
     async def _find(self, call: FindHoldings, body: memoryview) -> Holdings:
@@ -90,6 +90,13 @@ class HoldingsServer:
         return bool(await self._catalog.propose(call.record))
 
 
+def _held_among(view: View, holdings: list[Holding]) -> Iterator[Correction]:
+    """Held steps have yet to learn their whole expiry, just as an unconfirmed correction has."""
+    for name in sorted({one.stream for one in holdings}):
+        if (stream := view.stream(name)) and stream.held:
+            yield Correction(0, (FieldSelection(name, stream.held, None),), (), 0.0)
+
+
 def _refuse_unconfirmed(view: View, release: Release, others: Collection[str]) -> None:
     for correction in view.corrections.values():
         if awaits_removed_site(view, correction, others):
@@ -100,8 +107,8 @@ def _refuse_unconfirmed(view: View, release: Release, others: Collection[str]) -
                 and np.isin(sequences_in(one.steps), sequences_in(other.steps)).any()
             ):
                 raise Unavailable(
-                    "nothing was released, since a correction among those fields must first hear"
-                    " from every site how long the old ones were to last: try again later"
+                    "nothing was released, since a moved field or a correction among those fields"
+                    " must first hear from every site how long it is to last: try again later"
                 )
 
 

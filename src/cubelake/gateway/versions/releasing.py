@@ -156,15 +156,13 @@ def _others(row: Row, own: Copy) -> list[Copy]:
 
 
 def _unconfirmed(found: Gathered, pairs: list[Pair]) -> Correction | None:
-    """The kept copies of corrections that have yet to learn their whole expiry."""
+    """The kept copies of corrections and held steps, which have yet to learn their whole expiry."""
     listed = [one for correction in found.corrections for one in correction.fields]
     places = [
         there
         for own, kept in (pairs if listed else ())
         for here, there in zip(own.places, kept.places, strict=True)
-        if any(
-            one.stream == here.stream and one.has(here.variable, here.sequence) for one in listed
-        )
+        if any(map(here.is_in, listed))
     ]
     if not places:
         return None

@@ -430,6 +430,17 @@ class Committer:
             raise correcting.unconfirmed(unconfirmed)
         return is_held or bool(removed_writers(view, runs, self._comparer.others))
 
+    def _unconfirmed(self, order: Order, decision: Decision) -> set[Key]:
+        """Returns the keys that it corrects, or whose originals wait for a removed site."""
+        view, waiting = self._catalog.view, decision.others.unconfirmed
+        keys = set(decision.replacement.expiries if order.terms.replace else ())
+        copies = [one for one in decision.sorting.new if one.key in waiting]
+        if copies and removed_writers(
+            view, order.owners.by_run(view, copies), self._comparer.others
+        ):
+            keys.update(one.key for one in copies)
+        return keys
+
     def _orders_given(self, run: RunName) -> int:
         return len(self._catalog.view.record(run).orders.get(self._nodes.site, ()))
 
@@ -473,9 +484,9 @@ class Committer:
             record.asked = decision.asked
         if self._mirrors:
             inheriting.add_mirrors_expiries(record, steps, order.owners, view, self._mirrors)
-        if order.terms.replace and view.format >= 6 and (old := decision.replacement.expiries):
+        if view.format >= 6 and (keys := self._unconfirmed(order, decision)):
             record.correction = correcting.correction_of(
-                old, steps, decision.sorting.replayed, decision.others.holders, order.asked_expiry
+                keys, steps, decision.sorting.replayed, decision.others.holders, order.asked_expiry
             )
         add_checksums_and_sizes(record.appends, steps)
         add_parts(record.appends, steps, order.parts_in(view))

@@ -1,17 +1,24 @@
 """What a new step takes on from what is there: a mirror's expiry, or a corrected field's name."""
 
+import functools
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
 
 from cubelake.catalog.records import Commit
 from cubelake.catalog.simulations.numbering import without_side
-from cubelake.catalog.state.spans import SUPERSEDED
 from cubelake.catalog.view import View
+from cubelake.errors import Conflict
+from cubelake.gateway.simulations.answering import runs_under, withdrawn_in
+from cubelake.gateway.simulations.calls import Key
 from cubelake.gateway.simulations.comparing import Elsewhere
 from cubelake.gateway.transfer.keeping import Arrival, MirrorExpiries
 from cubelake.gateway.writing.committing.owners import Owners
 from cubelake.gateway.writing.committing.steps import Step
-from cubelake.gateway.writing.fields import UploadedField
+from cubelake.gateway.writing.fields import UploadedField, key_of
+from cubelake.model.run_names import simulation_name
+
+Names = dict[str, str]  # each with a site that has a key under it
 
 
 def add_mirrors_expiries(
@@ -40,19 +47,26 @@ def under_old_names(
     view: View, fields: list[UploadedField], others: Elsewhere
 ) -> list[UploadedField]:
     """Gives each field the name that a writer chose for its key, here or else at another site."""
-    elsewhere: dict[object, list[str]] = {}
-    for (key, _), place in sorted(others.places.items()):
-        elsewhere.setdefault(key, []).append(without_side(place.stream))
+    readable, withdrawn = defaultdict[Key, Names](dict), defaultdict[Key, Names](dict)
+    for (key, site), place in sorted(others.places.items()):
+        readable[key].setdefault(without_side(place.stream), site)
+    for (key, site), name in sorted(others.withdrawn_in.items()):
+        withdrawn[key].setdefault(name, site)
+    runs_here = functools.cache(lambda name: runs_under(view, name))
 
     named: dict[object, str] = {}
     of_step: dict[object, str] = {}
     for one in fields:
         saved = view.locate(*one.key)
-        names = [*([saved.stream.source] if saved else []), *elsewhere.get(one.key, ())]
-        if names := names or list(_withdrawn_in(view, one)):
+        here, elsewhere = saved.stream.source if saved else None, readable[one.key]
+        if not (here or elsewhere):
+            here, elsewhere = withdrawn_in(view, *one.key), withdrawn[one.key]
+        if names := [*filter(None, [here]), *elsewhere]:
             chosen = (own for own in names if own != one.stream and not view.is_terminated(own))
-            named[one.key] = next(chosen, one.stream)
-            of_step.setdefault((one.stream, one.moment), named[one.key])
+            name = named[one.key] = next(chosen, one.stream)
+            of_step.setdefault((one.stream, one.moment), name)
+            if name not in (here, one.stream):
+                _refuse_to_join(view, one, name, runs_here(name), elsewhere[name], others)
 
     def name_of(one: UploadedField) -> str:
         """A new key goes with the fields that the upload corrects in its step."""
@@ -61,8 +75,16 @@ def under_old_names(
     return [replace(one, stream=name_of(one)) for one in fields]
 
 
-def _withdrawn_in(view: View, one: UploadedField) -> Iterator[str]:
-    for stream in view.streams_of(one.variable).reaching(one.moment, one.moment, SUPERSEDED):
-        steps = stream.steps_between(one.moment, one.moment)
-        if len(stream.without_withdrawals().readable(one.variable, steps)):
-            yield stream.source
+def _refuse_to_join(
+    view: View, one: UploadedField, name: str, runs: set[str], site: str, others: Elsewhere
+) -> None:
+    """A change by that name would take the correction for part of the `runs` that have it here.
+
+    Under any other name, an extension of its own run would miss it. So the writer must choose.
+    """
+    theirs = others.runs_by_name.get(site, {}).get(name, ())
+    if runs and runs.isdisjoint([simulation_name(view.variable(one.variable)), *theirs]):
+        raise Conflict(
+            f"nothing was corrected, since {site} has {key_of(view, one)} under the name {name!r},"
+            f" which is another run's here. Send the correction to {site}, or give it a `stream`"
+        )
