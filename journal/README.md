@@ -199,6 +199,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [The whole load](the-whole-load.md) | 4 GB/s, power cuts at 300 disks, and disks held to a hard disk's rate, on separate machines |
 | [Maps that the sites make](maps.md) | Bands of places go through all stages at the site, and box means have exact overlaps |
 | [Climate indices at the data](indices.md) | Windows, spells and base periods are stages of the one aggregator. Only spells are five times faster than xclim |
+| [What a step stands for](whole-periods.md) | One rule says whether periods and baselines are whole, and a step has two lengths |
 | [Breaking mirrors and maintenance](breaking-mirrors-and-maintenance.md) | Trials on real processes, two promise checks, and one result that is not explained |
 | [Breaking version 0.4](breaking-the-release.md) | Two wrong answers, the trials that found none, and which changes to the checks were weaker |
 | [Breaking native reads](breaking-native-reads.md) | What faults and sanitizers did to native reads, cached copies and packed notes, and three bugs that stay open |

@@ -1,13 +1,15 @@
 # 2067. Stamps split model mean
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model trying public reports and files.
 
 **How it showed.** The mean over models with the same periods is refused as lacking steps if they stamp those periods differently.
 
-**Cause.** By reading: `_ensembles_of` in `reductions/planning/members.py` makes a team for each `timeoffset`.
+**Cause.** `_ensembles_of` in `reductions/planning/members.py` makes a team for each `timeoffset`.
 
-**Fix.** None has been tried.
+**Fix.** Members that differ in `timeoffset` are pooled, and the result is dated by the periods' starts.
 
-**Tests.** `test_models_with_other_stamps_have_a_mean` in `tests/cf/test_times_of_real_files.py` is expected to fail.
+**Cost.** Such a request needs upgraded gateways and clients.
+
+**Tests.** `test_models_with_other_stamps_have_a_mean` in `tests/cf/test_statistics_of_files.py`.

@@ -1,13 +1,15 @@
 # 2085. Height splits model mean
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model trying public reports and files.
 
 **How it showed.** The mean of `tas` over a model at 2 m and one at 1.5 m is refused with "some periods lack steps". A join of runs with and without the height is refused too.
 
-**Cause.** By reading: `_OWN_KEYS` in `reductions/planning/members.py` keeps levels apart in `_ensembles_of`, even those from a scalar height.
+**Cause.** `_OWN_KEYS` in `reductions/planning/members.py` keeps levels apart in `_ensembles_of`, even those from a scalar height.
 
-**Fix.** None has been tried.
+**Fix.** If each model has a CF variable at one height, heights of up to 10 m are pooled. Stored keys are unchanged.
 
-**Tests.** `test_a_scalar_height_does_not_split_models` in `tests/cf/test_values_of_real_files.py` is expected to fail.
+**Cost.** Such a request needs upgraded gateways and clients.
+
+**Tests.** `test_a_scalar_height_splits_no_ensemble` in `tests/cf/test_statistics_of_files.py`.

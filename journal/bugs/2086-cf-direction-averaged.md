@@ -1,13 +1,15 @@
 # 2086. Cf direction averaged
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model trying public reports and files.
 
 **How it showed.** The mean of 350° and 20° is 185° if the long name lacks the word "direction", or if the units are `degrees_true`.
 
-**Cause.** By reading: `_quantity` in `model/meaning.py` never reads the standard name, and knows only GRIB's spellings of degrees.
+**Cause.** `_quantity` in `model/meaning.py` never reads the standard name, and knows only GRIB's spellings of degrees.
 
-**Fix.** None has been tried.
+**Fix.** CF's standard names of directions count, and so do its spellings of degrees.
 
-**Tests.** `test_directions_are_averaged_as_vectors` in `tests/cf/test_values_of_real_files.py` is expected to fail.
+**Cost.** Such a request needs upgraded gateways and clients.
+
+**Tests.** `test_directions_are_averaged_as_vectors` in `tests/cf/test_statistics_of_files.py`.

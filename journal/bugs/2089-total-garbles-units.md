@@ -1,13 +1,15 @@
 # 2089. Total garbles units
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model trying public reports and files.
 
 **How it showed.** The total of `kg.m-2.s-1` has the units `kg.m-2.`, which UDUNITS cannot read.
 
-**Cause.** By reading: `units_times_seconds` in `model/meaning.py` cuts text out of the units without parsing their operators and powers.
+**Cause.** `units_times_seconds` in `model/meaning.py` cuts text out of the units without parsing their operators and powers.
 
-**Fix.** None has been tried.
+**Fix.** Pint parses the units into names and powers (`model/units.py`), and the total's are written from those. UDUNITS was not taken: it is compiled, and turns `mm` into `0.001 m`. A test compares with it.
 
-**Tests.** `test_a_total_has_sound_units` in `tests/cf/test_values_of_real_files.py` is expected to fail.
+**Cost.** Pint is a dependency. Its import takes a quarter of a second, when a process first meets the units of a rate.
+
+**Tests.** `test_a_total_follows_the_units_of_its_rate` in `tests/cf/test_statistics_of_files.py`.

@@ -1,13 +1,15 @@
 # 2093. Repeated smoothing applied once
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model reproducing earlier suspicions.
 
 **How it showed.** `centred-3-mean/centred-3-mean` gives the series smoothed once, with no error. The same two stages as mappings smooth it twice.
 
-**Cause.** By reading: `_from_words` in query/parse/reduce.py joins neighbouring words over the same thing into one stage, even if they name the same statistic.
+**Cause.** `_from_words` in query/parse/reduce.py joins neighbouring words over the same thing into one stage, even if they name the same statistic.
 
-**Fix.** None has been tried.
+**Fix.** Among words, a running statistic that is repeated begins a further stage.
 
-**Tests.** `test_a_repeated_smoothing_is_applied_twice` in `tests/reductions/test_selected_times.py` is expected to fail.
+**Cost.** None.
+
+**Tests.** `test_a_repeated_smoothing_is_applied_twice` in `tests/reductions/test_selected_times.py`.

@@ -1,13 +1,15 @@
 # 2094. Noon spell of means is one
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model doing an analyst's work.
 
 **How it showed.** With `time=12`, the longest spell of 31 warm noons is 1 if the fields are 3-hourly means. Of instants it is 31.
 
-**Cause.** By reading: `by_period` in reductions/planning/periods.py lets the selected hours follow each other only for instants. `_lengths` gives other fields their own length.
+**Cause.** `by_period` in reductions/planning/periods.py lets the selected hours follow each other only for instants. `_lengths` gives other fields their own length.
 
-**Fix.** None has been tried.
+**Fix.** Selected hours share their day, whether they are instants, means or an earlier stage's results. Degree days and windows had the same fault. See [the rule](../whole-periods.md).
 
-**Tests.** `test_the_noons_of_means_make_a_spell` in `tests/reductions/test_selected_times.py` is expected to fail.
+**Cost.** Such a request needs upgraded gateways and clients.
+
+**Tests.** `test_noon_means_stand_for_their_days` in `tests/reductions/test_selected_times.py`.

@@ -1,13 +1,15 @@
 # 2100. Diurnal cycle of a month refused
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model doing an analyst's work.
 
 **How it showed.** `hour-of-day-mean` with `month=1, date=all` is refused as incomplete.
 
-**Cause.** By reading: `_pooled` in reductions/planning/periods.py wants the hours of months that were not selected.
+**Cause.** `_pooled` in reductions/planning/periods.py wants the hours of months that were not selected.
 
-**Fix.** None has been tried.
+**Fix.** Only periods in the selected months are due. See [the rule](../whole-periods.md).
 
-**Tests.** `test_one_month_has_a_diurnal_cycle` in `tests/reductions/test_selected_times.py` is expected to fail.
+**Cost.** None.
+
+**Tests.** `test_a_month_of_all_years_has_a_diurnal_cycle` in `tests/reductions/test_selected_times.py`.

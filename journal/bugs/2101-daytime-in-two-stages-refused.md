@@ -1,13 +1,15 @@
 # 2101. Daytime in two stages refused
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model doing an analyst's work.
 
 **How it showed.** With `time=9/to/17`, `3h-mean/daily-max` is refused for lack of the night.
 
-**Cause.** By reading: `by_period` in reductions/planning/periods.py applies the selected hours only in the first stage.
+**Cause.** `by_period` in reductions/planning/periods.py applies the selected hours only in the first stage.
 
-**Fix.** None has been tried.
+**Fix.** Results keep the times of their stored fields. A later period is whole if no field is selected in the gaps between them. See [the rule](../whole-periods.md).
 
-**Tests.** `test_selected_hours_hold_in_every_stage` in `tests/reductions/test_selected_times.py` is expected to fail.
+**Cost.** Such a request needs upgraded gateways and clients.
+
+**Tests.** `test_selected_hours_hold_through_all_stages` in `tests/reductions/test_selected_times.py`.

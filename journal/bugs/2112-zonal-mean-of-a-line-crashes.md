@@ -1,13 +1,15 @@
 # 2112. Zonal mean of a line crashes
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model doing an analyst's work.
 
 **How it showed.** `zonal-mean` along a trajectory or LineString fails in the gateway with an IndexError.
 
-**Cause.** By reading: `_check_suits` in query/parse/reduce.py lets a line through, and `band_latitudes` in geometry/regions/boxes.py takes it for an area.
+**Cause.** `_check_suits` in query/parse/reduce.py lets a line through, and `band_latitudes` in geometry/regions/boxes.py takes it for an area.
 
-**Fix.** None has been tried.
+**Fix.** A line has no area, so its bands and boxes are refused as the request is read. The error advises an `inflation`.
 
-**Tests.** `test_the_zonal_mean_of_a_line_is_refused` in `tests/reductions/test_edges_of_maps.py` is expected to fail.
+**Cost.** None.
+
+**Tests.** `test_a_line_has_no_zonal_mean` in `tests/reductions/test_edges_of_maps.py`.

@@ -1,93 +1,72 @@
-"""Edges of maps, as a user meets it on real processes."""
+"""Boxes and zonal bands at the edges of an area, and of a regional grid."""
 
 import numpy as np
 import pytest
+from pytest import approx
 
 import cubelake
-from tests.as_a_user import attempt, day, decode, grib, lake, open_bug, show
+from tests.as_a_user import day, decode, grib
 from tests.datasets import means
 
+FIELD = {"param": 167, "date": day(0), "time": 0}
 
-@open_bug(2109)
-def test_an_area_s_last_box_is_as_large_as_the_others():
-    def box_mean(values, south, north, west, east):
-        """Of a field of 10 by 10 degrees."""
-        lat, lon = (np.arange(90, -91, -10), np.arange(0, 360, 10))
-        height = np.sin(np.radians((lat + 5).clip(south, north))) - np.sin(
-            np.radians((lat - 5).clip(south, north))
-        )
-        width = (lon + 5).clip(west, east) - (lon - 5).clip(west, east)
-        return np.average(values.reshape(19, 36), weights=np.outer(height, width))
 
-    with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
-        client = cluster.connect()
-        client.ingest([(message := grib(day(0)))])
-        request = {"param": 167, "area": "60/0/-60/330"}
-        [series] = client.extract(request, grid="30/30", interpolation="conservative").series()
-    [got] = series.values[0, (series.latitude == 60) & (series.longitude == 30)]
-    right = box_mean(decode(message), 45, 75, 15, 45)
-    assert not abs(got - right) > 0.001, (
-        f"the box at 60 N, 30 E has {got:.4f}, and its mean is {right:.4f}"
+@pytest.fixture(scope="module")
+def lake(shared_cluster):
+    return shared_cluster.connect("orca")
+
+
+@pytest.fixture(scope="module", autouse=True)
+def weather(lake):
+    lake.ingest(
+        [grib(day(0), time, param=param) for time in (0, 1200) for param in (165, 166, 167)]
     )
 
 
-@open_bug(2110)
-def test_a_band_s_share_is_what_the_grid_covers():
-    with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
-        client = cluster.connect()
-        client.ingest(means("tas", "K", range(2), 280, lat=np.arange(-55.0, 60, 10)))
-        got = attempt(
-            lambda: client.extract(
-                {"param": "tas", "date": "all"}, partial=True, grid="45/30", reduce="zonal-mean"
-            )
-        )
-    if isinstance(got, (cubelake.Incomplete, cubelake.BadRequest)):
-        return
-    [series] = got.series()
-    sine, edge = (lambda degrees, most: np.sin(np.radians(degrees.clip(-most, most))), 60)
-    right = (sine(series.latitude + 15, edge) - sine(series.latitude - 15, edge)) / (
-        sine(series.latitude + 15, 90) - sine(series.latitude - 15, 90)
+def height(latitudes, reach, south=-90, north=90):
+    low, high = (
+        np.sin(np.radians((latitudes + side).clip(south, north))) for side in (-reach, reach)
     )
-    assert np.allclose(series.share[0], right, atol=0.01), (
-        f"`share` is {series.share[0].round(2)}, and the grid covers {right.round(2)}"
+    return high - low
+
+
+@pytest.mark.parametrize("area", ["60/0/-60/330", "60/0/-60/150", "90/0/-90/330"])
+def test_a_box_does_not_depend_on_the_area_around_it(lake, area):
+    request = FIELD | {"area": area, "grid": "30/30", "interpolation": "conservative"}
+    [series] = lake.extract(request).series()
+    weights = height(np.arange(90, -91, -10), 5, 45, 75)
+    expected = np.average(decode(grib(day(0))).reshape(19, 36)[:, 2:5].mean(1), weights=weights)
+    assert series.values[0, (series.latitude == 60) & (series.longitude == 30)] == approx(
+        [expected]
     )
 
 
-@open_bug(2111)
-def test_wind_and_temperature_have_box_means_together():
-    with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
-        client = cluster.connect()
-        client.ingest(
-            [
-                grib(day(i), hour * 100, param=param)
-                for i in range(2)
-                for hour in (0, 12)
-                for param in (165, 166, 167)
-            ]
-        )
-        stages = [
-            {"derive": "wind_speed"},
-            {"time": {"10si": "max", "2t": "mean"}, "period": "day"},
-        ]
-        request = {"param": "10u/10v/2t", "date": "all", "time": "all", "grid": "30/30"}
-        got = attempt(lambda: client.extract(request, reduce=stages, interpolation="conservative"))
-    if isinstance(got, Exception):
-        pytest.fail(show(got))
-    shapes = {series.name: series.values.shape for series in got.series()}
-    assert shapes == {"2t": (2, 84), "10si": (2, 84)}, f"the series are {shapes}"
+def test_a_band_has_the_share_that_the_grid_covers(lake):
+    lake.ingest(means("tas", "K", range(2), 280, lat=np.arange(-55.0, 60, 10)))
+    request = {"param": "tas", "date": "all", "grid": "45/30", "reduce": "zonal-mean"}
+    polygon = {"type": "polygon", "shape": [[-80, 10], [80, 10], [80, 100], [-80, 100]]}
+    for place in {}, {"feature": polygon}:
+        [series] = lake.extract(request | place, partial=True).series()
+        covered = height(series.latitude, 15, -60, 60) / height(series.latitude, 15)
+        assert series.share[0] == approx(covered)
+        assert series.values[0, covered > 0] == approx(280)
 
 
-@open_bug(2112)
-def test_the_zonal_mean_of_a_line_is_refused():
-    with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
-        client = cluster.connect()
-        client.ingest([grib(day(0))])
-        path = {"type": "trajectory", "points": [[0, 2], [52, 63]]}
-        got = attempt(
-            lambda: (
-                client.extract({"param": 167}, feature=path, reduce="zonal-mean").to_pandas().shape
-            )
-        )
-    assert not (isinstance(got, Exception) and (not isinstance(got, cubelake.BadRequest))), (
-        f"{show(got)}"
-    )
+def test_wind_speed_and_temperature_share_a_request_for_boxes(lake):
+    request = FIELD | {"time": "all", "grid": "30/30", "interpolation": "conservative"}
+    stages = [{"derive": "wind_speed"}, {"time": {"10si": "max", "2t": "mean"}, "period": "day"}]
+    both = lake.extract(request | {"param": "10u/10v/2t"}, reduce=stages).series()
+    [wind] = lake.extract(request | {"param": "10u/10v"}, reduce="wind-speed/daily-max").series()
+    [heat] = lake.extract(request, reduce="daily-mean").series()
+    assert {own.name: own.values.tolist() for own in both} == {
+        "10si": wind.values.tolist(),
+        "2t": heat.values.tolist(),
+    }
+
+
+def test_a_line_has_no_zonal_mean(lake):
+    line = {"type": "trajectory", "points": [[0, 2], [52, 63]]}
+    with pytest.raises(cubelake.BadRequest, match="inflation"):
+        lake.extract(FIELD, feature=line, reduce="zonal-mean")
+    [series] = lake.extract(FIELD, feature=line | {"inflation": 12}, reduce="zonal-mean").series()
+    assert series.latitude.tolist() == list(range(-10, 61, 10))

@@ -65,6 +65,8 @@ def target_grid(name: str, feature: Feature | None) -> GridSpec:
     across, along = map(float, name.split("/"))
     is_box = feature is not None and feature.kind == "boundingbox"
     south, north, west, east = _bounds(feature)
+    # Its outer boxes are stretched to a pole only if the area reaches it.
+    poles = {"to_south_pole": south <= -90, "to_north_pole": north >= 90}
     if not is_box:
         south, west = math.ceil(south / along - 1e-9) * along, math.floor(west / across) * across
     columns = min(_steps(east - west, across) + 1, math.ceil(360 / across - 1e-6))
@@ -75,7 +77,7 @@ def target_grid(name: str, feature: Feature | None) -> GridSpec:
     edges = {"south": south, "north": south + (rows - 1) * along}
     edges |= {"west": west % 360, "width": (columns - 1) * across}
     parameters: dict[str, Any] = {key: round(own, 9) for key, own in edges.items()}
-    parameters |= {"ni": columns, "nj": rows, "scan": 0}
+    parameters |= {"ni": columns, "nj": rows, "scan": 0} | poles
     return GridSpec(f"to-{name}-{south:g}-{west:g}", "regular_ll", rows * columns, parameters)
 
 

@@ -12,26 +12,27 @@ from typing import Literal
 
 from cubelake.model.dating import Dating, dating_of
 from cubelake.model.field import ACROSS_RUNS, CELL_METHODS, Variable
+from cubelake.model.moments import DAY
+from cubelake.model.units import rate_of
 
 Statistic = Literal["instant", "total", "mean", "max", "min", "other"]
 Quantity = Literal["number", "direction", "category", "unknown"]
-# How numbers add up over time: as they are, times seconds, times days, or not at all.
-Accrual = Literal["total", "per_second", "per_day", "none"]
+# How numbers add up over time: as they are, times their units' time, times days, or not at all.
+Accrual = Literal["total", "rate", "per_day", "none"]
 
 # ECMWF's monthly means of daily means. An accumulation in one of these is that of a day.
 DAILY_MEAN_STREAMS = frozenset({"moda", "edmo", "wamd"})
 MEAN_OF_DAILY_TOTALS = "avgad"  # a step type
 
 _STATISTICS: dict[str, Statistic] = {"accum": "total", "sum": "total", "max": "max", "min": "min"}
-_DEGREES = re.compile(r"deg(\.|rees?)?( true| coming from)?")
+_DEGREES = re.compile(r"((arc_?|angular_)?deg(\.|s|rees?)?|°)([ _]?t(rue)?| coming from)?")
+_CF_DIRECTION = re.compile(r"\w+_(from|to)_direction(_at_\w+)?|direction_of_\w+")
 _NO_DIRECTION = re.compile(r"directional|deviation|spread|difference|anomaly|gradient")
 _CODED_UNITS = re.compile(r"code|categor|flag table")
 _NO_UNITS = re.compile(r"|-|numeric|index|dimensionless|integer.*")
 _CATEGORY = re.compile(
     r"\b(type|categor(y|ical)|class(ification)?|weather (interpretation|code))\b|\bweather$"
 )
-_PER_SECOND = re.compile(r"(?<!\w)s(\*\*|\^)?-1(?!\d)|/ ?s(?!\w)")
-_WATTS = re.compile(r"(?<!\w)W(?!\w)")
 _AMOUNT_UNITS = re.compile(r"m|mm|m of water equivalent|(kg|j) m(\*\*)?-2|n m(\*\*)?-2 s|s")
 # What piles up in one direction only, and what is a balance of gains and losses.
 _ONE_WAY = re.compile(
@@ -53,6 +54,9 @@ _EITHER_SIGN = re.compile(
 )
 _DIFFERENCE = re.compile(r"anomal|difference|deviation|spread|tendency|depression|\b(bias|error)\b")
 _SPREADS = {"sd", "spread", "es", "taes", "ses"}  # as values of the keys `derived` and `type`
+# The units that a process of format 5 takes for those of a direction, and of a rate.
+_FORMAT_5_DEGREES = re.compile(r"deg(\.|rees?)?( true| coming from)?")
+_FORMAT_5_RATE = re.compile(r"(?<!\w)s(\*\*|\^)?-1(?!\d)|/ ?s(?!\w)|(?<!\w)W(?!\w)")
 _KEYS = ("components", "stream", "type", "derived", "threshold", "percentile", "quantile")
 
 
@@ -68,26 +72,25 @@ class Meaning:
     is_difference: bool  # between two values, as a spread is, so that 1 K is 1 °C
     never_negative: bool  # as rain is, so that its running total cannot fall
     needs_format_5: bool  # for its running total, which format 4 takes for one of rain
+    per_seconds: int  # of the time that a rate or an amount per day is given for
+    needs_format_6: bool  # Format 5 does not agree on whether it is a direction or a rate.
 
 
 def meaning_of(variable: Variable) -> Meaning:
-    names = variable.step_type, variable.long_name, variable.units
+    names = variable.step_type, variable.long_name, variable.units, variable.standard_name
     return _meaning(dating_of(variable), *names, *map(variable.key.get, _KEYS))
 
 
-def units_times_seconds(units: str) -> str | None:
-    """The units of a rate's total. None if these are not those of a rate."""
-    for pattern, replacement in ((_PER_SECOND, ""), (_WATTS, "J")):
-        if pattern.search(units):
-            return " ".join(pattern.sub(replacement, units, 1).split()) or "1"
-    return None
-
-
 @lru_cache(maxsize=4096)
-def _meaning(dating: Dating, step_type: str, name: str, units: str, *values: str | None) -> Meaning:
+def _meaning(
+    dating: Dating, step_type: str, name: str, units: str, standard_name: str, *values: str | None
+) -> Meaning:
     key, name = dict(zip(_KEYS, values, strict=True)), name.lower()
     step_type = step_type.partition(CELL_METHODS)[0].removesuffix(ACROSS_RUNS)
-    statistic, quantity = _statistic(step_type, dating), _quantity(name, units.lower())
+    statistic, quantity = (
+        _statistic(step_type, dating),
+        _quantity(name, units.lower(), standard_name),
+    )
     if statistic == "max" and name.startswith("minimum "):
         statistic = "min"  # GRIB1 has one code for both extremes, which ecCodes calls `max`.
     if quantity == "unknown" and statistic in ("total", "mean"):
@@ -108,7 +111,12 @@ def _meaning(dating: Dating, step_type: str, name: str, units: str, *values: str
     )
     along_grid = key["components"] == "grid"
     signs = is_difference, never_negative, may_pile_up and not never_negative
-    return Meaning(dating, statistic, quantity, along_grid, accrual, *signs)
+    rate = rate_of(units) if accrual == "rate" else None
+    per_seconds = rate.seconds if rate else DAY
+    is_new = bool(rate and (rate.seconds != 1 or not _FORMAT_5_RATE.search(units)))
+    if quantity == "direction":
+        is_new = not (_names_a_direction(name) and _FORMAT_5_DEGREES.fullmatch(units.lower()))
+    return Meaning(dating, statistic, quantity, along_grid, accrual, *signs, per_seconds, is_new)
 
 
 def _statistic(step_type: str, dating: Dating) -> Statistic:
@@ -119,10 +127,15 @@ def _statistic(step_type: str, dating: Dating) -> Statistic:
     return "other" if dating.has_period else "instant"
 
 
-def _quantity(name: str, units: str) -> Quantity:
+def _names_a_direction(name: str) -> bool:
+    return "direction" in name and not _NO_DIRECTION.search(name)
+
+
+def _quantity(name: str, units: str, standard_name: str) -> Quantity:
     if not (name or units):
         return "unknown"
-    if "direction" in name and not _NO_DIRECTION.search(name) and _DEGREES.fullmatch(units):
+    is_named_so = _CF_DIRECTION.fullmatch(standard_name) or _names_a_direction(name)
+    if is_named_so and _DEGREES.fullmatch(units):
         return "direction"
     if _CODED_UNITS.search(units) or (_NO_UNITS.fullmatch(units) and _CATEGORY.search(name)):
         return "category"
@@ -139,8 +152,8 @@ def _accrual(
     if statistic == "total":
         return "total"
     # An amount whose period is not stated, or the greatest rate, adds up to nothing.
-    is_rate = statistic in ("instant", "mean") and units_times_seconds(units)
-    return "per_second" if is_rate else "none"
+    is_rate = statistic in ("instant", "mean") and rate_of(units)
+    return "rate" if is_rate else "none"
 
 
 _COMPONENT = re.compile(r"(?i)\b([uv]|eastward|northward|zonal|meridional|east-west|north-south)\b")

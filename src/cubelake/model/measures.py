@@ -18,11 +18,11 @@ from cubelake.model.meaning import (
     Meaning,
     Quantity,
     meaning_of,
-    units_times_seconds,
 )
 from cubelake.model.moments import DAY
 from cubelake.model.reduction import COUNTS, EXCESSES, Branch, Period, Stage, joins_steps
 from cubelake.model.standard_names import standard_name_of
+from cubelake.model.units import rate_of
 
 ADJECTIVES: dict[Period, str] = {
     "day": "daily",
@@ -30,7 +30,7 @@ ADJECTIVES: dict[Period, str] = {
     "season": "seasonal",
     "year": "yearly",
 }
-_A_DAY = " day**-1"
+_A_DAY, _AN_AREA = " day**-1", " m**2"
 _TOTALS = {"precipitation_flux": "precipitation_amount", "snowfall_flux": "snowfall_amount"}
 _ANOMALIES = {"air_temperature", "air_pressure", "geopotential_height", "surface_temperature"}
 _FLOWS = re.compile(r"m(\*\*)?(-2|3)\b|\brate\b")  # in units or names. A wind's total is no use.
@@ -59,7 +59,7 @@ def measure_of(variable: Variable, meaning: Meaning, stages: Branch = (), per: s
     elif "threshold" in variable.key:  # a probability, which has its parameter's names
         units, standard_name = "%", ""
     elif _is_a_rate_added_up(variable):
-        units, standard_name = units_times_seconds(units) or units, _TOTALS.get(standard_name, "")
+        units, standard_name = _added_up(units), _TOTALS.get(standard_name, "")
     measure = Measure(
         units,
         standard_name,
@@ -91,6 +91,13 @@ def may_change_units(variable: Variable) -> bool:
     per_day = variable.key.get("stream") in DAILY_MEAN_STREAMS
     per_day |= variable.step_type == MEAN_OF_DAILY_TOTALS
     return per_day or "threshold" in variable.key or _is_a_rate_added_up(variable)
+
+
+def _added_up(units: str) -> str:
+    """Those of a rate's total. An area's sum keeps its own factor, whichever stage came first."""
+    own = units.removesuffix(_AN_AREA)
+    rate = rate_of(own)
+    return rate.total + units[len(own) :] if rate else units
 
 
 def _is_a_rate_added_up(variable: Variable) -> bool:
@@ -187,7 +194,8 @@ def _senseless(measure: Measure, stage: Stage, statistic: str) -> str | None:
     if statistic == "total" and measure.accrual == "none":
         return (
             "is here neither a rate nor an amount over a known time, so it has no total."
-            " Use `sum` to add its values as they are"
+            " Use `sum` to add its values as they are. Amounts whose file states no period"
+            " need `--set timespan` at ingest"
         )
     if statistic == "degree_days" and measure.accrual == "total":
         return "is an amount and no level, so it has no degree days. Ask for its `excess`"
@@ -223,15 +231,14 @@ def _after(measure: Measure, stage: Stage, statistic: str) -> Measure:
     if joins_steps(stage):
         return _over_time(replace(measure, combines=True), statistic, period)
     if stage.over == "area" and statistic == "sum":
-        return replace(measure, units=f"{measure.units} m**2".strip(), standard_name="")
+        return replace(measure, units=(measure.units + _AN_AREA).strip(), standard_name="")
     return measure
 
 
 def _over_time(measure: Measure, statistic: str, period: str) -> Measure:
     if statistic == "total" and measure.accrual != "total":
-        units = measure.units.replace(_A_DAY, "")
-        if measure.accrual == "per_second":
-            units = units_times_seconds(units) or units
+        is_rate = measure.accrual == "rate"
+        units = _added_up(measure.units) if is_rate else measure.units.replace(_A_DAY, "")
         name = _TOTALS.get(measure.standard_name, "")
         return replace(measure, units=units, standard_name=name, accrual="total", per=period)
     if statistic in ("sum", "total"):

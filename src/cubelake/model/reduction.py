@@ -102,6 +102,12 @@ class Reduction(msgspec.Struct, frozen=True, omit_defaults=True):
         return self.at_sites or any(stage.needs_format_5 for stage in self.stages)
 
     @property
+    def needs_format_6(self) -> bool:
+        """A process of format 5 may find other results whole, and so leave out others."""
+        timed = [stage for stage in self.stages if stage.over == "time"]
+        return len(timed) > 1 and any(stage.whole_only for stage in timed)
+
+    @property
     def first_period(self) -> Stage | None:
         """The first stage that joins steps."""
         return next((stage for stage in self.stages if joins_steps(stage)), None)

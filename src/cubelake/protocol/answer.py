@@ -176,6 +176,10 @@ class Format5Basis(Basis, tag="basis of format 5, which needs a newer cubelake")
     """One from which it would make another. Its error shows the tag."""
 
 
+class Format6Basis(Format5Basis, tag="basis of format 6, which needs a newer cubelake"):
+    """One from which a process of format 5 might make another plan."""
+
+
 class End(msgspec.Struct, tag="end"):
     sites: list[str]
     missing: list[Missing] = []
@@ -200,6 +204,7 @@ _decode = msgspec.msgpack.Decoder(
     | Format3Basis
     | Format4Basis
     | Format5Basis
+    | Format6Basis
     | Values
     | Partials
     | Messages

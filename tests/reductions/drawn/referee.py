@@ -162,7 +162,7 @@ def _run(archive, question, rows, taken, values, verdict):
             factor = seconds / unit if unit and name == "total" else None
             labels = _labels(pd.DatetimeIndex(data.time.values), stage)
             data = _over_periods(data, labels, name, lengths, factor, is_direction, spans, taken)
-            whole, spans, seconds = _periods(rows, spans, stage, data.time.values)
+            whole, spans, seconds = _periods(rows, spans, stage, data.time.values, question.months)
             if at == next(n for n, own in enumerate(question.stages) if "time" in own):
                 equally = False
             equally |= name in ("sum", "total", "min", "max", "count", "spell", "std", "trend")
@@ -202,7 +202,7 @@ def _labels(times, stage):
     return starts
 
 
-def _periods(rows, spans, stage, labels):
+def _periods(rows, spans, stage, labels, selected):
     """Whether each is whole, by the stored rows that touch it. `spans` tracks where those are."""
     taken = rows.asked & rows.held
     sound = spans.get("sound", taken)
@@ -219,7 +219,8 @@ def _periods(rows, spans, stage, labels):
         months = made.begin[rows.asked & ~made.sound].dt.month
         return ~pd.DatetimeIndex(labels).month.isin(months), made, None
     periods = pd.DatetimeIndex(labels).to_period(frequency)
-    seconds = ((periods + 1).start_time - periods.start_time).total_seconds().to_numpy()
+    days = (pd.date_range(period.start_time, period.end_time) for period in periods)
+    seconds = 86400.0 * np.array([own.month.isin(selected or range(1, 13)).sum() for own in days])
     made.attrs["frequency"] = frequency
     return ~pd.DatetimeIndex(labels).isin(broken), made, seconds
 

@@ -40,6 +40,8 @@ _REFERENCE = re.compile(
 _TIMES_AT_ONCE = 1024  # HDF5 takes 6 kB for each chunk of a read, and a time may be a chunk.
 _LONGEST_MODEL_STEP = 3600  # seconds. A first mean may include the step before the run.
 _MOST_OVERHANG = 0.1  # of a period, by which bounds that stand for it may reach beyond it
+# A file that was converted from GRIB, as the CDS's are, may state its method in no other way.
+_GRIB_METHODS = {"accum": "sum", "avg": "mean", "max": "maximum", "min": "minimum"}
 _GIVE_A_LENGTH = "Say how long each period is, as in `--set timespan=24h` or `--set timespan=1mo`"
 
 
@@ -81,6 +83,9 @@ def times_of(source: Source, name: str, overrides: Mapping[str, str]) -> Times:
         return _forecasts(source, *forecast, overrides)._replace(cell_methods=methods)
     time = _the_time(source, name, dated)
     methods = re.sub(rf"(?<!\w){re.escape(time)}:", "time:", methods)
+    if "timespan" in overrides and "time:" not in methods:
+        method = _GRIB_METHODS.get(source.text(name, "GRIB_stepType"))
+        methods = f"{methods} time: {method}".strip() if method else methods
     if method_over_time(methods) == INSTANT:
         time = _own_time(source, name, time, overrides)
         methods = re.sub(rf"(?<!\w){re.escape(time)}:", "time:", methods)

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cubelake.client.resources.threads import concatenate, take_columns
-from cubelake.client.results.first_periods import with_first_periods_joined
+from cubelake.client.results.continued import with_continuations_joined
 from cubelake.client.results.ledger import Fragment
 from cubelake.client.results.ordering import (
     first_moment,
@@ -144,10 +144,18 @@ class Series:
     @property
     def seconds(self) -> Ints:
         """`times` as the lake counts them, which takes no object for each."""
-        offset = self.variable.key.get(TIME_OFFSET_KEY)
-        if offset and (periods := self._dating.periods(self.moments)):
-            return self.as_shown(stamps_in(*periods, offset))
-        return self.as_shown(self._dating.valid_times(self.moments))
+        if not (self._is_stamped and (periods := self._dating.periods(self.moments))):
+            return self.as_shown(self._dating.valid_times(self.moments))
+        (starts, ends), stamps = periods, np.empty(len(self), np.int64)
+        for stored, rows in self.stored_variables():
+            stamps[rows] = stamps_in(starts[rows], ends[rows], stored.key.get(TIME_OFFSET_KEY, ""))
+        return self.as_shown(stamps)
+
+    @property
+    def _is_stamped(self) -> bool:
+        """Whether a file gave its periods other times than their starts."""
+        keys = self.variable.key, *(fragment.own_keys or {} for fragment in self.fragments)
+        return any(TIME_OFFSET_KEY in key for key in keys)
 
     def as_shown(self, times: Ints) -> Ints:
         """As in xarray, a series in `standard` that begins after 1582 has Gregorian times."""
@@ -161,7 +169,7 @@ class Series:
         `moments` are the keys, which differ from this for hindcasts and calendar months.
         """
         moments, dating = self.moments, self._dating
-        if TIME_OFFSET_KEY in self.variable.key:
+        if self._is_stamped:
             return Moments(self.seconds - moments.lead, moments.lead)
         if dating.is_plain:
             return Moments(self.as_shown(moments.base), moments.lead)
@@ -390,7 +398,7 @@ def places_in(cells: Cells) -> int:
 
 def merge(fragments: Iterable[Fragment], path: "Trajectory | None" = None) -> list[Series]:
     """One Series for each variable, in key order."""
-    fragments = with_first_periods_joined(list(fragments))
+    fragments = with_continuations_joined(list(fragments))
     variables = list(map(attrgetter("variable"), fragments))
     places = ranks_at_once(variables)
     groups: dict[tuple, list[Fragment]] = {}

@@ -21,7 +21,15 @@ from cubelake.gateway.reading.calls import FIRST_WINDOW, Guess, ReductionInputs
 from cubelake.gateway.reading.masks import Collector, pack_ranges
 from cubelake.geometry import is_points
 from cubelake.model.reduction import NEEDS_FORMAT_5, Mask, Reduction
-from cubelake.protocol.answer import Basis, End, Format4Basis, Format5Basis, SiteResult, frame_head
+from cubelake.protocol.answer import (
+    Basis,
+    End,
+    Format4Basis,
+    Format5Basis,
+    Format6Basis,
+    SiteResult,
+    frame_head,
+)
 from cubelake.protocol.api import Cost
 from cubelake.protocol.snapshot import is_unheard
 from cubelake.query.completeness.runs import untold
@@ -129,6 +137,12 @@ class ReducedAnswer(Answer):
             for stream in self._sites.in_order().values():
                 stream.start_early(ReductionInputs(packed))
         self._round = await self._threads.run(_plan_round, request, basis, packed)
+        if isinstance(self._round.basis, Format6Basis):
+            for result in basis.site_results:
+                if self._routes.reads_less_than(result.site, 6):
+                    raise Unavailable(
+                        f"this statistic needs format 6: finish the upgrade of {result.site}"
+                    )
         return replace(ruling, missing=ruling.missing + self._round.missing)
 
     async def _relay_streams(self, outlet: Outlet) -> None:
@@ -219,8 +233,9 @@ def _sites_can_blend(basis: Basis) -> bool:
 
 def _plan_round(request: query.Request, basis: Basis, packed: bytes) -> _Round:
     plan = plan_from(packed)
-    if plan.needs_format_5:
-        basis = Format5Basis(*msgspec.structs.astuple(basis))
+    if plan.needs_format_5 or plan.needs_format_6:
+        kind = Format6Basis if plan.needs_format_6 else Format5Basis
+        basis = kind(*msgspec.structs.astuple(basis))
         packed = pack_basis(basis)
     names = getattr(request.feature, "regions", None)
     missing = [*incomplete_results(plan), *uncovered_regions(plan, basis, names)]

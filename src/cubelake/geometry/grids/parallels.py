@@ -142,9 +142,11 @@ def _latitudes(parameters: Mapping[str, Any]) -> tuple[Floats, Floats]:
     if step <= 0:
         raise ValueError("all its rows have the same latitude")
     edges = np.linspace(south - step / 2, north + step / 2, rows + 1)
-    if parameters["width"] > 180:  # a grid that stops one row short of a pole is still global
-        edges[0] = -90 if south - step < _HEADER_ROUNDING - 90 else edges[0]
-        edges[-1] = 90 if north + step > 90 - _HEADER_ROUNDING else edges[-1]
+    is_wide = parameters["width"] > 180  # If it stops one row short of a pole, it is still global.
+    if parameters.get("to_south_pole", is_wide) and south - step < _HEADER_ROUNDING - 90:
+        edges[0] = -90
+    if parameters.get("to_north_pole", is_wide) and north + step > 90 - _HEADER_ROUNDING:
+        edges[-1] = 90
     return np.linspace(south, north, rows), edges.clip(-90, 90)
 
 

@@ -43,9 +43,7 @@ def select_boxes(
     order = order[segments["region"][firsts]]
     segments["region"] = np.arange(len(order)).repeat(lengths_from(firsts, len(segments)))
     areas, whole = areas_of(segments, len(order)), coarse.areas(places.take(order))
-    if not grid.is_global:  # A result's `share` then says how much of its box the grid has.
-        areas = np.where(areas < _WHOLE * whole, whole, areas)
-    return Regions(segments, areas, np.ones(len(order))), order
+    return Regions(segments, _full_areas(grid, areas, whole), np.ones(len(order))), order
 
 
 def band_latitudes(spec: GridSpec, feature: Shape, onto: str | None) -> Floats:
@@ -60,13 +58,19 @@ def select_bands(spec: GridSpec, feature: Shape, onto: str | None) -> Regions:
     if onto:
         places, target = places_of(feature, Interpolation("conservative", onto))
         assert target
-        entries = _entries(spec, target, places, latitudes.searchsorted(places.latitude).take)
+        bands = latitudes.searchsorted(places.latitude)
+        entries = _entries(spec, target, places, bands.take)
     else:
         entries = _own_rows(grid, feature)
     if not len(segments := _segments(entries, grid.size)):
         raise nothing_inside(grid, spec.name, feature)
     shares = np.full(len(latitudes), share_on_grid(grid, feature))
-    return Regions(segments, areas_of(segments, len(latitudes)), shares)
+    areas = areas_of(segments, len(latitudes))
+    if onto and target:
+        whole = np.bincount(bands, _with_rows(target).areas(places), len(latitudes)).astype(float)
+        # A result's `share` is multiplied by the feature's, which each band's own holds already.
+        areas = _full_areas(grid, areas, whole) * np.where(shares > 0, shares, 1)
+    return Regions(segments, areas, shares)
 
 
 def list_bands(spec: GridSpec, feature: Shape, onto: str | None) -> ListedCells:
@@ -74,6 +78,11 @@ def list_bands(spec: GridSpec, feature: Shape, onto: str | None) -> ListedCells:
     counts = segments["stop"] - segments["start"]
     cells = grids.get(spec).at(aranges(segments["start"], counts))
     return ListedCells(segments["region"].repeat(counts), cells, segments["weight"].repeat(counts))
+
+
+def _full_areas(grid: RowGrid, covered: Floats, whole: Floats) -> Floats:
+    """With what lies off a regional grid, so that a result's `share` says how much the grid has."""
+    return covered if grid.is_global else np.where(covered < _WHOLE * whole, whole, covered)
 
 
 def _with_rows(spec: GridSpec) -> RowGrid:

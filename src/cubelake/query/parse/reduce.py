@@ -13,6 +13,7 @@ import numpy as np
 
 from cubelake.errors import BadRequest
 from cubelake.geometry import Feature, Polygons, Trajectory, is_points
+from cubelake.geometry.selection import is_line
 from cubelake.model.calendars import GREGORIAN, date_of
 from cubelake.model.ensembles import ROLE_KEY
 from cubelake.model.reduction import (
@@ -142,6 +143,11 @@ def _check_suits(feature: Feature | None, stages: tuple[Stage, ...]) -> None:
     for stage in stages:
         if stage.over == "area" and is_points(feature):
             raise BadRequest(f"reduce: a {feature.kind} is points, and has no area to reduce over")
+        if (stage.zonal or stage.onto) and is_line(feature):
+            raise BadRequest(
+                "a line has no bands or boxes to take the mean of: ask for an area, or give a"
+                " trajectory an `inflation`"
+            )
         if stage.fractions and not isinstance(feature, Polygons):
             raise BadRequest(f"reduce: weights by fraction need polygons, not a {feature.kind}")
 
@@ -159,7 +165,10 @@ def _hours_selected(axis: Axis) -> tuple[tuple[int, int], ...]:
 
 
 def _from_words(raw: Any) -> list[dict[str, Any]]:
-    """In the order written. Neighbours over the same thing are the statistics of one stage."""
+    """In the order written. Neighbours over the same thing are the statistics of one stage.
+
+    A running statistic that is repeated is a further stage, which smooths again.
+    """
     stages: list[tuple[str, list[str]]] = []
     for word in split_items("reduce", raw):
         over, _, statistic = _spelled(word).rpartition("_")
@@ -170,7 +179,9 @@ def _from_words(raw: Any) -> list[dict[str, Any]]:
                 " yearly-, overall-, running-5- or ensemble- before a statistic, as in"
                 " area-mean/monthly-sum. One with a threshold needs a mapping"
             )
-        if not stages or stages[-1][0] != over:
+        taken = [_SYNONYMS.get(name, name) for _, names in stages[-1:] for name in names]
+        is_repeated = _RUNNING.fullmatch(over) and _SYNONYMS.get(statistic, statistic) in taken
+        if not stages or stages[-1][0] != over or is_repeated:
             stages.append((over, []))
         stages[-1][1].append(statistic)
     return [_as_mapping(over, names) for over, names in stages]
@@ -387,10 +398,10 @@ def _first_month(raw: Any) -> int:
 
 def _baseline(raw: Any) -> tuple[int, int]:
     items = [item for item in split_items("baseline", raw) if item.lower() != "to"]
-    if len(items) == 1 and re.fullmatch("[0-9]{4}-[0-9]{4}", items[0]):
+    if len(items) == 1 and re.fullmatch("[0-9]{1,4}-[0-9]{1,4}", items[0]):
         items = items[0].split("-")
     if len(items) in (1, 2):
-        if all(re.fullmatch("[0-9]{4}", item) for item in items):
+        if all(re.fullmatch("[0-9]{1,4}", item) for item in items):
             first, last = days_of_years(Axis(spans=((int(items[0]), int(items[-1])),)), GREGORIAN)
         else:
             first, last = (in_some_calendar(partial(parse_date, items[at], None)) for at in (0, -1))

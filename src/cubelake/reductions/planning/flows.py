@@ -1,6 +1,7 @@
 """Puts the stages' groups together, and numbers the inputs so that every group is consecutive."""
 
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from decimal import Decimal
 from functools import cache
@@ -17,6 +18,7 @@ from cubelake.model.meaning import Meaning, turns_at_poles
 from cubelake.model.measures import measure_of
 from cubelake.model.moments import DAY
 from cubelake.model.reduction import (
+    COUNTS,
     DIFFERENCE,
     MEMBER_KEYS,
     Reduction,
@@ -49,6 +51,7 @@ from cubelake.reductions.planning.tracks import (
     regrouped,
     stored_tracks,
 )
+from cubelake.reductions.planning.wholeness import Range
 
 # A stage's result, with `takes` that count through all the tracks before the stage.
 Made = tuple[InputSeries, Grouping]
@@ -91,6 +94,7 @@ class ReductionPlan:
     local: list[Flow]  # what needs all their results in one place, in the order to be run
     results: dict[InputSeries, tuple[Stage, ...]]  # with the stages that make each
     needs_format_5: bool  # A process of format 4 would make another plan from the same basis.
+    needs_format_6: bool  # So might one of format 5.
     is_mapped: bool  # as Reduction's
 
 
@@ -132,6 +136,7 @@ def make_plan(basis: Basis) -> ReductionPlan:
         [flow for plan in plans for flow in plan.local],
         {track: stages for plan in plans for track, stages in plan.results.items()},
         reduction.needs_format_5 or any(plan.needs_format_5 for plan in plans),
+        reduction.needs_format_6 or any(plan.needs_format_6 for plan in plans),
         reduction.is_mapped,
     )
 
@@ -156,7 +161,8 @@ def _plan_for(basis: Basis, tracks: list[InputSeries], every: list[InputSeries])
         tracks = [track for flow in phases[-1] for track in flow.outputs]
     local = [flow for phase in phases[1:] for flow in phase]
     results = dict.fromkeys(tracks, reduction.stages)
-    return ReductionPlan(phases[0], local, results, planner.needs_format_5, reduction.is_mapped)
+    formats = planner.needs_format_5, planner.needs_format_6
+    return ReductionPlan(phases[0], local, results, *formats, reduction.is_mapped)
 
 
 def has_running_values(basis: Basis) -> bool:
@@ -174,6 +180,7 @@ class _Planner:
     def __init__(self, basis: Basis, stored: list[InputSeries], every: list[InputSeries]) -> None:
         self._reduction, self._basis = basis.reduction, basis
         self.needs_format_5 = basis.reduction.needs_format_5
+        self.needs_format_6 = any(track.meaning.needs_format_6 for track in stored)
         self._asked = asked = _range_asked(basis, stored)
         self._first_day = cache(lambda calendar: _first_day(basis.reduction, every, calendar))
         self._by_period = cache(self._over_time)
@@ -219,6 +226,7 @@ class _Planner:
             nonlocal tracks
             tracks = [track for track, grouping in made if len(grouping.sizes)]
             levels.append(level)
+            self.needs_format_6 |= any(track.times.needs_format_6 for track in tracks)
 
         to_order = bool(inputs[0].parts) and self._reduction.first_period is not None
         if inputs[0].parts and not to_order:
@@ -246,9 +254,12 @@ class _Planner:
         return Flow(inputs, leaves, Program(steps, earlier, direction), tracks, baseline)
 
     def _only_whole(self, track: InputSeries, grouping: Grouping) -> Made:
-        """A series without any whole row keeps them all, so that the answer says what it lacks."""
+        """A series without any whole row keeps them all, so that the answer says what it lacks.
+
+        So does one whose baseline is not whole, which is no fault of its own periods.
+        """
         times, takes, sizes, factors = grouping
-        if times.whole.all() or not times.whole.any():
+        if times.whole.all() or not times.whole.any() or times.cause == periods.SHORT_BASELINE:
             return track, grouping
         used = times.whole.repeat(sizes)
         factors = {name: own[used] for name, own in factors.items()}
@@ -312,6 +323,8 @@ class _Planner:
         if alike not in self._successive:
             unit, spans = unit_of(self._anchored(stage, track.times)), self._reduction.spans
             self._successive[alike] = successive(track, unit, stage.utc_offset, spans)
+            if stage.length and DAY % stage.length:  # Where these begin follows the differences.
+                self.needs_format_6 |= bool((self._successive[alike].sizes > 1).any())
         if track.meaning.needs_format_5:
             self.needs_format_5 |= bool((self._successive[alike].sizes > 1).any())
         return self._successive[alike]
@@ -336,9 +349,9 @@ class _Planner:
                 self._checked[alike] = sense.comparable(track, stages, grouping, lacking)
             grouping = self._checked[alike]
         factors = dict(grouping.factors)
-        if SECONDS in factors and accrual == "per_day":
-            factors[SECONDS] = factors[SECONDS] / DAY
-        elif accrual != "per_second":
+        if SECONDS in factors and accrual in ("per_day", "rate"):
+            factors[SECONDS] = factors[SECONDS] / track.meaning.per_seconds
+        else:
             factors.pop(SECONDS, None)
         variable = msgspec.structs.replace(track.variable, axes=periods.axes_of(stage))
         grouping = self._weighed(track, grouping._replace(factors=factors))
@@ -357,7 +370,8 @@ class _Planner:
     ) -> list[Made]:
         """Without `lone_rows`, a time that lacks a member gives no row."""
         firsts, made = dict(zip(tracks, _firsts(tracks), strict=False)), []
-        for variable, own, due in teams:
+        for variable, own, due, needs_format_6 in teams:
+            self.needs_format_6 |= needs_format_6
             by_run = not self._reduction.first_period and all(
                 track.variable.axes == variable.axes for track in own
             )
@@ -392,7 +406,10 @@ class _Planner:
             times, count = track.times, len(track.times)
             if not (means.times.whole.all() and not self._basis.lacking):
                 whole = times.whole & means.times.whole[which] & (not self._basis.lacking)
-                times = replace(times, whole=whole)
+                is_short = not means.times.whole.all()
+                cause = periods.OTHER_GRID if times.changes_grid else periods.SHORT_BASELINE
+                times = replace(times, whole=whole, cause=cause if is_short else times.cause)
+            self.needs_format_6 |= means.times.needs_format_6
             takes = np.stack([first + np.arange(count), first_mean + which], axis=1).ravel()
             signs = {SIGNS: np.tile([1.0, -1.0], count)}
             grouping = Grouping(times, takes, np.full(count, 2), signs)
@@ -401,24 +418,33 @@ class _Planner:
         return made
 
 
-def _range_asked(basis: Basis, stored: list[InputSeries]) -> periods.Range:
+def _range_asked(basis: Basis, stored: list[InputSeries]) -> Range:
     """Some hours of each day can stand for its mean or its peak, but not for what it adds up to."""
-    reduction = basis.reduction
-    taken = {name for stage in reduction.stages if joins_steps(stage) for name in stage.statistics}
+    reduction, taken = basis.reduction, set[str]()
+    for stage in reduction.stages:
+        taken.update(stage.statistics if joins_steps(stage) else ())
+        if COUNTS.issuperset(stage.statistics):  # Later stages add up no amounts.
+            break
     accruals = {track.meaning.accrual for track in stored} - {"none"}
-    adds_up = ("total" in taken and accruals) or ("sum" in taken and "total" in accruals)
-    hours = () if adds_up else reduction.hours
-    selected = reduction.months, hours, reduction.spans
-    return periods.Range(reduction.dates_given, basis.lacking, *selected)
+    adds_up = bool("total" in taken and accruals) or ("sum" in taken and "total" in accruals)
+    selected = reduction.months, reduction.hours, reduction.spans
+    multiplies = "degree_days" in taken or ("total" in taken and adds_up)
+    return Range(reduction.dates_given, basis.lacking, *selected, adds_up, multiplies)
 
 
 def _first_day(reduction: Reduction, stored: list[InputSeries], calendar: Calendar) -> int:
     """The local day on which the answer begins, so that all its series have the same periods."""
     assert reduction.first_period
-    starts = [int(times.begin.min()) for times in {track.times: None for track in stored}]
+    shift, starts = reduction.first_period.utc_offset, []
+    for track in {(track.times, track.meaning.statistic): track for track in stored}.values():
+        times = track.times
+        if track.meaning.statistic in ("total", "mean"):
+            with suppress(BadRequest):  # The stage's own periods decide what overlaps.
+                times = successive(track, None, shift, reduction.spans).times or times
+        starts.append(int(times.begin.min()))
     first = min(start for start in starts if calendar_at(start) == calendar)
     asked = (start for start, _ in reduction.spans if calendar_at(start) == calendar)
-    return (max(first, min(asked, default=first)) + reduction.first_period.utc_offset) // DAY
+    return (max(first, min(asked, default=first)) + shift) // DAY
 
 
 def _grain(reduction: Reduction) -> float | None:

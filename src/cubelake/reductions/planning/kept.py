@@ -6,13 +6,22 @@ import msgspec
 from cachetools import LRUCache, cached
 
 from cubelake.errors import Unavailable
-from cubelake.protocol.answer import Basis, Format3Basis, Format4Basis, Format5Basis, SiteResult
+from cubelake.protocol.answer import (
+    Basis,
+    Format3Basis,
+    Format4Basis,
+    Format5Basis,
+    Format6Basis,
+    SiteResult,
+)
 from cubelake.query.completeness.runs import untold
 from cubelake.reductions.planning.flows import ReductionPlan, make_plan
 
 KEPT_FIELDS = 500_000  # Each takes about 150 bytes.
 A_SERIES, A_PLAN = 20, 1000  # take as much memory as so many fields
-_decode = msgspec.msgpack.Decoder(Basis | Format3Basis | Format4Basis | Format5Basis).decode
+_decode = msgspec.msgpack.Decoder(
+    Basis | Format3Basis | Format4Basis | Format5Basis | Format6Basis
+).decode
 
 
 def plan_reduction(basis: Basis) -> ReductionPlan:
@@ -23,8 +32,14 @@ def plan_reduction(basis: Basis) -> ReductionPlan:
 def agreed_plan(packed_basis: bytes) -> ReductionPlan:
     """As `plan_from`, for a basis from another process, which must have made the same plan."""
     plan = plan_from(packed_basis)
-    if plan.needs_format_5 and not isinstance(_decode(packed_basis), Format5Basis):
-        raise Unavailable("this statistic needs format 5: the gateway asked must be upgraded")
+    for is_needed, kind, number in (
+        (plan.needs_format_6, Format6Basis, 6),
+        (plan.needs_format_5, Format5Basis, 5),
+    ):
+        if is_needed and not isinstance(_decode(packed_basis), kind):
+            raise Unavailable(
+                f"this statistic needs format {number}: the gateway asked must be upgraded"
+            )
     return plan
 
 

@@ -11,7 +11,7 @@ import numpy as np
 from cubelake.errors import BadRequest, Missing
 from cubelake.model.calendars import CALENDAR_KEY
 from cubelake.model.ensembles import ROLE_KEY, are_members, product_of
-from cubelake.model.field import SOFT_KEYS, Identity, Variable
+from cubelake.model.field import CELL_METHODS, SOFT_KEYS, TIME_OFFSET_KEY, Identity, Variable
 from cubelake.model.moments import Moments
 from cubelake.model.quantities import refuse_mixed_units
 from cubelake.model.reduction import MEMBER_KEYS, Stage
@@ -20,6 +20,8 @@ from cubelake.reductions.planning.tracks import Grouping, InputSeries, Times, wi
 
 # These tell quantities apart, even if each member has one of them.
 _OWN_KEYS = {"param", "levtype", "levelist", "experiment", *MEMBER_KEYS, *SOFT_KEYS} - {"gridspec"}
+_LEVEL = "levtype", "levelist"
+_NEAR_THE_SURFACE = 10  # metres. CMIP lets a model choose its height up to this.
 OTHER_RUN = "the join takes the wind's components from two runs: ask for each run by itself"
 Member = tuple[str | None, ...]  # its number and its role, or else its model or realization
 
@@ -30,6 +32,7 @@ class Team(NamedTuple):
     variable: Variable
     tracks: list[InputSeries]
     due: int  # members, for a row to be whole
+    needs_format_6: bool = False  # A process of format 5 would keep its series apart.
 
 
 def ensembles(tracks: list[InputSeries], stage: Stage, known: Iterable[Variable]) -> list[Team]:
@@ -76,12 +79,18 @@ def _ensembles_of(
     dropped = {*naming[: 1 if is_one_role else 2]} | following
     kept = {name for track in tracks for name in track.variable.key} - dropped
     every, names = sorted(kept), sorted(kept - {"param", *SOFT_KEYS})
+    written = _ways_of_writing(tracks, list(map(member, keys)))
+
+    def values_of(key: dict[str, str], names: list[str]) -> tuple[str | None, ...]:
+        ignored = written.get(key["param"], ())
+        return (*(key.get(name) for name in names if name not in ignored),)
+
     teams: dict[object, list[InputSeries]] = {}
     for track in tracks:
-        teams.setdefault((*map(track.variable.key.get, every),), []).append(track)
+        teams.setdefault(values_of(track.variable.key, every), []).append(track)
     seen: dict[object, set[Member]] = {}
     for key in known:
-        speed, others = SPEED_OF.get(key["param"]), (*map(key.get, names),)
+        speed, others = SPEED_OF.get(key["param"]), values_of(key, names)
         for param in (key["param"], speed.param) if speed else (key["param"],):
             seen.setdefault((param, others), set()).add(member(key))
     _refuse_two_codings(stage.over, list(teams.values()), names)
@@ -91,13 +100,45 @@ def _ensembles_of(
     for own in teams.values():
         refuse_mixed_units(track.variable for track in own)
         key = own[0].variable.key
-        members = seen.get((key["param"], (*map(key.get, names),)), set())
+        members = seen.get((key["param"], values_of(key, names)), set())
         members = members | models | {member(track.variable.key) for track in own}
         grids = "/".join(dict.fromkeys(track.variable.key["gridspec"] for track in own))
-        variable = without_keys(own[0].variable, dropped)
+        variable = without_keys(own[0].variable, dropped | written.get(key["param"], set()))
         variable = msgspec.structs.replace(variable, key=variable.key | {"gridspec": grids})
-        found.append(Team(variable, own, max(len(members), len(stage.members))))
+        found.append(
+            Team(variable, own, max(len(members), len(stage.members)), key["param"] in written)
+        )
     return found
+
+
+def _ways_of_writing(tracks: list[InputSeries], members: list[Member]) -> dict[str, set[str]]:
+    """By parameter, the keys in which the members' files differ though they hold one quantity.
+
+    Those are the place of a period's time, and the one height of a variable near the surface.
+    """
+    stamps: dict[str, set[str | None]] = {}
+    levels: dict[str, dict[Member, set[tuple[str | None, ...]]]] = {}
+    for track, member in zip(tracks, members, strict=True):
+        if CELL_METHODS in track.variable.step_type:  # It is of a CF file.
+            key = track.variable.key
+            stamps.setdefault(key["param"], set()).add(key.get(TIME_OFFSET_KEY))
+            by_member = levels.setdefault(key["param"], {})
+            by_member.setdefault(member, set()).add((*map(key.get, _LEVEL),))
+    found = {param: {TIME_OFFSET_KEY} for param, own in stamps.items() if len(own) > 1}
+    for param, by_member in levels.items():
+        every = set().union(*by_member.values())
+        stated = every - {(None, None)}
+        are_alike = all(kind in ("hl", "dp") for kind, _ in stated) and (
+            len(stated) == 1 or all(_is_near_the_surface(*level) for level in stated)
+        )
+        if len(every) > 1 and are_alike and all(len(own) == 1 for own in by_member.values()):
+            found.setdefault(param, set()).update(_LEVEL)
+    return found
+
+
+def _is_near_the_surface(levtype: str | None, level: str | None) -> bool:
+    is_a_number = level is not None and level.replace(".", "", 1).isdecimal()
+    return levtype == "hl" and is_a_number and float(level or 0) <= _NEAR_THE_SURFACE
 
 
 def _refuse_two_calendars(over: str, tracks: list[InputSeries]) -> None:

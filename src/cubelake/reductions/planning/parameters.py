@@ -30,7 +30,9 @@ def by_stages(stages: Stages, tracks: list[InputSeries]) -> list[tuple[Stages, l
     found: list[tuple[Stages, list[InputSeries]]] = []
     for names, own in alike.items():
         is_no_wind = derives and own[0].variable.key["param"] not in SPEED_OF
-        chosen = tuple(_chosen(stage, names) for stage in stages[is_no_wind:])
+        chosen = tuple(
+            _chosen(stage, names) for stage in stages if not (is_no_wind and stage == WIND_SPEED)
+        )
         if others := next((theirs for same, theirs in found if same == chosen), None):
             others += own
         else:

@@ -122,7 +122,9 @@ def _only_subtracted(
         return opens
     if unit is None:
         return np.zeros_like(opens)
-    return opens & (own.end + utc_offset > start_of(begin + utc_offset, unit, 1))
+    begin, end = begin + utc_offset, own.end + utc_offset
+    only_leads_up = (end == unit.origin) & (begin != start_of(begin, unit))
+    return opens & ((end > start_of(begin, unit, 1)) | only_leads_up)
 
 
 def _hold_earlier_steps(own: Times, continues: Flags) -> Flags:

@@ -1,7 +1,7 @@
 """Series as the planner sees them: rows that cover stretches of time."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 import msgspec
@@ -13,9 +13,11 @@ from cubelake.model.field import SOFT_KEYS, Identity, Variable
 from cubelake.model.meaning import Meaning, meaning_of
 from cubelake.model.moments import Moments
 from cubelake.model.quantities import refuse_mixed_units
+from cubelake.model.reduction import Stage
 from cubelake.protocol.answer import Basis
 from cubelake.protocol.delivery import Delivery, deliveries
 from cubelake.query.completeness.timetable import Timetable
+from cubelake.query.continuations import first_periods, uneven_stamps
 from cubelake.query.match.table import Stock, stock_of
 from cubelake.query.match.timelines import Timelines
 from cubelake.reductions.aggregator import Factors
@@ -39,6 +41,8 @@ class Times:
     cause: str | None = None  # of rows that are not whole, if it is not a lack of steps
     changes_grid: bool = False  # The series has other times on another grid.
     runs: Ints | None = None  # of stored rows: which of a join's runs each is of
+    stored: "Times | None" = None  # the fields behind the rows, once a stage has joined steps
+    needs_format_6: bool = False  # A process of format 5 would make these rows otherwise.
 
     def __len__(self) -> int:
         return len(self.begin)
@@ -57,8 +61,13 @@ class Times:
         whole: Flags,
         runs: Ints | None = None,
     ) -> "Times":
-        shared = self.history, self.utc_offset, self.unit, self.cause, self.changes_grid
-        return Times(moments, begin, end, steps, whole, *shared, runs)
+        return replace(
+            self, moments=moments, begin=begin, end=end, steps=steps, whole=whole, runs=runs
+        )
+
+    def shift_to(self, stage: Stage) -> int:
+        """The seconds by which the stage's local time is ahead of the rows' times."""
+        return stage.utc_offset if self.utc_offset is None else 0
 
     @property
     def are_instants(self) -> bool:
@@ -92,16 +101,19 @@ def stored_tracks(basis: Basis, *, over_time: bool) -> list[InputSeries]:
     variables: dict[Identity, Variable] = {}
 
     identities: dict[int, Identity] = {}
+    delivered = list(deliveries(basis.site_results, basis.omitted))
+    continued = {} if over_time else _continued(basis, delivered)
 
     def identity_of(stored: Variable) -> Identity:
         if id(stored) not in identities:
             joins = over_time and not PERIOD_KEYS.isdisjoint(stored.key)
             variable = without_keys(stored, PERIOD_KEYS) if joins else stored
+            variable = continued.get(variable.identity, variable)
             identities[id(stored)] = variable.identity
             variables.setdefault(identities[id(stored)], variable)
         return identities[id(stored)]
 
-    for part in deliveries(basis.site_results, basis.omitted):
+    for part in delivered:
         parts.setdefault(identity_of(part.series.variable), []).append(part)
     for variable, stock in known_variables(basis):
         stocks.setdefault(identity_of(variable), set()).add(stock)
@@ -120,10 +132,22 @@ def stored_tracks(basis: Basis, *, over_time: bool) -> list[InputSeries]:
         # A forecast's first total or mean may be coded as an instant.
         meaning = next((m for m in meanings if m.statistic != "instant"), meanings[0])
         step_type = own[meanings.index(meaning)].series.variable.step_type
+        if continued and any(part.series.variable.identity in continued for part in own):
+            meaning = replace(meaning_of(variables[identity]), needs_format_6=True)
         variable = msgspec.structs.replace(variables[identity], step_type=step_type)
         sites = frozenset(part.site_result.site for part in own)
         tracks.append(InputSeries(variable, meaning, known[alike], own[0].grid, sites, own))
     return tracks
+
+
+def _continued(basis: Basis, delivered: list[Delivery]) -> dict[Identity, Variable]:
+    """The variables that join another's series, even though no stage joins their steps."""
+    held: dict[Identity, tuple[Variable, list[Moments]]] = {}
+    for part in delivered:
+        if "timespan" in (variable := part.series.variable).key:
+            held.setdefault(variable.identity, (variable, []))[1].append(part.moments)
+    has_baseline = any(stage.baseline for stage in basis.reduction.stages)
+    return uneven_stamps(held) | (first_periods(held) if has_baseline else {})
 
 
 def known_variables(basis: Basis) -> Iterator[tuple[Variable, Stock]]:

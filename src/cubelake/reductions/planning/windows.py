@@ -10,9 +10,10 @@ from cubelake.model.measures import duration_words
 from cubelake.model.moments import Moments
 from cubelake.model.reduction import Stage
 from cubelake.query.limits import MAX_WINDOW_INPUTS, check_limit
-from cubelake.reductions.aggregator import FOLLOWS, SECONDS
-from cubelake.reductions.planning.periods import Range, by_period, factors_for
+from cubelake.reductions.planning.lengths import factors_for, following
+from cubelake.reductions.planning.periods import judged
 from cubelake.reductions.planning.tracks import Grouping, Times
+from cubelake.reductions.planning.wholeness import Range
 
 
 def by_window(times: Times, stage: Stage, asked: Range, *, is_last: bool) -> Grouping:
@@ -21,15 +22,18 @@ def by_window(times: Times, stage: Stage, asked: Range, *, is_last: bool) -> Gro
     `is_last` says that no stage over time follows. Its rows then have the windows' own bounds.
     """
     size = stage.window
-    known = by_period(times, Stage("time", ("spell", "total"), period="all"), asked).factors
-    lengths, breaks = known[SECONDS].astype(np.int64), (known[FOLLOWS] == 0).cumsum()
-    if not times.unit and len({*map(duration_words, distinct(lengths).tolist())}) > 1:
-        raise BadRequest(
-            "reduce: the steps differ in length, and so would the windows."
-            " Make them alike first, as in daily-mean/running-5-mean"
-        )
-    first = np.arange(len(times) - size + 1)
-    first = first[breaks[first] == breaks[first + size - 1]]
+    *_, lengths, needs_format_6 = judged(times, stage, asked)
+    follows, is_gap = following(times, lengths, asked), np.zeros(len(times), bool)
+    if not times.unit and len({*map(duration_words, distinct(lengths.shared).tolist())}) > 1:
+        if not asked.lacking:
+            raise BadRequest(
+                "reduce: the steps differ in length, and so would the windows."
+                " Make them alike first, as in daily-mean/running-5-mean"
+            )
+        # What a running total added across a missing step is no step of the series.
+        is_gap, needs_format_6 = lengths.shared > lengths.shared.min(), True
+    breaks, first = (~follows | is_gap).cumsum(), np.arange(len(times) - size + 1)
+    first = first[(breaks[first] == breaks[first + size - 1]) & ~is_gap[first]]
     if not len(first):
         raise BadRequest(f"reduce: a series has no {size} successive steps to fill a window")
     check_inputs(len(first) * size)
@@ -41,8 +45,14 @@ def by_window(times: Times, stage: Stage, asked: Range, *, is_last: bool) -> Gro
         " or for `whole_only`"
     )
     whole = times.whole[takes].reshape(-1, size).all(axis=1)
-    made = replace(times[first + before], steps=sizes, whole=whole)
-    shift = stage.utc_offset * (times.utc_offset is None)
+    made = replace(
+        times[first + before],
+        steps=sizes,
+        whole=whole,
+        stored=times.stored or times,
+        needs_format_6=times.needs_format_6 or needs_format_6,
+    )
+    shift = times.shift_to(stage)
     local = replace(times, begin=times.begin + shift, end=times.end + shift)
     if is_last:
         labels = Moments(local.begin[first + before], np.zeros_like(first))
@@ -50,7 +60,8 @@ def by_window(times: Times, stage: Stage, asked: Range, *, is_last: bool) -> Gro
         made = replace(made, moments=labels, begin=begin, end=end, utc_offset=stage.utc_offset)
     else:
         made = replace(made, cause=times.cause or cause)
-    return Grouping(made, takes, sizes, factors_for(stage, local, lengths, takes, sizes))
+    factors = factors_for(stage, local.begin, lengths, follows, takes, sizes)
+    return Grouping(made, takes, sizes, factors)
 
 
 def check_inputs(count: int) -> None:

@@ -1,0 +1,64 @@
+"""The units of a rate, as GRIB's tables and CF files write them, and those of its total."""
+
+import re
+from functools import lru_cache
+from typing import NamedTuple
+
+_SECONDS = {
+    **dict.fromkeys(["s", "sec", "second", "seconds"], 1),
+    **dict.fromkeys(["min", "minute", "minutes"], 60),
+    **dict.fromkeys(["h", "hr", "hour", "hours"], 3600),
+    **dict.fromkeys(["d", "day", "days"], 86400),
+}
+_ENERGIES = {"W": "J", "mW": "mJ", "kW": "kJ", "MW": "MJ"}
+_ENERGIES |= dict.fromkeys(["watt", "watts", "Watt", "Watts"], "J")
+_WORD = re.compile(r"[^\W\d_⁰¹²³⁴-⁹]+")
+# What UDUNITS allows and Pint does not: a power without a sign, and a dot between factors.
+_BARE_POWER = re.compile(r"(?<=[A-Za-z)])(?<!\d[eE])(?=[-+]?\d)(?!\dO)")  # not in H2O
+_POWER_OF_TEN = re.compile(r"^10(?:\*\*|\^|(?=-))(-?\d\d?)(?= )")
+_DOT = re.compile(r"\.(?=[A-Za-z(])")
+
+
+class Rate(NamedTuple):
+    seconds: int  # of the time that it is given per
+    total: str  # its units times that time
+
+
+@lru_cache(maxsize=1024)
+def rate_of(units: str) -> Rate | None:
+    """None if these are not the units of a rate, or cannot be read."""
+    if not (_SECONDS.keys() | _ENERGIES.keys()).intersection(_WORD.findall(units)):
+        return None
+    if not (powers := _powers(units)):
+        return None
+    times = [name for name, power in powers.items() if name in _SECONDS and power == -1]
+    if times:  # The last, as in a wind's tendency in `m s-1 day-1`.
+        del powers[times[-1]]
+        return Rate(_SECONDS[times[-1]], _written_like(units, powers))
+    if any(powers.get(name) == 1 for name in _ENERGIES):
+        powers = {_ENERGIES.get(name, name): power for name, power in powers.items()}
+        return Rate(1, _written_like(units, powers))
+    return None
+
+
+def _powers(units: str) -> dict[str, float]:
+    """Of each name, in the order written. A factor comes first, as a name of its own."""
+    from pint.util import ParserHelper  # It is slow to import.
+
+    text = _BARE_POWER.sub("**", _DOT.sub(" ", units)).replace("%", "percent").replace("#", "hash")
+    text = _POWER_OF_TEN.sub(r"1e\1", text)
+    # A power of a number takes any time to compute, and `mm/3h` is meant as mm/(3 h).
+    if re.search(r"[\d⁰¹²³⁴-⁹][\s.)]*(\*\*|\^)|\d[\s.)]*[⁰¹²³⁴-⁹]|/[\s(]*\d", text):
+        return {}
+    try:
+        parsed = ParserHelper.from_string(text)
+        factor = {} if parsed.scale == 1 else {f"{parsed.scale:g}": 1.0}
+        return factor | {name: float(power.real) for name, power in parsed.items()}
+    except Exception:  # Its parser raises errors of many kinds.
+        return {}
+
+
+def _written_like(units: str, powers: dict[str, float]) -> str:
+    sign = next((sign for sign in ("**", "^") if sign in units), "")
+    factors = (name if power == 1 else f"{name}{sign}{power:g}" for name, power in powers.items())
+    return " ".join(factors).replace("percent", "%").replace("hash", "#") or "1"

@@ -1,0 +1,126 @@
+"""Statistics of files that differ in how they state their units, heights and times."""
+
+import numpy as np
+import pytest
+from pytest import approx
+
+import cubelake
+from cubelake.model.units import rate_of
+from tests.as_a_user import POINT
+from tests.datasets import dataset, months, saved
+from tests.reductions.series import stored, values
+
+
+@pytest.fixture(scope="module")
+def lake(shared_cluster):
+    return shared_cluster.connect("orca")
+
+
+def monthly(name, series, stamp=lambda bounds: bounds.mean(1), height=None, units="K"):
+    bounds = months(2000, len(series))
+    data = dataset(name, series, stamp(bounds), bounds, units=units, cell_methods="time: mean")
+    about = {"units": "m", "standard_name": "height", "positive": "up"}
+    return data.assign_coords(height=((), height, about)) if height else data
+
+
+def on_the_last_day(bounds):
+    return bounds[:, 1] - 1
+
+
+def ensemble(lake, name, over, ways):
+    """Member n holds 2n more than the number of each month."""
+    for at, way in enumerate(ways):
+        keys = {"model": f"{name}{at}"} if over == "model" else {"model": name, over: at + 1}
+        lake.ingest(saved(monthly(name, np.arange(12.0) + 2 * at, **way)), set=keys)
+    return {"param": name, over: "all", "date": "all", "feature": POINT}
+
+
+@pytest.mark.parametrize(
+    ("over", "heights"), [("realization", [None, 2, 2]), ("model", [2, 1.5, None])]
+)
+def test_a_scalar_height_splits_no_ensemble(lake, over, heights):
+    request = ensemble(lake, f"tas{over}", over, [{"height": own} for own in heights])
+    assert values(lake, request, {over: "mean"}) == list(range(2, 14))
+    assert values(lake, request, f"yearly-max/{over}-mean") == [13]
+
+
+def test_heights_that_are_far_apart_are_not_pooled(lake):
+    request = ensemble(lake, "wind", "model", [{"height": 10}, {"height": 100}])
+    with pytest.raises(cubelake.Incomplete):
+        lake.extract(request, reduce="model-mean")
+
+
+def test_models_with_other_stamps_have_a_mean(lake):
+    ways = {}, {"stamp": lambda bounds: bounds[:, 0] + 14}, {"stamp": on_the_last_day}
+    [series] = lake.extract(ensemble(lake, "psl", "model", ways), reduce="model-mean").series()
+    assert series.values[:, 0].tolist() == list(range(2, 14))
+    assert [(own.month, own.day) for own in series.times] == [(at, 1) for at in range(1, 13)]
+
+
+def test_means_with_uneven_stamps_are_one_series(lake):
+    request = stored(lake, saved(monthly("tos", np.arange(24.0), on_the_last_day)))
+    result = lake.extract(request)
+    [series] = result.series()
+    days = np.ptp(months(2000, 24), axis=1).tolist()
+    assert (
+        [own.day for own in series.times] == result.to_xarray().time.dt.day.values.tolist() == days
+    )
+    assert series.values[:, 0].tolist() == result.to_pandas().value.tolist() == list(range(24))
+    assert list(series.keys()) == sorted(lake.keys({"param": "tos"}), key=lambda key: key["date"])
+    anomaly = {"time": "anomaly", "baseline": "2000/to/2001", "period": "calendar_month"}
+    assert values(lake, request, anomaly) == [-6] * 12 + [6] * 12
+
+
+def test_rain_with_a_timespan_has_a_daily_total(lake):
+    hours, about = np.arange(48.0), {"units": "m", "GRIB_stepType": "accum"}
+    data = dataset("tp", hours, (hours + 1) / 24, None, "proleptic_gregorian", **about)
+    request = stored(lake, saved(data.rename(time="valid_time")), timespan="1h", timeoffset="end")
+    assert values(lake, request, "daily-total") == [276, 852]
+
+
+@pytest.mark.parametrize(
+    "about",
+    [
+        {"standard_name": "wind_from_direction", "units": "degree", "long_name": "10 m wind dir"},
+        {"units": "degrees_true", "long_name": "Wind direction"},
+    ],
+)
+def test_directions_are_averaged_as_vectors(lake, about):
+    data = dataset("wdir", np.array([350.0, 20.0] * 2), np.arange(4.0), **about)
+    assert values(lake, stored(lake, saved(data)), "overall-mean") == approx([5])
+
+
+@pytest.mark.parametrize(
+    ("units", "factor", "of_total"), [("kg.m-2.s-1", 86400, "kg m-2"), ("mm/day", 1, "mm")]
+)
+def test_a_total_follows_the_units_of_its_rate(lake, units, factor, of_total):
+    request = stored(lake, saved(monthly("pr", np.full(12, 2.0), units=units)))
+    [series] = lake.extract(request, reduce="yearly-total").series()
+    assert (series.values.item(), series.units) == (730 * factor, of_total)
+
+
+@pytest.mark.parametrize(
+    "units",
+    [
+        "kg m**-2 s**-1",
+        "kg/m2/s",
+        "kg/(m2 s)",
+        "kg m^-2 s^-1",
+        "W/m2",
+        "mm h-1",
+        "K/d",
+        "1e-3 kg m-2 s-1",
+        "m3 s-1",
+        "m s-1 day-1",
+        "% s-1",
+    ],
+)
+def test_udunits_agrees_with_the_units_of_a_total(units):
+    unit, rate = pytest.importorskip("cf_units").Unit, rate_of(units)
+    product = unit(units) * unit(f"{rate.seconds} s")
+    assert product.convert(1.0, unit(rate.total)) == approx(1)
+
+
+@pytest.mark.parametrize("units", ["K", "m s-2", "N m**-2 s", "mm/3h", "9**9**9**9 s-1", "((s-1"])
+def test_other_units_are_no_rate(units):
+    assert rate_of(units) is None
