@@ -1,13 +1,15 @@
 # 2057. Netcdf in threads crashes
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing rights and libraries.
 
 **How it showed.** Four threads share a `Lake`, and each ingests or saves its own NetCDF files. The program dies of SIGSEGV or SIGBUS, or gets an HDF error.
 
-**Cause.** By reading: `client/cf/opening.py`, `_open` and `Source.read`, and `client/export/netcdf.py`, `write_netcdf`, call netCDF4 with no lock. That library frees the GIL and is not thread-safe.
+**Cause.** `client/cf/opening.py`, `_open` and `Source.read`, and `client/export/netcdf.py`, `write_netcdf`, call netCDF4 with no lock. That library frees the GIL and is not thread-safe.
 
-**Fix.** None has been tried.
+**Fix.** Every use of the NetCDF library by the client holds one lock, which a fork waits for.
 
-**Tests.** `test_threads_read_and_write_netcdf` in `tests/client/test_in_a_program.py` is expected to fail.
+**Cost.** Threads write NetCDF files one at a time. A program's own calls to the library do not take this lock.
+
+**Tests.** `test_threads_read_and_write_netcdf` in `tests/client/test_in_a_program.py`.

@@ -15,10 +15,9 @@ from cryptography.hazmat.primitives.asymmetric import rsa
 
 import cubelake
 from cubelake.config import Grant, SignInConfig, save_config
-from tests.as_a_user import attempt, day, grib, lake, open_bug, show
+from tests.as_a_user import attempt, day, grib, lake, show
 
 
-@open_bug(2125, is_race=True)
 def test_a_step_renews_a_refused_token(monkeypatch):
     key = public = None
 

@@ -17,7 +17,6 @@ from cubelake.cli.data.projects import access_text
 from cubelake.cli.data.withdraw import DRY_RUN, describe_changes, dry_run_option, read_selector
 from cubelake.cli.display import counted, printable, size_text, time_text
 from cubelake.cli.options import assignments, holder, json_option
-from cubelake.errors import BadRequest
 from cubelake.host.extras import naming_extras
 from cubelake.model.field import key_text
 from cubelake.model.moments import TIME_AXES
@@ -103,11 +102,13 @@ def ingest(
         click.echo(msgspec.json.encode(receipt) if as_json else text)
 
     if supersede:
-        raise BadRequest(NO_SUPERSEDE)
+        raise click.UsageError(NO_SUPERSEDE)
     if follow and (len(files) > 1 or os.path.isdir(files[0]) or grid or replace or dry_run):
-        raise BadRequest("--follow reads one pipe, and takes no --grid, --replace or --dry-run")
+        raise click.UsageError(
+            "--follow reads one pipe, and takes no --grid, --replace or --dry-run"
+        )
     if fields and not follow:
-        raise BadRequest("--fields goes with --follow")
+        raise click.UsageError("--fields goes with --follow")
     of_a_job: dict[str, Any] = {"attempt": attempt, "project": project}
     of_a_job |= {"part": part, "of": of, "schedule": schedule}
     with open_lake(lake, site) as connected:
@@ -117,7 +118,7 @@ def ingest(
 
                 new_step = partial(connected.step, site, stream, expires, overrides, **of_a_job)
                 reader = cast(io.BufferedIOBase, pipe)
-                for receipt in steps_from(reader, new_step, overrides, fields):
+                for receipt in steps_from(reader, new_step, overrides, fields, stream):
                     show(receipt)
             return
         receipt = connected.ingest(

@@ -41,6 +41,8 @@ def subscribe(
 
     A cursor moves after each line is printed, so a crash in between repeats that one line.
     """
+    if after not in (None, "0") and cursor is not None:
+        raise click.UsageError("give --after or --cursor, not both")
     with open_lake(lake) as connected, warnings.catch_warnings():
         warnings.showwarning = lambda text, *_, **__: click.echo(printable(str(text)), err=True)
         events = connected.subscribe(

@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 from cubelake.client.cf.ranges import ValidRange
 from cubelake.client.inputs.links import refuse_hdf5_links, refuse_store_links
 from cubelake.client.inputs.netcdf3 import refuse_cut_file
+from cubelake.client.resources.netcdf_lock import NETCDF_LOCK
 from cubelake.errors import BadRequest
 
 Region = tuple[slice, ...]
@@ -81,12 +82,15 @@ class Source:
     def read(self, name: str, region: Region) -> NDArray:
         """With NaN wherever xarray or netCDF4 masks a value."""
         if self._file is None:
-            values, masked = self.variables[name][region].values, np.ma.getmask(0)
+            is_of_a_file = "source" in self.variables[name].encoding  # that its user has opened
+            with NETCDF_LOCK if is_of_a_file else contextlib.nullcontext():
+                values, masked = self.variables[name][region].values, np.ma.getmask(0)
         else:
             stored, variable = self._stored.variables[name], self._file[name]
             variable.set_auto_scale(False)
             variable.set_auto_mask("_Unsigned" not in stored.attrs)  # It would compare with signs.
-            raw = variable[region]
+            with NETCDF_LOCK:
+                raw = variable[region]
             piece = xr.Dataset({"values": (stored.dims, np.ma.getdata(raw), stored.attrs)})
             values, masked = (
                 xr.decode_cf(piece, **_ONLY_VALUES)["values"].values,
@@ -137,17 +141,29 @@ def _open(given: Any, stack: contextlib.ExitStack) -> Source:
         _refuse_groups([*zarr.open_group(local, mode="r", use_consolidated=False).group_keys()])
         store = xr.open_dataset(local, engine="zarr", decode_cf=False, cache=False)
         return Source(stack.enter_context(store))
+    with NETCDF_LOCK:
+        return _open_netcdf(given, stack)
+
+
+def _close(file: netCDF4.Dataset) -> None:
+    with NETCDF_LOCK:
+        file.close()
+
+
+def _open_netcdf(given: Any, stack: contextlib.ExitStack) -> Source:
     refuse_hdf5_links(given)
     if isinstance(given, Path):
         file = netCDF4.Dataset(given.absolute())
     else:
         file = netCDF4.Dataset("bytes", memory=bytes(given))
-    stack.enter_context(file)
+    stack.callback(_close, file)
     _refuse_groups([*file.groups])
     refuse_cut_file(given)
     for variable in file.variables.values() if file.data_model.startswith("NETCDF4") else ():
         variable.set_var_chunk_cache(_CHUNK_CACHE_BYTES)
-    dataset = xr.open_dataset(xr.backends.NetCDF4DataStore(file), decode_cf=False, cache=False)
+    dataset = xr.open_dataset(
+        xr.backends.NetCDF4DataStore(file, lock=NETCDF_LOCK), decode_cf=False, cache=False
+    )
     return Source(dataset, file)
 
 

@@ -18,6 +18,7 @@ from cubelake.client.export.calendars import encoded
 from cubelake.client.export.dataset import A_TIME, chunk_shape, for_saving
 from cubelake.client.export.places import HORIZONTAL
 from cubelake.client.progress import Progress
+from cubelake.client.resources.netcdf_lock import NETCDF_LOCK
 from cubelake.client.results.extraction import Extraction
 from cubelake.model.arrays import Floats, Ints
 from cubelake.model.moments import duration_text, iso_time
@@ -48,8 +49,9 @@ def write_netcdf(result: Extraction, path: Path, progress: Progress | None) -> N
     dataset = dataset.transpose(*times, ..., missing_dims="ignore")
     if times == RUNS_AND_STEPS:
         dataset = _with_valid_times(dataset)
-    _write_coordinates(dataset, path)
-    with netCDF4.Dataset(path, "a") as file:
+    with NETCDF_LOCK:
+        _write_coordinates(dataset, path)
+    with NETCDF_LOCK, netCDF4.Dataset(path, "a") as file:
         for name, size in dataset.sizes.items():
             if name not in file.dimensions:
                 file.createDimension(str(name), size)

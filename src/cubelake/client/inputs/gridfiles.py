@@ -9,6 +9,7 @@ import numpy as np
 
 from cubelake.client.inputs.netcdf3 import refuse_cut_file
 from cubelake.client.inputs.units import Dimension, check_square_metres, factor_of
+from cubelake.client.resources.netcdf_lock import NETCDF_LOCK
 from cubelake.errors import BadRequest
 from cubelake.geometry.grids.unstructured import checked_columns
 from cubelake.geometry.sphere import to_vectors
@@ -70,7 +71,7 @@ def _read_netcdf(path: Path, grid: GridSpec) -> list[Floats]:
     from cubelake.client.inputs.links import refuse_hdf5_links
 
     refuse_hdf5_links(path)
-    with netCDF4.Dataset(path) as file:
+    with NETCDF_LOCK, netCDF4.Dataset(path) as file:
         refuse_cut_file(path)
         stated = str(getattr(file, "uuidOfHGrid", "")).replace("-", "").lower()
         wanted = grid.parameters.get("uuid", "")

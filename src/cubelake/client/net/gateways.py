@@ -4,6 +4,7 @@ import contextlib
 import copy
 import functools
 import itertools
+import os
 import random
 import ssl
 import threading
@@ -133,7 +134,8 @@ class Endpoints:
         self._may_fill_in = True  # left-out keys, while a site is silent
         self._login_path = token.path if isinstance(token, Login) else None
         self._read_tokens: TTLCache[str, str] = TTLCache(16, READ_TOKEN_REUSE)  # by full token
-        self._read_tokens_lock = threading.Lock()
+        # By process, since a child may be forked while another thread holds its parent's.
+        self._read_tokens_locks: dict[int, threading.Lock] = {}
         self._credential = token
         self._tls = functools.cache(lambda: _trusting(ca))
         self.node_tls = functools.cache(lambda: _offering_bulk(_trusting(ca)))
@@ -180,7 +182,7 @@ class Endpoints:
 
     def for_reading(self) -> "Endpoints":
         """Its recipe still names a sign-in's file, which only its user's processes can read."""
-        with self._read_tokens_lock:
+        with self._read_tokens_locks.setdefault(os.getpid(), threading.Lock()):
             if not (token := self._read_tokens.get(own := self._token())):
                 issued = self.json(dict[str, Any], "POST", "/v1/read-token", None, None)
                 token = self._read_tokens[own] = issued["token"]

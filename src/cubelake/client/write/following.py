@@ -32,11 +32,13 @@ def follow(
     new_step: Callable[[], Step],
     overrides: Mapping[str, str],
     whole: int | None,
+    stream: str | None = None,
 ) -> Iterator[Receipt]:
     """A simulation's step is saved when its next time begins.
 
     A job that dies closes its pipe just as one that ends. So the last steps are saved only if they
-    have `whole` fields together. After an error, the steps that had begun are not saved.
+    have `whole` fields together, also if bad bytes follow them. With a `stream`, all keys are of
+    that one simulation.
     """
     begun: dict[str, _Begun] = {}  # by simulation
     fields = Counter[str]()  # in those steps, with 0 for a simulation that has only saved ones
@@ -58,14 +60,22 @@ def follow(
         yield from map(save, known_to_be_whole())
         left.update(begun.keys() & earlier)
 
-    splitter = Splitter()
+    def until_bad_bytes() -> Iterator[tuple[Buffer, tuple[str, int, int]]]:
+        try:
+            for offset, field in _fields_in(pipe, splitter):
+                try:
+                    yield field, grib.peek(field, overrides)
+                except BadGrib as error:
+                    raise BadGrib(f"at byte {offset}: {error}") from error
+        except BadGrib as error:
+            faults.append(error)
+
+    splitter, faults = Splitter(), list[BadGrib]()
     try:
-        for offset, field in _fields_in(pipe, splitter):
-            try:
-                name, base, lead = grib.peek(field, overrides)
-            except BadGrib as error:
-                raise BadGrib(f"at byte {offset}: {error}") from error
+        for field, (name, base, lead) in until_bad_bytes():
             prefix = name.removesuffix(run_name("", base))
+            if stream:
+                name, prefix = stream + name.removeprefix(prefix), stream
             if name not in fields:
                 earlier = [one for one in begun if one == run_name(prefix, begun[one].moment[0])]
                 yield from end_forecasts(earlier) if earlier else ()
@@ -79,7 +89,9 @@ def follow(
             fields[name] += 1
         yield from map(save, known_to_be_whole())
         if begun:
-            raise _set_aside((own.step for own in begun.values()), fields.total(), whole)
+            faults.append(_set_aside((own.step for own in begun.values()), fields.total(), whole))
+        if faults:
+            raise BadGrib(". So ".join(map(str, faults)))
     except BaseException as error:
         for own in begun.values():
             own.ending.__exit__(type(error), error, None)

@@ -17,7 +17,7 @@ from cubelake.client.write.options import WriteOptions
 from cubelake.client.write.sources import is_xarrays
 from cubelake.client.write.spool import Kept, Spool, chunks
 from cubelake.client.write.upload import OutgoingUpload
-from cubelake.errors import BadGrib, BadRequest, CubelakeError, Unavailable
+from cubelake.errors import BadGrib, BadRequest, CubelakeError, Unauthorized, Unavailable
 from cubelake.grib.naming.stated import holds_stated
 from cubelake.model.arrays import Buffer
 from cubelake.protocol.api import Receipt
@@ -105,6 +105,8 @@ class Step:
                 return self._upload.send(*self._call, [message])
             except Unavailable as error:
                 self._hang_up(error)
+            except Unauthorized:  # The call below renews a sign-in, or is refused too.
+                self._hang_up()
         self._gateways.call(self._send_all, site=self._site, affinity=self._affinity.turn)
 
     def _commit(self) -> Receipt:
@@ -117,6 +119,8 @@ class Step:
                 return self._upload.finish(self._call[1])
             except Unavailable as error:
                 self._hang_up(error)
+            except Unauthorized:  # The call below renews a sign-in, or is refused too.
+                self._hang_up()
         return self._gateways.call(
             lambda endpoint: self._upload.finish(self._send_all(endpoint)),
             site=self._site,
