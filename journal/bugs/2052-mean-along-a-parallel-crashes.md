@@ -1,13 +1,15 @@
 # 2052. Mean along a parallel crashes
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model doing an analyst's work.
 
 **How it showed.** The mean of `area=0/120/0/280` is computed, but its Dataset and table fail with ZeroDivisionError.
 
-**Cause.** By reading: `centres` in geometry/regions/sampling.py weighs points by areas that are all zero.
+**Cause.** `centres` in geometry/regions/sampling.py weighs points by areas that are all zero.
 
-**Fix.** None has been tried.
+**Fix.** A region without area takes its centre from its corners.
 
-**Tests.** `test_the_mean_along_a_parallel_makes_a_dataset` in `tests/client/test_every_format_agrees.py` is expected to fail.
+**Cost.** None.
+
+**Tests.** `test_the_mean_along_a_parallel_makes_a_dataset` in `tests/client/test_every_format_agrees.py`.

@@ -20,13 +20,11 @@ import numpy as np
 import pytest
 import xarray as xr
 
-import cubelake
 from cubelake.grib import FieldWriter
-from tests.as_a_user import POINT, attempt, day, decode, grib, lake, open_bug, show
+from tests.as_a_user import POINT, attempt, day, decode, grib, lake, show
 from tests.datasets import means
 
 
-@open_bug(2041)
 def test_an_edr_trajectory_has_the_values_of_means():
     days = np.arange(5.0)
     values = 280 + np.random.default_rng(0).random((5, 6, 8))
@@ -80,6 +78,7 @@ def test_an_edr_trajectory_has_the_values_of_means():
                 f"at {hour:02}:00: status {status}, partial {answer.get('cubelake:partial')},"
                 f" values {got}"
             )
+            assert status == 200 or hour == 12  # `valid` goes by a period's start.
             wrong += [got] * (
                 status == 200
                 and (not answer["cubelake:partial"])
@@ -90,7 +89,6 @@ def test_an_edr_trajectory_has_the_values_of_means():
     )
 
 
-@open_bug(2042)
 def test_json_does_not_give_infinity_as_missing():
     grid = {
         "gridType": "healpix",
@@ -131,7 +129,6 @@ def test_json_does_not_give_infinity_as_missing():
     assert not wrong, f"the lake holds {stored}, and these formats call them missing: {wrong}"
 
 
-@open_bug(2043)
 def test_netcdf_with_two_periods_opens_in_any_calendar():
     warnings.simplefilter("ignore")
     calendar = "noleap"
@@ -175,7 +172,6 @@ def test_netcdf_with_two_periods_opens_in_any_calendar():
     assert not failures, f"xarray cannot read {len(failures)} of 2 saved answers: {failures}"
 
 
-@open_bug(2044)
 def test_two_runs_in_the_standard_calendar_make_a_dataset():
     grid = {
         "gridType": "healpix",
@@ -214,7 +210,6 @@ def test_two_runs_in_the_standard_calendar_make_a_dataset():
     )
 
 
-@open_bug(2045)
 def test_edr_answers_for_a_member_with_fewer_variables():
     grid = {
         "gridType": "healpix",
@@ -262,7 +257,6 @@ def test_edr_answers_for_a_member_with_fewer_variables():
     )
 
 
-@open_bug(2046)
 def test_a_chunked_view_is_written_in_any_calendar():
     warnings.simplefilter("ignore")
     grid = {
@@ -302,7 +296,6 @@ def test_a_chunked_view_is_written_in_any_calendar():
     assert not failures, f"{len(failures)} of {2 * len(calendars)} writes fail: {failures[:1]}"
 
 
-@open_bug(2047)
 def test_a_constant_fits_a_view_in_any_calendar():
     calendar = "noleap"
     run = {"mip_era": "CMIP6", "source_id": "toy", "experiment_id": "historical"}
@@ -341,7 +334,6 @@ def test_a_constant_fits_a_view_in_any_calendar():
     )
 
 
-@open_bug(2048)
 def test_a_variable_with_an_odd_name_is_saved():
     warnings.simplefilter("ignore")
     NAMES = {".nc": "%cloud", ".zarr": "u\\v"}
@@ -373,7 +365,6 @@ def test_a_variable_with_an_odd_name_is_saved():
     assert not faults, "; ".join(faults) or "every acknowledged variable is in its file"
 
 
-@open_bug(2049)
 def test_zonal_means_keep_their_own_latitudes():
     with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
         client = cluster.connect()
@@ -386,8 +377,7 @@ def test_zonal_means_keep_their_own_latitudes():
                 {"model": "a/b", "param": "tas", "date": "all"}, reduce="zonal-mean"
             ).to_xarray()
         )
-    if isinstance(got, (cubelake.Incomplete, cubelake.BadRequest)):
-        return
+    assert not isinstance(got, Exception), got
     table = got["tas"].to_dataframe().reset_index().dropna(subset="tas")
     off = abs(table["tas"] - table["latitude"]).max()
     assert len(table) == 64 and (not off > 0.001), (
@@ -395,7 +385,6 @@ def test_zonal_means_keep_their_own_latitudes():
     )
 
 
-@open_bug(2050)
 def test_zonal_means_of_two_grids_make_a_dataset():
     with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
         client = cluster.connect()
@@ -408,13 +397,11 @@ def test_zonal_means_of_two_grids_make_a_dataset():
             )
         except ValueError as error:
             pytest.fail(show(error))
-    if isinstance(got, (cubelake.Incomplete, cubelake.BadRequest)):
-        return
+    assert not isinstance(got, Exception), got
     count = int(got["2t"].count())
     assert count == 56, f"the Dataset has {count} zonal means"
 
 
-@open_bug(2051)
 def test_a_wide_csv_names_each_latitude():
     with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
         client = cluster.connect()
@@ -429,14 +416,12 @@ def test_a_wide_csv_names_each_latitude():
                 if isinstance(got, Exception)
                 else list(csv.reader(Path(folder, "a.csv").read_text().splitlines()))
             )
-    if isinstance(got, (cubelake.Incomplete, cubelake.BadRequest)):
-        return
+    assert not isinstance(got, Exception), got
     assert not len({len(row) for row in rows}) > 1, (
         f"the header has {len(rows[0])} columns, and the first row {len(rows[1])}"
     )
 
 
-@open_bug(2052)
 def test_the_mean_along_a_parallel_makes_a_dataset():
     with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
         client = cluster.connect()
@@ -451,7 +436,6 @@ def test_the_mean_along_a_parallel_makes_a_dataset():
     )
 
 
-@open_bug(2053)
 def test_a_run_from_year_one_is_plotted():
     with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
         client = cluster.connect()

@@ -20,10 +20,9 @@ import numpy as np
 import requests
 import xarray as xr
 
-from tests.as_a_user import attempt, day, grib, lake, open_bug
+from tests.as_a_user import attempt, day, grib, lake
 
 
-@open_bug(2056, is_race=True)
 def test_a_child_that_is_forked_during_a_pickle_can_pickle():
     with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
         client = cluster.connect()
@@ -50,7 +49,6 @@ def test_a_child_that_is_forked_during_a_pickle_can_pickle():
     )
 
 
-@open_bug(2057, is_race=True)
 def test_threads_read_and_write_netcdf():
     PROGRAM = textwrap.dedent("""
         import glob, resource, sys, cubelake, netCDF4, xarray
@@ -105,7 +103,6 @@ def test_threads_read_and_write_netcdf():
     assert not failures, f"{len(failures)} of 4 programs failed: {failures}"
 
 
-@open_bug(2058, is_race=True)
 def test_follow_keeps_the_step_before_a_cut_message():
     steps = b"".join(grib(day(i), param=param) for i in range(3) for param in (167, 151))
     piped = steps + grib(day(3))[:500]
@@ -136,7 +133,6 @@ def test_follow_keeps_the_step_before_a_cut_message():
     )
 
 
-@open_bug(2059, is_race=True)
 def test_options_that_clash_exit_with_two():
     with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
         commands = [
@@ -160,7 +156,6 @@ def test_options_that_clash_exit_with_two():
     assert set(got.values()) == {2}, f"the exit statuses are {got}"
 
 
-@open_bug(2060, is_race=True)
 def test_follow_saves_a_coupled_model_s_steps_whole():
     def wave(message):
         h = ec.codes_new_from_message(message)
@@ -199,7 +194,6 @@ def test_follow_saves_a_coupled_model_s_steps_whole():
     assert not bad, "half steps were saved" if bad else "whole steps were saved"
 
 
-@open_bug(2061, is_race=True)
 def test_an_edr_collection_keeps_its_run():
     with lake(sites=["orca"], gateways=1, nodes=1, copies=1) as c:
         L = c.connect()

@@ -22,7 +22,7 @@ def decoded(dataset: xr.Dataset) -> xr.Dataset:
     times, is_numpys = _times_in(dataset), _calendar_of(dataset) == GREGORIAN
     for name, own in times.items():
         values = own.values if is_numpys else as_cftime(own.values.view(np.int64))
-        times[name] = xr.Variable(own.dims, values, own.attrs, stated | {"units": UNITS})
+        times[name] = xr.Variable(own.dims, values, own.attrs, stated | TIME_ENCODING)
     return dataset.assign_coords(times)
 
 

@@ -63,6 +63,10 @@ def _place_titles(result: Extraction) -> list[str]:
         return titles
     if not (series := result.series()):
         return []
+    if series[0].region and series[0].region.is_zonal:
+        if not all(np.array_equal(each.latitude, series[0].latitude) for each in series):
+            raise BadRequest("these zonal means differ in their latitudes, so leave `wide` out")
+        return [f"latitude {north:.10g}" for north in series[0].latitude]
     if series[0].region:
         return ["value"]
     if result.feature is None or not is_points(result.feature):

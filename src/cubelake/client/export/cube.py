@@ -11,7 +11,7 @@ from cubelake.client.results.ordering import natural
 from cubelake.client.results.series import Series
 from cubelake.errors import BadRequest
 from cubelake.model.arrays import Ints, distinct
-from cubelake.model.calendars import calendar_at
+from cubelake.model.calendars import DAY, GREGORIAN, calendar_at
 
 # These are always dimensions when they vary, in this order. Any other key that
 # follows from one of the dimensions, as `activity` does from `experiment`, only labels it.
@@ -28,6 +28,21 @@ class KeyAxis:
 
     def position(self, series: Series) -> int:
         return self.labels[series.key.get(self.name, ABSENT)]
+
+
+def in_one_calendar(series: list[Series]) -> list[Series]:
+    """Beside times in another calendar, constants and later runs in `standard` take that one."""
+    shown = {calendar_at(each.forecast.base.item(0)) for each in series if len(each.moments)}
+    if len(shown) != 2 or GREGORIAN not in shown:
+        return series
+    [calendar] = shown - {GREGORIAN}
+
+    def moved(each: Series) -> Series:
+        if {"date", "year"}.isdisjoint(each.variable.axes):
+            return each.shifted_by((calendar.origin - each.variable.calendar.origin) * DAY)
+        return each.shifted_by(0) if each.variable.calendar == calendar else each
+
+    return list(map(moved, series))
 
 
 class TimeAxes:

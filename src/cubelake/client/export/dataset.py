@@ -2,6 +2,7 @@
 
 import functools
 import math
+import re
 import warnings
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
@@ -13,7 +14,7 @@ from numpy.typing import NDArray
 
 from cubelake.client.export import cf
 from cubelake.client.export.calendars import decoded, encoded
-from cubelake.client.export.cube import Cube, KeyAxis
+from cubelake.client.export.cube import Cube, KeyAxis, in_one_calendar
 from cubelake.client.export.labels import (
     Tally,
     cell_methods,
@@ -29,6 +30,7 @@ from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.memory import Budget
 from cubelake.client.results.ordering import natural
 from cubelake.client.results.series import Series
+from cubelake.client.results.times import are_gregorian
 from cubelake.errors import TooLarge
 from cubelake.geometry import is_points
 from cubelake.model.arrays import Floats, distinct
@@ -39,6 +41,8 @@ CHUNK_VALUES = 1 << 19
 PERIOD_FACTS = {"steps": "steps in the period", "whole": "whether no step or member is lacking"}
 NOT_A_TIME = np.datetime64("NaT", "s")
 A_TIME = {"units_metadata": "leap_seconds: none"}
+# NetCDF refuses these characters, or Zarr takes them for a path or a file of its own.
+_UNFIT_IN_NAMES = re.compile(r"[/\\\x00-\x1f\x7f]|^[^\w\x80-\U0010ffff]|\s$|(?<=^zarr)\.(?=json$)")
 
 Filler = Callable[[Cube, list[KeyAxis], list[Series]], Any]  # gives values, with time first
 
@@ -57,9 +61,11 @@ def _laid_out(result: Extraction, budget: Budget, tally: Tally) -> xr.Dataset:
 
 
 def cube_of(result: Extraction, for_a_view: bool = False) -> Cube:
-    series = result.series()
+    series = in_one_calendar(result.series())
     at_points = result.feature is not None and is_points(result.feature)
     shared = at_points or bool(series[0].region or series[0].interpolation)
+    if series[0].region and series[0].region.is_zonal:
+        shared = all(np.array_equal(each.latitude, series[0].latitude) for each in series)
     return Cube(series, by_valid_time=result.by_valid_time, shared=shared, keeps_time=for_a_view)
 
 
@@ -71,7 +77,7 @@ def labelled(result: Extraction, cube: Cube, places: Places, fill: Filler) -> xr
     variables: Coordinates = {}
     plain = {own[0].name for own in cube.variables if "threshold" not in own[0].key}
     for own in cube.variables:
-        name = own[0].name.replace("/", "_")
+        name = _UNFIT_IN_NAMES.sub("_", own[0].name)
         name += "_probability" * ("threshold" in own[0].key and own[0].name in plain)
         while name in (*variables, *coordinates, *taken):
             name = f"{name}_{own[0].key['param']}"
@@ -97,9 +103,8 @@ def labelled(result: Extraction, cube: Cube, places: Places, fill: Filler) -> xr
             {"long_name": "grid"},
         )
     dataset = _with_shared_bounds(xr.Dataset(variables, coordinates, _about_the_file(result)))
-    return (
-        dataset.squeeze("cell") if result.series()[0].region and "cell" in places.sizes else dataset
-    )
+    is_one_area = result.series()[0].region and places.sizes.get("cell") == 1
+    return dataset.squeeze("cell") if is_one_area else dataset
 
 
 def _time_first(
@@ -258,12 +263,16 @@ def _with_own_times(dataset: xr.Dataset) -> xr.Dataset:
     """In CF only a coordinate has bounds, so each variable with its own gets one."""
     for name, variable in list(dataset.data_vars.items()):
         bounds = variable.attrs.get("time_bounds")
-        if bounds and dataset[bounds].dims == ("time", "bounds"):
-            valid, periods = dataset["time"].values, dataset[bounds].values
-            # Bounds cannot be missing, so a field that is absent has an empty period.
-            dataset[bounds].values = np.where(np.isnat(periods), valid[:, None], periods)
+        if not bounds:
+            continue
+        valid, periods = dataset["time"].variable, dataset[bounds].variable
+        is_along_time = periods.dims == ("time", "bounds")
+        if is_along_time or not are_gregorian(valid.values.view(np.int64).ravel()):
+            # Neither CF's bounds nor cftime's can be missing: an absent field has an empty period.
+            dataset[bounds].values = periods.fillna(valid).transpose(*periods.dims).values
+        if is_along_time:
             labels = {"long_name": f"valid time of {name}", "bounds": bounds} | A_TIME
-            dataset.coords[f"{name}_time"] = ("time", valid, labels)
+            dataset.coords[f"{name}_time"] = ("time", valid.values, labels)
     return dataset
 
 

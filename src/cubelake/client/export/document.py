@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from cubelake.client.export.labels import Tally, cell_methods
+from cubelake.client.export.labels import Tally, cell_methods, refuse_infinity
 from cubelake.client.export.lazy_json import Chained, encoded, write_json
 from cubelake.client.export.periods import period_bounds
 from cubelake.client.progress import Progress
@@ -17,6 +17,7 @@ from cubelake.model.arrays import Ints
 
 
 def write_document(result: Extraction, path: Path, progress: Progress | None) -> None:
+    refuse_infinity(result.series())
     tally = Tally(result, progress)
     series = (
         _labels(each)

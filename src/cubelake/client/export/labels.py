@@ -3,6 +3,7 @@
 from collections.abc import Container, Iterable, Iterator
 
 import msgspec
+import numpy as np
 
 from cubelake.client.export.cf import udunits
 from cubelake.client.progress import Progress
@@ -10,6 +11,7 @@ from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.filling import filling_marks
 from cubelake.client.results.series import Series
 from cubelake.client.results.statistics import METHODS
+from cubelake.errors import BadRequest
 from cubelake.model.arrays import Floats
 
 ABSENT = ""  # the label of a key that a series does not have
@@ -23,6 +25,16 @@ def partial_mark(result: Extraction) -> dict[str, str]:
     }
     mark |= {"inferred": ",".join(result.inferred)} if result.inferred else {}
     return mark | filling_marks(result)
+
+
+def refuse_infinity(series: Iterable[Series]) -> None:
+    """For JSON, in which it would look like a missing value."""
+    for each in series:
+        if any(np.isinf(block).any() for _, block in each.blocks()):
+            raise BadRequest(
+                f"{each.name} has infinite values here, which JSON cannot hold."
+                " Ask for NetCDF, CSV or Parquet"
+            )
 
 
 def provenance(result: Extraction) -> dict[str, str]:

@@ -44,6 +44,9 @@ class Places:
 
 def places_of(result: Extraction, cells: CellAxis) -> Places:
     first = next(iter(cells.grids.values()))
+    if first.region and first.region.is_zonal and len(cells.parts) > 1:
+        rows: Coordinates = {"latitude": ("cell", cells.joined("latitude"), NORTH)}
+        return Places({"cell": cells.size}, rows | _grid_of_each(cells))
     if first.region and first.region.is_zonal:
         latitude = "latitude", first.latitude, NORTH | {"axis": "Y"}
         return Places({"latitude": cells.size}, {"latitude": latitude})
@@ -106,6 +109,11 @@ def _points(result: Extraction, cells: CellAxis) -> Places:
     return Places({"point": cells.size}, coordinates)
 
 
+def _grid_of_each(cells: CellAxis) -> Coordinates:
+    names = np.array(list(cells.grids), object).repeat(cells.counts)
+    return {"gridspec": ("cell", names, {"long_name": "cell's grid"})}
+
+
 def _listed(cells: CellAxis, west: float) -> Places:
     longitude = running_on(cells.joined("longitude"), west)
     places = Places(
@@ -117,8 +125,7 @@ def _listed(cells: CellAxis, west: float) -> Places:
         },
     )
     if len(cells.parts) > 1:
-        names = np.array(list(cells.grids), object).repeat(cells.counts)
-        places.coordinates["gridspec"] = ("cell", names, {"long_name": "cell's grid"})
+        places.coordinates |= _grid_of_each(cells)
     corners: list[Any] = list(map(_corners, cells.parts))
     if all(own is not None for own in corners):
         most = max(own.shape[2] for own in corners)

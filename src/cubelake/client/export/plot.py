@@ -126,9 +126,17 @@ def _place(series: Series, point: int, stations: list[str] | None) -> str:
     return f"{abs(north):.2f}°{'SN'[int(north >= 0)]} {abs(east):.2f}°{'WE'[int(east >= 0)]}"
 
 
+def _fit_matplotlib(times: np.ndarray) -> bool:
+    """Its dates lie in the years 1 to 9999, and so must an axis's margins and ticks."""
+    first, last = np.array([times.min(), times.max()], "M8[Y]").astype(int) + 1970
+    return bool(min(first, 10000 - last) > 5 + (last - first) / 4)
+
+
 def _lines(axes: Axes, variable: list[Series], stations: list[str] | None) -> int:
     keys, drawn = varying_keys(variable), 0
-    has_dates = all(are_gregorian(each.seconds) for each in variable)
+    has_dates = all(
+        are_gregorian(each.seconds) and _fit_matplotlib(each.times) for each in variable
+    )
     for each in variable:
         along = each.times if has_dates else 1970 + years_of(each.seconds)
         points = min(len(each.latitude), MAX_LINES - drawn)

@@ -1,5 +1,6 @@
 """One variable of an answer, merged over streams and sites and sorted by time."""
 
+import copy
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
@@ -157,10 +158,21 @@ class Series:
         keys = self.variable.key, *(fragment.own_keys or {} for fragment in self.fragments)
         return any(TIME_OFFSET_KEY in key for key in keys)
 
-    def as_shown(self, times: Ints) -> Ints:
+    @cached_property
+    def shift(self) -> int:
         """As in xarray, a series in `standard` that begins after 1582 has Gregorian times."""
-        shift = shift_to_gregorian(self.moments.base.item(0)) if len(self.moments) else 0
-        return times + shift if shift else times
+        return shift_to_gregorian(self.moments.base.item(0)) if len(self.moments) else 0
+
+    def as_shown(self, times: Ints) -> Ints:
+        return times + self.shift if self.shift else times
+
+    def shifted_by(self, shift: int) -> "Series":
+        """Returns the same fields, with their times shown in another calendar's numbers."""
+        other = copy.copy(self)
+        vars(other).update(shift=shift)
+        for derived in "forecast", "_cftimes":
+            vars(other).pop(derived, None)
+        return other
 
     @cached_property
     def forecast(self) -> Moments:

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from cubelake.client.export.cube import Cube
-from cubelake.client.export.labels import place_labels, shared_keys, varying_keys
+from cubelake.client.export.labels import place_labels, refuse_infinity, shared_keys, varying_keys
 from cubelake.client.result import Result
 from cubelake.client.results.ordering import natural
 from cubelake.client.results.series import BLOCK_VALUES, Series
@@ -44,7 +44,7 @@ class Arrangement:
     NAMED_IF_OVERLAPPING: tuple[str, ...] = ()
 
     def __init__(self, result: Result) -> None:
-        series = result.series()
+        refuse_infinity(series := result.series())
         self._cube = Cube(series, runs_apart=True)
         self.time = self._cube.time
         if self.time.calendar != GREGORIAN:
@@ -133,6 +133,20 @@ class Arrangement:
                 block = np.full(shape, np.nan) if block is None else block
                 block[positions[start:stop] - when.start] = series.read(start, stop)
         return np.broadcast_to(np.nan, shape) if block is None else block
+
+    def at_times(
+        self, name: str, number: str, layer: GridLevel, when: slice, times: Ints
+    ) -> Floats:
+        """Each cell's value at its own time: a field's stamp, or the time that `valid` goes by."""
+        values, block = np.full(len(times), np.nan), self.read(name, number, layer, when)
+        for series, positions in self._members.get((name, number, layer), ()):
+            chosen_by = series.as_shown(series.meaning.dating.valid_times(series.moments))
+            own = (positions >= when.start) & (positions < when.stop)
+            for seconds in series.seconds, chosen_by:
+                rows = dict(zip(seconds[own].tolist(), positions[own] - when.start, strict=True))
+                cells = np.flatnonzero(np.isin(times, seconds[own]))
+                values[cells] = block[np.array([rows[at] for at in times[cells]], int), cells]
+        return values
 
     def across(self, name: str, number: str, layers: list[GridLevel], when: slice) -> Floats:
         """[time, the cells of each layer in turn]"""

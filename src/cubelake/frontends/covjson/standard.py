@@ -1,6 +1,6 @@
 """CoverageJSON as the OGC standard has it: x is longitude, from -180 to 180."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import accumulate, pairwise
 from typing import Any
 
@@ -160,19 +160,30 @@ class _Coverages:
             heights = np.array(crop.levels, float)
         places = [axis.tolist() for axis in ((x, y, heights) if crop.levels else (x, y))]
         own_levels = [heights == layer.height for layer in layers]
+
+        def vertices(timetable: np.ndarray) -> list[tuple]:
+            times = np.broadcast_to(timetable, len(x))
+            stamps = np.datetime_as_string(times, timezone="UTC").tolist()
+            stamps = layout.zoned(times) if "utc_offset" in layout.keys else stamps
+            return list(zip(stamps, *places, strict=True))
+
+        def on_own_levels(read: Callable[..., np.ndarray], *when: object) -> dict[str, np.ndarray]:
+            by_level = {name: [read(name, number, at, *when) for at in layers] for name in names}
+            return {name: np.select(own_levels, own, np.nan) for name, own in by_level.items()}
+
         for run in layout.runs():
-            valid = layout.valid[run]
-            blocks = {}  # [time, vertex], each vertex from its own level
-            for name in names:
-                by_level = [layout.read(name, number, layer, run) for layer in layers]
-                blocks[name] = np.select(own_levels, by_level, np.nan)
-            each_time = valid[layout.held[run], None]
-            for timetable in [np.array(crop.times, "M8[s]")] if crop.times else each_time:
-                times = np.broadcast_to(timetable, len(x))
-                stamps = np.datetime_as_string(times, timezone="UTC").tolist()
-                stamps = layout.zoned(times) if "utc_offset" in layout.keys else stamps
-                values = {name: _at_times(block, valid, times) for name, block in blocks.items()}
-                yield run, list(zip(stamps, *places, strict=True)), values
+            if crop.times:
+                times = np.array(crop.times)
+                yield (
+                    run,
+                    vertices(times.astype("M8[s]")),
+                    on_own_levels(layout.at_times, run, times),
+                )
+                continue
+            blocks = on_own_levels(layout.read, run)
+            for row in np.flatnonzero(layout.held[run]):
+                values = {name: block[row] for name, block in blocks.items()}
+                yield run, vertices(layout.valid[run][row]), values
 
     def _parts(
         self, groups: list[list[GridLevel]]
@@ -220,12 +231,6 @@ class _Coverages:
                 self.layout.labels(layer.grid, point),
                 {"x": {"values": [x]}, "y": {"values": [y]}},
             )
-
-
-def _at_times(block: np.ndarray, valid: np.ndarray, times: np.ndarray) -> np.ndarray:
-    """Each vertex's value at its own time, or NaN if the block has no row for that time."""
-    rows = np.searchsorted(valid, times).clip(max=len(valid) - 1)
-    return np.where(valid[rows] == times, block[rows, np.arange(len(times))], np.nan)
 
 
 def _z(layers: list[GridLevel]) -> Json:

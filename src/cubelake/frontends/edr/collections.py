@@ -5,9 +5,11 @@ OWSLib cannot send MARS keys, so a collection's id stands for all but those that
 
 import functools
 import re
+from collections import Counter
 from dataclasses import dataclass, field
 from typing import Any
 
+import xxhash
 from cachetools import TTLCache
 from msgspec.structs import replace
 
@@ -24,6 +26,7 @@ from cubelake.security.tokens import Projects
 
 FREE_KEYS = ("param", "levelist", "number", *SOFT_KEYS)
 USUAL = (("domain", "g"), ("type", "fc"))  # left out of ids
+_UNSAFE = re.compile(r"[^A-Za-z0-9._-]+")
 REUSE_FOR = 5.0  # seconds for which a listing may name the collection of a query
 
 
@@ -42,6 +45,11 @@ class Collection:
         if self.parameters.get(param := variable.key["param"], variable).units != variable.units:
             variable = replace(variable, units="", standard_name="")
         self.parameters[param] = variable
+
+    @property
+    def is_spelled_out(self) -> bool:
+        """Whether its keys' values can stand in its id unchanged."""
+        return not any(_UNSAFE.search(str(value)) for value in self.keys.values())
 
     @property
     def dated(self) -> bool:
@@ -100,9 +108,10 @@ def _gather(survey: LiveFields) -> dict[str, Collection]:
             whole.members |= own.members
             whole.parts.append(part)
     named: dict[str, Collection] = {}
-    for _, collection in sorted(found.items()):
-        while collection.id in named:  # Keys that differ only in unsafe characters, or in name.
-            collection.id += "_"
+    sharing = Counter(own.id for own in found.values() if own.is_spelled_out)
+    for identity, collection in sorted(found.items()):
+        if not collection.is_spelled_out or sharing[collection.id] > 1:
+            collection.id += "_" + xxhash.xxh32_hexdigest(ascii(identity).encode())
         named[collection.id] = collection
     return named
 
@@ -138,4 +147,4 @@ def _name(variable: Variable, keys: dict[str, str]) -> str:
         return simulation_name(replace(variable, key=without)) != stem
 
     rest = [v for k, v in sorted(keys.items()) if (k, v) not in USUAL and not is_in_stem(k)]
-    return re.sub(r"[^A-Za-z0-9._-]+", "-", "_".join([stem, *rest]))
+    return _UNSAFE.sub("-", "_".join([stem, *rest]))

@@ -159,7 +159,7 @@ def _levels(given: Given, crop: Crop, within: Collection) -> Given:
     if not within.levels:
         if crop.levels or (asked or "all").lower() not in ("all", "0"):
             raise BadRequest("this collection has no levels: leave `z` out")
-        return {"levelist": "all"}
+        return {}
     if crop.levels:
         return {"levelist": "/".join(dict.fromkeys(crop.levels))}
     if asked is None or asked.lower() == "all":

@@ -67,7 +67,7 @@ def centres(feature: Shape) -> tuple[Floats, Floats]:
     middles = []
     for _, shape in each_region(feature):
         vectors, areas = to_vectors(*shape.coordinates.T[:2]), None
-        if not is_line(shape) and len((points := scatter(area_of(shape), COARSE))[2]):
+        if not is_line(shape) and (points := scatter(area_of(shape), COARSE))[2].any():
             vectors, areas = to_vectors(*points[:2]), points[2]
         middles.append(np.average(vectors, axis=0, weights=areas))
     latitude, longitude = to_degrees(np.array(middles))
