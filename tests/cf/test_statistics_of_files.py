@@ -124,3 +124,15 @@ def test_udunits_agrees_with_the_units_of_a_total(units):
 @pytest.mark.parametrize("units", ["K", "m s-2", "N m**-2 s", "mm/3h", "9**9**9**9 s-1", "((s-1"])
 def test_other_units_are_no_rate(units):
     assert rate_of(units) is None
+
+
+@pytest.mark.parametrize(
+    ("units", "total"),
+    [
+        ("m**2/3 s**-1", "m**2/3"),
+        ("kg m{-2} s-1", "kg m-2"),
+        ("mm/s water-equivalent", "mm water-equivalent"),
+    ],
+)
+def test_a_rate_may_have_a_fraction_braces_or_a_hyphen(units, total):
+    assert rate_of(units) == (1, total)

@@ -1,6 +1,7 @@
 """The units of a rate, as GRIB's tables and CF files write them, and those of its total."""
 
 import re
+from fractions import Fraction
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -17,6 +18,9 @@ _WORD = re.compile(r"[^\W\d_⁰¹²³⁴-⁹]+")
 _BARE_POWER = re.compile(r"(?<=[A-Za-z)])(?<!\d[eE])(?=[-+]?\d)(?!\dO)")  # not in H2O
 _POWER_OF_TEN = re.compile(r"^10(?:\*\*|\^|(?=-))(-?\d\d?)(?= )")
 _DOT = re.compile(r"\.(?=[A-Za-z(])")
+_BRACED_POWER = re.compile(r"\{(-?\d+)\}")
+_FRACTIONAL_POWER = re.compile(r"(?<=[A-Za-z]\*\*)(\d/[1-9])(?= )")
+_HYPHEN = re.compile(r"(?<=[A-Za-z])-(?=[A-Za-z])")
 
 
 class Rate(NamedTuple):
@@ -41,24 +45,27 @@ def rate_of(units: str) -> Rate | None:
     return None
 
 
-def _powers(units: str) -> dict[str, float]:
+def _powers(units: str) -> dict[str, Fraction]:
     """Of each name, in the order written. A factor comes first, as a name of its own."""
     from pint.util import ParserHelper  # It is slow to import.
 
-    text = _BARE_POWER.sub("**", _DOT.sub(" ", units)).replace("%", "percent").replace("#", "hash")
+    text = _HYPHEN.sub("__", _BRACED_POWER.sub(r"\1", units))
+    text = _FRACTIONAL_POWER.sub(lambda power: str(float(Fraction(power[1]))), text)
+    text = _BARE_POWER.sub("**", _DOT.sub(" ", text)).replace("%", "percent").replace("#", "hash")
     text = _POWER_OF_TEN.sub(r"1e\1", text)
     # A power of a number takes any time to compute, and `mm/3h` is meant as mm/(3 h).
     if re.search(r"[\d⁰¹²³⁴-⁹][\s.)]*(\*\*|\^)|\d[\s.)]*[⁰¹²³⁴-⁹]|/[\s(]*\d", text):
         return {}
     try:
         parsed = ParserHelper.from_string(text)
-        factor = {} if parsed.scale == 1 else {f"{parsed.scale:g}": 1.0}
-        return factor | {name: float(power.real) for name, power in parsed.items()}
+        factor = {} if parsed.scale == 1 else {f"{parsed.scale:g}": Fraction(1)}
+        return factor | {name: Fraction(power.real) for name, power in parsed.items()}
     except Exception:  # Its parser raises errors of many kinds.
         return {}
 
 
-def _written_like(units: str, powers: dict[str, float]) -> str:
+def _written_like(units: str, powers: dict[str, Fraction]) -> str:
     sign = next((sign for sign in ("**", "^") if sign in units), "")
-    factors = (name if power == 1 else f"{name}{sign}{power:g}" for name, power in powers.items())
-    return " ".join(factors).replace("percent", "%").replace("hash", "#") or "1"
+    exact = {name: power.limit_denominator(100) for name, power in powers.items()}
+    factors = (name if power == 1 else f"{name}{sign}{power}" for name, power in exact.items())
+    return " ".join(factors).replace("__", "-").replace("percent", "%").replace("hash", "#") or "1"
