@@ -1,6 +1,6 @@
 # A view's token and a mirror outlast their user's grant
 
-**Status.** Fixed. Open: issued tokens outlast their admin's leaving a group at the provider.
+**Status.** Fixed.
 
 **Found by.** A model testing rights and libraries.
 
@@ -8,9 +8,8 @@
 
 **Cause.** All hold a copy of the user's rights, which nothing compared with the grants.
 
-**Fix.** An identity has marks of the grants that its sign-in matched, and passes them on to the tokens that it issues. It holds only while those grants still give all its rights.
+**Fix.** An identity has marks of the grants that its sign-in matched, and passes them on to the tokens that it issues. It holds only while those grants still give all its rights. A later sign-in whose claim rules a grant out takes that mark from all earlier identities of the person, and this spreads like a revocation. A token that lacks the claim, or only a scope, rules nothing out, since a client may ask for less than its user has.
 
-**Cost.** Removing `sign_in`, or changing its issuer, ends the tokens that signed-in admins have issued. The lake is not told when the provider takes a user out of a group, so revoke such a user.
+**Cost.** Removing `sign_in`, or changing its issuer, ends the tokens that signed-in admins have issued. A provider tells the lake of a group only in a token that its user shows. So no lake can know that a user who never signs in again has left a group: revoke such a user.
 
 **Tests.** `tests/security/test_lost_grants.py`.
-`test_issued_tokens_end_when_their_admin_has_left_the_group` in `tests/security/test_open_gaps.py` is expected to fail.

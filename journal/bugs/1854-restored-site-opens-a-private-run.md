@@ -1,6 +1,6 @@
 # A site restored from before the first project opens a private run's step
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -8,8 +8,8 @@
 
 **Cause.** A catalog that knows no project takes the lake to have none, since the first needs every site's consent. The backup lacks that consent, and nothing tells a whole site's restore from a power cut.
 
-**Fix.** Not made. One was tried: a gateway that knows no project counts as unacquainted from its start until it has heard every site. The step then stayed private. But in a lake that never had a project, one gateway's restart during another site's outage hid an admin's new run from every reader. The next try should do this only after the whole site has started, and not with `never_restored`. Until then, name the `project` in an admin's uploads after a restore.
+**Fix.** A catalog that knows no project records which of its node processes ran when it last knew that no other site has one. It believes that only while one of those processes still runs, and otherwise hears from every site again. The first try did so after each gateway's start. Then one gateway's restart during another site's outage hid an admin's new run from every reader, in a lake that never had a project.
 
-**Cost.** None.
+**Cost.** In a lake without projects, after all of a site's nodes have stopped, a run that an admin of every site begins there without a `project` is hidden from readers until each other site has been heard once. The project `-` or `never_restored` avoids that. Such a lake also logs one entry for each start of a node.
 
-**Tests.** `test_a_site_that_is_restored_from_before_the_first_project_opens_no_run` in `tests/security/test_open_limits.py`, which is expected to fail.
+**Tests.** `tests/security/test_restored_sites.py`.

@@ -10,7 +10,7 @@ import pytest
 
 import cubelake
 from cubelake.security import tokens
-from tests.lake import Simulation
+from tests.lake import Simulation, eventually
 
 
 def token_from(admin, subject, role):
@@ -132,3 +132,15 @@ def test_the_operators_mirror_outlasts_a_deploy_but_not_the_secret(make_cluster)
     Path(cluster.config.secret_file).write_bytes(tokens.new_secret())
     tokens.write_folder_token(cluster.folder, cluster.config.secret(), 600)
     assert is_stopped(cluster.up().connect("orca"))
+
+
+def test_older_tokens_end_with_an_admin_whose_own_token_has_expired(make_cluster):
+    cluster = make_cluster(nodes=1, copies=1)
+    lake = cluster.connect()
+    older = lake.with_token(tokens.issue(cluster.config.secret(), "spare", "admin", lifetime=600))
+    eve = lake.issue_token("eve", "admin", lifetime="1s")
+    eventually(lambda: eve["id"] not in str(lake.tokens()), 20)
+    lake.issue_token("bo", "read")  # This drops the expired entry.
+    assert works(older)
+    lake.revoke(subject="eve")
+    assert not works(older)

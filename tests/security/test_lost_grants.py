@@ -1,9 +1,13 @@
 """Whatever acts for someone who has signed in ends when they lose the grant."""
 
+import time
+
 import pytest
 
+import cubelake
 from cubelake.config import Grant, save_config
-from tests.provider import GRANTS, Provider
+from tests.lake import eventually
+from tests.provider import GRANTS, SCOPE, Provider
 from tests.security.test_issuers import token_from, works
 
 
@@ -37,3 +41,28 @@ def test_a_views_token_a_mirror_and_issued_tokens_end_with_their_grant(make_clus
     assert working_after_demoting("p1") == (False, True, True, True)
     assert working_after_demoting("modellers") == (True, False, True, True)
     assert working_after_demoting("admins") == (True, True, False, False)
+
+
+def test_they_end_at_every_site_once_a_sign_in_shows_another_group(make_cluster, tmp_path):
+    with Provider(tmp_path) as provider:
+        provider.serve(cluster := make_cluster(sites=["orca", "lynx"], nodes=1, copies=1))
+        orca, lynx = cluster.connect("orca"), cluster.connect("lynx")
+
+        def signed_in_with(user, team):
+            provider.admin("PUT", f"user/{user}", {"team": team, "scope": ["openid", SCOPE]})
+            time.sleep(1)  # The provider dates its tokens by the second.
+            return orca.with_token(provider.token(user))
+
+        deputy = signed_in_with("ada", "admins").issue_token("deputy", "admin")["token"]
+        signed_in_with("max", "modellers").mirror({"expver": "0001"}, "orca")
+        assert works(signed_in_with("ada", "admins")) and works(orca.with_token(deputy))
+
+        assert works(signed_in_with("ada", "analysts"))
+        assert not works(orca.with_token(deputy))
+        eventually(lambda: not works(lynx.with_token(deputy)))
+        with pytest.raises(cubelake.Forbidden, match="no role"):
+            signed_in_with("max", "visitors").status()
+        assert "lost its rights" in orca.mirrors("orca")[0].trouble
+
+        successor, _ = token_from(signed_in_with("ada", "admins"), "successor", "admin")
+        assert works(successor) and not works(orca.with_token(deputy))

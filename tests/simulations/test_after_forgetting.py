@@ -60,7 +60,7 @@ def test_open_data_under_a_forgotten_runs_keys_elsewhere_does_not_open_it():
 def test_a_site_tells_others_whose_keys_it_has_forgotten():
     (orca := Site("orca")).save(1, 1, owner="p")
     forget(orca)
-    registry = Registry(Catalog(orca), SimpleNamespace(site="orca"), None, None)
+    registry = Registry(Catalog(orca), None, SimpleNamespace(site="orca"), None, None)
     found = asyncio.run(registry.handlers[FindOwners](FindOwners([NAME]), b""))
     assert found[NAME].project == "p"
 

@@ -71,6 +71,8 @@ class NoteEdition(Record):
 class EndNewness(Record):
     """This site has heard from every other, and none knew of a project."""
 
+    running: list[int] = []  # the incarnations of its nodes. While one runs, nothing was restored.
+
 
 class Retire(Record):
     """Until format 5: from the next entry on, all nodes but these hold the log."""

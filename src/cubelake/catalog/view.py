@@ -51,6 +51,10 @@ class View(ProjectView):
     def issued_tokens(self) -> list[tokens.Identity]:
         return list(self._tables.tokens.values())
 
+    def admin_scopes(self, subject: str | None) -> set[str | None]:
+        """The sites for which the subject has had an admin's token. None stands for all."""
+        return {site or None for name, site in self._tables.admins if name == subject}
+
     @property
     def unread(self) -> Mapping[str, tuple[int, int]]:
         """The streams whose fields an older release named. See revising.py."""

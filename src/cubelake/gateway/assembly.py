@@ -153,7 +153,7 @@ class Gateway:
         learner = Learner(catalog, asker, reader, background, self._compare_noted)
         self.spreader = spreader = Spreader(catalog, nodes, gateways, asker, learner.learn)
         comparer = Comparer(catalog, gateways, asker, spreader, reader)
-        self.registry = registry = Registry(catalog, gateways, asker, spreader)
+        self.registry = registry = Registry(catalog, nodes, gateways, asker, spreader)
         self.amender, gatherer = Amender(catalog, routes), Gatherer(routes, threads)
         self.withdrawer = Withdrawer(catalog, nodes, gatherer, spreader, threads, settings)
         self.releaser = Releaser(nodes, gatherer, spreader)
@@ -272,7 +272,7 @@ class Gateway:
             Cursors(catalog, self.gateways, routes),
             Answerer(catalog, asker, reader, site),
             Amender(catalog, routes),
-            Registry(catalog, self.gateways, asker, spreader),
+            Registry(catalog, self.nodes, self.gateways, asker, spreader),
             Restarter(catalog, self.nodes, asker, spreader, reader),
             MixedSteps(catalog, self.gateways, asker),
             HoldingsServer(catalog, reader, site),
@@ -324,6 +324,7 @@ class Gateway:
         repeat(lambda: forget_spent_streams(catalog, gateways, self.summaries), 10 * beat)
         repeat(self._spent_claims.drop, DROP_EVERY)
         repeat(self.registry.end_newness, beat)
+        repeat(self.access.record_left_groups, beat)
         repeat(self.registry.settle_doubts, 2 * beat)
         repeat(self.spreader.send_changes, 2 * beat)
         repeat(self._cursors.pass_on, 2 * beat)

@@ -1,7 +1,7 @@
 """Checks a token of the centre's OIDC provider, and maps its claims to a role and projects."""
 
 import hashlib
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import Any
 
 import jwt
@@ -18,18 +18,34 @@ ACCESS_TYPES = ("at+jwt", "application/at+jwt")
 SCOPE_CLAIMS = ("scope", "scp")
 CLOCK_LEEWAY = 60.0  # for `nbf`
 Claims = dict[str, Any]
+# By subject and a grant's mark, when the provider last said that the subject is outside that group.
+Outside = dict[tuple[str, str], float]
+NO_GRANT = "none"  # as a mark, for an identity that has lost all its grants
 
 
 class UnknownKey(Unauthorized):
     """The token names the provider, but none of the provider's known keys signed it."""
 
 
-def verify(config: SignInConfig, keys: Sequence[jwt.PyJWK], site: str, token: str) -> Identity:
-    """The bearer's identity at a gateway of `site`. The caller judges whether it has expired."""
+def verify(
+    config: SignInConfig,
+    keys: Sequence[jwt.PyJWK],
+    site: str,
+    token: str,
+    outside: Outside | None = None,
+) -> Identity:
+    """The bearer's identity at a gateway of `site`. The caller judges whether it has expired.
+
+    It adds to `outside` the grants that the token rules out, even if none is left.
+    """
     claims = _signed_claims(config, keys, token)
     subject = _claim(claims, config.subject_claim)
     if not isinstance(subject, str) or not is_subject(subject):
         raise Unauthorized(f"the token has no name in its claim {config.subject_claim!r}")
+    for grant in config.grants:
+        if outside is not None and _rules_out(claims, grant):
+            key = subject, _mark(config, grant)
+            outside[key] = max(outside.get(key, 0.0), claims["iat"])
     grants = [grant for grant in config.grants if _earns(claims, grant)]
     if not grants:
         raise Forbidden(
@@ -52,6 +68,7 @@ def verify(config: SignInConfig, keys: Sequence[jwt.PyJWK], site: str, token: st
         signed_in=True,
         project_roles=(*roles,),
         earned=(*sorted({_mark(config, grant) for grant in grants}),),
+        earned_at=issued,
     )
 
 
@@ -77,6 +94,11 @@ def is_still_granted(config: SignInConfig | None, identity: Identity) -> bool:
     needed = [(None, identity.role), *((one, least) for one in (None, *identity.projects))]
     needed += [pair for pair in identity.project_roles if pair[0] in identity.projects]
     return identity.sees is not None and all(is_given(*pair) for pair in needed)
+
+
+def without_grants(identity: Identity, marks: Collection[str]) -> Identity:
+    left = tuple(mark for mark in identity.earned if mark not in marks)
+    return replace(identity, earned=left or (NO_GRANT,)) if marks else identity
 
 
 def with_projects_left(config: SignInConfig | None, identity: Identity) -> Identity:
@@ -169,6 +191,12 @@ def _earns(claims: Claims, grant: Grant) -> bool:
     if grant.claim in SCOPE_CLAIMS and isinstance(held, str):
         held = held.split()
     return grant.value in held if isinstance(held, list) else grant.value == held
+
+
+def _rules_out(claims: Claims, grant: Grant) -> bool:
+    """A client chooses its scopes, and the claims that come with them, so those say nothing."""
+    is_stated = grant.claim not in SCOPE_CLAIMS and _claim(claims, grant.claim) is not None
+    return is_stated and not _earns(claims, grant)
 
 
 def _role_at(grant: Grant, site: str) -> Role:

@@ -64,6 +64,7 @@ class Provider:
         self.config, self._site, self._path = config, site, folder / "provider.json"
         self._published: Published | None = None
         self._keys: list[jwt.PyJWK] = []
+        self.outside: claims.Outside = {}
         self._trouble = ""  # why the last fetch failed
         self._wanted, self._next_fetch = asyncio.Event(), asyncio.Event()
         self._wanted.set()
@@ -156,7 +157,7 @@ class Provider:
         self._verified.cache_clear()
 
     def _verify(self, token: str) -> Identity:
-        return claims.verify(self.config, self._keys, self._site, token)
+        return claims.verify(self.config, self._keys, self._site, token, self.outside)
 
 
 def _usable(key: dict[str, Any]) -> jwt.PyJWK | None:

@@ -60,6 +60,7 @@ class Identity(msgspec.Struct, frozen=True, omit_defaults=True):
     sees_all: bool = False  # whether it reads for an admin of every site
     # Marks of the grants that its sign-in matched, or the sign-in of its first issuer.
     earned: tuple[str, ...] = ()
+    earned_at: float = 0.0  # when the provider gave that sign-in, by its own clock
 
     @property
     def origin(self) -> Issuer:
@@ -72,7 +73,7 @@ class Identity(msgspec.Struct, frozen=True, omit_defaults=True):
         return Issuer(self.subject, self.site, own_id, 0.0)
 
     def as_stored_in(self, site_format: int) -> "Identity":
-        return self if site_format >= 6 else msgspec.structs.replace(self, earned=())
+        return self if site_format >= 6 else msgspec.structs.replace(self, earned=(), earned_at=0.0)
 
     def for_reading(self, now: float) -> "Identity":
         """Sees the same, for a while, and ends with this one, whose id it has."""
@@ -134,6 +135,7 @@ def issue(
     projects: Sequence[str] = (),
     issuers: tuple[Issuer, ...] = (),
     earned: tuple[str, ...] = (),
+    earned_at: float = 0.0,
 ) -> str:
     """A token that every site accepts for `lifetime` seconds.
 
@@ -156,7 +158,8 @@ def issue(
         )
     now = time.time() if now is None else now
     identity = Identity(subject, role, site, _new_id(secret), now + lifetime, issued, own)
-    return sign(secret, msgspec.structs.replace(identity, issuers=issuers, earned=earned))
+    origin = {"issuers": issuers, "earned": earned, "earned_at": earned_at}
+    return sign(secret, msgspec.structs.replace(identity, **origin))
 
 
 def write_folder_token(folder: Path, secret: bytes, lifetime: float) -> None:

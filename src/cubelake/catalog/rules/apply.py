@@ -162,6 +162,8 @@ def apply(state: State, record: r.AnyRecord) -> int:
                 tables.revoked[name] = max(tables.revoked.get(name, 0.0), when)
         case r.NoteToken():
             known = (*tables.tokens.values(), record.token)
+            admins = (one for one in known if one.role == "admin" and tables.format >= 6)
+            tables.admins |= {(one.subject, one.site or "") for one in admins}
             tables.tokens = {token.id: token for token in known if token.expires > record.now}
         case r.ListGateways():
             added = state.index if tables.gateways else 0
@@ -170,7 +172,7 @@ def apply(state: State, record: r.AnyRecord) -> int:
         case r.NoteEdition():
             tables.editions[record.gateway] = record.edition
         case r.EndNewness():
-            tables.is_new = False
+            tables.is_new, tables.acquainted_with = False, frozenset(record.running)
         case r.Retire():
             tables.retired = frozenset(record.nodes)
         case r.NameHolders():

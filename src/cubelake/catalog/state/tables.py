@@ -113,6 +113,8 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     overdue: Overdue | None = None
     corrections: dict[int, Correction] = {}  # that are not confirmed yet, by id
     removed: set[str] = set()  # those of `draining` that have left the config
+    acquainted_with: frozenset[int] = frozenset()  # as `running` in the last EndNewness
+    admins: frozenset[tuple[str, str]] = frozenset()  # who ever had such a token, and its site
 
     def snapshot(self) -> "Tables":
         """A copy that later entries leave alone."""

@@ -83,6 +83,11 @@ class ProjectView(SimulationView):
         return self._tables.is_new
 
     @property
+    def acquainted_with(self) -> frozenset[int]:
+        """The incarnations of the nodes that ran when the site last knew the lake to have none."""
+        return self._tables.acquainted_with
+
+    @property
     def may_lack_runs(self) -> bool:
         """Whether a rescue may have lost all trace of a project's run."""
         return self._tables.may_lack_runs

@@ -216,6 +216,7 @@ async def issue_token(request: web.Request) -> web.Response:
         projects=order.projects,
         issuers=gateway.access.issuers_for(admin),
         earned=admin.earned,
+        earned_at=admin.earned_at,
     )
     identity = tokens.verify(secret, token, 0.0)
     await confirm(request)  # The token's own entry may have come after the admin's revocation.

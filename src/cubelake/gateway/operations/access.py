@@ -24,7 +24,7 @@ from cubelake.host.process import Background
 from cubelake.membership.gateways import GatewayLink, Gateways
 from cubelake.membership.nodes import Nodes
 from cubelake.security import tokens
-from cubelake.security.claims import is_still_granted, with_projects_left
+from cubelake.security.claims import is_still_granted, with_projects_left, without_grants
 from cubelake.security.provider import Provider, check_config
 from cubelake.security.tokens import FOLDER_SUBJECT, KNOWN_TOKENS, SIGN_IN, Identity, Issuer
 from cubelake.transport import Call, Credentials
@@ -78,6 +78,11 @@ def readmission_name(revocation: str) -> str:
 def issued_by_name(revocation: str) -> str:
     """Under this name, a revocation also ends the tokens that were issued with those it names."""
     return f"issued-by:{revocation}"
+
+
+def outside_name(subject: str, mark: str) -> str:
+    """Under this name, they hold when a sign-in showed the subject outside a grant's group."""
+    return f"outside:{mark}:{subject}"
 
 
 class Access:
@@ -156,7 +161,7 @@ class Access:
         return provider.identify(token) if provider else self._signed(token)
 
     def _require_unrevoked(self, identity: Identity) -> None:
-        if not is_still_granted(self._gateways.config.sign_in, identity):
+        if not is_still_granted(self._gateways.config.sign_in, self._in_groups(identity)):
             raise Unauthorized(
                 f"the token has ended, since {identity.origin.subject!r} lost a grant"
             )
@@ -173,11 +178,41 @@ class Access:
         return self.is_revoked(self.as_granted(owner))
 
     def as_granted(self, owner: Identity) -> Identity:
-        return with_projects_left(self._gateways.config.sign_in, owner)
+        return with_projects_left(self._gateways.config.sign_in, self._in_groups(owner))
+
+    def _in_groups(self, identity: Identity) -> Identity:
+        """Takes away the grants that a later sign-in of the same person has ruled out."""
+        return without_grants(identity, self._left_groups(identity))
+
+    def _left_groups(self, identity: Identity) -> dict[str, float]:
+        subject, revoked = identity.origin.subject, self._catalog.view.revoked
+        seen = self.provider.outside if self.provider else {}
+        since = {
+            mark: max(seen.get((subject, mark), 0.0), revoked.get(outside_name(subject, mark), 0.0))
+            for mark in identity.earned
+        }
+        return {mark: when for mark, when in since.items() if when > identity.earned_at}
+
+    async def record_left_groups(self) -> None:
+        """Tells every gateway what a sign-in has shown here, if a token or a mirror rests on it."""
+        if not (self._catalog.ready and self.provider and self.provider.outside):
+            return
+        view = self._catalog.view
+        lasting = [*view.issued_tokens, *(row.order.owner for row in view.mirrors.values())]
+        left = {
+            outside_name(one.origin.subject, mark): when
+            for one in lasting
+            for mark, when in self._left_groups(one).items()
+            if view.revoked.get(outside_name(one.origin.subject, mark), 0.0) <= one.earned_at
+        }
+        if left:
+            await self._announce(left)
 
     def _has_ended(self, identity: Identity, was_deployed: Callable[[], bool]) -> bool:
         revoked, sign_in = self._catalog.view.revoked, self._gateways.config.sign_in
-        if not (self.is_of_secret(identity) and is_still_granted(sign_in, identity)):
+        if not (
+            self.is_of_secret(identity) and is_still_granted(sign_in, self._in_groups(identity))
+        ):
             return True
         is_newer = tokens.serial_of(identity.id) > revoked.get(LAST_FOLDER_TOKEN, -1.0)
         for scope in {None, identity.origin.site} if has_unknown_issuer(identity) else ():

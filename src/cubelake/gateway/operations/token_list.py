@@ -111,6 +111,7 @@ class TokenLister:
         admins = [one.as_issuer() for one in known if one.role == "admin"]
         admins += [issuer for one in known for issuer in one.issuers]
         scopes = {one.site for one in admins if one.id == id or one.subject == subject}
+        scopes |= self._catalog.view.admin_scopes(subject)
         scopes |= {None} if subject == FOLDER_SUBJECT else set()
         if not (scopes := {one for one in scopes if admin.site in (None, one)}):
             return TokenList([], [])

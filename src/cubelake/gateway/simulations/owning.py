@@ -4,6 +4,7 @@ A site that is cut off may treat keys as open only if no other site can give the
 meanwhile. So keys that are reserved as open pass to a project only once every site has heard of
 that. All keys count as reserved as open until every site has heard that the lake has projects.
 A site that is added later has not heard so, and knows nothing until it has reached all the others.
+Neither does one whose nodes have all stopped, since it may be restored from before it heard so.
 """
 
 import asyncio
@@ -21,6 +22,7 @@ from cubelake.gateway.simulations.access import require_owner
 from cubelake.gateway.simulations.calls import Run
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.membership.gateways import Gateways
+from cubelake.membership.nodes import Nodes
 from cubelake.security.tokens import Identity
 from cubelake.simulations import doubt
 from cubelake.simulations.record import ANY_PROJECT, RunName, RunRecord, is_news
@@ -85,10 +87,10 @@ def check_may_begin(view: View, run: RunName) -> None:
 
 class Registry:
     def __init__(
-        self, catalog: Replica, gateways: Gateways, asker: Asker, spreader: Spreader
+        self, catalog: Replica, nodes: Nodes, gateways: Gateways, asker: Asker, spreader: Spreader
     ) -> None:
         self._catalog, self._gateways, self._here = catalog, gateways, gateways.site
-        self._asker, self._spreader = asker, spreader
+        self._nodes, self._asker, self._spreader = nodes, asker, spreader
         self._without_projects: set[str] = set()  # the other sites that were heard to know none
         self.handlers: Handlers = {
             FindOwners: self._find_owners,
@@ -130,12 +132,31 @@ class Registry:
         return is_agreed
 
     async def end_newness(self) -> None:
-        if self._catalog.ready and self._catalog.view.is_new and self._is_acquainted():
-            await self._catalog.propose(EndNewness())
+        if not self._catalog.ready:
+            return
+        view = self._catalog.view
+        running = self._nodes.connected() if self._could_forget_projects() else set()
+        has_news = bool(running - view.acquainted_with) and self._gateways.leads()
+        if (view.is_new or has_news) and self._is_acquainted():
+            await self._catalog.propose(EndNewness(sorted(running)))
+
+    def _could_forget_projects(self) -> bool:
+        """Whether a restore could have taken the site back to before the lake's first project."""
+        view, settings = self._catalog.view, self._gateways.config.settings
+        return view.format >= 6 and not (
+            self.is_alone or settings.never_restored or view.projects_known
+        )
+
+    def _may_be_restored(self) -> bool:
+        nodes = self._nodes.all.values()  # One that is silent counts as it was last heard.
+        heard = {node.vitals.incarnation for node in nodes if node.vitals}
+        return self._could_forget_projects() and heard.isdisjoint(
+            self._catalog.view.acquainted_with
+        )
 
     def _is_acquainted(self) -> bool:
         """Once it is, no project can begin without this site's knowledge."""
-        if not self._catalog.view.is_new:
+        if not (self._catalog.view.is_new or self._may_be_restored()):
             return True
         for site in self._asker.others:
             heard = (link.presence for link in self._gateways.by_site[site])
