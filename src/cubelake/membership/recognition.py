@@ -326,8 +326,11 @@ async def count_lacking(node: NodeLink, disk: str, register: Register) -> int:
         if register.stripe_mark(number):
             lacking += number not in held
         elif len(live := register.live_fields(number)):
-            keys = _address_keys(await _contents(node, number)) if number in held else []
-            lacking += not np.isin(expand(live).address_keys(), keys).all()
+            wanted = expand(live).address_keys()
+            lacking += not (
+                number in held
+                and np.isin(wanted, _address_keys(await _contents(node, number))).all()
+            )
     return lacking
 
 

@@ -138,6 +138,8 @@ def test_an_upload_behind_a_cut_hides_nothing_and_its_restart_only_other_bytes(m
     lynx.ingest(new.steps([2]))
     orca.ingest(old.steps([2]), attempt=1)  # It ranks below what has just come with no number.
     cluster.links.heal("orca", "lynx")
+    # An upload's receipt cannot show the heal, since Orca may not know Lynx as a writer yet.
+    eventually(lambda: all(link["up"] for link in orca.status()["links"]))
     eventually(lambda: not orca.ingest(old.steps([3]), attempt=3).unasked)
     assert len(list(orca.keys(old.request([0, 1], site="orca")))) == 4
     orca.restart({"expver": "0001", "date": "19900101/19900102"}, attempt=2)
