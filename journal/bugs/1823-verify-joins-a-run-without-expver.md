@@ -1,6 +1,6 @@
 # 1823. `verify` joins a run without `expver`
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the storage core.
 
@@ -8,8 +8,8 @@
 
 **Cause.** `verify/trial.py` sets samples apart by those two keys, which the selector of such a run cannot name.
 
-**Fix.** None has been tried.
+**Fix.** Samples also get a `centre` and a `generator` of their own, by which such a run is named.
 
-**Cost.** None yet.
+**Cost.** None.
 
-**Tests.** `tests/verify/test_run_without_expver.py` is expected to fail.
+**Tests.** `tests/verify/test_run_without_expver.py`.

@@ -6,7 +6,7 @@
 
 **How it showed.** Orca mirrors a step of Lynx, where it then expires. Kestrel is cut off, Orca closes for maintenance, and Kestrel saves other bytes for the step. Only the link from Kestrel to Lynx returns. A request at Lynx, which has Orca's account, then gets Kestrel's bytes as a complete answer, where the manual gives `Conflict`. Nothing is lost. The history agrees if all links return at once.
 
-**Cause.** Not traced in the source. A like history agrees if Orca saved the step itself.
+**Cause.** By reading, `gateway/coordinator/answer.py` compares no duplicate that a closed site has, and relies on the rivals that sites have noted. Comparing those too, by the account's digests, has not been tried. A like history agrees if Orca saved the step itself.
 
 **Fix.** None yet.
 

@@ -13,7 +13,14 @@
 | 3079, wide | With two sites closed, `all` does not put their fields down to `maintenance` |
 | 4089 | Expired bytes that were first saved unnumbered come again from attempt 2 on both sides of a cut. Attempt 0's field of the step is called `mixed` |
 
-**Cause.** Not shrunk or traced. The fault may be the lake's or the model's.
+**Cause.** Not traced in the source. The fault may be the lake's or the model's. They shrink to these arguments of `python -m checks.histories`:
+
+```text
+--seeds 1025:1026 --calls 'ingest members=2 params=166 days=3 site=orca; mirror members=2 params=166 days=3 site=lynx; cut site=orca; restart members=2 days=3 site=lynx attempt=3; ingest members=2 params=166 days=3 site=orca attempt=4 again; heal; release members=2 params=166 days=3 site=orca'
+--seeds 1335:1336 --calls 'cut site=kestrel; ingest members=2 params=165 days=4 site=lynx attempt=1; ingest members=2 days=4 site=kestrel attempt=3 again; close site=lynx; heal'
+--seeds 3079:3080 --calls 'mirror members=1 days=2 site=lynx; ingest members=1 params=167 days=2 site=orca attempt=1; ingest members=1 params=165 days=2 site=lynx; close site=lynx; ingest members=1 params=165 days=2 site=orca attempt=1; close site=orca'
+--seeds 4089:4090 --calls 'ingest members=1 params=167 days=2 site=orca attempt=0; ingest members=1 params=165 days=2 site=lynx expires=1; wait; cut site=lynx; ingest members=1 params=165 days=2 site=lynx attempt=2 again; heal'
+```
 
 **Fix.** None yet.
 

@@ -2,10 +2,9 @@
 
 import eccodes
 
-from tests.as_a_user import day, grib, open_bug
+from tests.as_a_user import day, grib
 
 
-@open_bug(1823, is_race=True)
 def test_the_runs_subscriber_does_not_hear_of_the_sample(make_cluster, run_cli, tmp_path):
     handle = eccodes.codes_new_from_message(grib(day(0)))
     eccodes.codes_set(handle, "deleteLocalDefinition", 1)

@@ -64,7 +64,7 @@ class Trial:
     def _ingest(self, site: str, marks: dict[str, str]) -> Receipt:
         """The file becomes a run of its own, since the lake may have the one that it is from."""
         name = f"verify-{self._label}"
-        apart = {"model": name, "expver": name}
+        apart = dict.fromkeys(("model", "expver", "centre", "generator"), name)
         return self._lake.ingest(self._path, site, EXPIRY, name, marks | apart)
 
     def _run_arrays(self, site: str, marks: dict[str, str]) -> Report:
