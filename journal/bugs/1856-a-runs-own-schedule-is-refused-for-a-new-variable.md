@@ -10,6 +10,6 @@
 
 **Fix.** For such a variable, any schedule that the run has recorded counts as a repeat.
 
-**Cost.** Any writer can give one of the run's schedules to a variable that its owner left without one.
+**Cost.** Any writer could give one of the run's schedules to a variable that its owner left without one, until [2351](2351-another-writer-declares-the-owners-variable.md).
 
 **Tests.** `test_another_writer_gives_a_new_variable_the_runs_own_schedule` in `tests/security/test_exact_rights.py`.

@@ -86,3 +86,20 @@ def test_the_same_word_under_another_key_is_not_published(shared_cluster):
     with pytest.raises(cubelake.Conflict, match="would open with it"):
         lake.publish("x859-experiment")
     assert not list(acting(lake, "outsider", "read").keys({"expver": "x859"}))
+
+
+@pytest.mark.parametrize(("site", "expver"), [("orca", "x351"), ("lynx", "y351")])
+def test_another_writer_cannot_declare_a_variable_that_is_there(shared_cluster, site, expver):
+    ana = acting(shared_cluster.connect("orca"), f"{expver}-ana", "write", "orca")
+    bo = acting(shared_cluster.connect(site), f"{expver}-bo", "write", site)
+    ana.ingest(grib(day(0), expver=expver), schedule="1d")
+    msl = [grib(day(0), time, expver=expver, param=151) for time in (0, 600, 1200)]
+    ana.ingest(msl[:2])
+    for field in msl[0], msl[2]:
+        with pytest.raises(cubelake.Forbidden):
+            bo.ingest(field, schedule="1d")
+    asked = {"expver": expver, "param": 151, "date": "all", "time": "all"}
+    assert ana.download(asked).messages() == msl[:2]
+    assert bo.ingest(msl[2]).steps
+    for at in 0, 0, 1:
+        assert bo.ingest(grib(day(at), expver=expver, param=165), schedule="1d").steps

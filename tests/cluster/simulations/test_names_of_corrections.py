@@ -76,3 +76,16 @@ def test_a_correction_has_the_name_of_a_field_withdrawn_elsewhere(sites):
     extended = orca.extend("myrun", expires="2y")
     (step,) = lynx.ingest(fixed, expires="1h").steps
     assert (step.stream, step.expires) == ("myrun", extended.expires)
+
+
+def test_a_new_variable_goes_under_the_name_of_its_own_member(sites):
+    orca, _ = sites
+    for number in 1, 2:
+        orca.ingest(grib(day(0), expver="a004", number=number), stream=f"m{number}")
+    fixed = [
+        grib(day(0), expver="a004", number=n, param=p, seed=1) for n in (1, 2) for p in (167, 165)
+    ]
+    orca.ingest(fixed, replace=True)
+    orca.withdraw("m1", reason="wrong", free=True)
+    got = orca.download({"source": "m2", "param": "all", "date": day(0)})
+    assert sorted(got.messages()) == sorted(fixed[2:])

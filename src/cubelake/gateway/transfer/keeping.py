@@ -30,7 +30,7 @@ from cubelake.model.moments import Moment, Moments
 from cubelake.model.run_names import base_in_name, simulation_name
 from cubelake.query import Request, parse_request
 from cubelake.query.match.index import VariableIndex
-from cubelake.query.parse.spelling import parse_expiry
+from cubelake.query.parse.spelling import CAPITAL_M, parse_expiry
 from cubelake.security.tokens import Identity, Projects, is_member
 from cubelake.simulations import doubt
 
@@ -64,6 +64,7 @@ class MirrorExpiries:
         if not self.is_revoked(order.owner):
             since, text = self.now() if since is None else since, order.expires
             with contextlib.suppress(BadRequest):  # Its date has passed.
+                text = text and CAPITAL_M.sub("m", text)  # An order of format 5 may have one.
                 return since + self.default_expiry if text is None else parse_expiry(text, since)
         return 0.0
 

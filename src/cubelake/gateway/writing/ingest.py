@@ -76,7 +76,7 @@ class Ingest:
             Upload, catalog, nodes, reader, settings, upload_threads, background, volumes
         )
         self._admit_grid_files = partial(admit_grid_files, catalog, registry)
-        self._admit_schedule = partial(admit_schedule, catalog, registry)
+        self._admit_schedule = partial(admit_schedule, catalog, registry, committer.comparer)
         self._find_owners = partial(find_owners, catalog, registry, summaries)
         self._new_parts = partial(
             Parts, catalog, nodes, reader, committer, restorer, self._find_owners
@@ -122,7 +122,7 @@ class Ingest:
             terms = await with_project_that_waits(self._catalog, fields, terms)
             owners = await self._find_owners(fields, terms)
             for parts, own in declared:
-                await self._admit_schedule(parts, own, owners, terms.writer)
+                await self._admit_schedule(parts, own, owners, terms)
             if terms.replace and not terms.stream:
                 named = await self.committer.name_corrections(fields, owners, terms.upload)
                 if named != fields:

@@ -26,6 +26,7 @@ from cubelake.query.parse.spelling import (
     parse_number,
     parse_step,
     parse_time,
+    refuse_capital_m,
 )
 from cubelake.query.selection import ALL, Axis, KeyValues, joined_spans
 
@@ -165,6 +166,8 @@ def read_axis(
     def parse(text: str) -> tuple[int, int]:
         if name == "date":
             return parse_days(text, today, calendar)
+        if name == "step":
+            refuse_capital_m(name, text)
         return (AXIS_PARSERS[name](text.lower()),) * 2
 
     progressions, spans, empty = [], [], []
@@ -192,6 +195,7 @@ def read_axis(
 
 
 def _read_stride(name: str, term: Term) -> int:
+    refuse_capital_m("by", term.by or "")
     signed = (term.by or "").lower()
     text = signed.removeprefix("-")
     if name == "time" and re.fullmatch(r"[0-9]{3,6}|[0-9:]+:[0-9]+", text):
@@ -243,6 +247,7 @@ def _period_ends(term: Term, first: tuple[int, int], last: tuple[int, int]) -> T
 
 
 def _read_period(text: str) -> tuple[int, int]:
+    refuse_capital_m("step", text)
     if "-" not in text[1:]:
         return parse_step(text.lower()), parse_step(text.lower())
     start, _, end = text.lower().partition("-")

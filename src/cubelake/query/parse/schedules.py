@@ -19,6 +19,7 @@ from cubelake.query.parse.spelling import (
     fold,
     in_some_calendar,
     parse_duration,
+    refuse_capital_m,
     shorten,
 )
 from cubelake.query.parse.text import read_structure, read_text
@@ -143,7 +144,9 @@ def _axis(name: str, value: Any, calendar: Calendar) -> Axis:
 
 def _interval(value: Any) -> tuple[int, int, bool]:
     """In seconds or in months, and whether there is none."""
-    text = "".join(map(str, value if isinstance(value, list) else [value])).replace(" ", "").lower()
+    typed = "".join(map(str, value if isinstance(value, list) else [value]))
+    refuse_capital_m("every", typed)
+    text = typed.replace(" ", "").lower()
     match = _IN_MONTHS.fullmatch(text)
     months = int(match[1]) * (12 if match[2] == "y" else 1) if match else 0
     seconds = parse_duration(text) or 0

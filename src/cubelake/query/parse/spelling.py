@@ -77,6 +77,7 @@ _MONTH_NUMBERS = {
 _UNITS = {"w": 7 * DAY, "d": DAY, "h": 3600, "m": 60, "s": 1}
 _AMOUNT = r"[0-9]{1,12}(?:\.[0-9]{1,9})?"
 _DURATION = re.compile("".join(f"(?:({_AMOUNT}){unit})?" for unit in _UNITS))
+CAPITAL_M = re.compile(r"(?<=[0-9]) *M(?![A-Za-z])")
 _UNIT_WORD = re.compile(r" ?(week|day|hour|minute|min|second|sec)s? ?")
 _YEARS_AND_MONTHS = re.compile(
     r"(?:([0-9]{1,4}(?:\.[0-9]{1,2})?) ?(?:years?|yrs?|y) ?)?(?:([0-9]{1,5}) ?(?:months?|mo) ?)?"
@@ -187,6 +188,14 @@ def _seconds_with_units(text: str) -> Decimal | None:
     return seconds if seconds <= LONGEST_STEP else None
 
 
+def refuse_capital_m(key: str, typed: str) -> None:
+    """It means months in many tools, so it must not pass for `m` once case is ignored."""
+    if CAPITAL_M.search(typed):
+        why = "a capital M may mean months or minutes. Write days (180d), or minutes as 6m"
+        takes_months = key in ("expires", "every", "timespan")
+        raise bad_value(key, typed, why + ", or months as 6mo" * takes_months)
+
+
 def parse_duration(text: str) -> int | None:
     """Whole seconds, from hours (`6`, `1.5`) or units (`1h30m`, `1:30`, `28d`); else None."""
     text = re.sub(r"^([0-9]+):([0-5][0-9])$", r"\1h\2m", text)
@@ -245,6 +254,8 @@ def canonical_value(key: str, value: object) -> str:
     text = typed.lower()
     if not text:
         raise bad_value(key, "", "the value is empty")
+    if key in ("step", "timespan"):
+        refuse_capital_m(key, typed)
     if key in AXIS_PARSERS:
         return axis_text(key, AXIS_PARSERS[key](text))
     if key == "expver" and re.fullmatch(r"[0-9]+", text):
@@ -268,7 +279,7 @@ def fold(key: str, stored: str) -> str:
     """The form in which values are compared, whichever way ingest spelled them."""
     if not stored.strip():
         return stored
-    value = canonical_value(key, stored)
+    value = canonical_value(key, stored if key in _CASED_KEYS else stored.lower())
     if key == "expver":
         return value.rjust(4, "0")
     return SYNONYMS.get((key, value.lower()), value.lower())
@@ -277,6 +288,7 @@ def fold(key: str, stored: str) -> str:
 def parse_expiry(text: str, now: float) -> float:
     """Seconds since 1970, from a lifetime (`28d`) or an ISO date-time, UTC unless it says so."""
     text = text.strip()
+    refuse_capital_m("expires", text)
     if (expiry := _after_lifetime(text.lower(), now)) is None:
         try:
             when = datetime.fromisoformat(text)

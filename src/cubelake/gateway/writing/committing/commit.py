@@ -169,6 +169,10 @@ class Committer:
         self._catalog, self._nodes, self._reader = catalog, nodes, reader
         self._comparer, self._spreader, self._restorer = comparer, spreader, restorer
 
+    @property
+    def comparer(self) -> Comparer:
+        return self._comparer
+
     async def commit(self, order: Order) -> Receipt | None:
         """Saves the fields as steps. Returns None if the order no longer applies.
 

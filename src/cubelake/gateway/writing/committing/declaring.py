@@ -1,6 +1,6 @@
 """Records a writer's schedule for the variables of its upload."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence, Set
 from functools import cache, reduce
 
@@ -9,9 +9,12 @@ import numpy as np
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import AddFacts
 from cubelake.catalog.view import View
+from cubelake.flow.tasks import answers_from
+from cubelake.gateway.simulations.calls import Run, Span
+from cubelake.gateway.simulations.comparing import Comparer
 from cubelake.gateway.simulations.owning import Registry
 from cubelake.gateway.writing.committing.owners import Owners
-from cubelake.gateway.writing.fields import UploadedField
+from cubelake.gateway.writing.fields import Terms, UploadedField
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Ints
 from cubelake.model.field import SOFT_KEYS, Variable
@@ -24,30 +27,36 @@ from cubelake.query.parse.spelling import fold
 from cubelake.query.schedules.declared import SIBLING_KEYS, Declarations, Output
 from cubelake.query.schedules.wording import describe
 from cubelake.query.selection import KeyValues
-from cubelake.security.tokens import Identity
 from cubelake.simulations import schedules
+from cubelake.simulations.orders import code_of
 from cubelake.simulations.record import RunName, RunRecord
+
+_FAR = 2**52  # seconds, beyond the dates of every calendar
 
 
 async def admit_schedule(
     catalog: Replica,
     registry: Registry,
+    comparer: Comparer,
     parts: list[SchedulePart],
     fields: list[UploadedField],
     owners: Owners,
-    writer: Identity | None,
+    terms: Terms,
 ) -> None:
-    """Before the commit. Any writer may repeat what a run's owner has declared."""
-    if writer is None or writer.sees is None:
+    """Before the commit. Any writer may repeat a run's schedule, or give it to a new variable."""
+    if (writer := terms.writer) is None or writer.sees is None:
         return
     view, days = catalog.view, _days_of(fields)
+    numbers = {
+        code_of(view.variable(number)): number for number in {one.variable for one in fields}
+    }
 
     def is_recorded(orders: list[schedules.Order], variable: Variable) -> bool:
         declared = reduce(
             Declarations.merge, (one.for_variable(variable) for one in orders), Declarations()
         )
         wanted = declarations_for(parts, variable, 0.0)
-        if declared:
+        if declared or numbers[code_of(variable)] in old:
             return declared.already_hold(wanted, days)
         of_others = (declarations_for(one.parts, variable, one.issued) for one in orders)
         return any(one.already_hold(wanted, days) for one in of_others)
@@ -58,9 +67,47 @@ async def admit_schedule(
 
     news = _redeclared(view, parts, fields, owners, is_repeat=False)
     records = (view.record(run) for run in news if not run.project)
-    begun = (one for one in records if one.sites or one.run.name in owners.elsewhere)
+    begun = [one for one in records if one.sites or one.run.name in owners.elsewhere]
+    old: set[int] = set()
+    for record in begun:
+        orders = schedules.orders_in(record.schedule)
+        bare = (one for one in news[record.run] if not any(o.for_variable(one) for o in orders))
+        old |= await _had_before(
+            view, comparer, record, [numbers[code_of(one)] for one in bare], fields
+        )
     latest = await registry.look_up(changed_among(begun))
     await registry.require_owner(changed_among(latest), writer)
+
+
+async def _had_before(
+    view: View,
+    comparer: Comparer,
+    record: RunRecord,
+    numbers: list[int],
+    fields: list[UploadedField],
+) -> set[int]:
+    """Returns the variables that have other fields than the upload's, or may at a silent site."""
+    if not numbers:
+        return set()
+    span = Span(Run(record.run.name, None), (-_FAR, 0), (_FAR, 0))
+    told = await answers_from(
+        comparer.others, lambda site: comparer.compare(site, span, numbers, [])
+    )
+    if record.sites.intersection(comparer.others) - told.keys():
+        return set(numbers)
+    repeated = Counter(
+        number for number, at in {one.key for one in fields} if view.locate(number, at)
+    )
+    return {
+        number
+        for at, number in enumerate(numbers)
+        if any(one.latest[at] for one in told.values())
+        or _fields_saved(view, number) > repeated[number]
+    }
+
+
+def _fields_saved(view: View, number: int) -> int:
+    raise NotImplementedError
 
 
 async def declare(

@@ -17,6 +17,7 @@ from cubelake.gateway.writing.committing.owners import Owners
 from cubelake.gateway.writing.committing.steps import Step
 from cubelake.gateway.writing.fields import UploadedField, key_of
 from cubelake.model.run_names import simulation_name
+from cubelake.simulations.attempts import member_of
 
 Names = dict[str, str]  # each with a site that has a key under it
 
@@ -53,6 +54,7 @@ def under_old_names(
     for (key, site), name in sorted(others.withdrawn_in.items()):
         withdrawn[key].setdefault(name, site)
     runs_here = functools.cache(lambda name: runs_under(view, name))
+    member = functools.cache(lambda number: member_of(view.variable(number)))
 
     named: dict[object, str] = {}
     of_step: dict[object, str] = {}
@@ -64,13 +66,14 @@ def under_old_names(
         if names := [*filter(None, [here]), *elsewhere]:
             chosen = (own for own in names if own != one.stream and not view.is_terminated(own))
             name = named[one.key] = next(chosen, one.stream)
-            of_step.setdefault((one.stream, one.moment), name)
+            of_step.setdefault((one.stream, member(one.variable), one.moment), name)
             if name not in (here, one.stream):
                 _refuse_to_join(view, one, name, runs_here(name), elsewhere[name], others)
 
     def name_of(one: UploadedField) -> str:
-        """A new key goes with the fields that the upload corrects in its step."""
-        return named.get(one.key) or of_step.get((one.stream, one.moment), one.stream)
+        """A new key goes with the fields that the upload corrects in its member's step."""
+        step = one.stream, member(one.variable), one.moment
+        return named.get(one.key) or of_step.get(step, one.stream)
 
     return [replace(one, stream=name_of(one)) for one in fields]
 
