@@ -1,6 +1,6 @@
 # A capital M is read as minutes
 
-**Status.** Fixed.
+**Status.** Open for the `by` of `valid`, whose `stride_of` does not check yet. Fixed elsewhere.
 
 **Found by.** A model testing the writers' clients.
 
@@ -8,8 +8,8 @@
 
 **Cause.** Durations ignore case, and `m` is minutes.
 
-**Fix.** A capital `M` as a unit is refused in lifetimes, schedules, steps, periods, `timespan` and `by`. A stored mirror keeps its meaning.
+**Fix.** A capital `M` as a unit is refused in lifetimes, schedules, steps, periods, `timespan` and `by`.
 
-**Cost.** A program that wrote `30M` for minutes must write `30m`.
+**Cost.** A program that wrote `30M` for minutes must write `30m`. A mirror that was ordered with such a lifetime must be ordered again, since its copies are refused.
 
 **Tests.** `tests/query/test_capital_m.py`.

@@ -93,6 +93,7 @@ def test_another_writer_cannot_declare_a_variable_that_is_there(shared_cluster, 
     ana = acting(shared_cluster.connect("orca"), f"{expver}-ana", "write", "orca")
     bo = acting(shared_cluster.connect(site), f"{expver}-bo", "write", site)
     ana.ingest(grib(day(0), expver=expver), schedule="1d")
+    shared_cluster.connect("lynx").copy({"expver": expver}, to="lynx")
     msl = [grib(day(0), time, expver=expver, param=151) for time in (0, 600, 1200)]
     ana.ingest(msl[:2])
     for field in msl[0], msl[2]:

@@ -470,7 +470,7 @@ class Committer:
         if not order.completes and not sizes.keys() <= view.open_volumes:
             raise Unavailable("the upload's volume was closed; send the step again")
         charges = order.charge(view, self._nodes.site, new)
-        inherited = decision.replacement.expiries_of(steps, order.least_expiry)
+        inherited = decision.replacement.expiries_of(steps, order.least_expiry, order.expires)
         record = Commit(
             appends_for(steps, order.expires, inherited),
             lengthenings(view, replayed, order.least_expiry),

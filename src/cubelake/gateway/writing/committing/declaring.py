@@ -89,7 +89,7 @@ async def _had_before(
     """Returns the variables that have other fields than the upload's, or may at a silent site."""
     if not numbers:
         return set()
-    span = Span(Run(record.run.name, None), (-_FAR, 0), (_FAR, 0))
+    span = Span(Run(record.run.name, None, record.run.project), (-_FAR, 0), (_FAR, 0))
     told = await answers_from(
         comparer.others, lambda site: comparer.compare(site, span, numbers, [])
     )
@@ -107,7 +107,7 @@ async def _had_before(
 
 
 def _fields_saved(view: View, number: int) -> int:
-    raise NotImplementedError
+    return sum(len(one.unfreed(number, one.all_steps())) for one in view.streams_of(number))
 
 
 async def declare(

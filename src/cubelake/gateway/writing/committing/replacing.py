@@ -42,6 +42,7 @@ class Replacement:
     first_of_attempt: set[Key] = field(default_factory=set)  # as in RunUpload
     amended: set[RunName] = field(default_factory=set)  # runs that only their owners may so change
     expiries: dict[Key, float] = field(default_factory=dict)  # the latest of each corrected field
+    outlasted: dict[Key, float] = field(default_factory=dict)  # and of each that an attempt hides
     given_up: dict[Key, Saved] = field(default_factory=dict)  # lost fields
     senders: dict[Key, Senders] = field(default_factory=dict)  # of copies, as in Compared
     uncompared: list[NoteRivals] = field(default_factory=list)  # as in Commit
@@ -69,14 +70,18 @@ class Replacement:
         return tuple(SentFields(one, by) for by, own in alike.items() for one in selections_of(own))
 
     def expiries_of(
-        self, steps: dict[Step, list[UploadedField]], least: float
+        self, steps: dict[Step, list[UploadedField]], least: float, default: float
     ) -> dict[Step, float]:
-        """Returns the expiry of each new step that has a corrected field."""
+        """Returns the expiry of each new step that has a corrected or replaced field."""
         latest = (
             (step, max(self.expiries.get(one.key, 0.0) for one in fields))
             for step, fields in (steps.items() if self.expiries else ())
         )
-        return {step: max(expiry, least) for step, expiry in latest if expiry}
+        found = {step: max(expiry, least) for step, expiry in latest if expiry}
+        for step, fields in steps.items() if self.outlasted else ():
+            if old := max(self.outlasted.get(one.key, 0.0) for one in fields):
+                found[step] = max(old, default, found.get(step, 0.0))
+        return found
 
 
 class Replacer:
@@ -137,6 +142,8 @@ class Replacer:
         claims, scopes = upload.claims()
         replaced = self._replaced(upload)
         self._judged.append((upload, replaced))
+        if terms.expires is None:
+            self._outlast({key for key, _ in replaced})
         if upload.saved_before and self._silent_writers(run) and self._view.format >= 6:
             found.may_repeat[run] = upload.saved_before, rank_from(upload.attempt.rank)
         self._note_senders(upload)
@@ -208,6 +215,16 @@ class Replacer:
                 version = saved.stream.version(key[0], saved.sequence)
                 (sound if is_same else versions).add((key, version))
         return versions - sound
+
+    def _outlast(self, keys: set[Key]) -> None:
+        """Notes the latest expiry that any site has for each of these keys."""
+        latest = self._found.outlasted
+        for key in keys:
+            if saved := self._view.locate(*key):
+                latest[key] = saved.stream.expiry(saved.sequence)
+        for (key, _), expiry in self._others.expiries.items() if keys else ():
+            if key in keys:
+                latest[key] = max(expiry, latest.get(key, 0.0))
 
     def _note_senders(self, upload: RunUpload) -> None:
         own = rank_from(upload.attempt.rank)

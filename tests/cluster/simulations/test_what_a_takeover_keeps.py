@@ -1,0 +1,43 @@
+"""What a higher attempt's fields keep of those that they hide."""
+
+import pytest
+
+from tests.as_a_user import day, grib, lake
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with lake(sites=["orca", "lynx"], nodes=1, copies=1, gateways=1) as started:
+        yield started
+
+
+@pytest.mark.parametrize(
+    ("expver", "site", "terms"),
+    [
+        ("a001", "orca", {}),
+        ("a002", "lynx", {"replace": True}),
+    ],
+)
+def test_a_takeover_lasts_as_long_as_what_it_hides(cluster, expver, site, terms):
+    orca = cluster.connect("orca")
+    orca.ingest(grib(day(0), expver=expver), attempt=1)
+    extended = orca.extend({"expver": expver}, expires="1000d")
+    again = cluster.connect(site).ingest(grib(day(0), expver=expver, seed=1), attempt=2, **terms)
+    assert [step.expires for step in again.steps] == [extended.expires]
+
+
+def test_a_takeover_of_a_short_lived_step_has_the_default_expiry(cluster):
+    orca = cluster.connect("orca")
+    (old,) = orca.ingest(grib(day(0), expver="b001"), attempt=1, expires="1h").steps
+    (new,) = orca.ingest(grib(day(0), expver="b001", seed=1), attempt=2, replace=True).steps
+    assert new.expires > old.expires + 86400
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/2354-a-takeover-leaves-its-runs-name.md")
+def test_a_takeover_stays_under_the_name_of_its_step(cluster):
+    orca = cluster.connect("orca")
+    kept, new = grib(day(0), expver="c001", param=151), grib(day(0), expver="c001", seed=1)
+    orca.ingest([grib(day(0), expver="c001"), kept], attempt=1, stream="myrun")
+    orca.ingest([new, kept], attempt=2)
+    extended = orca.extend("myrun", expires="10y")
+    assert [step.expires for step in orca.ingest(new).steps] == [extended.expires]
