@@ -49,12 +49,14 @@ from cubelake.query.match.choice import (
     narrow,
     settle_precedence,
     settle_soft_keys,
+    silent_rivals,
 )
 from cubelake.query.match.explain import (
     INFERRED,
     ambiguity,
     check_days_exist,
     check_keys_known,
+    keys_to_add,
     near_misses,
 )
 from cubelake.query.match.rows import Duplicate, RowLedger
@@ -108,14 +110,14 @@ def judge(
     listing: bool = False,
     whole: bool = False,
     expired: Mapping[Place, bytes] | None = None,
-    fill_in: bool = False,
+    vouched: bool = False,
 ) -> Verdict:
     """Raises BadRequest for an unknown key, or a left-out key with several values.
 
     With `listing`, left-out keys mean `all`, and only a silent site makes anything missing.
     A listing that is to be `whole` lacks what an extraction would.
     `expired` is what `only_expired` gives.
-    With `fill_in`, what the silent sites last held is enough to give a left-out key its value.
+    A left-out key needs every site's answer, unless a snapshot has `vouched` for the silent ones.
     """
     charge(_effort(request, results, sum(map(len, unreachable.values()))))
     if not unreachable:
@@ -136,7 +138,7 @@ def judge(
     sorting, ledger = RowCodes(request, table), RowLedger(table, timelines)
     families, runs = Families(request, sorting, timelines), run_extents(table, results)
     declarations: list[tuple[dict[str, str], str]] = []
-    undeclared, filled_in = set[str](), set[str]()
+    undeclared, filled_in = set[str](), set[tuple[str, str]]()
     for part in request.parts:
         judged = _PartJudge(
             request, part, sorting, families, runs, sorted(unreachable), timelines, ledger, listing
@@ -149,24 +151,24 @@ def judge(
         inferred |= judged.inferred
         undeclared |= judged.undeclared
         declarations += judged.declarations
-        is_in_doubt = bool(judged.left_out) and (not fill_in or bool(judged.missing))
+        is_in_doubt = bool(judged.left_out) and (not vouched or bool(judged.missing))
         if listing or asked.join or is_in_doubt or not judged.spelled:
             # A silent site may have begun any stream since it was last heard.
             missing += [Missing(asked.selector(part), "unreachable", None, s) for s in unreachable]
-        elif unreachable:
-            filled_in |= judged.left_out
+        filled_in |= judged.left_out
     left_out = set(SIBLING_KEYS).difference(asked.keys, asked.pooled)  # One value is no `all`.
     singled_out = {name for name in left_out if len(table.column(name).values) == 1}
     undeclared -= singled_out
     absent = any(entry.reason == "absent" for entry in missing)
     hints = near_misses(asked, results) + [INFERRED] * inferred if absent else []
     hints += commands(declarations) if declarations else []
+    hints += [keys_to_add(filled_in)] if filled_in else []
     omitted = ledger.omissions()
     if is_judged:
         refuse_shared_times(asked, results, omitted)
     if not (unreachable or any(any(result.rows.values()) for result in results)):
         check_days_exist(asked, {variable.calendar for variable in table.variables})
-    named = sorted(undeclared), sorted(filled_in)
+    named = sorted(undeclared), [] if vouched else sorted(dict(filled_in))
     verdict = Verdict(merge_missing(missing), omitted, ledger.duplicates, hints, *named)
     is_plain = not (listing or unreachable or asked.join) and asked.parts == (StepPart(),)
     if is_plain and not missing:
@@ -205,7 +207,7 @@ class _PartJudge:
         self.undeclared = set[str]()
         self.all_deliver = True
         self.inferred = False  # whether something is missing that the request did not spell out
-        self.left_out = set[str]()  # keys of the answer, if a site is silent
+        self.left_out = set[tuple[str, str]]()  # with the answer's values, if a site is silent
         # Whether the other keys asked for are the same whatever the silent sites hold.
         self.spelled = not any(v.every or v.spans for v in request.keys.values())
         spans = self.table.column("timespan")
@@ -303,6 +305,10 @@ class _PartJudge:
         holdings = settle_precedence(candidate.holdings, self.timelines)
         if len(holdings) > 1 and not self.listing and len({h.soft for h in holdings}) > 1:
             holdings = settle_soft_keys(holdings, self.request, self.part, self.timelines)
+            for own, rival in silent_rivals(holdings, self.request, self.part, self.timelines):
+                self.spelled = False
+                softs = zip(SOFT_KEYS, own.soft, rival.soft, strict=True)
+                self.left_out |= {(name, a) for name, a, b in softs if a and a != b}
         is_cut = only_holes or any(holding.rows is not None for holding in holdings)
         self.all_deliver &= delivers(candidate) and not is_cut
         self.ledger.keep(holdings, case)
@@ -356,7 +362,11 @@ class _PartJudge:
         coverage, declaration = self._cover(candidate, holdings, case[0], only_holes)
         if self.silent and not only_holes:
             self.spelled &= coverage.spelled
-            self.left_out.update(coverage.left_out, candidate.layout.left_out)
+            self.left_out.update(coverage.left_out.items())
+            for name in candidate.variable.key:
+                if (asked_as := canonical_key(name)) in candidate.layout.left_out:
+                    values = self.table.column(name).at(rows) if coverage.delivers else [""]
+                    self.left_out |= {(asked_as, value or "") for value in values}
         if not (coverage.lacking or coverage.expired):
             return coverage.delivers
         open_ended = self.request.infers_times or self.sorting.every or self.sorting.ranged

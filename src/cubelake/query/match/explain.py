@@ -114,6 +114,15 @@ def ambiguity(variables: list[Variable], *, soft: bool = False) -> BadRequest:
     return BadRequest(message)
 
 
+def keys_to_add(left_out: set[tuple[str, str]]) -> str:
+    """Each left-out key comes with the values of the fields found, or with an empty one."""
+    values: dict[str, list[str]] = {}
+    for name, value in sorted(left_out):
+        values.setdefault(name, []).extend(filter(None, [value]))
+    keys = ",".join(f"{name}={'/'.join(own) or '...'}" for name, own in values.items())
+    return f"A silent site may have other values of the keys that are left out, so add: {keys}"
+
+
 def incomplete(missing: list[Missing], hints: Sequence[str] = ()) -> Incomplete:
     """The refusal for an answer with missing keys. `hints` are the verdict's."""
     lines = [" ".join([_cause(missing), *(hint for hint in hints if "\n" not in hint)])]
