@@ -110,7 +110,7 @@ def test_another_site_counts_unless_it_may_have_been_silent(sites):
 def test_a_whole_answer_fills_in_no_key_and_names_the_silent_site(sites):
     def read(unheard=("lynx",), filled_in=()):
         call = sites.read(30, 0, unheard=list(unheard), filled_in=list(filled_in))
-        call.request = {name: own for name, own in SHARED_KEYS.items() if name not in filled_in}
+        call.request |= {name: own for name, own in SHARED_KEYS.items() if name not in filled_in}
         return call
 
     unnamed = CHOSEN | {"a whole answer has keys filled in"}

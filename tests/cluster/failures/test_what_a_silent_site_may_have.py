@@ -6,7 +6,7 @@ import time
 import pytest
 
 import cubelake
-from tests.as_a_user import POINT, attempt, day, grib, lake, open_bug, show
+from tests.as_a_user import POINT, attempt, day, grib, lake, show
 
 
 def test_a_restored_site_passes_over_no_known_run():
@@ -34,7 +34,6 @@ def test_a_restored_site_passes_over_no_known_run():
             c.connect("kestrel").extract({"param": 167, "date": day(0), "feature": POINT})
 
 
-@open_bug(2033, is_race=True)
 def test_a_baseline_at_a_silent_site_is_listed_as_missing():
     with lake(sites=["orca", "kestrel"], nodes=1, copies=1, gateways=1) as cluster:
         client = cluster.connect("orca")

@@ -59,13 +59,14 @@ def test_every_format_names_the_keys_and_the_site(cluster, asked, run_cli, tmp_p
             ["kestrel"],
             True,
         )
-    body = {"request": asked | {"feature": POINT, "partial": True}}
+    body = {"request": asked | {"feature": POINT}, "partial": True}
     for prefix, form in ("", "json"), ("cubelake:", "covjson"):
         document = post(cluster, f"/v1/extract?format={form}", body).json()
         assert document[prefix + "filled_in"] == ["model", "time"]
         assert document[prefix + "unheard"] == ["kestrel"]
     headers = post(cluster, "/v1/download?format=grib", {"request": asked, "partial": True}).headers
-    polytope = post(cluster, "/api/v1/requests/any", body | {"verb": "retrieve"}).json()
+    order = {"request": body["request"] | {"partial": True}, "verb": "retrieve"}
+    polytope = post(cluster, "/api/v1/requests/any", order).json()
     parquet = pyarrow.parquet.read_schema(result.save(tmp_path / "a.parquet")).metadata
     for marks in (
         xr.load_dataset(result.save(tmp_path / "a.nc")).attrs,

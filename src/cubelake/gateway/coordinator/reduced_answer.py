@@ -131,7 +131,16 @@ class ReducedAnswer(Answer):
         return Guess(ReductionInputs(packed), dict.fromkeys(self._names, FIRST_WINDOW))
 
     async def _amend(self, ruling: Ruling, evidence: Evidence) -> Ruling:
-        request, ruling = self._order.request, await super()._amend(ruling, evidence)
+        ruling = await super()._amend(ruling, evidence)
+        try:
+            return await self._with_plan(ruling, evidence)
+        except BadRequest as error:  # What the statistic lacks may lie at a silent site.
+            if any(one.reason == UNREACHABLE and one.count for one in ruling.missing):
+                raise query.incomplete(ruling.missing, [f"Without them, {error}."]) from error
+            raise
+
+    async def _with_plan(self, ruling: Ruling, evidence: Evidence) -> Ruling:
+        request = self._order.request
         basis = _basis(request, evidence.site_results, ruling)
         settled, self._settled = self._settled, True
         packed = await self._threads.run(_checked_and_packed, request, basis, settled)

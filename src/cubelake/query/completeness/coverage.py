@@ -78,7 +78,7 @@ def _cover_asked(request: Request, series: Timetable, asked: "_Asked") -> Covera
     if "date" in series.axes and "year" in asked.closed and "date" not in asked.closed:
         first, last = days_of_years(asked.closed["year"], request.calendar)
         asked.close_left_out(name for name in series.axes if name != "date")
-        return asked.cover_window(Window(((first * DAY, (last + 1) * DAY - 1),)))
+        return asked.cover_window(Window.between(first * DAY, (last + 1) * DAY - 1))
     return asked.cover_axes()
 
 

@@ -22,10 +22,11 @@ from cubelake.model.quantities import refuse_mixed_series
 from cubelake.protocol.answer import Omission, SiteResult
 from cubelake.protocol.api import LastKnownVariable
 from cubelake.query.completeness.advice import MOST_COMMANDS, commands, declaration_for
+from cubelake.query.completeness.alternatives import Alternatives
 from cubelake.query.completeness.compact import key_products, merge_missing
 from cubelake.query.completeness.coverage import Coverage, Expired, cover
 from cubelake.query.completeness.halves import expired_halves, lapsed_steps, with_gone_runs
-from cubelake.query.completeness.members import Families, holes, inferred_keys
+from cubelake.query.completeness.members import Families, holes, inferred_keys, with_all_for
 from cubelake.query.completeness.proof import Kind, Proof, overlap_in_part, shape_of
 from cubelake.query.completeness.reasons import Place
 from cubelake.query.completeness.runs import Reaching, run_extents
@@ -89,15 +90,13 @@ def _effort(request: Request, results: list[SiteResult], unheard_series: int) ->
 
 def _with_all_for_left_out(request: Request, table: SeriesTable) -> Request:
     """The extraction that a listing stands for. `valid` speaks for every time axis."""
-    names = set(map(canonical_key, table.names)).difference(SOFT_KEYS, request.join)
     axes = {name for _, own in table.shapes.values for name in own if not request.valid}
     if request.axes.keys() & {"date", "year"}:
         axes -= {"date", "year"}
     if "date" in request.axes:
         axes -= {"month"}
     return replace(
-        request,
-        keys=request.keys | dict.fromkeys(sorted(names - request.keys.keys()), KeyValues()),
+        with_all_for(request, table.names),
         axes=request.axes | dict.fromkeys(sorted(axes - request.axes.keys()), Axis()),
     )
 
@@ -124,13 +123,14 @@ def judge(
         check_keys_known(request, results)
     refuse_two_calendars(request, results, unreachable)
     is_judged = whole or not listing
-    missing = unjoined(request, results, sorted(unreachable)) if is_judged else []
     results, inferred = ranked(request, results), False
     asked, (request, by_site) = request, as_joined(request, unreachable if is_judged else {})
     timelines, lacking = Timelines(), [hole for own in results if is_judged for hole in own.holes]
     table = SeriesTable(results, by_site, lacking)
     if is_judged and any(CELL_METHODS in own for own in table.attribute("step_type").values):
         refuse_mixed_series(own.variable for one in results for own in one.series if own.timeline)
+    joining = with_all_for(asked, table.names) if listing else asked
+    missing = unjoined(joining, results, sorted(unreachable)) if is_judged else []
     if listing and whole:
         request = _with_all_for_left_out(request, table)
     if is_judged and (more := holes(request, table, timelines)):
@@ -221,6 +221,7 @@ class _PartJudge:
 
     def decide(self, selector: dict[str, str], expired: Mapping[Place, bytes] | None) -> None:
         answered: set[Terms] = set()
+        named = Alternatives(self.request, self.sorting)
         self.lapsed = lapsed_steps(self.table, expired)
         self.lapsed_beside = self.families.shared(self.lapsed)
         self.halves = expired_halves(self.sorting, self.timelines, self.lapsed)
@@ -233,6 +234,7 @@ class _PartJudge:
         for case in self.sorting.cases(self.rows[~idle[self.rows]], *traits):
             if self._decide_case(case):
                 answered.update(self.sorting.combinations(case[:, 0]))
+                named.answer(case.ravel())
         # `all` means what is stored. What else it could mean only explains an empty answer.
         rows = self.rows[idle[self.rows]]
         explains = np.zeros(self.table.size, np.int64)
@@ -240,13 +242,23 @@ class _PartJudge:
             _, some, back = np.unique(self.sorting.slots[rows], True, True)
             met = [set(self.sorting.combinations(rows[at : at + 1])) for at in some]
             explains[rows] = np.array([not own <= answered for own in met])[back]
+        explains[rows] |= named.could_answer(rows)
         for case in self.sorting.cases(rows, explains, *traits) if len(rows) else ():
             for candidate in self._rivals(case):
-                telling = explains[case[0, 0]] and has_expired(candidate)
+                telling = explains[case[0, 0]] and self._would_explain(candidate, case)
                 only_holes = not (telling or self._sighted(candidate))
                 if self._account_for(candidate, case, only_holes=only_holes):
                     answered.update(self.sorting.combinations(case[:, 0]))
+                    named.answer(case.ravel())
         self._report_unanswered(answered, selector)
+        for key in named.unanswered(selector, answered):
+            self._report_lacking(key, None, self.silent)
+
+    def _would_explain(self, candidate: Candidate, case: Ints) -> bool:
+        """Whether the candidate had some of the times asked, or its run has some of the dates."""
+        if has_expired(candidate) or not self.request.gives_dates:
+            return has_expired(candidate)
+        return bool(self._cover(candidate, candidate.holdings, case[0], True)[0].lacking)
 
     def proof(
         self, results: list[SiteResult], singled_out: set[str], omitted: list[Omission]

@@ -124,14 +124,13 @@ def silent_rivals(
     holdings: list[VariableStock], request: Request, part: StepPart, timelines: Timelines
 ) -> Iterator[tuple[VariableStock, VariableStock]]:
     """Pairs of a delivered holding and a silent site's, which has other soft keys at its times."""
+    rank = partial(_rank, request, part)
     answered = {(own.soft, own.cadence) for own in holdings if not own.silent}
     for rival in holdings:
         if rival.silent and (rival.soft, rival.cadence) not in answered:  # So it is no mere copy.
             held = timelines.schedule((rival.cadence,))
             for own in holdings:
-                if own.soft == rival.soft or _rank(request, part, own) < _rank(
-                    request, part, rival
-                ):
+                if own.soft == rival.soft or rank(own) < rank(rival):
                     continue
                 moments = timelines.moments(own.timeline)
                 is_within = (held.first <= moments.base) & (moments.base <= held.last)
