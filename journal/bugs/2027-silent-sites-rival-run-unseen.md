@@ -8,7 +8,7 @@
 
 **Cause.** `gateway/other_sites/searching.py`, `SummarySearch.live` caps the last heard step by `request.base_bounds()` in Gregorian seconds, so the summary's schedule is never lengthened.
 
-**Fix.** No whole answer has a key filled in without a site. See [the decision](../left-out-keys-need-every-site.md). The summary's schedule is also lengthened in each variable's own calendar.
+**Fix.** No whole answer has a key filled in without a site. See [the decision](../which-sites-a-request-waits-for.md#left-out-keys-need-every-site). The summary's schedule is also lengthened in each variable's own calendar.
 
 **Cost.** A request that leaves out a key needs every site.
 

@@ -8,7 +8,7 @@
 
 **Cause.** `Summaries.can_fill_in` in `gateway/other_sites/summaries.py` trusts a summary that is fetched only every two seconds, and no receipt waits for it.
 
-**Fix.** No whole answer has a key filled in without a site. See [the decision](../left-out-keys-need-every-site.md).
+**Fix.** No whole answer has a key filled in without a site. See [the decision](../which-sites-a-request-waits-for.md#left-out-keys-need-every-site).
 
 **Cost.** A request that leaves out a key needs every site.
 

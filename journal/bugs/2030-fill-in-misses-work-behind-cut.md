@@ -8,7 +8,7 @@
 
 **Cause.** `Judge.rule` in `gateway/coordinator/judging.py` fills in keys by what the silent site was last known to hold.
 
-**Fix.** No whole answer has a key filled in without a site. See [the decision](../left-out-keys-need-every-site.md).
+**Fix.** No whole answer has a key filled in without a site. See [the decision](../which-sites-a-request-waits-for.md#left-out-keys-need-every-site).
 
 **Cost.** A request that leaves out a key needs every site.
 

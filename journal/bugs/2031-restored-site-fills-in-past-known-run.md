@@ -8,7 +8,7 @@
 
 **Cause.** `Summaries.can_fill_in` in `gateway/other_sites/summaries.py` compares entries with the `own_entry` that `keeping.py` saved, which now lies ahead of the catalog.
 
-**Fix.** No whole answer has a key filled in without a site. See [the decision](../left-out-keys-need-every-site.md).
+**Fix.** No whole answer has a key filled in without a site. See [the decision](../which-sites-a-request-waits-for.md#left-out-keys-need-every-site).
 
 **Cost.** A request that leaves out a key needs every site.
 

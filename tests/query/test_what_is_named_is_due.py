@@ -10,6 +10,7 @@ import numpy as np
 
 import cubelake
 from tests.as_a_user import POINT, attempt, day, grib, lake, open_bug, show
+from tests.lake import eventually
 
 
 def test_declared_members_are_due_in_any_calendar():
@@ -98,7 +99,6 @@ def test_dates_after_a_run_s_end_are_listed():
     assert not untold, f"neither delivered nor listed: {untold}"
 
 
-@open_bug(2019)
 def test_years_are_due_from_year_one():
     first = 1
     last = first + 2
@@ -287,3 +287,21 @@ def test_a_partial_snapshot_stays_partial():
             )
             changed += [run] * (first.partial != again.partial)
     assert not changed, f"the partial mark changed under `as_of` for {len(changed)} of 2 runs"
+
+
+@open_bug(2290)
+def test_every_mixed_field_is_listed():
+    dates = list(map(day, range(120)))
+    with lake(sites=["orca", "lynx"], nodes=1, copies=1, gateways=1) as cluster:
+        orca, lynx = cluster.connect("orca"), cluster.connect("lynx")
+        cluster.links.cut("orca", "lynx")
+        orca.ingest([grib(date) for date in dates], attempt=1)
+        lynx.ingest([grib(date, param=151) for date in dates], attempt=2)
+        cluster.links.heal("orca", "lynx")
+
+        def mixed(some):
+            answer = orca.extract({"param": 167, "date": some}, feature=POINT, partial=True)
+            return sum(entry.count or 1 for entry in answer.missing if entry.reason == "mixed")
+
+        eventually(lambda: mixed(dates[:60]) == mixed(dates[60:]) == 60, timeout=30)
+        assert mixed(dates) == 120

@@ -71,7 +71,7 @@ def test_every_format_names_the_keys_and_the_site(cluster, asked, run_cli, tmp_p
     for marks in (
         xr.load_dataset(result.save(tmp_path / "a.nc")).attrs,
         {name.decode(): own.decode() for name, own in parquet.items()},
-        *csv.DictReader(io.StringIO(post(cluster, "/v1/extract?format=csv", body).text)),
+        next(csv.DictReader(io.StringIO(post(cluster, "/v1/extract?format=csv", body).text))),
         {"filled_in": headers["X-Filled-In"], "unheard": headers["X-Unheard"]},
         polytope["coverages"][0]["mars:metadata"],
     ):

@@ -9,7 +9,7 @@ import numpy as np
 from cubelake.model.arrays import Flags, Ints
 from cubelake.query.limits import MAX_COMBINATIONS, check_limit
 from cubelake.query.match.candidates import RowCodes, Terms, terms_met
-from cubelake.query.request import Request
+from cubelake.query.request import SURFACE_LEVEL_TYPES, Request
 from cubelake.query.selection import KeyValues
 
 
@@ -70,4 +70,6 @@ def _terms_of(
             terms[name] = tuple(filter(values.terms_met, plain[name].listed))
         elif values.listed and name != "timespan" and name not in request.join:
             terms[name] = values.listed
+    if "levelist" in plain and "levtype" in terms.keys() - plain.keys():  # Levels exclude those.
+        terms["levtype"] = tuple(own for own in terms["levtype"] if own not in SURFACE_LEVEL_TYPES)
     return terms
