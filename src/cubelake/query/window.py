@@ -16,24 +16,13 @@ CALENDAR_SLACK = 62 * DAY  # by which months can bend the distance from a base t
 Offsets = tuple[int, int]  # the fewest and the most seconds from a base to its valid times
 
 
-class Window(msgspec.Struct, frozen=True, array_like=True, dict=True, omit_defaults=True):
-    """In seconds of one calendar, whose first and last stand for open ends unless they are `meant`.
+class Window(msgspec.Struct, frozen=True, array_like=True, dict=True):
+    """In seconds of one calendar, whose first and last stand for open ends.
 
     An instant is a span whose ends are equal.
     """
 
     spans: tuple[tuple[int, int], ...]  # ascending and disjoint, with both ends included
-    meant: tuple[int, ...] = ()  # those two seconds, if they were given as dates
-
-    @classmethod
-    def between(cls, first: int, last: int) -> "Window":
-        """Closed, even in year 1."""
-        limits = calendar_at(first).seconds
-        return cls(((first, last),), tuple(end for end in limits if end in (first, last)))
-
-    @property
-    def open_ends(self) -> set[int]:
-        return set(self.calendar.seconds).intersection(self.bounds).difference(self.meant)
 
     @property
     def bounds(self) -> tuple[int, int]:
@@ -45,11 +34,12 @@ class Window(msgspec.Struct, frozen=True, array_like=True, dict=True, omit_defau
 
     @property
     def is_closed(self) -> bool:
-        return not self.open_ends
+        earliest, latest = self.calendar.seconds
+        return self.bounds[0] > earliest and self.bounds[1] < latest
 
     @property
     def is_everything(self) -> bool:
-        return self.spans == (self.calendar.seconds,) and not self.meant
+        return self.spans == (self.calendar.seconds,)
 
     @property
     def is_empty(self) -> bool:
@@ -73,10 +63,7 @@ class Window(msgspec.Struct, frozen=True, array_like=True, dict=True, omit_defau
         ]
 
     def text(self) -> str:
-        def spelled(seconds: int) -> str:
-            return iso_time(seconds) if seconds in self.meant else time_text(seconds)
-
-        return "/".join("/to/".join(map(spelled, dict.fromkeys(span))) for span in self.spans)
+        return "/".join("/to/".join(map(time_text, dict.fromkeys(span))) for span in self.spans)
 
     @cached_property
     def _edges(self) -> Ints:
