@@ -1,6 +1,6 @@
 # A view's token and a mirror outlast their user's grant
 
-**Status.** Fixed.
+**Status.** Fixed for issued tokens and mirrors. Open: an earlier sign-in or a view's token ends only at the gateway that saw the new group, until it restarts.
 
 **Found by.** A model testing rights and libraries.
 

@@ -1,6 +1,6 @@
 # 1999. Followed steps need memory files
 
-**Status.** Fixed.
+**Status.** Open.
 
 **Found by.** A model testing rights and libraries.
 
@@ -8,8 +8,8 @@
 
 **Cause.** `Slot.fill` in `node/copies/memory.py` uses `os.memfd_create`, which that Python lacks.
 
-**Fix.** Without `os.memfd_create`, a node keeps no open steps in memory.
+**Fix.** None has been tried.
 
-**Cost.** Such a node reads them from its disks.
+**Cost.** None.
 
-**Tests.** `tests/node/test_python_without_memory_files.py`.
+**Tests.** `tests/node/test_python_without_memory_files.py` is expected to fail.

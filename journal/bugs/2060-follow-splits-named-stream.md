@@ -1,6 +1,6 @@
 # 2060. Follow splits named stream
 
-**Status.** Fixed.
+**Status.** Fixed. Open: a dead job's short last step is now saved if another run follows it in the pipe.
 
 **Found by.** A model testing the clients.
 

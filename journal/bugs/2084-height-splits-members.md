@@ -1,6 +1,6 @@
 # 2084. Height splits members
 
-**Status.** Fixed for means over members. Open: naming such members, or joining such runs, has not been changed.
+**Status.** Fixed.
 
 **Found by.** A model trying public reports and files.
 

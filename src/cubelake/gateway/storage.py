@@ -111,14 +111,6 @@ class _Register(Register):
     def draining(self) -> Collection[str]:
         return self._catalog().view.draining
 
-    async def volumes_on(self, disk: str) -> list[int]:
-        with contextlib.suppress(Unavailable, TimeoutError):  # A sync may need that very disk.
-            async with asyncio.timeout(SYNC_WAIT):
-                await self._catalog().sync()
-        view = self._catalog().view
-        placed = set(view.volumes_on.get(disk, ())).difference(view.empty_stripes())
-        return sorted(number for number in placed if not view.volumes[number].sealed_in)
-
     def placed_on(self) -> Iterable[str]:
         return self._catalog().view.volumes_on
 

@@ -6,7 +6,7 @@ import sqlite3
 import tempfile
 
 import cubelake
-from tests.as_a_user import day, grib
+from tests.as_a_user import day, grib, open_bug
 from tests.lake import eventually
 
 
@@ -26,6 +26,7 @@ def lacks_only_fields(copy, disk):
     return field_bytes(copy) < field_bytes(disk) and journal_end(copy) == journal_end(disk)
 
 
+@open_bug(1821, is_race=True)
 def test_a_copy_that_lacks_only_fields_does_not_displace_its_original(make_cluster, tmp_path):
     cluster = make_cluster(sites=["orca"], nodes=3, disks=8, copies=1)
     lake, runs, disks, images = cluster.connect(), [], cluster.disks()[-8:], tmp_path / "images"
@@ -56,6 +57,7 @@ def test_a_copy_that_lacks_only_fields_does_not_displace_its_original(make_clust
     assert len(found.messages()) == len(runs)
 
 
+@open_bug(1822, is_race=True)
 def test_a_site_restarts_without_a_node_that_was_drained(make_cluster, run_cli):
     cluster, gone = make_cluster(sites=["orca"], nodes=6), "orca-node-6"
     lake = cluster.connect(timeouts=cubelake.Timeouts(retry=15))

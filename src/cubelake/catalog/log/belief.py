@@ -5,7 +5,6 @@ the holders that the store's own last entry leaves named. So nothing is missing 
 cannot vouch for the log are too few to be a quorum, or if all answer and one of them vouches.
 If none vouches, or a quorum shows signs of a loss, that entry may be left only as a spare copy on
 any other disk, so all are awaited. So they are if a holder is empty, as its disk may be anywhere.
-A drained disk is not awaited for its spare copies: the operator has given it up.
 
 A node vouches only if a gateway has told it since it started how far the log had come. Any other
 may have been set back together with the store, and a snapshot of a disk leaves no sign of that.
@@ -55,7 +54,6 @@ class ReplicaStanding(NamedTuple):
     serial: str = ""  # of its disk
     is_holder: bool = True
     served: int = 0  # an index that had been committed in its disk's history
-    drained: bool = False
 
     @property
     def sound(self) -> bool:
@@ -81,7 +79,7 @@ def doubt(
     silent = [node for node in holders if not node.up]
     may_all_be_set_back = len(unsure) == len(holders) and not never_restored
     if may_all_be_set_back:
-        silent += [node for node in nodes if not (node.up or node.is_holder or node.drained)]
+        silent += [node for node in nodes if not (node.up or node.is_holder)]
     awaited = list_names([node.name for node in silent or nodes if not node.up])
     waiting = f"it waits for {awaited}, which may hold later entries"
     if quorum.is_met_by(unsound := [node for node in holders if not node.sound]):

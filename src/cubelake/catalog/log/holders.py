@@ -33,20 +33,11 @@ def holders_of(view: StorageView, nodes: Mapping[str, NodeLink], quorum: int) ->
 
 
 class SpareKeepers:
-    """The disks that hold no log, in turn. Machines that have a holder are used last.
+    """The disks that hold no log, in turn. Machines that have a holder are used last."""
 
-    No start waits for a drained disk, so those are used only if there is no other.
-    """
-
-    def __init__(
-        self,
-        answering: Sequence[NodeLink],
-        holders: Sequence[NodeLink],
-        drained: Container[str] = (),
-    ) -> None:
+    def __init__(self, answering: Sequence[NodeLink], holders: Sequence[NodeLink]) -> None:
         disks = defaultdict[tuple[str, str], list[NodeLink]](list)
-        others = list(itertools.filterfalse(set(holders).__contains__, answering))
-        for node in [node for node in others if node.name not in drained] or others:
+        for node in itertools.filterfalse(set(holders).__contains__, answering):
             disks[_machine_of(node)].append(node)
         taken = set(map(_machine_of, holders))
         self._apart = [itertools.cycle(disks[one]) for one in disks if one not in taken]

@@ -124,8 +124,6 @@ class LogReplicas:
         """Returns a reason if the log may go further than both the state and those who answered."""
         marked = self._mark_holders(standings, state)
         standings = [one for one in marked if one.is_holder or not self._never_joined(one, state)]
-        drained = _drained_in_place(standings, state)
-        standings = [one._replace(drained=one.name in drained) for one in standings]
         reason = doubt(standings, self.quorum, never_restored=self._never_restored)
         refused = [node for node in self._nodes.all.values() if node.refusal and node.reported]
         cause = "".join(f" {node.name} is not used: {node.refusal}." for node in refused[:1])
@@ -342,7 +340,7 @@ class LogReplicas:
     def _spare_keepers(self) -> list[NodeLink]:
         if not self._view().log_holders:
             return []
-        grounds = self._nodes.up(), self.holders(), frozenset(self._view().draining)
+        grounds = self._nodes.up(), self.holders()
         if grounds != self._keepers[0]:
             self._keepers = grounds, SpareKeepers(*grounds)
         return self._keepers[1].take_turn()
@@ -354,13 +352,6 @@ class LogReplicas:
                 f"only {len(saved)} nodes could sync the change, which needs {quorum.nodes} in"
                 f" {quorum.domains} failure domains: it waits for {list_names(others)}"
             )
-
-
-def _drained_in_place(standings: Sequence[ReplicaStanding], state: State) -> set[str]:
-    """The drained names, but for those whose disk answers elsewhere, and which may have another."""
-    disks = state.tables.disks
-    left = {disks[one.serial].node for one in standings if one.serial in disks}
-    return state.tables.draining - left if state.tables.format >= 6 else set()
 
 
 def _lags(node: NodeLink) -> bool:

@@ -8,7 +8,6 @@ from cubelake.catalog.frozen.apply import apply_frozen
 from cubelake.catalog.rules import (
     backlogs,
     commits,
-    drains,
     maintenance,
     mirroring,
     overdue,
@@ -153,7 +152,8 @@ def apply(state: State, record: r.AnyRecord) -> int:
         case r.DropCursor():
             return cursors.drop(tables, record)
         case r.Drain():
-            drains.drain(tables, record.node, record.drain)
+            (tables.draining.add if record.drain else tables.draining.discard)(record.node)
+            tables.removed.discard(record.node)
         case r.NoteRemoval():
             is_removed = record.is_removed and record.node in tables.draining
             (tables.removed.add if is_removed else tables.removed.discard)(record.node)

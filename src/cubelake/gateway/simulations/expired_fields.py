@@ -7,14 +7,13 @@ from cubelake.gateway.simulations.calls import Place, Run
 from cubelake.gateway.writing.checksums import checksum_of
 from cubelake.model.moments import Moment, Moments
 from cubelake.simulations.attempts import Senders
-from cubelake.simulations.versions import Version
 from cubelake.transport import Call
 
 CodedKey = tuple[int, Moment]  # a variable's code, as orders have it
 
 
-class CompareExpired(Call[list[tuple[CodedKey, Senders, Version]]]):
-    """Asks for the attempts and versions of the site's expired fields that had these digests."""
+class CompareExpired(Call[list[tuple[CodedKey, Senders]]]):
+    """Asks which attempts had sent these digests to the site, in fields that have expired."""
 
     run: Run
     digests: list[tuple[CodedKey, bytes]]

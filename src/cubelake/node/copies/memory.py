@@ -109,9 +109,7 @@ class FieldMemory:
     """Shared by a node's disks. `lock` guards it and every Demand, and is never held for I/O."""
 
     def __init__(self, most_bytes: int, piece_scale: int = 1) -> None:
-        # Some builds of Python have no files in memory. Fields are then read from the disks.
-        self.most_bytes = most_bytes if hasattr(os, "memfd_create") else 0
-        self.piece_scale = piece_scale
+        self.most_bytes, self.piece_scale = most_bytes, piece_scale
         self.lock = runtime().lock()
         self.demands: list[Demand] = []
         files = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
