@@ -8,7 +8,7 @@
 
 **Cause.** Only last steps are counted.
 
-**Fix.** None has been tried.
+**Fix.** None is possible without refusing sound output. Steps of 2, 1 and 2 fields are byte for byte those of a model that writes one variable at every second step, and `--fields` is the count of the last step. Holding back every smaller step would stop each model with daily means among hourly fields, and each forecast whose step 0 has no totals. A [declared schedule](../../docs/schedules.md) names the missing field.
 
 **Cost.** None so far.
 

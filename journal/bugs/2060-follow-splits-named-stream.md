@@ -1,6 +1,6 @@
 # 2060. Follow splits named stream
 
-**Status.** Fixed. Open: a dead job's short last step is now saved if another run follows it in the pipe.
+**Status.** Fixed.
 
 **Found by.** A model testing the clients.
 
@@ -8,8 +8,8 @@
 
 **Cause.** `client/write/following.py`, `follow` keys `begun` by the default name from `grib.peek` and is never told `--stream`, where `ingest` uses `options.stream or name`.
 
-**Fix.** With a `stream`, all of a pipe's keys are one simulation.
+**Fix.** With a `stream`, simulations share the step of a time, and only one that has fields in a step can end it. Taking all keys for one simulation failed: the first field of another run then saved a dead job's half step unchecked.
 
 **Cost.** None.
 
-**Tests.** `test_follow_saves_a_coupled_model_s_steps_whole` in `tests/client/test_in_a_program.py`.
+**Tests.** `test_follow_saves_a_coupled_model_s_steps_whole` in `tests/client/test_in_a_program.py`, and `test_another_run_in_the_stream_saves_no_half_step_of_a_dead_job` in `tests/cli/test_following.py`.

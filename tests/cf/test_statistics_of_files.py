@@ -121,7 +121,9 @@ def test_udunits_agrees_with_the_units_of_a_total(units):
     assert product.convert(1.0, unit(rate.total)) == approx(1)
 
 
-@pytest.mark.parametrize("units", ["K", "m s-2", "N m**-2 s", "mm/3h", "9**9**9**9 s-1", "((s-1"])
+@pytest.mark.parametrize(
+    "units", ["K", "m s-2", "N m**-2 s", "mm/3h", "K/W", "9**9**9**9 h-1", "((h-1"]
+)
 def test_other_units_are_no_rate(units):
     assert rate_of(units) is None
 
@@ -132,7 +134,17 @@ def test_other_units_are_no_rate(units):
         ("m**2/3 s**-1", "m**2/3"),
         ("kg m{-2} s-1", "kg m-2"),
         ("mm/s water-equivalent", "mm water-equivalent"),
+        ("[W/m2]", "J m-2"),
+        ("kg-m-2-s-1", "kg m-2"),
+        ("W-m-2", "J m-2"),
+        ("W m\N{MINUS SIGN}2", "J m-2"),
+        ("1.e-6 m/s", "1e-06 m"),
+        ("ug PM2.5 m-2 s-1", "ug PM2.5 m-2"),
+        ("kg CO2 m**-2 s**-1", "kg CO2 m**-2"),
+        ("W/m2 (positive down)", "J m-2 (positive down)"),
+        ("W m-2 sr-1 (cm-1)-1", "J m-2 sr-1 (cm-1)-1"),
+        ("/s", "1"),
     ],
 )
-def test_a_rate_may_have_a_fraction_braces_or_a_hyphen(units, total):
+def test_a_rate_is_read_as_people_write_it(units, total):
     assert rate_of(units) == (1, total)

@@ -66,6 +66,18 @@ def test_the_number_of_fields_is_that_of_all_last_steps_together(shared_cluster,
     assert job.returncode == 1 and not list(lake.keys({"expver": "f007/f008"}, partial=True))
 
 
+def test_another_run_in_the_stream_saves_no_half_step_of_a_dead_job(shared_cluster, tmp_path):
+    run, options = Simulation("f014"), ["--stream", "f014", "--fields", "2"]
+    with following(shared_cluster, *options, folder=tmp_path) as job:
+        _, errors = job.communicate(
+            run.steps([0]) + run.field(1) + Simulation("f015").steps([3, 4])
+        )
+    assert b"last-step" in errors, errors
+    (kept,) = tmp_path.iterdir()
+    assert job.returncode == 1 and kept.read_bytes().startswith(run.field(1))
+    assert days_of(shared_cluster.connect(), run) == ["1"]
+
+
 def forecast(run, day, step, params=("2t", "msl")):
     def at_step(message):
         handle = eccodes.codes_new_from_message(message)

@@ -15,12 +15,24 @@ _ENERGIES = {"W": "J", "mW": "mJ", "kW": "kJ", "MW": "MJ"}
 _ENERGIES |= dict.fromkeys(["watt", "watts", "Watt", "Watts"], "J")
 _WORD = re.compile(r"[^\W\d_⁰¹²³⁴-⁹]+")
 # What UDUNITS allows and Pint does not: a power without a sign, and a dot between factors.
-_BARE_POWER = re.compile(r"(?<=[A-Za-z)])(?<!\d[eE])(?=[-+]?\d)(?!\dO)")  # not in H2O
+_BARE_POWER = re.compile(r"(?<=[A-Za-z)])(?<![\d.][eE])(?=[-+]?\d)")
 _POWER_OF_TEN = re.compile(r"^10(?:\*\*|\^|(?=-))(-?\d\d?)(?= )")
-_DOT = re.compile(r"\.(?=[A-Za-z(])")
+_DOT = re.compile(r"\.(?=[A-Za-z(])(?![eE][-+]?\d)| x ")
 _BRACED_POWER = re.compile(r"\{(-?\d+)\}")
 _FRACTIONAL_POWER = re.compile(r"(?<=[A-Za-z]\*\*)(\d/[1-9])(?= )")
-_HYPHEN = re.compile(r"(?<=[A-Za-z])-(?=[A-Za-z])")
+_HYPHEN = re.compile(r"(?<=[A-Za-z\d)])-(?=[A-Za-z(])")
+_KNOWN = "|".join([*_SECONDS, *_ENERGIES])
+# What is no product of units, and stays as it is written.
+_LABEL = re.compile(
+    rf"""(?:[a-z]+-?)?[A-Z][a-z]?\d*[A-Z][A-Za-z]*(?:\d+(?:\.\d)?[A-Za-z]*)*    # CO2, H2O, PM2.5
+    | (?<![\w-])(?!(?:{_KNOWN})-)[A-Za-z]+(?:-(?!(?:{_KNOWN})\b)[A-Za-z]+)+(?![\w*^-])  # kg-C
+    | (?<=\S\ )[(\[](?:[A-Za-z\ =+]{{4,}}|[\w/]+/s)[)\]]$ | [,;].*    # a remark: (positive down)
+    | °[CK]""",
+    re.VERBOSE,
+)
+_SIGNS = str.maketrans("[]\N{MINUS SIGN}", "()-")
+_PER_SECOND = re.compile(r"(?<![\w/])s(\*\*|\^)?-1(?![\d)])|/ ?s(?![\w*^])")
+_WATTS = re.compile(r"(?<![\w/])W(?![\w*^])")
 
 
 class Rate(NamedTuple):
@@ -30,11 +42,11 @@ class Rate(NamedTuple):
 
 @lru_cache(maxsize=1024)
 def rate_of(units: str) -> Rate | None:
-    """None if these are not the units of a rate, or cannot be read."""
+    """None if these are not the units of a rate."""
     if not (_SECONDS.keys() | _ENERGIES.keys()).intersection(_WORD.findall(units)):
         return None
     if not (powers := _powers(units)):
-        return None
+        return _rate_in_words(units)
     times = [name for name, power in powers.items() if name in _SECONDS and power == -1]
     if times:  # The last, as in a wind's tendency in `m s-1 day-1`.
         del powers[times[-1]]
@@ -45,11 +57,28 @@ def rate_of(units: str) -> Rate | None:
     return None
 
 
+def _rate_in_words(units: str) -> Rate | None:
+    """Units are free text. Where that is no formula, all else in it stays as it is."""
+    for pattern, replacement in (_PER_SECOND, ""), (_WATTS, "J"):
+        if pattern.search(units):
+            return Rate(1, " ".join(pattern.sub(replacement, units, 1).split()) or "1")
+    return None
+
+
 def _powers(units: str) -> dict[str, Fraction]:
     """Of each name, in the order written. A factor comes first, as a name of its own."""
     from pint.util import ParserHelper  # It is slow to import.
 
-    text = _HYPHEN.sub("__", _BRACED_POWER.sub(r"\1", units))
+    labels: dict[str, str] = {}
+
+    def hidden(label: re.Match[str]) -> str:
+        if label[0] in _ENERGIES:
+            return label[0]
+        labels[name := "_" + "x" * (len(labels) + 1)] = label[0]
+        return f" {name}"
+
+    text = _LABEL.sub(hidden, _BRACED_POWER.sub(r"\1", units)).translate(_SIGNS)
+    text = _HYPHEN.sub(" ", text)
     text = _FRACTIONAL_POWER.sub(lambda power: str(float(Fraction(power[1]))), text)
     text = _BARE_POWER.sub("**", _DOT.sub(" ", text)).replace("%", "percent").replace("#", "hash")
     text = _POWER_OF_TEN.sub(r"1e\1", text)
@@ -59,7 +88,7 @@ def _powers(units: str) -> dict[str, Fraction]:
     try:
         parsed = ParserHelper.from_string(text)
         factor = {} if parsed.scale == 1 else {f"{parsed.scale:g}": Fraction(1)}
-        return factor | {name: Fraction(power.real) for name, power in parsed.items()}
+        return factor | {labels.get(name, name): Fraction(own.real) for name, own in parsed.items()}
     except Exception:  # Its parser raises errors of many kinds.
         return {}
 
@@ -68,4 +97,4 @@ def _written_like(units: str, powers: dict[str, Fraction]) -> str:
     sign = next((sign for sign in ("**", "^") if sign in units), "")
     exact = {name: power.limit_denominator(100) for name, power in powers.items()}
     factors = (name if power == 1 else f"{name}{sign}{power}" for name, power in exact.items())
-    return " ".join(factors).replace("__", "-").replace("percent", "%").replace("hash", "#") or "1"
+    return " ".join(factors).replace("percent", "%").replace("hash", "#").replace(" ,", ",") or "1"

@@ -1,12 +1,11 @@
 """Saves what a running job writes into a pipe, a step at a time."""
 
 import contextlib
+import dataclasses
 import io
 import os
 import tempfile
-from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from typing import NamedTuple
 
 from cubelake import grib
 from cubelake.client.write.step import Step
@@ -21,10 +20,15 @@ from cubelake.protocol.api import Receipt
 READ_BYTES = 1 << 20
 
 
-class _Begun(NamedTuple):
+@dataclasses.dataclass(eq=False)
+class _Begun:
+    stream: str
     moment: Moment
     step: Step
     ending: contextlib.ExitStack
+    writers: set[str] = dataclasses.field(default_factory=set)  # simulations, by default names
+    fields: int = 0
+    is_left: bool = False  # It is a forecast's, and has had no field since the next one began.
 
 
 def follow(
@@ -37,28 +41,28 @@ def follow(
     """A simulation's step is saved when its next time begins.
 
     A job that dies closes its pipe just as one that ends. So the last steps are saved only if they
-    have `whole` fields together, also if bad bytes follow them. With a `stream`, all keys are of
-    that one simulation.
+    have `whole` fields together, also if bad bytes follow them. With a `stream`, simulations share
+    the step of a time, and only one that has fields in a step can end it.
     """
-    begun: dict[str, _Begun] = {}  # by simulation
-    fields = Counter[str]()  # in those steps, with 0 for a simulation that has only saved ones
-    left = set[str]()  # forecasts that have had no field since the next one began
+    begun: list[_Begun] = []  # in the order in which they began
+    streams = set[str]()
 
-    def save(name: str) -> Receipt:
-        own = begun.pop(name)
-        fields[name] = 0
+    def save(own: _Begun) -> Receipt:
+        begun.remove(own)
         own.ending.close()
         assert own.step.receipt
         return own.step.receipt
 
-    def known_to_be_whole() -> list[str]:
-        names = [name for name in begun if name not in left]
-        return names if sum(fields[name] for name in names) == whole else []
+    def known_to_be_whole() -> list[_Begun]:
+        last = [own for own in begun if not own.is_left]
+        return last if sum(own.fields for own in last) == whole else []
 
-    def end_forecasts(earlier: list[str]) -> Iterator[Receipt]:
+    def end_forecasts(prefix: str) -> Iterator[Receipt]:
         """The job of an earlier forecast may have ended or died, or may run beside the next."""
-        yield from map(save, known_to_be_whole())
-        left.update(begun.keys() & earlier)
+        if earlier := [own for own in begun if own.stream == run_name(prefix, own.moment[0])]:
+            yield from map(save, known_to_be_whole())
+        for own in earlier:
+            own.is_left = True
 
     def until_bad_bytes() -> Iterator[tuple[Buffer, tuple[str, int, int]]]:
         try:
@@ -72,28 +76,36 @@ def follow(
 
     splitter, faults = Splitter(), list[BadGrib]()
     try:
-        for field, (name, base, lead) in until_bad_bytes():
-            prefix = name.removesuffix(run_name("", base))
+        for message, (writer, base, lead) in until_bad_bytes():
+            name, prefix = writer, writer.removesuffix(run_name("", base))
             if stream:
                 name, prefix = stream + name.removeprefix(prefix), stream
-            if name not in fields:
-                earlier = [one for one in begun if one == run_name(prefix, begun[one].moment[0])]
-                yield from end_forecasts(earlier) if earlier else ()
-            left.discard(name)
-            if name in begun and begun[name].moment != (base, lead):
-                yield save(name)
-            if name not in begun:
+            if name not in streams:
+                streams.add(name)
+                yield from end_forecasts(prefix)
+            # A simulation that has caught up with an older step does not complete it.
+            place = next((at for at, own in enumerate(begun) if writer in own.writers), None)
+            if place is not None and begun[place].moment != (base, lead):
+                yield save(begun[place])
+            same = (
+                own for own in begun[place:] if (own.stream, own.moment) == (name, (base, lead))
+            )
+            if not (own := next(same, None)):
                 ending = contextlib.ExitStack()
-                begun[name] = _Begun((base, lead), ending.enter_context(new_step()), ending)
-            begun[name].step.put(RESCUE_LABEL + field if splitter.has_rescue_label else field)
-            fields[name] += 1
+                begun.append(
+                    own := _Begun(name, (base, lead), ending.enter_context(new_step()), ending)
+                )
+            own.step.put(RESCUE_LABEL + message if splitter.has_rescue_label else message)
+            own.writers.add(writer)
+            own.fields, own.is_left = own.fields + 1, False
         yield from map(save, known_to_be_whole())
         if begun:
-            faults.append(_set_aside((own.step for own in begun.values()), fields.total(), whole))
+            count = sum(own.fields for own in begun)
+            faults.append(_set_aside((own.step for own in begun), count, whole))
         if faults:
             raise BadGrib(". So ".join(map(str, faults)))
     except BaseException as error:
-        for own in begun.values():
+        for own in begun:
             own.ending.__exit__(type(error), error, None)
         raise
 
