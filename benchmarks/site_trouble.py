@@ -42,6 +42,7 @@ class Load:
             fields = [make("icon", "2t", day(number)) for number in range(DAYS)]
             cluster.connect(site).ingest(fields)
             self._values.append(np.array(list(map(decode, fields))))
+        self._keys = next(cluster.connect().keys())
         self._lakes = [cluster.connect(site, timeouts=cubelake.Timeouts(retry=0)) for site in SOUND]
         issued = (self._lakes[0].issue_token(f"analyst{n}", "read") for n in range(ANALYSTS))
         self._tokens = [each["token"] for each in issued]
@@ -60,7 +61,7 @@ class Load:
 
     def _wait(self, due: float, entry: int, analyst: int, run: int, first: int, east: int) -> float:
         dates = f"{day(first):%Y%m%d}/to/{day(first + DAYS_ASKED - 1):%Y%m%d}"
-        request = {"expver": f"run{run}", "param": "2t", "date": dates}
+        request = self._keys | {"expver": f"run{run}", "param": "2t", "date": dates}
         point = {"type": "timeseries", "points": [[first % 80, east]]}
         lake = self._lakes[entry].with_token(self._tokens[analyst])
         try:

@@ -10,6 +10,20 @@ from cubelake.grib.synthetic import climate_field
 PARAMS = ("2t", "msl")
 COPIES = {"sealing": False}  # for tests that look at copies, which any pause would turn into shards
 BOX = {"type": "boundingbox", "points": [[10, 10], [60, 80]]}
+OTHER_KEYS = {
+    "class": "d1",
+    "dataset": "climate-dt",
+    "activity": "scenariomip",
+    "experiment": "ssp3-7.0",
+    "generation": "2",
+    "model": "icon",
+    "realization": "1",
+    "resolution": "standard",
+    "type": "fc",
+    "stream": "clte",
+    "levtype": "sfc",
+    "time": "0000",
+}
 
 
 class Simulation:
@@ -28,6 +42,10 @@ class Simulation:
     def request(self, days, params=PARAMS, **more):
         dates = [f"{when(day):%Y%m%d}" for day in days]
         return {"expver": self.expver, "param": list(params), "date": dates, **more}
+
+    def in_full(self, days, params=PARAMS, **more):
+        """The request with every key, which can be whole while a site is silent."""
+        return OTHER_KEYS | self.request(days, params, **more)
 
     def restart(self, lake, day, attempt, site=None, **keys):
         """From that day on."""
@@ -48,6 +66,9 @@ class Simulation:
 
     def check_readable(self, lake, days, params=PARAMS):
         self.check(lake.extract(self.request(days, params, feature=BOX)), days, params)
+
+    def check_readable_in_full(self, lake, days, params=PARAMS):
+        self.check(lake.extract(self.in_full(days, params, feature=BOX)), days, params)
 
 
 def when(day):

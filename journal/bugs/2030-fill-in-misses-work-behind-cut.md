@@ -1,13 +1,15 @@
 # 2030. Fill in misses work behind cut
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model reproducing earlier suspicions.
 
 **How it showed.** Lynx saves a restart and a second run **after** it is cut off. Two answers at Orca are called whole. With Lynx up, one has another value and one is refused. The manual allows it, and the brief does not.
 
-**Cause.** By reading: `Judge.rule` in `gateway/coordinator/judging.py` fills in keys by what the silent site was last known to hold.
+**Cause.** `Judge.rule` in `gateway/coordinator/judging.py` fills in keys by what the silent site was last known to hold.
 
-**Fix.** None has been tried.
+**Fix.** No whole answer has a key filled in without a site. See [the decision](../which-sites-a-request-waits-for.md#left-out-keys-need-every-site).
 
-**Tests.** `test_work_behind_a_cut_is_not_passed_over` in `tests/cluster/failures/test_what_a_silent_site_may_have.py` is expected to fail.
+**Cost.** A request that leaves out a key needs every site.
+
+**Tests.** `a_run_saved_around_a_cut_is_not_passed_over` in `tests/simulation/site_scenes.py`.

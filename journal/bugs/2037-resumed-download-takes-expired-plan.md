@@ -1,13 +1,15 @@
 # 2037. Resumed download takes expired plan
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model reproducing earlier suspicions.
 
 **How it showed.** A download with `as_of` begins before an expiry, and its gateway dies after it. Without `as_of` it gets all.
 
-**Cause.** By reading: `SiteStreams.resume` in `gateway/coordinator/site_streams.py` first opens the request without its kept snapshot. `Plans.plan` in `gateway/reading/planning/plans.py` keeps that empty plan under a key that lacks `view.is_kept`, and gives it to the real reread.
+**Cause.** `SiteStreams.resume` in `gateway/coordinator/site_streams.py` first opens the request without its kept snapshot. `Plans.plan` in `gateway/reading/planning/plans.py` keeps that empty plan under a key that lacks `view.is_kept`, and gives it to the real reread.
 
-**Fix.** None has been tried.
+**Fix.** Whether the snapshot is kept is part of a plan's key.
 
-**Tests.** `test_a_resumed_download_of_a_snapshot_keeps_its_steps` in `tests/cluster/failures/test_one_snapshot_a_call.py` is expected to fail.
+**Cost.** None.
+
+**Tests.** `test_a_resumed_download_of_a_snapshot_keeps_its_steps` in `tests/cluster/failures/test_one_snapshot_a_call.py`.

@@ -58,13 +58,14 @@ def test_a_silent_site_excuses_only_the_steps_that_are_listed():
     assert rules(fetch(10, [1], "orca", day=5)) == left_out
 
 
-def test_a_whole_answer_without_a_site_names_its_keys_and_is_not_for_all():
-    named = fetch(10, [1, 2], unheard=["lynx"], filled_in=list(SHARED_KEYS))
-    unnamed = {"keys are filled in unnamed, or for `all`"}
+def test_a_whole_answer_without_a_site_gives_its_keys_and_is_not_for_all():
+    named = fetch(10, [1, 2], unheard=["lynx"], filled_in=[])
+    named.request = dict(SHARED_KEYS)
+    unnamed = {"a whole answer has keys filled in"}
     assert rules(named) == unnamed
     named.days, named.params = [0, 1], PARAMS
     assert not rules(named)
-    named.filled_in.pop()
+    named.filled_in = [named.request.popitem()[0]]
     assert rules(named) == unnamed
 
 

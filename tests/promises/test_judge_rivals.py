@@ -107,11 +107,13 @@ def test_another_site_counts_unless_it_may_have_been_silent(sites):
     assert not sites.rules(sites.read(30, 0, missing=silent))
 
 
-def test_keys_are_filled_in_only_if_they_and_the_silent_site_are_named(sites):
-    def read(unheard=("lynx",), filled_in=SHARED_KEYS):
-        return sites.read(30, 0, unheard=list(unheard), filled_in=list(filled_in))
+def test_a_whole_answer_fills_in_no_key_and_names_the_silent_site(sites):
+    def read(unheard=("lynx",), filled_in=()):
+        call = sites.read(30, 0, unheard=list(unheard), filled_in=list(filled_in))
+        call.request |= {name: own for name, own in SHARED_KEYS.items() if name not in filled_in}
+        return call
 
-    unnamed = CHOSEN | {"keys are filled in unnamed, or for `all`"}
+    unnamed = CHOSEN | {"a whole answer has keys filled in"}
     assert not sites.rules(FAULT, read())
     assert sites.rules(read()) == sites.rules(FAULT, read(unheard=["kestrel"])) == CHOSEN
     assert sites.rules(FAULT, read(filled_in=["time"])) == unnamed

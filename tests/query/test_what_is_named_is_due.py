@@ -10,9 +10,9 @@ import numpy as np
 
 import cubelake
 from tests.as_a_user import POINT, attempt, day, grib, lake, open_bug, show
+from tests.lake import eventually
 
 
-@open_bug(2015)
 def test_declared_members_are_due_in_any_calendar():
     calendar = {"calendar": "noleap"}
     with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
@@ -33,7 +33,6 @@ def test_declared_members_are_due_in_any_calendar():
     assert not whole, f"{len(whole)} of 2 answers that lack the declared member 3 are called whole"
 
 
-@open_bug(2016)
 def test_only_lists_what_was_never_saved():
     requests = [{"only": "param:167|param:130+levelist:500/850"}, {"only": "param:167|param:228"}]
     with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
@@ -55,7 +54,6 @@ def test_only_lists_what_was_never_saved():
     )
 
 
-@open_bug(2017)
 def test_only_lists_an_expired_variable():
     names = {"only": "param:167|param:165"}
     with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
@@ -76,7 +74,6 @@ def test_only_lists_an_expired_variable():
     assert not whole, f"answers without the expired variable are called whole for the dates {whole}"
 
 
-@open_bug(2018)
 def test_dates_after_a_run_s_end_are_listed():
     with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
         orca, dates = (cluster.connect(), [str(day(i)) for i in range(8, 12)])
@@ -102,7 +99,6 @@ def test_dates_after_a_run_s_end_are_listed():
     assert not untold, f"neither delivered nor listed: {untold}"
 
 
-@open_bug(2019)
 def test_years_are_due_from_year_one():
     first = 1
     last = first + 2
@@ -134,7 +130,6 @@ def test_years_are_due_from_year_one():
     )
 
 
-@open_bug(2020)
 def test_an_undated_schedule_replaces_a_dated_one():
     calendar = {"calendar": "noleap"}
     with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
@@ -156,7 +151,6 @@ def test_an_undated_schedule_replaces_a_dated_one():
     )
 
 
-@open_bug(2021)
 def test_a_join_is_judged_only_by_the_runs_that_it_names():
     runs = [{"experiment": "hist", "generation": 1}, {"experiment": "ssp3-7.0", "generation": 2}]
     request = {
@@ -176,7 +170,6 @@ def test_a_join_is_judged_only_by_the_runs_that_it_names():
     assert not isinstance(got, Exception) and len(got) == 10, f"the same join now gives {show(got)}"
 
 
-@open_bug(2022)
 def test_a_gregorian_run_is_found_by_its_calendar():
     calendar = "proleptic_gregorian"
     with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
@@ -193,7 +186,6 @@ def test_a_gregorian_run_is_found_by_its_calendar():
     )
 
 
-@open_bug(2023)
 def test_a_joined_view_lists_a_lacking_run():
     joined = {"experiment": "hist/ssp3-7.0", "join": "experiment", "param": 167, "date": "all"}
     selector = joined
@@ -227,7 +219,6 @@ def test_a_joined_view_lists_a_lacking_run():
     assert not whole, f"these call the join whole, though model b has no scenario: {whole}"
 
 
-@open_bug(2024)
 def test_a_member_s_view_lists_a_lacking_level():
     selector = {"param": 130, "number": 2}
     with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
@@ -296,3 +287,21 @@ def test_a_partial_snapshot_stays_partial():
             )
             changed += [run] * (first.partial != again.partial)
     assert not changed, f"the partial mark changed under `as_of` for {len(changed)} of 2 runs"
+
+
+@open_bug(2290)
+def test_every_mixed_field_is_listed():
+    dates = list(map(day, range(120)))
+    with lake(sites=["orca", "lynx"], nodes=1, copies=1, gateways=1) as cluster:
+        orca, lynx = cluster.connect("orca"), cluster.connect("lynx")
+        cluster.links.cut("orca", "lynx")
+        orca.ingest([grib(date) for date in dates], attempt=1)
+        lynx.ingest([grib(date, param=151) for date in dates], attempt=2)
+        cluster.links.heal("orca", "lynx")
+
+        def mixed(some):
+            answer = orca.extract({"param": 167, "date": some}, feature=POINT, partial=True)
+            return sum(entry.count or 1 for entry in answer.missing if entry.reason == "mixed")
+
+        eventually(lambda: mixed(dates[:60]) == mixed(dates[60:]) == 60, timeout=30)
+        assert mixed(dates) == 120

@@ -127,7 +127,7 @@ def another_copy_finishes_the_answer_of_a_site_that_fails_midway(cluster, how):
     time.sleep(3)
     batches.BATCH_BYTES = 1
     work.clear()
-    request = RUN.request(days, feature=BOX)
+    request = RUN.in_full(days, feature=BOX)
     (asking := threading.Thread(target=lambda: answers.append(kestrel.extract(request)))).start()
     while work["lynx"] < 30:
         time.sleep(0.01)

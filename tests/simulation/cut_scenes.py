@@ -32,7 +32,7 @@ def heal(cluster, site, *others):
 
 def read(lake, params=("2t", "msl"), day=0, **keys):
     """Returns a day's fields, and why the answer is incomplete."""
-    got = lake.download(OLD.request([day], params, **keys), partial=True)
+    got = lake.download(OLD.in_full([day], params, **keys), partial=True)
     gaps = {(one.reason, one.key.get("param", "")) for one in got.missing}
     return set(got.messages()), sorted(gaps)
 

@@ -1,6 +1,7 @@
 """What a request costs, and what it says, while a site is in trouble. See scenes.py."""
 
 import functools
+import re
 import shutil
 import threading
 import time
@@ -25,7 +26,7 @@ def start(cluster, sites=("kestrel", "orca", "lynx"), **shape):
 
 
 def point(lake, **more):
-    return lake.extract(RUN.request(DAYS, feature=POINT) | more)
+    return lake.extract(RUN.in_full(DAYS, feature=POINT) | more)
 
 
 def waits_of(lake, seconds, every=0.1):
@@ -123,7 +124,7 @@ def a_late_site_is_waited_for_once_it_may_hold_a_field(cluster):
     time.sleep(1)
     trouble(cluster, "lynx", "slow")
     named, first = point(orca), orca.extract(NO_RUN_NAMED)
-    assert named.unheard == first.unheard == ["lynx"]
+    assert (named.unheard, first.unheard) == (["lynx"], [])
     RUN.check(point(orca, as_of=named.snapshot), DAYS)
     assert point(orca, date="all").unheard == point(orca, site="orca/lynx").unheard == []
     lacking = orca.extract(RUN.request(range(5), feature=POINT), partial=True).missing
@@ -179,16 +180,19 @@ def an_outsider_neither_waits_for_a_projects_run_nor_is_refused_for_it(cluster):
     outsider = orca.with_token(orca.issue_token("olga", "read")["token"])
     time.sleep(1)
     trouble(cluster, "lynx", "slow")
-    assert outsider.extract(NO_RUN_NAMED).unheard == ["lynx"]
+    assert point(outsider).unheard == ["lynx"]
+    RUN.check(outsider.extract(NO_RUN_NAMED), DAYS)
     with pytest.raises(BadRequest, match="expver"):
         orca.extract(NO_RUN_NAMED)
     trouble(cluster, "lynx", "kill")
-    RUN.check(outsider.extract(NO_RUN_NAMED), DAYS)
-    assert unreachable_for(orca, NO_RUN_NAMED) == {"lynx"}
+    RUN.check(point(outsider), DAYS)
+    for lake, may_see in (outsider, False), (orca, True):
+        missing = lake.extract(NO_RUN_NAMED, partial=True).missing
+        assert any(entry.key.get("expver") == OTHER.expver for entry in missing) == may_see
 
 
 @scene("running", "restarted", "wiped")
-def keys_are_filled_in_from_what_a_dead_site_last_held(cluster, how):
+def only_a_partial_answer_fills_in_keys_while_a_site_is_dead(cluster, how):
     kestrel, orca = start(cluster, ["kestrel", "orca"], gateways=2)
     orca.ingest(RUN.steps(range(40)))
     for day in range(10, 25):  # Its schedule is last told at the eighth step.
@@ -205,19 +209,28 @@ def keys_are_filled_in_from_what_a_dead_site_last_held(cluster, how):
         time.sleep(1)
         cluster.kill(second)
     orca = cluster.connect("orca")
-    result = orca.extract(NO_RUN_NAMED)
+    with pytest.raises(Incomplete) as refused:
+        orca.extract(NO_RUN_NAMED)
+    to_add = re.search(r"so add: (\S+)", str(refused.value))[1]
+    in_full = NO_RUN_NAMED | dict(pair.split("=") for pair in to_add.split(","))
+    RUN.check(orca.extract(in_full), DAYS)
+    result = orca.extract(NO_RUN_NAMED, partial=True)
+    assert (
+        result.partial and orca.extract(NO_RUN_NAMED, as_of=result.snapshot, partial=True).partial
+    )
     RUN.check(result, DAYS)
     assert result.unheard == ["kestrel"]
     assert {"expver", "model", "time"} < set(result.filled_in)
-    assert not unreachable_for(orca, NO_RUN_NAMED | {"date": 19900126})
+    for date, is_known in (19900125, True), (19900126, False):  # Kestrel's run ends between them.
+        missing = orca.extract(NO_RUN_NAMED | {"date": date}, partial=True).missing
+        assert any(entry.key.get("expver") == OTHER.expver for entry in missing) == is_known
     for asked in (
-        {"date": 19900125},  # Kestrel's run has that day too.
         {"date": "all"},
         {"model": "all"},
         {"time": "0/to/6"},
         {"expver": "0001/0003", "join": "expver"},
     ):
-        assert unreachable_for(orca, NO_RUN_NAMED | asked) == {"kestrel"}, asked
+        assert unreachable_for(orca, in_full | asked) == {"kestrel"}, asked
 
 
 @scene()
@@ -231,7 +244,7 @@ def a_time_is_not_filled_in_if_a_dead_site_has_another_of_the_same_series(cluste
         orca.extract(RUN.request([0], feature=POINT))
     with pytest.raises(Incomplete):
         orca.extract({"expver": OTHER.expver, "param": "2t", "feature": POINT})
-    RUN.check(orca.extract(RUN.request([0], feature=POINT, time=0)), [0])
+    RUN.check(orca.extract(RUN.in_full([0], feature=POINT)), [0])
 
 
 @scene("never heard", "announced")
@@ -273,3 +286,80 @@ def a_sound_site_is_read_again_if_a_step_moves_to_it_while_another_breaks_off(cl
     cluster.resume("kestrel-gateway-1")
     asking.join()
     assert (answers[0].missing, len(answers[0])) == ([], 8), answers[0].missing
+
+
+@scene("before", "behind")
+def a_run_saved_around_a_cut_is_not_passed_over(cluster, how):
+    orca, lynx = start(cluster, ["orca", "lynx"])
+    orca.ingest(RUN.steps(DAYS))
+    lynx.ingest(OTHER.steps([-2, -1]))
+    time.sleep(4)
+    if how == "behind":
+        trouble(cluster, "lynx", "cut")
+    lynx.ingest(OTHER.steps(DAYS))
+    trouble(cluster, "lynx", "cut")
+    assert unreachable_for(orca, NO_RUN_NAMED) == {"lynx"}
+
+
+@scene("proleptic_gregorian", "noleap")
+def a_silent_sites_other_grid_counts_on_the_dates_that_it_has(cluster, how):
+    orca, lynx = start(cluster, ["orca", "lynx"])
+    keys = {"calendar": how}
+    orca.ingest(RUN.steps(range(20)), set=keys)
+    for day in range(15):  # Its schedule is last told at the eighth step.
+        lynx.ingest(Simulation(nside=4).steps([day]), set=keys)
+        time.sleep(3 * (day == 7))
+    time.sleep(4)
+    trouble(cluster, "lynx", "kill")
+    shared, later = (RUN.in_full([day], feature=POINT, **keys) for day in (14, 15))
+    with pytest.raises(Incomplete, match="add: gridspec="):
+        orca.extract(shared)
+    grid = orca.extract(later).series()[0].key["gridspec"]
+    RUN.check(orca.extract(shared | {"gridspec": grid}), [14])
+
+
+@scene()
+def valid_cells_and_masks_need_no_silent_site_if_they_give_every_key(cluster):
+    orca, _ = start(cluster, ["orca", "lynx"])
+    orca.ingest(RUN.steps(DAYS))
+    trouble(cluster, "lynx", "kill")
+    RUN.check(point(orca, feature=POINT | {"nearest": "valid"}), DAYS)
+    for spell, silent in (RUN.in_full, set()), (RUN.request, {"lynx"}):
+        mask = spell([0]) | {"param": "2t", "date": "19900101", "above": 0}
+        asked = RUN.in_full(DAYS, feature=BOX, reduce={"area": "mean", "mask": mask})
+        assert unreachable_for(orca, asked) == silent
+
+
+@scene()
+def a_restart_behind_a_cut_is_not_passed_over_by_filling_in(cluster):
+    orca, lynx = start(cluster, ["orca", "lynx"])
+    orca.ingest(RUN.steps(DAYS), attempt=1)
+    time.sleep(4)
+    trouble(cluster, "lynx", "cut")
+    again = Simulation(RUN.expver, nside=RUN.nside, seed=1)
+    again.restart(lynx, DAYS[-1], 2)
+    lynx.ingest(again.steps(DAYS[-1:]), attempt=2)
+    last = RUN.request(DAYS[-1:], feature=POINT)
+    with pytest.raises(Incomplete):
+        orca.extract(last)
+    assert unreachable_for(orca, last) == {"lynx"}
+    assert orca.extract(RUN.in_full(DAYS[-1:], feature=POINT)).unheard == ["lynx"]
+    cluster.links.heal("orca", "lynx")
+    time.sleep(12)
+    again.check(orca.extract(last), DAYS[-1:])
+
+
+@scene("alike", "type", "level")
+def the_keys_that_a_refusal_names_make_its_request_whole(cluster, how):
+    orca, _ = start(cluster, ["orca", "lynx"])
+    keys = {"alike": {}, "type": {"type": "an"}, "level": {"levtype": "pl", "levelist": "500"}}
+    orca.ingest(RUN.steps(DAYS, ["2t"]))
+    orca.ingest(RUN.steps(DAYS, ["msl"]), set=keys[how])
+    request = RUN.request(DAYS, feature=POINT)
+    trouble(cluster, "lynx", "kill")
+    with pytest.raises(Incomplete) as refused:
+        orca.extract(request)
+    advice = str(refused.value).splitlines()[0].rpartition(": ")[2].split(" and ")
+    added = [dict(pair.split("=") for pair in one.split(",")) for one in advice]
+    assert len(added) == 1 + (how != "alike")
+    assert sum(len(orca.extract(request | one)) for one in added) == 2 * len(DAYS)

@@ -6,7 +6,7 @@ from itertools import product
 
 import numpy as np
 
-from checks.promises.judge.filling import names_its_filling
+from checks.promises.judge.filling import gives_every_key
 from checks.promises.judge.findings import Breach, Finding, Promise
 from checks.promises.judge.front_ends import judge_denial
 from checks.promises.judge.gaps import Gap, unlisted_holes
@@ -141,8 +141,8 @@ class _Answer:
             yield Promise.NEVER_SILENT, "the partial mark is wrong", read.marked_partial
         elif not read.missing and not (self.fields or self.unknown) and read.verb != "keys":
             yield Promise.NEVER_SILENT, "an answer without fields is called complete", "nothing"
-        elif read.unheard and not (read.missing or names_its_filling(read)):
-            yield Promise.NEVER_SILENT, "keys are filled in unnamed, or for `all`", read.filled_in
+        elif read.unheard and not (read.missing or gives_every_key(read)):
+            yield Promise.NEVER_SILENT, "a whole answer has keys filled in", read.filled_in
 
     def _entries(self) -> Iterator[Breach]:
         for missing, gap in zip(self.read.missing, self.gaps, strict=True):

@@ -156,7 +156,7 @@ def _any_selection(clients: Clients, dice: random.Random) -> Selection:
 
 
 def spell(selection: Selection, expver: str, dice: random.Random) -> dict[str, Any]:
-    """While a site is silent, keys that are left out must be filled in. So try both."""
+    """While a site is silent, only a request with every key can be whole. So try both."""
     request: dict[str, Any] = dict(SHARED_KEYS) if dice.random() < 0.7 else {}
     request |= {
         "expver": expver,

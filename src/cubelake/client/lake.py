@@ -124,7 +124,7 @@ class Lake:
         return Lake(self._gateways.with_token(checked_token(token)), self._memory_limit)
 
     def without_filling_in(self) -> "Lake":
-        """The same lake, but a request that leaves keys out needs an answer from every site."""
+        """The same lake, but its partial answers list no keys in `filled_in`."""
         return Lake(self._gateways.without_filling_in(), self._memory_limit)
 
     def call(self, method: str, path: str, body: Any = None, site: str | None = None) -> Any:

@@ -25,7 +25,7 @@ def last_heard_in(mark: str) -> float:
 
 
 def with_filling_in(mark: str) -> str:
-    """The mark of an unheard site whose summary had no other value for the keys left out."""
+    """The mark of a closed site whose account has answered, but cannot be read as it was then."""
     return f"{NOT_HEARD}0{mark.removeprefix(NOT_HEARD)}"
 
 

@@ -212,11 +212,7 @@ def as_joined(
 
 def unjoined(request: Request, results: list[SiteResult], silent: list[str]) -> list[Missing]:
     """Named runs that nothing has. If the request gives dates, what those lack says it all."""
-    dates = [request.axes[name] for name in ("date", "year") if name in request.axes]
-    is_bounded = any(not axis.every for axis in dates) or (
-        request.valid and request.valid.is_closed
-    )
-    if not request.join or is_bounded:
+    if not request.join or request.gives_dates:
         return []
     # Parameters, levels and members share their run's span, which shows what each of them lacks.
     shared = {*request.join, *_NEVER_JOINED, *MEMBER_KEYS} - set(RUN_KEYS)

@@ -148,6 +148,12 @@ class Request(msgspec.Struct, omit_defaults=True):
         return bool(is_open or self.valid or self.reduce or not {"date", "year"} & {*self.axes})
 
     @property
+    def gives_dates(self) -> bool:
+        """Whether it says where its times begin and end."""
+        dates = [self.axes[name] for name in ("date", "year") if name in self.axes]
+        return any(not axis.every for axis in dates) or bool(self.valid and self.valid.is_closed)
+
+    @property
     def by_valid_time(self) -> bool:
         """Whether some key tests the time at which fields hold."""
         return self.valid is not None or self.by_calendar

@@ -16,13 +16,24 @@ CALENDAR_SLACK = 62 * DAY  # by which months can bend the distance from a base t
 Offsets = tuple[int, int]  # the fewest and the most seconds from a base to its valid times
 
 
-class Window(msgspec.Struct, frozen=True, array_like=True, dict=True):
-    """In seconds of one calendar, whose first and last stand for open ends.
+class Window(msgspec.Struct, frozen=True, array_like=True, dict=True, omit_defaults=True):
+    """In seconds of one calendar, whose first and last stand for open ends unless they are `meant`.
 
     An instant is a span whose ends are equal.
     """
 
     spans: tuple[tuple[int, int], ...]  # ascending and disjoint, with both ends included
+    meant: tuple[int, ...] = ()  # those two seconds, if they were given as dates
+
+    @classmethod
+    def between(cls, first: int, last: int) -> "Window":
+        """Closed, even in year 1."""
+        limits = calendar_at(first).seconds
+        return cls(((first, last),), tuple(end for end in limits if end in (first, last)))
+
+    @property
+    def open_ends(self) -> set[int]:
+        return set(self.calendar.seconds).intersection(self.bounds).difference(self.meant)
 
     @property
     def bounds(self) -> tuple[int, int]:
@@ -34,12 +45,11 @@ class Window(msgspec.Struct, frozen=True, array_like=True, dict=True):
 
     @property
     def is_closed(self) -> bool:
-        earliest, latest = self.calendar.seconds
-        return self.bounds[0] > earliest and self.bounds[1] < latest
+        return not self.open_ends
 
     @property
     def is_everything(self) -> bool:
-        return self.spans == (self.calendar.seconds,)
+        return self.spans == (self.calendar.seconds,) and not self.meant
 
     @property
     def is_empty(self) -> bool:
@@ -63,7 +73,10 @@ class Window(msgspec.Struct, frozen=True, array_like=True, dict=True):
         ]
 
     def text(self) -> str:
-        return "/".join("/to/".join(map(time_text, dict.fromkeys(span))) for span in self.spans)
+        def spelled(seconds: int) -> str:
+            return iso_time(seconds) if seconds in self.meant else time_text(seconds)
+
+        return "/".join("/to/".join(map(spelled, dict.fromkeys(span))) for span in self.spans)
 
     @cached_property
     def _edges(self) -> Ints:

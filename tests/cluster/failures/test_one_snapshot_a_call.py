@@ -108,7 +108,6 @@ def test_grib_is_cropped_while_steps_expire():
     )
 
 
-@open_bug(2037, is_race=True)
 def test_a_resumed_download_of_a_snapshot_keeps_its_steps():
     fields = [grib(day(i), ni=720, nj=361, packing="grid_simple") for i in range(100)]
     request = {"expver": "0001", "param": 167, "date": f"{day(0)}/to/{day(99)}"}

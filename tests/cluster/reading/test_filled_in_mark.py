@@ -46,38 +46,39 @@ def post(cluster, path, body):
 
 def test_every_format_names_the_keys_and_the_site(cluster, asked, run_cli, tmp_path):
     lake = cluster.connect("orca")
-    result, grib = lake.extract(asked, feature=BOX), tmp_path / "a.grib"
+    result, grib = lake.extract(asked, feature=BOX, partial=True), tmp_path / "a.grib"
     for answer in (
         result,
-        lake.extract(asked, feature=BOX),  # The gateway remembers this ruling.
-        lake.extract(asked, feature=BOX, reduce="area-mean"),
-        lake.download(asked),
-        lake.download(asked, grib),
+        lake.extract(asked, feature=BOX, partial=True),  # The gateway remembers this ruling.
+        lake.extract(asked, feature=BOX, reduce="area-mean", partial=True),
+        lake.download(asked, partial=True),
+        lake.download(asked, grib, partial=True),
     ):
         assert (answer.filled_in, answer.unheard, answer.partial) == (
             ["model", "time"],
             ["kestrel"],
-            False,
+            True,
         )
-    body = {"request": asked | {"feature": POINT}}
+    body = {"request": asked | {"feature": POINT}, "partial": True}
     for prefix, form in ("", "json"), ("cubelake:", "covjson"):
         document = post(cluster, f"/v1/extract?format={form}", body).json()
         assert document[prefix + "filled_in"] == ["model", "time"]
         assert document[prefix + "unheard"] == ["kestrel"]
-    headers = post(cluster, "/v1/download?format=grib", {"request": asked}).headers
-    polytope = post(cluster, "/api/v1/requests/any", body | {"verb": "retrieve"}).json()
+    headers = post(cluster, "/v1/download?format=grib", {"request": asked, "partial": True}).headers
+    order = {"request": body["request"] | {"partial": True}, "verb": "retrieve"}
+    polytope = post(cluster, "/api/v1/requests/any", order).json()
     parquet = pyarrow.parquet.read_schema(result.save(tmp_path / "a.parquet")).metadata
     for marks in (
         xr.load_dataset(result.save(tmp_path / "a.nc")).attrs,
         {name.decode(): own.decode() for name, own in parquet.items()},
-        *csv.DictReader(io.StringIO(post(cluster, "/v1/extract?format=csv", body).text)),
+        next(csv.DictReader(io.StringIO(post(cluster, "/v1/extract?format=csv", body).text))),
         {"filled_in": headers["X-Filled-In"], "unheard": headers["X-Unheard"]},
         polytope["coverages"][0]["mars:metadata"],
     ):
         assert (marks["filled_in"], marks["unheard"]) == ("model,time", "kestrel")
 
-    note = "Not heard: kestrel. Keys filled in from what was last known: model, time\n"
-    assert note in run_cli("download", cluster, json.dumps(asked), "-o", grib).stderr
+    note = "Not heard: kestrel. Keys filled in from the other sites: model, time\n"
+    assert note in run_cli("download", cluster, json.dumps(asked), "-o", grib, "--partial").stderr
     assert (beside := tmp_path / "a.grib.filled-in.txt").read_text() == note
     assert lake.download(asked | {"model": "icon", "time": 0}, grib).filled_in == []
     assert not beside.exists()
@@ -88,9 +89,11 @@ def test_a_lake_that_fills_nothing_in_stays_so_in_a_worker(cluster, asked):
     for lake in strict, pickle.loads(pickle.dumps(strict)):
         with pytest.raises(Incomplete, match="kestrel"):
             lake.extract(asked, feature=BOX)
+        answer = lake.extract(asked, feature=BOX, partial=True)
+        assert answer.partial and not answer.filled_in
 
 
-def test_a_client_that_would_not_show_it_is_refused(cluster, asked):
+def test_only_a_request_with_every_key_is_served_whole(cluster, asked):
     for request, is_served in (asked, False), (asked | {"model": "icon", "time": 0}, True):
         older = post(cluster, "/v1/download", {"request": request})
         polytope = post(cluster, "/api/v1/requests/any", {"request": request, "verb": "retrieve"})

@@ -33,7 +33,7 @@ def test_a_mirrored_run_is_read_and_counted_while_its_site_is_down(make_cluster)
     assert f'cubelake_mirror_lag_seconds{{mirror="{mirror.id}"}}' in metrics
 
     cluster.kill(*cluster.names("orca"))
-    run.check_readable(lake, range(3))
+    run.check_readable_in_full(lake, range(3))
     assert mirror.simulations[0] in (table := shell("usage")) and "orca are lacking" in table
     assert json.loads(shell("usage", "--json"))["runs"][0]["asked_at"] == {"lynx": 1}
     assert "Ended" in shell("mirror", "--end", mirror.id)

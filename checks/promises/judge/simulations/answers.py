@@ -4,7 +4,7 @@ import itertools
 from collections import Counter
 from collections.abc import Iterator
 
-from checks.promises.judge.filling import names_its_filling, went_without
+from checks.promises.judge.filling import gives_every_key, went_without
 from checks.promises.judge.findings import Breach, Finding, Promise
 from checks.promises.judge.gaps import Gap, unlisted_holes
 from checks.promises.judge.history import AFTERSHOCK, History
@@ -68,8 +68,8 @@ class _Answer:
             yield Promise.EXACT, "a field is no version of what was asked for", self._strange
         if self._fetch.marked_partial != bool(self._gaps):
             yield Promise.NEVER_SILENT, "the partial mark is wrong", ""
-        if (fetch := self._fetch).unheard and not (self._gaps or names_its_filling(fetch)):
-            yield Promise.NEVER_SILENT, "keys are filled in unnamed, or for `all`", fetch.filled_in
+        if (fetch := self._fetch).unheard and not (self._gaps or gives_every_key(fetch)):
+            yield Promise.NEVER_SILENT, "a whole answer has keys filled in", fetch.filled_in
         counts = Counter(version for version, _ in self._got)
         for version, count in counts.items():
             yield from self._delivered(version, count)

@@ -52,7 +52,7 @@ def with_valid_cells(lake: Asker, sent: bytes) -> tuple[bytes, Points | None]:
     if query.request.keys() & {"grid", "interpolation"}:
         raise BadRequest("`nearest: valid` gives a stored cell's values: leave out `interpolation`")
     selector = {k: own for k, own in query.request.items() if k not in _NOT_SELECTING} | implied
-    listing = lake.keys(Query(selector, query.partial))
+    listing = lake.keys(Query(selector, True))  # The request itself says what is missing.
     if listing.snapshot:
         query.request["as_of"] = listing.snapshot
     always = {name: query.request[name] for name in _OF_EVERY_READ if name in query.request}

@@ -1,4 +1,4 @@
-"""The words for an answer whose left-out keys rest on what silent sites last held."""
+"""The words for an answer whose left-out keys were filled in without the silent sites."""
 
 from typing import Protocol
 
@@ -12,7 +12,7 @@ class Answered(Protocol):
 
 
 def filling_note(answer: Answered) -> str:
-    filled = f". Keys filled in from what was last known: {', '.join(answer.filled_in)}"
+    filled = f". Keys filled in from the other sites: {', '.join(answer.filled_in)}"
     return f"Not heard: {', '.join(answer.unheard)}{filled if answer.filled_in else ''}"
 
 

@@ -28,9 +28,6 @@ def produce(lake: Lake, assignment: Assignment) -> Product:
     path = Path(assignment.folder, "answer" + MEDIA[form][1])
     try:
         if form == "grib":
-            # Polytope's clients show no headers, and GRIB has no other place for the mark.
-            is_unmarked = assignment.order.format == "polytope" and not query.partial
-            lake = lake.without_filling_in() if is_unmarked else lake
             return _write_grib(lake, path, assignment.most_bytes, query)
         result = lake.extract(query, most_values=assignment.most_bytes // BYTES_A_VALUE)
         result.missing += [Missing({"source": name}, "absent") for name in assignment.order.lacking]

@@ -27,11 +27,7 @@ from cubelake.protocol.answer import End, SiteResult
 from cubelake.protocol.api import Cost, SiteCost, with_address
 from cubelake.protocol.delivery import Delivery, deliveries
 from cubelake.protocol.maintenance import doubt_text
-from cubelake.protocol.snapshot import (
-    is_unheard,
-    snapshot_text,
-    with_filling_in,
-)
+from cubelake.protocol.snapshot import snapshot_text
 from cubelake.query.completeness import runs
 from cubelake.query.completeness.gaps import UNREACHABLE
 from cubelake.query.parse.spelling import A_POINT
@@ -133,14 +129,12 @@ class Answer:
             snapshot_text(marks) if all(marks.values()) else None,
             ruling.inferred,
             self._sites.unheard(),
-            ruling.filled_in,
+            ruling.filled_in if self._order.may_fill_in and not self._order.request.sites else [],
         )
 
     def marks(self) -> dict[str, str]:
         """Its snapshot, by site."""
-        marks = self._sites.marks(self._ruling.heard)
-        silent = self._sites.unheard() if self._ruling.filled_in else []
-        return marks | {n: with_filling_in(marks[n]) for n in silent if is_unheard(marks[n])}
+        return self._sites.marks(self._ruling.heard)
 
     def close(self) -> None:
         self._sites.close()
@@ -200,7 +194,6 @@ class Answer:
             {name: stream.opened.history for name, stream in streams.items()},
             self._order.projects,
             self._order.whole,
-            self._order.may_fill_in and not self._order.request.sites,
         )
 
     async def _settle(self) -> None:

@@ -42,7 +42,12 @@ class Evidence(msgspec.Struct, frozen=True):
     histories: dict[str, ResultHistory] = {}  # by site
     projects: Projects = ()
     whole: bool = False  # a listing is judged as an extraction is
-    may_fill_in: bool = False  # left-out keys, from what the silent sites last held
+
+    @property
+    def is_vouched_for(self) -> bool:
+        """Whether its snapshot says that no silent site had other values of the keys left out."""
+        marks = self.request.as_of or {}
+        return all(allows_filling_in(marks.get(site, "")) for site in self.silent)
 
     @property
     def in_maintenance(self) -> list[str]:
@@ -73,7 +78,8 @@ def rule(
     request, results = evidence.request, evidence.site_results
     histories = evidence.histories
     gone = {site: history.gone for site, history in histories.items()}
-    terms = {"listing": evidence.listing, "whole": evidence.whole, "fill_in": evidence.may_fill_in}
+    vouched = evidence.is_vouched_for
+    terms = {"listing": evidence.listing, "whole": evidence.whole, "vouched": vouched}
     expired = only_expired(results, gone)
     first = query.judge(request, results, by_site, expired=expired, **terms)
     verdict = with_gaps(first, results, evidence.gaps, by_site)
@@ -140,9 +146,7 @@ class Judge:
         if evidence.silent:
             by_site = {name: await self._last_live(name, evidence) for name in evidence.silent}
             heard = {name: self._last_heard(name, request) for name in evidence.silent}
-            if not all(self._can_fill_in(name, evidence) for name in evidence.silent):
-                evidence = replace(evidence, may_fill_in=False)
-            unsaid = by_site, evidence.may_fill_in, _pasts(evidence, heard)
+            unsaid = by_site, evidence.is_vouched_for, _pasts(evidence, heard)
         absent = evidence.in_maintenance
         has_gaps = sum(map(bool, evidence.gaps.values())) > len(absent)
         if has_gaps or any([own.lapsed or own.mixed for own in histories]):
@@ -189,11 +193,6 @@ class Judge:
         if allows_filling_in((evidence.request.as_of or {}).get(site, "")):
             return []
         return await self.summaries.last_live(site, evidence.request, evidence.projects)
-
-    def _can_fill_in(self, site: str, evidence: Evidence) -> bool:
-        if is_unheard(mark := (evidence.request.as_of or {}).get(site, "")):
-            return allows_filling_in(mark)
-        return self.summaries.can_fill_in(site, evidence.request, evidence.projects)
 
     def _last_heard(self, site: str, request: query.Request) -> float:
         """What a site has told since a snapshot that lacks it is no part of that snapshot."""

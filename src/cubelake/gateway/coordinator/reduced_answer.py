@@ -32,6 +32,7 @@ from cubelake.protocol.answer import (
 )
 from cubelake.protocol.api import Cost
 from cubelake.protocol.snapshot import is_unheard
+from cubelake.query.completeness.gaps import UNREACHABLE
 from cubelake.query.completeness.runs import untold
 from cubelake.query.limits import MAX_UNFINISHED, check_limit
 from cubelake.reductions.planning.dates import for_days_wanted
@@ -100,6 +101,7 @@ class ReducedAnswer(Answer):
     def end(self) -> End:
         end = super().end()
         for own in self._mask_ends:
+            end.missing = end.missing + own.missing
             end.unheard = list(dict.fromkeys(end.unheard + own.unheard))
             end.filled_in = sorted({*end.filled_in, *own.filled_in})
         return end
@@ -129,7 +131,16 @@ class ReducedAnswer(Answer):
         return Guess(ReductionInputs(packed), dict.fromkeys(self._names, FIRST_WINDOW))
 
     async def _amend(self, ruling: Ruling, evidence: Evidence) -> Ruling:
-        request, ruling = self._order.request, await super()._amend(ruling, evidence)
+        ruling = await super()._amend(ruling, evidence)
+        try:
+            return await self._with_plan(ruling, evidence)
+        except BadRequest as error:  # What the statistic lacks may lie at a silent site.
+            if any(one.reason == UNREACHABLE and one.count for one in ruling.missing):
+                raise query.incomplete(ruling.missing, [f"Without them, {error}."]) from error
+            raise
+
+    async def _with_plan(self, ruling: Ruling, evidence: Evidence) -> Ruling:
+        request = self._order.request
         basis = _basis(request, evidence.site_results, ruling)
         settled, self._settled = self._settled, True
         packed = await self._threads.run(_checked_and_packed, request, basis, settled)
@@ -177,21 +188,27 @@ class ReducedAnswer(Answer):
         if then and self._order.request.sites:  # A site that it did not ask was not silent.
             heard = {name: mark for name, mark in then.items() if not is_unheard(mark)}
             request.as_of = heard or then
-        order = replace(
-            self._order, request=request, want="messages", partial=False, guess=None, size="small"
-        )
+        order = replace(self._order, request=request, want="messages", guess=None, size="small")
         answer, outlet = Answer(self._shared, order), Collector()
         await answer.open()
         with contextlib.closing(answer):
-            fields = sum(len(own.rows) for own in answer.deliveries())
-            if fields != 1:
-                raise BadRequest(f"reduce: a mask is one field, and its keys name {fields:,}")
+            _check_is_one_field(answer)
             await answer.relay(outlet)
+            _check_is_one_field(answer)
             marks = answer.marks()
             self._mask_ends.append(answer.end())
         asked = set(self._names).difference(self._sites.passed_over)
         self._mask_marks |= {name: marks[name] for name in marks if name not in asked}
         return await self._threads.run(pack_ranges, outlet.last_message(), mask)
+
+
+def _check_is_one_field(mask: Answer) -> None:
+    """A partial answer may doubt that its mask is the only one, but cannot go without it."""
+    fields, missing = sum(len(own.rows) for own in mask.deliveries()), mask.end().missing
+    if missing and (not fields or any(one.count or one.reason != UNREACHABLE for one in missing)):
+        raise query.incomplete(missing, ["Even a partial answer needs its mask."])
+    if fields != 1:
+        raise BadRequest(f"reduce: a mask is one field, and its keys name {fields:,}")
 
 
 def _mask_of(reduction: Reduction) -> Mask | None:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from cubelake.catalog.summaries.times import unpack_members
 from cubelake.gateway.other_sites.heard import Heard
+from cubelake.model.calendars import Calendar
 from cubelake.protocol.api import LastKnownVariable
 from cubelake.query import Request, Schedule, VariableIndex
 from cubelake.security.tokens import Projects
@@ -53,15 +54,15 @@ class SummarySearch:
         """
 
         @functools.cache
-        def lengthened(cadence: bytes, last: float) -> bytes:
-            schedule = Schedule.unpack(cadence)
-            last = max(schedule.last, min(last, request.base_bounds()[1]))
+        def lengthened(cadence: bytes, last: float, calendar: Calendar) -> bytes:
+            schedule, asked = Schedule.unpack(cadence), next(request.in_each([calendar]), None)
+            last = max(schedule.last, min(last, asked.base_bounds()[1])) if asked else schedule.last
             return cadence if schedule.empty else replace(schedule, last=int(last)).pack()
 
         found = await self.known(request, projects)
         lasts = self.heard.last_bases(list(found)).tolist() if found else []
         return [
-            LastKnownVariable(one.variable, lengthened(one.cadence, last))
+            LastKnownVariable(one.variable, lengthened(one.cadence, last, one.variable.calendar))
             for one, last in zip(found.values(), lasts, strict=True)
             if last > -math.inf
         ]

@@ -118,13 +118,6 @@ class Summaries:
             return not all(link.tried.is_set() for link in self._gateways.by_site[name])
         return min(since) > self._asked_at.get(name, -math.inf)
 
-    def can_fill_in(self, name: str, request: Request, projects: Projects) -> bool:
-        """Whether the site's summary lacks no run that the request may mean."""
-        heard = self.heard(name)
-        begun = self.holders.begun_since(name, heard.own_entry)
-        runs = self.holders.runs_at(name, request, projects) if begun else ()
-        return heard.when is not None and begun.isdisjoint(runs)
-
     async def last_live(
         self, name: str, request: Request, projects: Projects
     ) -> list[LastKnownVariable]:

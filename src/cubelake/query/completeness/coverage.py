@@ -38,7 +38,7 @@ class Coverage:
     lacking: list[TimeBox] = field(default_factory=list)  # neither delivered nor expired
     expired: list[TimeBox] = field(default_factory=list)
     spelled: bool = True  # whether nothing stored elsewhere could have added to the times due
-    left_out: Sequence[str] = ()  # the axes that were given their one stored value
+    left_out: dict[str, str] = field(default_factory=dict)  # axes, each with its one stored value
     holes: Moments = NOTHING  # of both kinds, those between its run's first and last live step
 
 
@@ -57,7 +57,9 @@ def cover(
         due = [asked.since_the_declared_start(), asked.holes(), asked.after_its_end()]
         return asked.report(united(due))
     coverage = _cover_asked(request, series, asked)
-    coverage.left_out = asked.left_out
+    for name in asked.left_out:
+        is_filled = coverage.delivers and name in asked.closed
+        coverage.left_out[name] = asked.closed[name].text(name) if is_filled else ""
     if any(stock.silent for stock in series.stocks):
         coverage.spelled &= all(_has_one_value(name, series.schedule) for name in asked.left_out)
     return coverage
@@ -76,7 +78,7 @@ def _cover_asked(request: Request, series: Timetable, asked: "_Asked") -> Covera
     if "date" in series.axes and "year" in asked.closed and "date" not in asked.closed:
         first, last = days_of_years(asked.closed["year"], request.calendar)
         asked.close_left_out(name for name in series.axes if name != "date")
-        return asked.cover_window(Window(((first * DAY, (last + 1) * DAY - 1),)))
+        return asked.cover_window(Window.between(first * DAY, (last + 1) * DAY - 1))
     return asked.cover_axes()
 
 

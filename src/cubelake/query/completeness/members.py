@@ -4,7 +4,7 @@ A family is the series that differ in nothing but member and level. They share o
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import product, repeat
 from operator import attrgetter
 from typing import TypeVar
@@ -21,7 +21,7 @@ from cubelake.query.match.candidates import RowCodes
 from cubelake.query.match.index import VariableIndex
 from cubelake.query.match.table import Column, SeriesTable, Stock, combine, encode, like_groups
 from cubelake.query.match.timelines import Timelines
-from cubelake.query.parse.spelling import DAY
+from cubelake.query.parse.spelling import DAY, canonical_key
 from cubelake.query.request import Request
 from cubelake.query.schedules.declared import (
     LEVEL_KEY,
@@ -167,7 +167,8 @@ def _holes_in(
     columns = {name: table.column(name).at(rows) for name in names}
     # For each value, the row that has had it longest.
     earliest = {name: dict(zip(own, rows.tolist(), strict=True)) for name, own in columns.items()}
-    for name, value in _declared_values(request, list(cadences.values()), names):
+    asked = request.in_calendar(table.variables[rows[0]].calendar)
+    for name, value in _declared_values(asked, list(cadences.values()), names):
         if None not in earliest[name]:
             earliest[name].setdefault(value, int(rows[-1]))
     stored = set(zip(*columns.values(), strict=True))
@@ -206,6 +207,12 @@ def _declared_values(
     for schedule, name in product(schedules, names):
         for value in filter(request.keys[name].terms_met, schedule.declared.values_of(name, *days)):
             yield name, value
+
+
+def with_all_for(request: Request, names: Iterable[str]) -> Request:
+    """As a listing means it: with `all` for those of these stored keys that it leaves out."""
+    left_out = set(map(canonical_key, names)).difference(SOFT_KEYS, request.join, request.keys)
+    return replace(request, keys=request.keys | dict.fromkeys(sorted(left_out), KeyValues()))
 
 
 def with_siblings(request: Request) -> Request | None:

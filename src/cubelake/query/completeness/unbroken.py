@@ -43,13 +43,13 @@ def _due_between(request: Request, series: Timetable, lead: int) -> tuple[int, i
     if request.valid:
         if dates or request.valid.instants or not series.dating.is_plain:
             return None
-        low, high = request.valid.bounds
+        (low, high), open_ends = request.valid.bounds, request.valid.open_ends
     elif not dates:
         return None
     elif dates.every:
-        low, high = earliest, latest
+        low, high, open_ends = earliest, latest, {earliest, latest}
     else:
         return request.base_bounds()
     assert series.ends
     (first, _), (last, _) = series.ends
-    return first if low == earliest else low - lead, last if high == latest else high - lead
+    return first if low in open_ends else low - lead, last if high in open_ends else high - lead

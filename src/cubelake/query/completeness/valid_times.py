@@ -147,11 +147,11 @@ class ValidTimes:
 
 def _closed(window: Window, stored: Ints) -> Window:
     """An open end is where the series' own fields end."""
-    spans, (earliest, latest) = list(window.spans), window.calendar.seconds
+    spans, open_ends = list(window.spans), window.open_ends
     if not len(stored):
-        return Window(tuple(s for s in spans if s[0] != earliest and s[1] != latest))
-    if spans[0][0] == earliest:
+        return Window(tuple(s for s in spans if open_ends.isdisjoint(s)))
+    if spans[0][0] in open_ends:
         spans[0] = int(stored.min()), spans[0][1]
-    if spans[-1][1] == latest:
+    if spans[-1][1] in open_ends:
         spans[-1] = spans[-1][0], int(stored.max())
     return Window(tuple((first, last) for first, last in spans if first <= last))

@@ -5,7 +5,7 @@ Every combination of asked values needs one variable, and that variable needs ev
 members and levels are due, and `coverage` checks their times.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from itertools import chain, product
 from math import prod
@@ -22,10 +22,12 @@ from cubelake.model.quantities import refuse_mixed_series
 from cubelake.protocol.answer import Omission, SiteResult
 from cubelake.protocol.api import LastKnownVariable
 from cubelake.query.completeness.advice import MOST_COMMANDS, commands, declaration_for
+from cubelake.query.completeness.alternatives import Alternatives
 from cubelake.query.completeness.compact import key_products, merge_missing
 from cubelake.query.completeness.coverage import Coverage, Expired, cover
 from cubelake.query.completeness.halves import expired_halves, lapsed_steps, with_gone_runs
-from cubelake.query.completeness.members import Families, holes, inferred_keys
+from cubelake.query.completeness.left_out import LeftOut
+from cubelake.query.completeness.members import Families, holes, inferred_keys, with_all_for
 from cubelake.query.completeness.proof import Kind, Proof, overlap_in_part, shape_of
 from cubelake.query.completeness.reasons import Place
 from cubelake.query.completeness.runs import Reaching, run_extents
@@ -49,6 +51,7 @@ from cubelake.query.match.choice import (
     narrow,
     settle_precedence,
     settle_soft_keys,
+    silent_rivals,
 )
 from cubelake.query.match.explain import (
     INFERRED,
@@ -87,15 +90,13 @@ def _effort(request: Request, results: list[SiteResult], unheard_series: int) ->
 
 def _with_all_for_left_out(request: Request, table: SeriesTable) -> Request:
     """The extraction that a listing stands for. `valid` speaks for every time axis."""
-    names = set(map(canonical_key, table.names)).difference(SOFT_KEYS, request.join)
     axes = {name for _, own in table.shapes.values for name in own if not request.valid}
     if request.axes.keys() & {"date", "year"}:
         axes -= {"date", "year"}
     if "date" in request.axes:
         axes -= {"month"}
     return replace(
-        request,
-        keys=request.keys | dict.fromkeys(sorted(names - request.keys.keys()), KeyValues()),
+        with_all_for(request, table.names),
         axes=request.axes | dict.fromkeys(sorted(axes - request.axes.keys()), Axis()),
     )
 
@@ -108,27 +109,28 @@ def judge(
     listing: bool = False,
     whole: bool = False,
     expired: Mapping[Place, bytes] | None = None,
-    fill_in: bool = False,
+    vouched: bool = False,
 ) -> Verdict:
     """Raises BadRequest for an unknown key, or a left-out key with several values.
 
     With `listing`, left-out keys mean `all`, and only a silent site makes anything missing.
     A listing that is to be `whole` lacks what an extraction would.
     `expired` is what `only_expired` gives.
-    With `fill_in`, what the silent sites last held is enough to give a left-out key its value.
+    A left-out key needs every site's answer, unless a snapshot has `vouched` for the silent ones.
     """
     charge(_effort(request, results, sum(map(len, unreachable.values()))))
     if not unreachable:
         check_keys_known(request, results)
     refuse_two_calendars(request, results, unreachable)
     is_judged = whole or not listing
-    missing = unjoined(request, results, sorted(unreachable)) if is_judged else []
     results, inferred = ranked(request, results), False
     asked, (request, by_site) = request, as_joined(request, unreachable if is_judged else {})
     timelines, lacking = Timelines(), [hole for own in results if is_judged for hole in own.holes]
     table = SeriesTable(results, by_site, lacking)
     if is_judged and any(CELL_METHODS in own for own in table.attribute("step_type").values):
         refuse_mixed_series(own.variable for one in results for own in one.series if own.timeline)
+    joining = with_all_for(asked, table.names) if listing else asked
+    missing = unjoined(joining, results, sorted(unreachable)) if is_judged else []
     if listing and whole:
         request = _with_all_for_left_out(request, table)
     if is_judged and (more := holes(request, table, timelines)):
@@ -136,11 +138,12 @@ def judge(
     sorting, ledger = RowCodes(request, table), RowLedger(table, timelines)
     families, runs = Families(request, sorting, timelines), run_extents(table, results)
     declarations: list[tuple[dict[str, str], str]] = []
-    undeclared, filled_in = set[str](), set[str]()
+    undeclared, filled_in = set[str](), LeftOut()
     for part in request.parts:
         judged = _PartJudge(
             request, part, sorting, families, runs, sorted(unreachable), timelines, ledger, listing
         )
+        judged.left_out = filled_in
         if is_judged:
             judged.decide(asked.selector(part), expired)
         else:
@@ -149,24 +152,23 @@ def judge(
         inferred |= judged.inferred
         undeclared |= judged.undeclared
         declarations += judged.declarations
-        is_in_doubt = bool(judged.left_out) and (not fill_in or bool(judged.missing))
+        is_in_doubt = bool(filled_in.names) and (not vouched or bool(judged.missing))
         if listing or asked.join or is_in_doubt or not judged.spelled:
             # A silent site may have begun any stream since it was last heard.
             missing += [Missing(asked.selector(part), "unreachable", None, s) for s in unreachable]
-        elif unreachable:
-            filled_in |= judged.left_out
     left_out = set(SIBLING_KEYS).difference(asked.keys, asked.pooled)  # One value is no `all`.
     singled_out = {name for name in left_out if len(table.column(name).values) == 1}
     undeclared -= singled_out
     absent = any(entry.reason == "absent" for entry in missing)
     hints = near_misses(asked, results) + [INFERRED] * inferred if absent else []
     hints += commands(declarations) if declarations else []
+    hints += [filled_in.hint()] if filled_in.names else []
     omitted = ledger.omissions()
     if is_judged:
         refuse_shared_times(asked, results, omitted)
     if not (unreachable or any(any(result.rows.values()) for result in results)):
         check_days_exist(asked, {variable.calendar for variable in table.variables})
-    named = sorted(undeclared), sorted(filled_in)
+    named = sorted(undeclared), [] if vouched else sorted(filled_in.names)
     verdict = Verdict(merge_missing(missing), omitted, ledger.duplicates, hints, *named)
     is_plain = not (listing or unreachable or asked.join) and asked.parts == (StepPart(),)
     if is_plain and not missing:
@@ -205,7 +207,7 @@ class _PartJudge:
         self.undeclared = set[str]()
         self.all_deliver = True
         self.inferred = False  # whether something is missing that the request did not spell out
-        self.left_out = set[str]()  # keys of the answer, if a site is silent
+        self.left_out = LeftOut()  # if a site is silent
         # Whether the other keys asked for are the same whatever the silent sites hold.
         self.spelled = not any(v.every or v.spans for v in request.keys.values())
         spans = self.table.column("timespan")
@@ -219,6 +221,7 @@ class _PartJudge:
 
     def decide(self, selector: dict[str, str], expired: Mapping[Place, bytes] | None) -> None:
         answered: set[Terms] = set()
+        named = Alternatives(self.request, self.sorting)
         self.lapsed = lapsed_steps(self.table, expired)
         self.lapsed_beside = self.families.shared(self.lapsed)
         self.halves = expired_halves(self.sorting, self.timelines, self.lapsed)
@@ -231,6 +234,7 @@ class _PartJudge:
         for case in self.sorting.cases(self.rows[~idle[self.rows]], *traits):
             if self._decide_case(case):
                 answered.update(self.sorting.combinations(case[:, 0]))
+                named.answer(case.ravel())
         # `all` means what is stored. What else it could mean only explains an empty answer.
         rows = self.rows[idle[self.rows]]
         explains = np.zeros(self.table.size, np.int64)
@@ -238,13 +242,23 @@ class _PartJudge:
             _, some, back = np.unique(self.sorting.slots[rows], True, True)
             met = [set(self.sorting.combinations(rows[at : at + 1])) for at in some]
             explains[rows] = np.array([not own <= answered for own in met])[back]
+        explains[rows] |= named.could_answer(rows)
         for case in self.sorting.cases(rows, explains, *traits) if len(rows) else ():
             for candidate in self._rivals(case):
-                telling = explains[case[0, 0]] and has_expired(candidate)
+                telling = explains[case[0, 0]] and self._would_explain(candidate, case)
                 only_holes = not (telling or self._sighted(candidate))
                 if self._account_for(candidate, case, only_holes=only_holes):
                     answered.update(self.sorting.combinations(case[:, 0]))
+                    named.answer(case.ravel())
         self._report_unanswered(answered, selector)
+        for key in named.unanswered(selector, answered):
+            self._report_lacking(key, None, self.silent)
+
+    def _would_explain(self, candidate: Candidate, case: Ints) -> bool:
+        """Whether the candidate had some of the times asked, or its run has some of the dates."""
+        if has_expired(candidate) or not self.request.gives_dates:
+            return has_expired(candidate)
+        return bool(self._cover(candidate, candidate.holdings, case[0], True)[0].lacking)
 
     def proof(
         self, results: list[SiteResult], singled_out: set[str], omitted: list[Omission]
@@ -301,12 +315,39 @@ class _PartJudge:
 
     def _account_for(self, candidate: Candidate, case: Ints, *, only_holes: bool = False) -> bool:
         holdings = settle_precedence(candidate.holdings, self.timelines)
+        contested: dict[str, str] = {}  # the soft keys in which a silent site's rival differs
         if len(holdings) > 1 and not self.listing and len({h.soft for h in holdings}) > 1:
             holdings = settle_soft_keys(holdings, self.request, self.part, self.timelines)
+            for own, rival in silent_rivals(holdings, self.request, self.part, self.timelines):
+                self.spelled = False
+                softs = zip(SOFT_KEYS, own.soft, rival.soft, strict=True)
+                contested |= {name: a for name, a, b in softs if a and a != b}
         is_cut = only_holes or any(holding.rows is not None for holding in holdings)
         self.all_deliver &= delivers(candidate) and not is_cut
         self.ledger.keep(holdings, case)
+        if self.silent and not only_holes:
+            coverage, _ = self._cover(candidate, holdings, case[0], only_holes)
+            self.spelled &= coverage.spelled
+            self._note_left_out(candidate, case[:, candidate.place], coverage, contested)
         return self._report_gaps(candidate, holdings, case, only_holes=only_holes)
+
+    def _note_left_out(
+        self, candidate: Candidate, rows: Ints, coverage: Coverage, contested: dict[str, str]
+    ) -> None:
+        shared = coverage.left_out | contested
+        if not coverage.delivers:
+            return self.left_out.names.update(shared, candidate.layout.left_out)
+        stored = {canonical_key(name): name for name in candidate.variable.key}
+
+        def columns(names: Iterable[str]) -> dict[str, list[str]]:
+            each = ((name, self.table.column(stored[name]).at(rows)) for name in names)
+            return {name: [value or "" for value in own] for name, own in each}
+
+        listed = (name for name, own in self.sorting.asked.items() if len(own.terms) > 1)
+        self.left_out.note(
+            columns(candidate.layout.left_out) | {k: [v] * len(rows) for k, v in shared.items()},
+            columns(filter(stored.__contains__, listed)),
+        )
 
     def _cover(
         self, candidate: Candidate, holdings: list[VariableStock], group: Ints, only_holes: bool
@@ -354,9 +395,6 @@ class _PartJudge:
         """Whether anything was delivered or reported missing."""
         rows = case[:, candidate.place]
         coverage, declaration = self._cover(candidate, holdings, case[0], only_holes)
-        if self.silent and not only_holes:
-            self.spelled &= coverage.spelled
-            self.left_out.update(coverage.left_out, candidate.layout.left_out)
         if not (coverage.lacking or coverage.expired):
             return coverage.delivers
         open_ended = self.request.infers_times or self.sorting.every or self.sorting.ranged
@@ -401,7 +439,7 @@ class _PartJudge:
         has_level = np.array([value is not None for value in levels.values], bool)[levels.codes]
         levelled = table.column("levtype").at(self.rows[has_level[self.rows]])
         surfaces = set(self.request.surface_level_types()).difference(levelled)
-        is_sure = not self.silent or (self.spelled and not self.left_out)
+        is_sure = not self.silent or (self.spelled and not self.left_out.names)
         count = self._moments_asked() if is_sure else None
         for combination in product(*terms):
             if combination not in answered:

@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake.model.arrays import Flags, Ints
+from cubelake.model.calendars import CALENDAR_KEY, GREGORIAN
 from cubelake.model.ensembles import are_members
 from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.query.match.table import Column, SeriesTable, combine, encode, first_rows, like_groups
@@ -71,7 +72,7 @@ class RowCodes:
         self.hard_keys = [name for name in table.names if name not in SOFT_KEYS]
         self.candidates = table.alike([*self.hard_keys, *self.asked], axes)
         firsts = first_rows(self.candidates)
-        self._terms = [_terms_met(request, name, table, firsts) for name in self.asked]
+        self._terms = [terms_met(request, name, table, firsts) for name in self.asked]
         self.wanted, self.slots = self._wanted_rows(), self._slots()
         for name in request.pooled:
             self.wanted &= ~self._beside_members(name)
@@ -135,6 +136,7 @@ def _layout(request: Request, names: tuple[str, ...], axes: tuple[str, ...]) -> 
     own = hard | set(axes)
     given = (request.keys.keys() | request.axes.keys()) - set(SOFT_KEYS)
     given |= set(axes if request.valid else ())
+    given -= {CALENDAR_KEY} - hard  # A Gregorian variable meets that key without having it.
     under_all = {name for name, asked in (request.keys | request.axes).items() if asked.every}
     return KeyPattern(
         fits=request.fits(axes),
@@ -144,7 +146,7 @@ def _layout(request: Request, names: tuple[str, ...], axes: tuple[str, ...]) -> 
     )
 
 
-def _terms_met(request: Request, name: str, table: SeriesTable, firsts: Ints) -> Column[Terms]:
+def terms_met(request: Request, name: str, table: SeriesTable, firsts: Ints) -> Column[Terms]:
     """By each row's candidate. A parameter meets terms by its short name too."""
     asked, stored = request.keys[name], table.column(name)
     if name != "param" and asked.listed == tuple(stored.values) and not asked.spans:
@@ -156,6 +158,8 @@ def _terms_met(request: Request, name: str, table: SeriesTable, firsts: Ints) ->
         other = table.column("levtype")
 
     def met(value: str | None, second: str | None) -> Terms:
+        if value is None and name == CALENDAR_KEY:
+            value = GREGORIAN.name
         if value is None:
             return (
                 asked.terms

@@ -1,5 +1,7 @@
 """Which variable a request means, where its keys fit several."""
 
+from collections.abc import Iterator
+from functools import partial
 from operator import attrgetter
 
 import numpy as np
@@ -13,7 +15,7 @@ from cubelake.query.match.rows import series_rows
 from cubelake.query.match.timelines import Timelines, among
 from cubelake.query.parse.spelling import fold, parse_duration
 from cubelake.query.request import Request, StepPart
-from cubelake.query.schedules.steps import pack_set
+from cubelake.query.schedules.steps import pack_set, unpack_set
 
 _TIMELINE = attrgetter("timeline")
 
@@ -100,13 +102,7 @@ def settle_soft_keys(
     Unless the request says `all` for them, or spells one of the two exactly.
     """
     free = [name in request.keys and request.keys[name].every for name in SOFT_KEYS]
-
-    def rank(holding: VariableStock) -> tuple[bool, bool]:
-        key = holding.variable.key
-        given = {*request.keys, *(["timespan"] if part.timespan else [])}
-        stand_in = bool(part.timespan) and fold("timespan", key["timespan"]) != part.timespan
-        return any(name in key and name not in given for name in SOFT_KEYS), stand_in
-
+    rank = partial(_rank, request, part)
     contests: dict[tuple[str | None, ...], list[VariableStock]] = {}
     for holding in sorted(holdings, key=rank):
         apart = tuple(value for value, is_free in zip(holding.soft, free, strict=True) if is_free)
@@ -122,3 +118,29 @@ def settle_soft_keys(
             kept[b][rows] = False
         settled += [_only_rows(r, mask, timelines) for r, mask in zip(rivals, kept, strict=True)]
     return settled
+
+
+def silent_rivals(
+    holdings: list[VariableStock], request: Request, part: StepPart, timelines: Timelines
+) -> Iterator[tuple[VariableStock, VariableStock]]:
+    """Pairs of a delivered holding and a silent site's, which has other soft keys at its times."""
+    rank = partial(_rank, request, part)
+    answered = {(own.soft, own.cadence) for own in holdings if not own.silent}
+    for rival in holdings:
+        if rival.silent and (rival.soft, rival.cadence) not in answered:  # So it is no mere copy.
+            held = timelines.schedule((rival.cadence,))
+            for own in holdings:
+                if own.soft == rival.soft or rank(own) < rank(rival):
+                    continue
+                moments = timelines.moments(own.timeline)
+                is_within = (held.first <= moments.base) & (moments.base <= held.last)
+                if np.isin(moments.lead[is_within], unpack_set(held.packed_leads)).any():
+                    yield own, rival
+
+
+def _rank(request: Request, part: StepPart, holding: VariableStock) -> tuple[bool, bool]:
+    """Of two holdings with one moment, the request means the lower."""
+    key = holding.variable.key
+    given = {*request.keys, *(["timespan"] if part.timespan else [])}
+    stand_in = bool(part.timespan) and fold("timespan", key["timespan"]) != part.timespan
+    return any(name in key and name not in given for name in SOFT_KEYS), stand_in

@@ -47,6 +47,7 @@ def check_keys_known(request: Request, results: list[SiteResult]) -> None:
     stored = {name for result in results for name in result.alternatives[KEY_NAMES]}
     for name, values in request.keys.items():
         is_optional = values.every or (name == "levelist" and request.surface_level_types())
+        is_optional = is_optional or (name == CALENDAR_KEY and GREGORIAN.name in values.listed)
         may_be_absent = name in _MARS_KEYS and (is_optional or not stored or name == "timespan")
         if not (name in stored or name == GRID_FILE_KEY or may_be_absent):
             raise _unknown_key(name, stored)
@@ -82,7 +83,7 @@ def near_misses(request: Request, results: list[SiteResult]) -> list[str]:
         stored = dict.fromkeys(value for result in results for value in result.alternatives[name])
         listed = zip(values.listed, values.spelled_as_in(stored), strict=True)
         unmet = [value for value, spelled in listed if stored and spelled not in stored]
-        for value in unmet[:3]:
+        for value in [one for one in unmet if (name, one) != (CALENDAR_KEY, GREGORIAN.name)][:3]:
             hints.append(f"Nothing has {name}={shorten(value)}; {_instead(name, value, [*stored])}")
     return hints
 

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Mapping, Sequence, Set
 from itertools import islice
 from typing import TypeVar
 
+from cubelake.model.calendars import CALENDAR_KEY, GREGORIAN
 from cubelake.model.field import FROM_START, GRID_FILE_KEY, SOFT_KEYS, Variable
 from cubelake.query.parse.spelling import canonical_key, fold
 from cubelake.query.request import Request
@@ -127,6 +128,8 @@ class VariableIndex:
         clause = [stored[value] for value in wanted if value in stored]
         if name == "levelist":
             clause += [self._without_levels.get(t, set()) for t in request.surface_level_types()]
+        if name == CALENDAR_KEY and GREGORIAN.name in asked.listed:  # which is stored as no key
+            clause += [ids.difference(*stored.values()) for ids in self._by_axes.values()]
         return clause
 
     def alternatives(

@@ -36,7 +36,11 @@ def window_of(key: str, terms: list[Term], today: date | None, calendar: Calenda
     for term in terms:
         spans += _spans(key, term, today, calendar)
         check_limit(len(spans), MAX_VALUES, f"or more values of {key}")
-    return Window(joined_spans([span for span in spans if span[0] <= span[1]] or spans[:1]))
+    window = Window(joined_spans([span for span in spans if span[0] <= span[1]] or spans[:1]))
+    written = [term.first for term in terms], [term.last or term.first for term in terms]
+    ends = zip(calendar.seconds, written, strict=True)
+    meant = tuple(end for end, own in ends if end in window.bounds and OPEN not in own)
+    return Window(window.spans, meant)
 
 
 def _spans(key: str, term: Term, today: date | None, calendar: Calendar) -> list[tuple[int, int]]:

@@ -96,9 +96,15 @@ class Declarations(msgspec.Struct, frozen=True, array_like=True):
         return Declarations(tuple(one for one in self.in_order if one[0].issued == INHERITED))
 
     @property
+    def _unreplaced(self) -> tuple[Declaration, ...]:
+        """One without dates replaces all before it, which `merge` sees only in Gregorian days."""
+        dateless = (at for at, own in enumerate(self.in_order) if not all(one.date for one in own))
+        return self.in_order[max(dateless, default=0) :]
+
+    @property
     def first_day(self) -> int:
         """The earliest date from which a writer says that something is written."""
-        outputs = (one for own in self.in_order for one in own if one.issued != INHERITED)
+        outputs = (one for own in self._unreplaced for one in own if one.issued != INHERITED)
         firsts = (one.date.bounds[0] for one in outputs if one.date and not one.irregular)
         return min((day for day in firsts if day > calendar_of_day(day).days[0]), default=NEVER)
 
@@ -162,7 +168,7 @@ class Declarations(msgspec.Struct, frozen=True, array_like=True):
 
     def values_of(self, name: str, low: int, high: int) -> list[str]:
         """The members or levels that are declared for any of these days."""
-        near = [one for outputs in self.in_order for one in outputs if one.meets(low, high)]
+        near = [one for outputs in self._unreplaced for one in outputs if one.meets(low, high)]
         return [value for one in near for value in dict(one.values).get(name, ())]
 
 

@@ -73,7 +73,7 @@ async function tellOfWithdrawnEnds(job) {
 
 function fillingNote({ unheard, filled_in }) {
   if (!filled_in?.length) return null;
-  return { kind: "note", lead: `Not heard: ${unheard.join(", ")}.`, lines: [`Keys filled in from what was last known: ${filled_in.join(", ")}`] };
+  return { kind: "note", lead: `Not heard: ${unheard.join(", ")}.`, lines: [`Keys filled in from the other sites: ${filled_in.join(", ")}`] };
 }
 
 function conclude(outcome, job) {

@@ -24,7 +24,7 @@ class RunEvidence:
         self.contexts = self._spans(view, selection, matches) if selection.is_open_ended else []
         if selection.is_open_to_steps:
             self.contexts += _steps(view, selection, matches)
-        self.holes = _holes(request, matches, siblings) if siblings else []
+        self.holes = _holes(selection.as_extraction, matches, siblings) if siblings else []
 
     def _spans(self, view: View, selection: Selection, matches: list[Match]) -> list[tuple]:
         request, peers, ends = selection.request, matches, self.ends

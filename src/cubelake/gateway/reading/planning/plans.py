@@ -50,7 +50,7 @@ class Plans:
             self._view = view.whole
             self._kept.clear()
         keys, times = request.keys_only(), request.packed_times
-        reader = sorted(view.closed), view.as_of, sorted(view.later_orders)
+        reader = sorted(view.closed), view.as_of, sorted(view.later_orders), view.is_kept
         kept = self._kept.get(key := msgspec.msgpack.encode((keys, listing, reader)))
         prepared = self._prepare(view, keys, kept.prepared if kept else None, listing=listing)
         if kept and kept.prepared is prepared and kept.times == times:

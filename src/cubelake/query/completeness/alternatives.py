@@ -1,0 +1,75 @@
+"""Each combination of values that an alternative of `only` lists needs a variable."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import product
+
+import numpy as np
+
+from cubelake.model.arrays import Flags, Ints
+from cubelake.query.limits import MAX_COMBINATIONS, check_limit
+from cubelake.query.match.candidates import RowCodes, Terms, terms_met
+from cubelake.query.request import SURFACE_LEVEL_TYPES, Request
+from cubelake.query.selection import KeyValues
+
+
+class Alternatives:
+    """The combinations that are yet to be delivered or reported, each with the plain keys' too."""
+
+    def __init__(self, request: Request, sorting: RowCodes) -> None:
+        self._plain = sorting.asked
+        self._names = {name for keys in request.only for name in keys}
+        self._due = defaultdict[Terms, dict[Terms, dict[str, KeyValues]]](dict)  # by their keys
+        listed, count = defaultdict[str, set[str]](set), 0
+        for keys in request.only:
+            terms = _terms_of(keys, request, self._plain)
+            count += int(np.prod(list(map(len, terms.values())), dtype=float))
+            check_limit(count, MAX_COMBINATIONS, "combinations of values in `only`")
+            self._due[tuple(terms)] |= dict.fromkeys(product(*terms.values()), keys)
+            for name, own in terms.items():
+                listed[name].update(own)
+        asked = Request({k: KeyValues(tuple(sorted(v))) for k, v in listed.items()} | self._plain)
+        table = sorting.table
+        self._met = {name: terms_met(asked, name, table, np.arange(table.size)) for name in listed}
+
+    def answer(self, rows: Ints) -> None:
+        for _, names, combination in self._due_among(rows):
+            del self._due[names][combination]
+
+    def could_answer(self, rows: Ints) -> Flags:
+        flags = np.zeros(len(rows), bool)
+        flags[[at for at, _, _ in self._due_among(rows)]] = True
+        return flags
+
+    def unanswered(self, selector: dict[str, str], plain: set[Terms]) -> Iterator[dict[str, str]]:
+        """Their keys. Only those within the `plain` combinations, since the rest are reported."""
+        shared = {k: own for k, own in selector.items() if k not in self._names}
+        for names, due in self._due.items():
+            for combination, keys in due.items():
+                if combination[: len(self._plain)] in plain:
+                    own = {name: "/".join(values.terms) for name, values in keys.items()}
+                    yield shared | own | dict(zip(names, combination, strict=True))
+
+    def _due_among(self, rows: Ints) -> Iterator[tuple[int, Terms, Terms]]:
+        for names, due in self._due.items():
+            columns = (self._met[name].at(rows) for name in names)
+            for at, *met in zip(range(len(rows)), *columns, strict=True) if due else ():
+                yield from ((at, names, own) for own in product(*met) if own in due)
+
+
+def _terms_of(
+    keys: dict[str, KeyValues], request: Request, plain: dict[str, KeyValues]
+) -> dict[str, Terms]:
+    """What an alternative lists and the rest of the request allows. The plain keys come first."""
+    terms = {name: values.terms for name, values in plain.items()}
+    for name in plain.keys() - keys.keys():
+        if any(name in other for other in request.only):  # Its variables lack that key.
+            terms[name] = ()
+    for name, values in keys.items():
+        if name in plain:
+            terms[name] = tuple(filter(values.terms_met, plain[name].listed))
+        elif values.listed and name != "timespan" and name not in request.join:
+            terms[name] = values.listed
+    if "levelist" in plain and "levtype" in terms.keys() - plain.keys():  # Levels exclude those.
+        terms["levtype"] = tuple(own for own in terms["levtype"] if own not in SURFACE_LEVEL_TYPES)
+    return terms
