@@ -10,6 +10,8 @@
 
 **Fix.** No whole answer has a key filled in without a site. See [the decision](../which-sites-a-request-waits-for.md#left-out-keys-need-every-site).
 
+The error first gave one list of keys, which is no request if two parameters differ in them. Now it gives a list for each.
+
 **Cost.** A request that leaves out a key needs every site.
 
-**Tests.** `a_run_saved_around_a_cut_is_not_passed_over` in `tests/simulation/site_scenes.py`.
+**Tests.** `a_run_saved_around_a_cut_is_not_passed_over`, `a_restart_behind_a_cut_is_not_passed_over_by_filling_in` and `the_keys_that_a_refusal_names_make_its_request_whole` in `tests/simulation/site_scenes.py`.
