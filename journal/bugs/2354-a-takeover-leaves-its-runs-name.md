@@ -1,6 +1,6 @@
 # A takeover without `stream` leaves its run's name
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the writers' clients.
 
@@ -8,8 +8,8 @@
 
 **Cause.** Only an upload with `replace` looks up the names of the old fields.
 
-**Fix.** In part: since 2353 the field has the expiry that its step had then. It still misses later changes by name. The look-up that `replace` uses has not been tried here. As it stands it would refuse every numbered upload behind a cut, and could give the parts of one step different names. Until then, give the same `stream` with every attempt, or extend by keys.
+**Fix.** Once an upload has been judged, and gives new bytes to a key of a lower attempt, its fields for those times take the names of the old ones. So the look-up costs no call, refuses nothing behind a cut, and sees all the parts of a step together. Looking the names up before judging, as `replace` does, would have done all three wrongly. Steps that replace nothing, or follow a `restart`, are new data, and have the name that their writer gives.
 
-**Cost.** None.
+**Cost.** A takeover that changes its name is judged twice. It gets `Conflict` if the name is another run's at the receiving site.
 
-**Tests.** `test_a_takeover_stays_under_the_name_of_its_step` in `tests/cluster/simulations/test_what_a_takeover_keeps.py`, which is expected to fail.
+**Tests.** `test_a_takeover_stays_under_the_name_of_its_step` in `tests/cluster/simulations/test_what_a_takeover_keeps.py`.

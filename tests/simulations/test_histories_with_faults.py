@@ -78,7 +78,6 @@ def test_a_view_loads_though_a_closed_site_has_missed_an_attempt():
     )
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/1884-a-saved-step-under-another-name.md")
 def test_a_part_can_only_repeat_a_step_that_has_another_stream_name():
     saved = f"ingest {STEP} site=orca attempt=1 named"
     assert_agree(f"{saved}; part {STEP} site=orca attempt=1 part=0")

@@ -38,7 +38,7 @@ def test_a_correction_joins_no_other_run_of_its_name(sites):
     orca, lynx = sites
     orca.ingest(old := grib(day(0), expver="a001"), stream="ctl")
     lynx.ingest(other := grib(day(0), expver="b001"), stream="ctl")
-    with pytest.raises(Conflict, match="Send the correction to orca, or give it a `stream`"):
+    with pytest.raises(Conflict, match="Send the upload to orca, or give it a `stream`"):
         lynx.ingest(grib(day(0), expver="a001", seed=1), replace=True)
     assert fields_of(lynx, "a001") == [old]
     for site, seed, stream in (orca, 1, None), (lynx, 2, "fix"):

@@ -33,11 +33,19 @@ def test_a_takeover_of_a_short_lived_step_has_the_default_expiry(cluster):
     assert new.expires > old.expires + 86400
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/2354-a-takeover-leaves-its-runs-name.md")
-def test_a_takeover_stays_under_the_name_of_its_step(cluster):
-    orca = cluster.connect("orca")
-    kept, new = grib(day(0), expver="c001", param=151), grib(day(0), expver="c001", seed=1)
-    orca.ingest([grib(day(0), expver="c001"), kept], attempt=1, stream="myrun")
-    orca.ingest([new, kept], attempt=2)
-    extended = orca.extend("myrun", expires="10y")
-    assert [step.expires for step in orca.ingest(new).steps] == [extended.expires]
+@pytest.mark.parametrize(
+    ("expver", "site", "parts"), [("c001", "orca", 1), ("c002", "lynx", 1), ("c003", "orca", 2)]
+)
+def test_a_takeover_stays_under_the_name_of_its_step(cluster, expver, site, parts):
+    orca, there, name = cluster.connect("orca"), cluster.connect(site), f"run-{expver}"
+    kept, new = grib(day(0), expver=expver, param=151), grib(day(0), expver=expver, seed=1)
+    orca.ingest([grib(day(0), expver=expver), kept], attempt=1, stream=name)
+    if parts == 1:
+        there.ingest([new, kept], attempt=2)
+    else:
+        there.ingest(new, attempt=2, part=0, of=2)
+        there.ingest(kept, attempt=2, part=1, of=2)
+        (again,) = there.ingest(new, attempt=2, part=0, of=2).steps
+        assert again.status == "replayed"
+    extended = orca.extend(name, expires="10y")
+    assert [step.expires for step in there.ingest(new).steps] == [extended.expires]

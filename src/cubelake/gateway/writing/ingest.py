@@ -133,6 +133,8 @@ class Ingest:
             with self._catalog.pinned():
                 order = Order(fields, terms, owners, self.expiry(terms.expires))
                 order.originals = dict(zip(fields, originals, strict=False))
+                if terms.part is None and not originals:
+                    order.find_owners = lambda named: self._find_owners(named, terms)
                 if terms.dry_run:
                     return self._with_access(await self._rehearse(order), order, opened)
                 receipt = await self._commit(order)

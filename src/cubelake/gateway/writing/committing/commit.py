@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 
 from cubelake.catalog.log.replica import Replica
@@ -47,7 +47,7 @@ from cubelake.gateway.writing.committing.steps import (
     add_parts,
     appends_for,
     is_ended,
-    is_there,
+    is_saved,
     lengthenings,
     mark_mirrored,
     number_steps,
@@ -88,6 +88,8 @@ class Order:
     may_wait: frozenset[UploadedField] = frozenset()  # of a part. No attempt saved their step here.
     named: set[Address | None] = field(default_factory=set)  # by records that were proposed
     restored: set[Step] = field(default_factory=set)  # whose lost fields a part has put back
+    # Given until the fields have their final names, which may be those of the fields they hide.
+    find_owners: Callable[[list[UploadedField]], Awaitable[Owners]] | None = None
 
     @property
     def least_expiry(self) -> float:
@@ -122,7 +124,7 @@ class Order:
         return all(
             step in staged and staged[step].begun == at for step, at in self.completes
         ) and all(
-            is_there(view, *at, own) or is_ended(view, at[0], self.terms)
+            is_saved(view, own) or is_ended(view, at[0], self.terms)
             for at, own in places.items()
             if at in gaining
         )
@@ -184,6 +186,8 @@ class Committer:
         restored, losses, turn = set(order.restored), 0, 0.0
         for _ in range(TRIES):
             decision = await self._decide(order, saving=True, turn=turn)
+            if await self._rename(order, decision):
+                continue
             receipt = await self._begin_receipt(order, decision)
             for sent, lost in decision.sorting.lost:
                 await self._restorer.restore(sent, lost.address)
@@ -206,6 +210,8 @@ class Committer:
     async def rehearse(self, order: Order) -> Receipt:
         """Returns the receipt of a dry run, or raises as the commit would."""
         decision = await self._decide(order, saving=False)
+        if await self._rename(order, decision):
+            decision = await self._decide(order, saving=False)
         receipt = await self._begin_receipt(order, decision)
         order.charge(self._catalog.view, self._nodes.site, decision.sorting.new)
         receipt.steps = planned_receipts(self._catalog.view, decision.sorting)
@@ -221,6 +227,21 @@ class Committer:
         view = await self._catalog.current()
         correcting.check_answered(view, runs, others, upload)
         return inheriting.under_old_names(view, fields, others)
+
+    async def _rename(self, order: Order, decision: Decision) -> bool:
+        """A takeover stays under its step's name. Returns whether that has changed the order."""
+        moments = {moment for _, moment in decision.replacement.retaken}
+        if order.terms.stream or not (moments and order.find_owners):
+            return False
+        taking = [one for one in order.fields if one.moment in moments]
+        named = inheriting.under_old_names(self._catalog.view, taking, decision.others)
+        if named == taking:
+            return False
+        new = dict(zip(taking, named, strict=True))
+        fields = [new.get(one, one) for one in order.fields]
+        order.owners = await order.find_owners(fields)
+        order.fields, order.find_owners = fields, None
+        return True
 
     def _is_first_here(self, order: Order) -> bool:
         """Whether the upload begins a run at this site, which has others to tell of that."""

@@ -1,4 +1,4 @@
-"""What a new step takes on from what is there: a mirror's expiry, or a corrected field's name."""
+"""What a new step takes on from what is there: a mirror's expiry, or a replaced field's name."""
 
 import functools
 from collections import defaultdict
@@ -88,6 +88,6 @@ def _refuse_to_join(
     theirs = others.runs_by_name.get(site, {}).get(name, ())
     if runs and runs.isdisjoint([simulation_name(view.variable(one.variable)), *theirs]):
         raise Conflict(
-            f"nothing was corrected, since {site} has {key_of(view, one)} under the name {name!r},"
-            f" which is another run's here. Send the correction to {site}, or give it a `stream`"
+            f"nothing was saved, since {site} has {key_of(view, one)} under the name {name!r},"
+            f" which is another run's here. Send the upload to {site}, or give it a `stream`"
         )

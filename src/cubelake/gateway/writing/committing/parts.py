@@ -30,7 +30,7 @@ from cubelake.gateway.writing.committing.staged import (
     project_staged_for,
     step_name,
 )
-from cubelake.gateway.writing.committing.steps import is_ended, is_there
+from cubelake.gateway.writing.committing.steps import is_ended, is_saved
 from cubelake.gateway.writing.fields import Terms, UploadedField, by_run, sort_out
 from cubelake.membership.nodes import Nodes
 from cubelake.model.moments import time_key
@@ -127,7 +127,7 @@ class Parts:
             for step, own in self._waiting.items()
             if is_ended(view, own[0].stream, terms)
             or not taken.isdisjoint(own)
-            or (not saved.isdisjoint(own) and is_there(view, own[0].stream, own[0].moment, own))
+            or (not saved.isdisjoint(own) and is_saved(view, own))
         ]
         left = [(step, view.staged[step]) for step in there if step in view.staged]
         over = [(step, own.begun) for step, own in left if await self._is_left_over(step, own)]
@@ -299,6 +299,7 @@ class Parts:
             terms = dataclasses.replace(self._terms, running=False)
             project = _project_of_several_streams(steps)
             order = Order(fields, terms, await self._owners_of(fields, project), expires, completes)
+            order.find_owners = lambda named: self._find_owners(named, terms)
             return await self._committer.commit(order)
         except Conflict:  # Only this writer hears of it, so the others' parts must go on waiting.
             own = self._terms.part

@@ -43,6 +43,7 @@ class Replacement:
     amended: set[RunName] = field(default_factory=set)  # runs that only their owners may so change
     expiries: dict[Key, float] = field(default_factory=dict)  # the latest of each corrected field
     outlasted: dict[Key, float] = field(default_factory=dict)  # and of each that an attempt hides
+    retaken: set[Key] = field(default_factory=set)  # that get new bytes from a higher attempt
     given_up: dict[Key, Saved] = field(default_factory=dict)  # lost fields
     senders: dict[Key, Senders] = field(default_factory=dict)  # of copies, as in Compared
     uncompared: list[NoteRivals] = field(default_factory=list)  # as in Commit
@@ -142,6 +143,7 @@ class Replacer:
         claims, scopes = upload.claims()
         replaced = self._replaced(upload)
         self._judged.append((upload, replaced))
+        found.retaken.update(upload.saved_before, (key for key, _ in replaced))
         if terms.expires is None:
             self._outlast({key for key, _ in replaced})
         if upload.saved_before and self._silent_writers(run) and self._view.format >= 6:

@@ -31,6 +31,14 @@ def is_there(view: View, name: str, moment: Moment, like: Sequence[UploadedField
     return any(_is_in(view, own, moment, like) for own in _continuations(view, name))
 
 
+def is_saved(view: View, step: Sequence[UploadedField]) -> bool:
+    """Whether these fields' step can be read under their name, or any of them under another."""
+    first = step[0]
+    return is_there(view, first.stream, first.moment, step) or any(
+        view.locate(*one.key) for one in step
+    )
+
+
 def _is_in(view: View, name: str, moment: Moment, like: Sequence[UploadedField]) -> bool:
     streams = view.streams_in(name).reaching(moment, moment, HIDDEN)
     if not (has_any := has_step(streams, moment)) or not like:
