@@ -1,6 +1,6 @@
 # 1640. All of a site's reads stall together
 
-**Status.** Open, and not traced. No answer was wrong.
+**Status.** Fixed.
 
 **Found by.** [The mix at 500,000 requests an hour on 39 VMs](../the-whole-load.md#the-second-question-a-third-time). It has not been tried on one machine.
 
@@ -8,9 +8,14 @@
 Then reads on all 13 of its nodes waited 3 to 6 s at once, and up to half of the requests were refused for the next 15 s. The VMs used about two of their six cores meanwhile.
 Such spells began at about 0, 50, 90, 130 and 150 s of one run. In the last, one VM's reads waited 6 s, and three others' 2 s. Without a running simulation they were much rarer.
 
-**What is known.** They also come when no slow machine is gone round. No node logged a slow `ReadShards`. The hosts took up to 3 cores from single VMs.
+**Cause.** Hedges are paid from a budget, so that overload does not double itself. A silent machine drained that of every node that needed its shards, and the gateway's too.
+The gateway's hedge was free only for the first node that had been late, which might have recovered. So all machines looked slow, and the site rationed.
+With free hedges at the nodes alone, 131 to 311 points were still refused, and at the gateway alone 164.
 
-**A guess.** In this benchmark a quarter of a point's reads need a chunk from a neighbouring shard, so one stalled VM holds up reads on all the others. A node may hedge only one such call in 100.
-At true size about 4% need a neighbour. Look first for one node whose log has a gap of that length.
+**Fix.** Gateways and nodes note since when each machine has left their small calls unanswered (`flow/silence.py`). After 0.35 s, going round it costs nothing, unless more than two machines are silent.
+A busy machine still answers some calls, so overload is rationed as before. We first tried 0.1 s, but machines that all stall for 0.1 to 0.3 s now and then did 28% more work.
+On one machine, none of 2,549 points was then refused or waited over 1.5 s. Only the 39 VMs could confirm that their spells had no other cause.
 
-**On one machine.** Seven nodes serve 40 points a second from sealed fields, and stall in turn for 2 s, never two at once. Of 2,550 points, about 900 are refused and 250 more wait over 1.5 s. If one node has all the stalls, no point is refused or waits that long. `test_nodes_that_pause_in_turn_hold_up_no_point` in `tests/cluster/failures/test_nobody_is_held_up.py` is expected to fail.
+**Cost.** Rebuilding a silent machine's shards is no longer limited to a tenth of the load.
+
+**Tests.** `test_nodes_that_pause_in_turn_hold_up_no_point` in `tests/cluster/failures/test_nobody_is_held_up.py`, and `tests/flow/test_silence.py`.

@@ -1,6 +1,6 @@
 # 1999. Followed steps need memory files
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing rights and libraries.
 
@@ -8,8 +8,8 @@
 
 **Cause.** `Slot.fill` in `node/copies/memory.py` uses `os.memfd_create`, which that Python lacks.
 
-**Fix.** None has been tried.
+**Fix.** A node on such a Python keeps no open steps in memory, and logs that as it starts.
 
-**Cost.** None.
+**Cost.** Its points read open steps from the disk.
 
-**Tests.** `tests/node/test_python_without_memory_files.py` is expected to fail.
+**Tests.** `tests/node/test_python_without_memory_files.py`.

@@ -74,6 +74,22 @@ def test_upkeep_and_ingest_are_not_starved_by_any_number_of_analysts(name):
     assert reads[name] / sum(reads.values()) == pytest.approx(OWED_SHARE, rel=0.2)
 
 
+def test_a_large_answer_is_not_starved_by_ever_new_points():
+    disk, names = Spindles(), itertools.count()
+
+    def newcomers():
+        while True:
+            disk.read(str(next(names)), 3, quick=True)
+
+    def main():
+        for _ in range(16):
+            Thread(current().process, newcomers)
+        disk.keep_reading("basin", threads=2)
+        return disk.shares(20)
+
+    assert disk.run(main)["basin"] > 0.7 * OWED_SHARE * 150
+
+
 def test_a_read_that_hangs_holds_up_others_only_briefly():
     disk = Spindles()
 

@@ -1,4 +1,6 @@
 import asyncio
+import gc
+import weakref
 
 import pytest
 
@@ -77,3 +79,31 @@ def test_a_caller_that_gives_up_leaves_nothing_running():
         return len(asyncio.all_tasks())
 
     assert asyncio.run(scenario()) == 1
+
+
+def test_a_failed_attempt_keeps_nothing_of_its_caller_alive():
+    """Such as an open shard, which an idle node would never collect."""
+
+    class Shard:
+        pass
+
+    async def fail():
+        raise Unavailable("down")
+
+    async def read(shard):
+        async def directly():
+            return await fail(), shard
+
+        await first_of([directly, lambda: asyncio.sleep(0)], NEVER)
+        return weakref.ref(shard)
+
+    async def scenario():
+        held = await read(Shard())
+        await asyncio.sleep(0.01)
+        return held()
+
+    gc.disable()
+    try:
+        assert asyncio.run(scenario()) is None
+    finally:
+        gc.enable()

@@ -13,6 +13,7 @@ from cubelake.flow.gate import Gate
 from cubelake.flow.hedging import HedgeBudget, Hedging, first_of
 from cubelake.flow.machine_waits import MachineWaits
 from cubelake.flow.overload import Backlog, Door, Restraint
+from cubelake.flow.silence import Silences
 from cubelake.flow.stragglers import Stragglers
 from cubelake.gateway.coordinator.admission import AWAITING_SITES, Admission, Quota
 from cubelake.gateway.reading.fetching.fanout import LOOKS_GROW, Watch
@@ -213,12 +214,14 @@ def test_large_answers_do_not_pile_up_either(run):
 @pytest.mark.parametrize(("is_silent", "outcome"), [(True, "elsewhere"), (False, "here")])
 def test_calls_that_pile_up_excuse_a_node_only_while_it_answers_some(run, is_silent, outcome):
     class Node:
+        section = SimpleNamespace(name="node")
         read_at = property(lambda _: -1 if is_silent else runtime().monotonic())
 
     node, stragglers, budget = Node(), Stragglers(), HedgeBudget()
     nodes = SimpleNamespace(
         waits=MachineWaits(lambda: 3),
         stragglers=stragglers,
+        silences=Silences(),
         gone_round=lambda: stragglers.worst(runtime().monotonic()),
     )
     while budget.spend():

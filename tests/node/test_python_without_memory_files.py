@@ -1,10 +1,9 @@
 """Some builds of Python, such as conda-forge's, lack `os.memfd_create`."""
 
 import cubelake
-from tests.as_a_user import POINT, day, grib, open_bug
+from tests.as_a_user import POINT, day, grib
 
 
-@open_bug(1999, is_race=True)
 def test_a_run_that_analysts_follow_takes_new_steps(make_cluster, tmp_path):
     (tmp_path / "sitecustomize.py").write_text("import os\ndel os.memfd_create\n")
     cluster = make_cluster(nodes=1, copies=1, settings={"disk_operations": 200}, start=False)

@@ -24,7 +24,8 @@ QUICK_TURN = 16  # A small answer's reads are not cut up, unless they are more t
 HEAD_START = 32  # that small answers have on all other work
 FORGET_IN = 2.0  # the half-life of what a user has had
 AGING = 10  # that a turn is let off for each second of waiting, so that a long one comes too
-OWED_SHARE = 1 / 8  # that upkeep and ingest each get at least, however many others are waiting
+OWED_SHARE = 1 / 8  # that upkeep, ingest and large answers each get, however many others wait
+OWED = 1e9  # the head start of a turn that its kind of work is owed
 SLOW_READ = 2e-3  # seconds. Such a disk is quicker to read through a gap than to skip it.
 LAPSE = 1.0  # A turn that has lasted so long holds up no others.
 # Of a disk that is held to a rate: the share that turns may use, since the file system needs some,
@@ -32,12 +33,17 @@ LAPSE = 1.0  # A turn that has lasted so long holds up no others.
 PACED_SHARE, MOST_SAVED, MOST_BORROWED, BULK_BORROWED = 0.9, 0.01, 0.08, 0.03
 SYNC_OPERATIONS = 3  # the data, the file system's journal and a flush
 UPKEEP, INGEST = " upkeep", " ingest"  # No analyst has these names.
+SMALL, LARGE = "small", "large"  # answers, which are the other kinds of work
 
 
 class DiskUser(NamedTuple):
     queue: "DiskQueue"
     name: str
     quick: bool = False  # It is reading for a small answer.
+
+    @property
+    def kind(self) -> str:
+        return self.name if self.name in (UPKEEP, INGEST) else SMALL if self.quick else LARGE
 
 
 disk_user = ContextVar[DiskUser | None]("disk_user", default=None)
@@ -125,7 +131,7 @@ class DiskQueue:
         self._waiting: list[DiskTurn] = []
         self._running: list[DiskTurn] = []
         self._served: dict[tuple[str, bool], Decaying] = {}
-        self._passed = {UPKEEP: 0.0, INGEST: 0.0}  # the work that has gone ahead of each
+        self._passed = dict.fromkeys((UPKEEP, INGEST, LARGE), 0.0)  # the work that has gone ahead
         # Of late, by a guess at first: the seconds for which the disk was busy, and its work.
         self._seconds, self._work = 0.016, 16.0
         self.longest_wait = 0.0  # seconds, about the most that small answers' turns took lately
@@ -237,27 +243,29 @@ class DiskQueue:
     def _may_borrow(self, turn: DiskTurn, now: float) -> float:
         """Upkeep and ingest leave a held disk's burst to analysts, who are waiting."""
         assert turn.user
-        if self._rank(turn, now) < 0:
+        if self._is_owed(turn) or (turn.user.quick and self._rank(turn, now) < 0):
             return MOST_BORROWED
         return 0.0 if turn.user.name in (UPKEEP, INGEST) else BULK_BORROWED
 
     def _rank(self, turn: DiskTurn, now: float) -> float:
         """The lowest goes next."""
         assert turn.user
-        passed = self._passed.get(turn.user.name)
-        if passed and turn.work <= OWED_SHARE * (passed + turn.work):
-            return -math.inf
         served = self._served.get(turn.user[1:])
         had = turn.work + (served.at(now) if served else 0) - AGING * (now - turn.asked)
-        return max(had, 0) - HEAD_START * turn.user.quick
+        return had - HEAD_START * turn.user.quick - OWED * self._is_owed(turn)
+
+    def _is_owed(self, turn: DiskTurn) -> bool:
+        assert turn.user
+        passed = self._passed.get(turn.user.kind, 0.0)
+        return passed > 0 and turn.work <= OWED_SHARE * (passed + turn.work)
 
     def _charge(self, user: DiskUser, work: float, now: float) -> None:
         if not (served := self._served.get(user[1:])):
             served = self._served[user[1:]] = Decaying(FORGET_IN)
         served.set(served.at(now) + work, now)
-        waiting = {turn.user.name for turn in self._waiting if turn.user} - {user.name}
-        for name, passed in self._passed.items():
-            self._passed[name] = passed + work if name in waiting else 0.0
+        waiting = {turn.user.kind for turn in self._waiting if turn.user} - {user.kind}
+        for kind, passed in self._passed.items():
+            self._passed[kind] = passed + work if kind in waiting else 0.0
         if now > self._pruned + FORGET_IN:
             self._served = {key: own for key, own in self._served.items() if own.at(now) >= 1}
             self._pruned = now

@@ -93,6 +93,13 @@ class _Race(msgspec.Struct, Generic[T]):
     caller: asyncio.Task[Any] | None = None  # until the race is decided, which interrupts it
 
     async def run(self) -> T:
+        try:
+            return await self._run()
+        finally:  # Errors hold this race, and so the callers' frames and open files, in a cycle.
+            self.failure = self.decider = None
+            self.hedges.clear()
+
+    async def _run(self) -> T:
         first, self.following = next(self.attempts), next(self.attempts, None)
         if self.following is None:
             return await first()

@@ -1,7 +1,6 @@
 """What every long-running process needs: logs, background loops and a clean stop."""
 
 import asyncio
-import contextlib
 import json
 import logging
 import math
@@ -13,6 +12,7 @@ from contextvars import ContextVar
 from typing import Any, NoReturn
 
 from cubelake.errors import PeerBug, Unavailable
+from cubelake.host.log_writer import LogWriter
 from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
@@ -20,6 +20,7 @@ request_id: ContextVar[str] = ContextVar("request_id", default="")
 disk_name: ContextVar[str] = ContextVar("disk_name", default="")
 # A token or the start of one. Libraries quote a header that they cannot parse.
 TOKEN = re.compile(r"eyJ[\w-]{8,}(\.[\w-]*)*", re.IGNORECASE)
+STANDARD_ERROR = 2
 TICK = 0.5
 PAUSE_AFTER_FAILURE = 0.25  # or a job that repeats at once would spin, and flood the log
 ONE_OFF_SHOWN_FOR = 60.0  # nothing else would clear the failure of a job that is not run again
@@ -54,18 +55,22 @@ class JsonLines(logging.Formatter):
 
 
 def log_as(process_name: str) -> None:
-    handler = logging.StreamHandler()
-    handler.setFormatter(JsonLines(process_name))
+    lines = JsonLines(process_name)
+
+    def tell_of_dropped(count: int) -> str:
+        message = "lines of the log were dropped, since it was not read"
+        return lines.line(runtime().wall_time(), "warning", message, {"lines": count})
+
+    handler = LogWriter(STANDARD_ERROR, tell_of_dropped)
+    handler.setFormatter(lines)
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
 
 
 def log_facts(message: str, facts: Mapping[str, object]) -> None:
     """For the lines that every request leaves, at half the cost of `logging`."""
     handler = next(iter(logging.root.handlers), None)
-    if isinstance(handler, logging.StreamHandler) and isinstance(handler.formatter, JsonLines):
-        line = handler.formatter.line(runtime().wall_time(), "info", message, facts)
-        with contextlib.suppress(OSError):  # A full disk fails no request.
-            handler.stream.write(line + "\n")
+    if isinstance(handler, LogWriter) and isinstance(handler.formatter, JsonLines):
+        handler.write(handler.formatter.line(runtime().wall_time(), "info", message, facts))
     else:
         log.info(message, extra={"facts": facts})
 
@@ -73,6 +78,8 @@ def log_facts(message: str, facts: Mapping[str, object]) -> None:
 def halt(reason: str) -> NoReturn:
     """For an exception that leaves memory untrustworthy. As with a kill, nothing else runs."""
     log.critical(reason, exc_info=True)
+    for handler in logging.root.handlers:
+        handler.flush()
     runtime().exit(os.EX_SOFTWARE)
 
 

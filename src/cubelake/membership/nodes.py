@@ -15,6 +15,7 @@ from cubelake.config import NodeConfig, Settings, SiteConfig
 from cubelake.errors import Unavailable
 from cubelake.flow.hedging import REBUILD_COST, HedgeBudget, Pace
 from cubelake.flow.machine_waits import MachineWaits
+from cubelake.flow.silence import Silences
 from cubelake.flow.stragglers import Stragglers
 from cubelake.host.process import Background
 from cubelake.layout import SiteHealth
@@ -69,6 +70,7 @@ class Nodes:
         self.site = site
         self.hedges, self.rebuilds = HedgeBudget(), HedgeBudget(REBUILD_COST)
         self.stragglers = Stragglers[NodeLink](lambda disk: disk.machine or disk)
+        self.silences = Silences()
         self.waits = MachineWaits(lambda: len(self._one_of_each()))
         self._usual_disk, self._judged_disks = UsualDisk(), -math.inf
         # By kind of read. Sealing and the page cache move it a hundredfold.

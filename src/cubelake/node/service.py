@@ -13,6 +13,7 @@ from cubelake.config import DiskConfig, LakeConfig, NodeConfig
 from cubelake.errors import StorageFull, Unavailable
 from cubelake.flow.disk_queue import DiskQueue, take_turn
 from cubelake.flow.hedging import REBUILD_COST, HedgeBudget
+from cubelake.flow.silence import Silences
 from cubelake.host.file_systems import unfit_for_data
 from cubelake.host.process import Background
 from cubelake.kernel.sheets import direct_counts
@@ -85,7 +86,7 @@ class Commons:
         self.credentials = Credentials.of(config, section.name)
         self.connections = Connections(self.credentials)
         self.deposit_memory, self.shared_work = DepositMemory(), SharedWork()
-        self.hedges = HedgeBudget(REBUILD_COST)
+        self.hedges, self.silences = HedgeBudget(REBUILD_COST), Silences()
         self.budgets, self.mailbox = Budgets.of(config, section), Mailbox()
         self.sealing_memory = SealingMemory(self.budgets.sealing)
         self.field_memory = FieldMemory(self.budgets.open_steps, config.settings.piece_scale)
@@ -147,6 +148,7 @@ class DiskService:
             lambda: self.disk.format,
             commons.shared_work,
             commons.hedges,
+            commons.silences,
         )
         self.take_share()
         self._layers = LayerDecoder(self.disk, self._peers, self._reducers, threads)

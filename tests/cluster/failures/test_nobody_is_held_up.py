@@ -19,39 +19,24 @@ import aiohttp
 import eccodes as ec
 import numpy as np
 
-import cubelake
 from tests.as_a_user import POINT, attempt, day, grib, lake, open_bug, show
+from tests.lake import eventually
 
 
-@open_bug(2116, is_race=True)
-def test_an_unread_log_holds_up_no_request():
-    with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as c:
-        c.connect().ingest(grib(day(0)))
-        L, request = (
-            c.connect(timeouts=cubelake.Timeouts(retry=5, silence=15)),
-            {"param": 167, "date": day(0), "feature": POINT},
-        )
-        c.stop("orca-gateway-1")
-        gateway = subprocess.Popen(
-            [sys.executable, "-m", "cubelake", "serve", c.config_path, "orca-gateway-1"],
-            stderr=subprocess.PIPE,
-        )
+def test_an_unread_log_holds_up_no_request(make_cluster):
+    cluster = make_cluster(nodes=1, copies=1)
+    analyst, (name,) = cluster.connect(), cluster.names(role="gateway")
+    analyst.ingest(grib(day(0)))
+    cluster.stop(name)
+    command = [sys.executable, "-m", "cubelake", "serve", cluster.config_path, name]
+    request = {"param": 167, "date": day(0), "feature": POINT}
+    with subprocess.Popen(command, stderr=subprocess.PIPE) as gateway:
         try:
-            assert any(
-                not isinstance(attempt(lambda: L.extract(request)), Exception) for _ in range(12)
-            )
-            answered = 0
-            while answered < 1000 and (
-                not isinstance((got := attempt(lambda: L.extract(request))), Exception)
-            ):
-                answered += 1
-            assert gateway.poll() is None
+            eventually(lambda: not isinstance(attempt(lambda: analyst.extract(request)), Exception))
+            for _ in range(1000):
+                analyst.extract(request)
         finally:
             gateway.kill()
-            gateway.wait()
-    assert not answered < 1000, f"{answered} of 1000 points were answered" + (
-        f", and then {show(got)}" if answered < 1000 else ""
-    )
 
 
 @open_bug(2117, is_race=True)
@@ -82,7 +67,6 @@ def test_a_long_baseline_holds_up_no_point():
     )
 
 
-@open_bug(1640, is_race=True)
 def test_nodes_that_pause_in_turn_hold_up_no_point():
     RATE, RUNS, NODES, ANALYSTS = (40, 12, 7, 100)
     STALLED, SLOW = ([i % NODES for i in range(28)], 1.5)
@@ -138,12 +122,11 @@ def test_nodes_that_pause_in_turn_hold_up_no_point():
         sum((status != 200 for _, status in points)),
         sum((took > SLOW and status == 200 for took, status in points)),
     )
-    assert not refused + held > 0.1 * len(points), (
+    assert refused + held <= 0.1 * len(points), (
         f"of {len(points):,} points, {held} waited over {SLOW} s and {refused} were refused"
     )
 
 
-@open_bug(2118, is_race=True)
 def test_points_do_not_starve_a_basin():
     RUNS, AT_ONCE, ANALYSTS, PATIENCE = (6, 8, 40, 45)
     KEY = {"param": 167, "expver": f"1/to/{RUNS}", "date": "all"}

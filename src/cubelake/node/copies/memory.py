@@ -6,6 +6,7 @@ The file closes with its last reference, so no reader loses it. See journal/open
 
 import fcntl
 import io
+import logging
 import os
 import resource
 import weakref
@@ -21,6 +22,10 @@ from cubelake.node import table
 from cubelake.node.table import AT_COLUMN, AT_POSITION, ENTRY_WIDTH, OFFSET
 from cubelake.runtime import runtime
 
+log = logging.getLogger(__name__)
+
+# Python lacks these if it was built for an old C library, as conda-forge's is.
+HAS_MEMORY_FILES = hasattr(os, "memfd_create") and hasattr(fcntl, "F_ADD_SEALS")
 MOST_FILES = 1 << 14
 MARGIN = 2.0  # A field displaces only those worth so many times less, so that equals never swap.
 
@@ -109,6 +114,9 @@ class FieldMemory:
     """Shared by a node's disks. `lock` guards it and every Demand, and is never held for I/O."""
 
     def __init__(self, most_bytes: int, piece_scale: int = 1) -> None:
+        if most_bytes and not HAS_MEMORY_FILES:
+            log.warning("open steps are not kept in memory, since this Python lacks memfd_create")
+            most_bytes = 0
         self.most_bytes, self.piece_scale = most_bytes, piece_scale
         self.lock = runtime().lock()
         self.demands: list[Demand] = []

@@ -20,6 +20,7 @@ from cubelake.flow.disk_queue import longest_wait
 from cubelake.flow.fair_queue import FairQueue, Turn
 from cubelake.flow.hedging import REBUILD_COST, HedgeBudget, Hedging, Pace, first_of, hedge_delay
 from cubelake.flow.right_of_way import RightOfWay
+from cubelake.flow.silence import Silences
 from cubelake.flow.stragglers import LATE_CALLS, Stragglers
 from cubelake.flow.tasks import abandon, all_of, until_all_end
 from cubelake.host import buffers
@@ -70,10 +71,12 @@ class Peers:
         site_format: Callable[[], int] = lambda: OLDEST_FORMAT,
         shared: SharedWork | None = None,
         hedges: HedgeBudget | None = None,
+        silences: Silences | None = None,
     ) -> None:
-        """The last two are shared with the node's other disks."""
+        """The last three are shared with the node's other disks."""
         self.own_name, self.site_format = own_name, site_format
         self.hedges = hedges or HedgeBudget(REBUILD_COST)
+        self.silences = silences or Silences()
         self.stragglers = Stragglers[tuple[str, str]](itemgetter(0))
         self.readers = RightOfWay()  # at this disk
         self.gathering, self.rebuilding = FairQueue(MOST_BYTES), FairQueue(MOST_BYTES)
@@ -120,6 +123,9 @@ class Peers:
         peer, began, reply = self.to(source, bulk=call.bulk), runtime().monotonic(), None
         limit = hedge_delay(expected, longest_wait())
         bundling = Bundling(call.analyst, limit / 4) if source.node and not call.bulk else None
+        machine, _ = _names(source)
+        if not call.bulk:
+            self.silences.begin(machine)
         try:
             with closing_on_failure(peer):
                 reply = await peer.call(
@@ -127,6 +133,8 @@ class Peers:
                 )
         finally:
             now = runtime().monotonic() - (reply.held if reply else 0)
+            if not call.bulk:
+                self.silences.end(machine, answered=bool(reply))
             if not call.haste:
                 self.stragglers.note(_names(source), began, now, limit, finished=bool(reply))
                 if reply:
@@ -171,9 +179,10 @@ class StripeGroup:
 
     async def get(self, index: int, ranges: Ints) -> Got:
         """From that shard, or from the others if its node is down or slow or its bytes are bad."""
-        if not self._holders.sources[index]:
+        if not (source := self._holders.sources[index]):
             return await self.rebuild(index, ranges)
         partial: list[Got] = []
+        machine, _ = _names(source)
 
         async def directly() -> Got:
             try:
@@ -198,10 +207,13 @@ class StripeGroup:
             waited, others_took = runtime().monotonic() - began, self._last_got - began
             return can_rebuild and self._getting <= self._code.spare and waited > 2 * others_took
 
+        def is_silent() -> bool:
+            return can_rebuild and self._peers.silences.is_silent(machine)
+
         can_rebuild = self._holders.sources.count(None) < self._code.spare
         is_slow = can_rebuild and (index in self._slow() or self._misses[index] >= LATE_CALLS)
         ways = [from_others, directly] if is_slow else [directly, from_others]
-        hedging = Hedging(self._delay(ranges), growth=2, is_useful=lags_behind)
+        hedging = Hedging(self._delay(ranges), growth=2, is_useful=lags_behind, is_free=is_silent)
         began = runtime().monotonic()
         self._getting += 1
         try:

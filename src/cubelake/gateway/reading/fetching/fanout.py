@@ -99,11 +99,17 @@ class Watch:
         self._due = self._began + limit
 
     def is_stuck(self) -> bool:
-        """Whether reads now go round the node. Each look that finds it silent counts against it."""
+        """Whether its machine is silent, or reads now go round the disk.
+
+        Each look that finds the disk silent counts against it.
+        """
         looked, self._looked = self._looked, runtime().monotonic()
         if self._is_silent() and self._is_slow():
             self._nodes.stragglers.note(self._node, looked, self._looked, 0.0, finished=False)
-        return self._is_slow() and self._node in self._nodes.gone_round()
+        return self._is_slow() and (
+            self._node in self._nodes.gone_round()
+            or self._nodes.silences.is_silent(self._node.section.name)
+        )
 
     def is_late(self) -> bool:
         return (self._is_silent() or runtime().monotonic() >= self._due) and self._is_slow()
@@ -267,6 +273,8 @@ class Fanout:
         bundling = Bundling(call.request, hedge_delay(self._pace.ratio * cost, disk_wait) / 2)
         reply = (node.bulk if self._bulk else node.reads).begin(call, bundling)
         node.reading += cost
+        if self._is_small:
+            self._nodes.silences.begin(node.section.name)
         if self._is_small and not helped:  # A rebuild's wait may be for any of its helpers.
             work = min(self._pace.ratio, 1.0) * cost + disk_wait
             self._nodes.waits.begin(node.section.name, reply, work)
@@ -357,7 +365,10 @@ class Fanout:
         node, now, finished = sent.node, runtime().monotonic(), not reply.cancelled()
         node.reading -= sent.cost
         self._nodes.waits.end(node.section.name, reply, finished=finished)
-        if finished and reply.exception():
+        has_failed = finished and reply.exception() is not None
+        if self._is_small:
+            self._nodes.silences.end(node.section.name, answered=finished and not has_failed)
+        if has_failed:
             return
         ended = now - reply.result().held if finished else now
         took, expected = ended - sent.began, self._pace.ratio * sent.queued
