@@ -1,6 +1,6 @@
 # 1807. A site is created twice, from two machines
 
-**Status.** Fixed. Open: a machine that cannot write the record creates the site again.
+**Status.** Fixed.
 
 **Found by.** A model that turned a known limit into a script.
 
@@ -8,9 +8,8 @@
 
 **Cause.** Only the first machine had a record of the creation.
 
-**Fix.** The command asks each of the site's other gateways, and all must answer that neither they nor their machines know of one. A machine whose config folder is read-only still keeps no record.
+**Fix.** The command asks each of the site's other gateways, and all must answer that neither they nor their machines know of one. It writes its own record before it gives the order, and refuses if it cannot. The gateway's folder is no place for the record, since it may be unmounted too.
 
-**Cost.** All of a site's gateways must run when it is created.
+**Cost.** All of a site's gateways must run when it is created, and the config's folder must be writable.
 
-**Tests.** `test_a_site_is_not_created_again_from_another_gateways_machine` in `tests/operations/test_unmounted_disks.py`.
-`test_a_site_is_not_created_twice_where_no_record_can_be_written` in `tests/operations/test_open_bugs_of_sites.py` is expected to fail.
+**Tests.** The last two of `tests/operations/test_unmounted_disks.py`.

@@ -8,7 +8,7 @@
 
 **Cause.** Since [1805](1805-restored-holders-forget-steps.md), `doubt` in `catalog/log/belief.py` waits for every disk, drained ones too.
 
-**Fix.** None has been tried. A drained disk still takes spare copies of log entries, so passing over it would bring back the loss of 1805. It must stop taking them first.
+**Fix.** One was built and taken back: a start passed over drained disks, which took spare copies of the log only if no other disk did. It weakened a promise. A restored catalog may list a drain that has since been undone, and the disk may be the only one that logged the changes after that. Nothing that answers tells this from a drain that still stands, so the site waits. The error names the disk, and taking it out of the config, which is the step after a drain, ends the wait.
 
 **Cost.** None yet.
 

@@ -1,6 +1,6 @@
 # A disk that takes a drained disk's name is drained too
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -8,8 +8,8 @@
 
 **Cause.** The catalog lists drains by name, and a drain and an enrolment are separate records.
 
-**Fix.** None yet. Ending the old name's drain at enrolment is unsafe: the second disk of a swap would take the first one's new drain for its own, and end it. Drains must be kept by serial, or move in one record.
+**Fix.** The enrolment of a disk that has moved takes its drain along, in one record, and the disk that it displaces remembers its own. Ending the old name's drain by a second record was unsafe: the second disk of a swap would take the first one's new drain for its own.
 
-**Cost.** None yet.
+**Cost.** A new field in format 6.
 
-**Tests.** `test_a_disk_does_not_take_a_drain_with_a_name` in `tests/simulation/test_retiring.py`.
+**Tests.** `a_disk_keeps_its_drain_when_another_takes_its_name` in `tests/simulation/drain_scenes.py`.

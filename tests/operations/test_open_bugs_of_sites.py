@@ -2,14 +2,10 @@
 
 import asyncio
 
-from msgspec.structs import replace
-
 from cubelake import Timeouts
 from cubelake.catalog import records
 from cubelake.catalog.entries import encode_entry
-from cubelake.catalog.log.creating import creation_record
 from cubelake.catalog.stores import open_store
-from cubelake.config import save_config
 from cubelake.gateway.writing.committing.steps import appends_for
 from cubelake.gateway.writing.fields import UploadedField
 from tests.as_a_user import open_bug
@@ -53,25 +49,3 @@ def test_a_partial_answer_leaves_out_a_field_whose_reference_is_no_number(make_c
     request = {"case": "copy_grid_ccsds", "date": [20200101, 20200100 + min(BAD)]}
     result = lake.extract(request, feature=GLOBE, partial=True)
     assert result.missing and len(result.series()[0].times) == 1
-
-
-@open_bug(1807, is_race=True)
-def test_a_site_is_not_created_twice_where_no_record_can_be_written(
-    make_cluster, run_cli, tmp_path
-):
-    cluster = make_cluster(nodes=1, copies=1, start=False)
-    save_config(replace(cluster.config, new_sites={"kestrel": 1}), config := tmp_path / "lake.yaml")
-    # Unlike a folder's mode, a link to nowhere also keeps root from writing.
-    creation_record(config, "kestrel").symlink_to(tmp_path / "nowhere" / "record")
-
-    def create():
-        for order in cluster.folder.rglob("create.kestrel"):
-            order.unlink()
-        cluster.start(*cluster.names(), wait=False)
-        return run_cli("site", "create", config, GATEWAY, check=False)
-
-    assert (first := create()).returncode == 0, first.stderr
-    cluster.connect().ingest(RUN.steps([0]))
-    cluster.down()
-    (cluster.folder / "data").rename(tmp_path / "unmounted")
-    assert create().returncode != 0

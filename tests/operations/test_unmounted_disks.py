@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from cubelake.catalog.log.creating import CreationOrder
+from cubelake.catalog.log.creating import CreationOrder, creation_record
 from cubelake.config import load_config, save_config
 from cubelake.errors import Unavailable
 from tests.lake import Simulation
@@ -87,3 +87,21 @@ def test_a_site_is_not_created_again_from_another_gateways_machine(make_cluster,
     shutil.rmtree(data)
     (tmp_path / "unmounted").rename(data)
     RUN.check_readable(cluster.up().connect(), [0])
+
+
+def test_a_site_is_created_only_where_that_can_be_recorded(make_cluster, run_cli, tmp_path):
+    cluster = make_cluster(nodes=1, start=False)
+    save_config(replace(cluster.config, new_sites={"kestrel": 1}), config := tmp_path / "lake.yaml")
+    # Unlike a folder's mode, a link to nowhere also keeps root from writing.
+    (record := creation_record(config, "kestrel")).symlink_to(tmp_path / "nowhere" / "record")
+    (cluster.folder / "new-site.kestrel").unlink()  # Or the cluster would create it.
+    cluster.start(*cluster.names(), wait=False)
+    create = ("site", "create", config, FIRST)
+    assert "kestrel was not created" in run_cli(*create, check=False).stderr
+    record.unlink()
+    assert run_cli(*create).stdout == "kestrel serves.\n"
+
+    cluster.down()
+    (cluster.folder / "data").rename(tmp_path / "unmounted")
+    cluster.start(*cluster.names(), wait=False)
+    assert "may have held data" in run_cli(*create, check=False).stderr

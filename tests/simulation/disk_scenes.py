@@ -116,3 +116,46 @@ def reads_that_fail_for_a_while_cost_no_shard_a_byte(cluster):
     file.read_range = read
     assert all(path.read_bytes() == old for path, old in before.items() if path.exists())
     eventually(lambda: all(is_whole(lake, run, range(8)) for run in RUNS))
+
+
+@scene()
+def a_stale_copy_is_refused_by_a_gateway_that_never_heard_the_original(cluster):
+    lake = with_a_stale_copy(cluster, copies=3)
+    cluster.stop(ORIGINAL)
+    time.sleep(10)
+    cluster.stop("orca-gateway-1")
+    cluster.start("orca-gateway-1")
+    time.sleep(20)
+    add_the_copy(cluster)
+    time.sleep(10)
+    lake.ingest([run.steps([2]) for run in RUNS])
+    cluster.start(*cluster.names(), wait=False)
+    time.sleep(30)
+    assert refused(lake) == [COPY]
+
+
+@scene("copies", "shards")
+def a_whole_disk_serves_elsewhere_though_its_node_is_dead(cluster, how):
+    lake = start(cluster, nodes=3, copies=1 if how == "copies" else 3)
+    lake.ingest([run.steps([0, 1]) for run in RUNS])
+    if how == "shards":
+        lake.seal()
+    cluster.kill(ORIGINAL)
+    cluster.data(ORIGINAL).rename(cluster.data(ORIGINAL).with_name(COPY))
+    add_the_copy(cluster)
+    assert [disk["name"] for disk in lake.status()["nodes"] if not disk["up"]] == [ORIGINAL]
+    assert all(is_whole(lake, run, [0, 1]) for run in RUNS)
+
+
+@scene()
+def a_dead_nodes_disk_serves_elsewhere_though_it_missed_writes(cluster):
+    lake = start(cluster, nodes=3, copies=3)
+    lake.ingest([run.steps([0]) for run in RUNS])
+    cluster.kill(ORIGINAL)
+    lake.ingest([run.steps([1]) for run in RUNS])
+    cluster.data(ORIGINAL).rename(cluster.data(ORIGINAL).with_name(COPY))
+    add_the_copy(cluster)
+    assert [disk["name"] for disk in lake.status()["nodes"] if not disk["up"]] == [ORIGINAL]
+    cluster.kill("orca-node-2")
+    lake.ingest([run.steps([2]) for run in RUNS])
+    assert all(is_whole(lake, run, [0, 1, 2]) for run in RUNS)

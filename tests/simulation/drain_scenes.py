@@ -80,9 +80,7 @@ def give_away_a_drained_name(cluster, how):
 @scene("swapped", "renamed")
 def a_disk_keeps_its_drain_when_another_takes_its_name(cluster, how):
     lake, name = give_away_a_drained_name(cluster, how)
-    assert name in drained(lake)
-    for other in drained(lake).keys() - {name}:
-        lake.drain(other, drain=False)
+    assert set(drained(lake)) == {name}
     assert settles(cluster)
     assert drained(lake) == {name: 0}
     RUN.check_readable(lake, [0])

@@ -10,29 +10,13 @@ from cubelake.gateway import assembly
 from cubelake.gateway.upkeep.catalog.spent_claims import SpentClaims
 from tests.cluster.failures.test_loss import flip_a_byte, spoil
 from tests.lake import COPIES, PARAMS, Simulation
-from tests.simulation import cache_scenes, disk_scenes
+from tests.simulation import cache_scenes
 from tests.simulation.forgetting_scenes import forecast
 from tests.simulation.scenes import scene_in
 from tests.simulation.site_scenes import DAYS, start
 
 SCENES = {}
 scene = functools.partial(scene_in, SCENES)
-
-
-@scene()
-def a_stale_copy_of_a_disk_is_refused_by_a_gateway_that_never_heard_the_original(cluster):
-    lake = disk_scenes.with_a_stale_copy(cluster, copies=3)
-    cluster.stop(disk_scenes.ORIGINAL)
-    time.sleep(10)
-    cluster.stop("orca-gateway-1")
-    cluster.start("orca-gateway-1")
-    time.sleep(20)
-    disk_scenes.add_the_copy(cluster)
-    time.sleep(10)
-    lake.ingest([run.steps([2]) for run in disk_scenes.RUNS])
-    cluster.start(*cluster.names(), wait=False)
-    time.sleep(30)
-    assert (refused := disk_scenes.refused(lake)) == [disk_scenes.COPY], refused
 
 
 @scene()

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 
 from cubelake.catalog.log.log_replicas import LogReplicas
 from cubelake.catalog.log.replica import Replica
@@ -110,6 +110,14 @@ class _Register(Register):
 
     def draining(self) -> Collection[str]:
         return self._catalog().view.draining
+
+    async def volumes_on(self, disk: str) -> Mapping[int, Sequence[str]]:
+        with contextlib.suppress(Unavailable, TimeoutError):  # A sync may need that very disk.
+            async with asyncio.timeout(SYNC_WAIT):
+                await self._catalog().sync()
+        view = self._catalog().view
+        placed = set(view.volumes_on.get(disk, ())).difference(view.empty_stripes())
+        return {n: view.volumes[n].disks for n in sorted(placed) if not view.volumes[n].sealed_in}
 
     def placed_on(self) -> Iterable[str]:
         return self._catalog().view.volumes_on

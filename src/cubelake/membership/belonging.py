@@ -137,6 +137,13 @@ def outdated_copy_of(original: str) -> str:
     )
 
 
+def incomplete_move_from(place: str) -> str:
+    return (
+        f"its disk may be an old copy of that of {place}, since it has not shown all that disk's"
+        f" fields. If none is later, take {place} out of the config, or give it another disk"
+    )
+
+
 def _strangers(disks: Mapping[str, DiskEvidence], owner: CatalogIdentity) -> set[str]:
     """Those whose journal is of a catalog with no more support than some other has."""
     support = Counter[int](one for disk in disks.values() for one in disk.generations)

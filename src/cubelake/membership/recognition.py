@@ -36,6 +36,15 @@ class DiskSurvey:
     evidence: asyncio.Task[DiskEvidence | None]
 
 
+@dataclass(frozen=True, slots=True)
+class Stocktaking:
+    """Of a disk that has turned up in another place than the catalog's."""
+
+    grounds: tuple[int, int]  # its incarnation, and the entry that gave it its last place
+    lacking: int  # the volumes of which it lacks something that the catalog places on it
+    helpers: frozenset[NodeLink]  # the disks whose fields made up for its own
+
+
 class Recogniser:
     def __init__(self, nodes: Mapping[str, NodeLink], register: Register) -> None:
         self._nodes = nodes
@@ -45,11 +54,13 @@ class Recogniser:
         # For disks that note no era, by node: its incarnation, and whether the catalog was trusted.
         self._alike: dict[str, tuple[int, bool]] = {}
         self._forked: dict[str, int] = {}
+        self._stock: dict[str, Stocktaking] = {}
 
     async def refusal(self, node: NodeLink, vitals: Vitals) -> str | None:
         """Why its disk may not be used, if so."""
         if refusal := belonging.judge_catalog(self._register.owner()):
             return refusal
+        await self._take_stock(node, vitals)
         if refusal := self.refusal_as_copy(node, vitals):
             return refusal
         if (
@@ -77,7 +88,9 @@ class Recogniser:
         return belonging.votes(by_node.values())
 
     def refusal_as_copy(self, node: NodeLink, vitals: Vitals) -> str | None:
-        """Refuses a known copy for as long as its original may answer again."""
+        """Refuses what may be a stale copy, for as long as its original may answer again."""
+        if self._may_have_an_original(node.name, vitals) and self._lacking(node.name, vitals):
+            return belonging.incomplete_move_from(self._register.disks()[vitals.serial].node)
         if not self._is_known_copy(node.name, vitals):
             return None
         original = self._register.disks()[vitals.serial].node
@@ -96,6 +109,64 @@ class Recogniser:
         last = self._nodes[enrolled.node].vitals if enrolled.node in self._nodes else None
         is_behind = last and last.serial == vitals.serial and 0 < vitals.logged < last.logged
         return bool(is_behind) or vitals.logged in enrolled.copies
+
+    def _has_moved(self, node: str, vitals: Vitals) -> bool:
+        enrolled = self._register.disks().get(vitals.serial)
+        return bool(enrolled and enrolled.node != node and self._register.owner().trusted)
+
+    def _may_have_an_original(self, node: str, vitals: Vitals) -> bool:
+        """Whether the disk's last place is silent, under its old name or perhaps a new one."""
+        if not self._has_moved(node, vitals):
+            return False
+        disks = self._register.disks()
+        if place := self._nodes.get(disks[vitals.serial].node):
+            return not place.reported
+        new_names = self._nodes.keys() - {disk.node for disk in disks.values()}
+        return not all(self._nodes[name].reported for name in new_names)
+
+    def _lacking(self, node: str, vitals: Vitals) -> float:
+        """In how many volumes a moved disk falls short. Infinite until they have been counted."""
+        stock, enrolled = self._stock.get(node), self._register.disks().get(vitals.serial)
+        if stock and enrolled and stock.grounds == (vitals.incarnation, enrolled.since):
+            return stock.lacking
+        return math.inf
+
+    async def _take_stock(self, node: NodeLink, vitals: Vitals) -> None:
+        """Only its fields tell a stale copy from a disk that has moved.
+
+        A refused disk gains none, but its original may. So only a shortfall stays true, and only
+        while the same disks answer.
+        """
+        if not self._has_moved(node.name, vitals):
+            self._stock.pop(node.name, None)
+            return
+        enrolled, lacking = self._register.disks()[vitals.serial], self._lacking(node.name, vitals)
+        helpers = self._helpers(node, vitals)
+        if lacking < math.inf and (
+            self._stock[node.name].helpers == helpers if lacking else node.up
+        ):
+            return
+        self._stock.pop(node.name, None)
+        clones = [name for name, one in self._answering().items() if one.serial == vitals.serial]
+        has_rival = len(clones) > 1 and enrolled.node not in clones
+        if has_rival or self._may_have_an_original(node.name, vitals):
+            found = await count_lacking(node, enrolled.name, self._register, helpers)
+            grounds = vitals.incarnation, enrolled.since
+            self._stock[node.name] = Stocktaking(grounds, found, helpers)
+
+    def _helpers(self, node: NodeLink, vitals: Vitals) -> frozenset[NodeLink]:
+        """The disks from which it may fetch the writes that it missed while it was away.
+
+        There are none unless it has come as far as the only disk of its serial was last heard to.
+        """
+        place = self._nodes.get(self._register.disks()[vitals.serial].node)
+        last = place.vitals if place else None
+        if not last or last.serial != vitals.serial or vitals.logged < last.logged:
+            return frozenset()
+        others = {n: one for n, one in self._answering().items() if n != node.name}
+        if any(one.serial == vitals.serial for one in others.values()):
+            return frozenset()
+        return frozenset(self._nodes[name] for name in others if self._nodes[name].up)
 
     async def refusal_without_era(self, node: NodeLink, vitals: Vitals) -> str | None:
         """Why a disk that notes no era may not be used, if so.
@@ -143,7 +214,9 @@ class Recogniser:
 
     def _judge_clones(self, node: NodeLink, serial: str) -> str | None:
         said = {name: one for name, one in self._answering().items() if one.serial == serial}
-        clones = sorted(said, key=lambda name: self._is_known_copy(name, said[name]))
+        clones = sorted(
+            said, key=lambda n: (self._is_known_copy(n, said[n]), self._lacking(n, said[n]))
+        )
         enrolled = self._register.disks().get(serial)
         for name in clones:
             if refusal := belonging.judge_clones(name, clones, enrolled.node if enrolled else None):
@@ -263,6 +336,34 @@ async def _evidence(node: NodeLink, vitals: Vitals) -> DiskEvidence | None:
 
 async def _contents(node: NodeLink, volume: int) -> Ints:
     return table_of(await node.inquiry.ask(Contents(volume), CALL_WAIT), ENTRY_WIDTH)
+
+
+async def count_lacking(
+    node: NodeLink, disk: str, register: Register, helpers: Iterable[NodeLink]
+) -> int:
+    """Counts the volumes of which the node lacks something that the catalog places on that disk.
+
+    A field does not count if one of the helpers has it.
+    """
+    placed, lacking = await register.volumes_on(disk), 0
+    held = set(await node.inquiry.ask(Inventory(), CALL_WAIT))
+    disks = register.disks()
+    named = {disks[one.serial].name: one for one in helpers if one.serial in disks}
+    for number, places in placed.items():
+        if register.stripe_mark(number):
+            lacking += number not in held
+        elif len(live := register.live_fields(number)):
+            sources = [node] * (number in held) + [named[one] for one in places if one in named]
+            lacking += not await _have_between_them(sources, number, expand(live).address_keys())
+    return lacking
+
+
+async def _have_between_them(nodes: Iterable[NodeLink], volume: int, wanted: Ints) -> bool:
+    for node in nodes:
+        wanted = np.setdiff1d(wanted, _address_keys(await _contents(node, volume)))
+        if not len(wanted):
+            return True
+    return False
 
 
 async def hold_same_fields(node: NodeLink, peer: NodeLink, volume: int) -> bool | None:

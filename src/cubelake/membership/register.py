@@ -19,6 +19,7 @@ class Enrolled(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fiel
     node: str  # that served it last
     since: int  # the index of the entry that said so
     copies: tuple[int, ...] = ()  # for each copy of it that was refused, where its journal ends
+    drained: bool | None = None  # With None it is drained if the name `node` is.
 
 
 class Register:
@@ -70,6 +71,10 @@ class Register:
     def draining(self) -> Collection[str]:
         """The names of the nodes that are being drained."""
         return ()
+
+    async def volumes_on(self, disk: str) -> Mapping[int, Sequence[str]]:
+        """The copies and shards that the disk of that name should have, each with all its disks."""
+        return {}
 
     def placed_on(self) -> Iterable[str]:
         """The names of disks that have volumes, or had."""

@@ -26,7 +26,6 @@ def lacks_only_fields(copy, disk):
     return field_bytes(copy) < field_bytes(disk) and journal_end(copy) == journal_end(disk)
 
 
-@open_bug(1821, is_race=True)
 def test_a_copy_that_lacks_only_fields_does_not_displace_its_original(make_cluster, tmp_path):
     cluster = make_cluster(sites=["orca"], nodes=3, disks=8, copies=1)
     lake, runs, disks, images = cluster.connect(), [], cluster.disks()[-8:], tmp_path / "images"

@@ -8,6 +8,7 @@ from cubelake.catalog.frozen.apply import apply_frozen
 from cubelake.catalog.rules import (
     backlogs,
     commits,
+    drains,
     maintenance,
     mirroring,
     overdue,
@@ -152,8 +153,7 @@ def apply(state: State, record: r.AnyRecord) -> int:
         case r.DropCursor():
             return cursors.drop(tables, record)
         case r.Drain():
-            (tables.draining.add if record.drain else tables.draining.discard)(record.node)
-            tables.removed.discard(record.node)
+            drains.drain(tables, record.node, record.drain)
         case r.NoteRemoval():
             is_removed = record.is_removed and record.node in tables.draining
             (tables.removed.add if is_removed else tables.removed.discard)(record.node)

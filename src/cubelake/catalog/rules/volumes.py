@@ -5,7 +5,7 @@ from sys import intern
 from msgspec.structs import replace
 
 from cubelake.catalog import records as r
-from cubelake.catalog.rules import stripes
+from cubelake.catalog.rules import drains, stripes
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.volume_rows import Volume
 from cubelake.membership.register import Enrolled
@@ -32,6 +32,8 @@ def enrol(state: State, record: r.Enrol) -> bool:
     else:
         return False
     state.tables.disks = disks | {record.serial: enrolled}
+    if state.tables.format >= 6 and record.copy is None:
+        drains.follow_disk(state.tables, record.serial, known)
     return True
 
 

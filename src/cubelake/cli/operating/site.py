@@ -54,22 +54,41 @@ def create(config: Path, gateway: str, wait: float, data_lost_for_good: bool) ->
         if not is_listed_as_new(config, name):
             raise Conflict(f"{name} {NOT_NEW}")
         asyncio.run(_require_new_to_siblings(lake, gateway, deadline))
-    order = CreationOrder(lake, gateway)
-    order.give()
+    order, record = CreationOrder(lake, gateway), creation_record(config, name)
+    is_first = name in lake.new_sites and not record.exists()
+    if is_first:
+        _write_record(record, name)
+    may_have_begun = False
     try:
+        order.give()
+        may_have_begun = True
         while complaint := asyncio.run(complaint_about(lake, gateway)):
             if time.monotonic() >= deadline:
                 raise Unavailable(f"{name} does not serve: {complaint}")
             time.sleep(RETRY_PAUSE)
+    except BaseException:
+        if is_first and (not may_have_begun or order.is_given()):
+            record.unlink()  # No gateway has acted on the order.
+        raise
     finally:
         order.remove()
-    with contextlib.suppress(OSError):  # A container's config may be read-only.
-        creation_record(config, name).touch()
+    with contextlib.suppress(OSError):  # The file itself may be read-only.
+        record.touch()
         if (lake := load_config(config)).new_sites.pop(name, None):
             mode = config.stat().st_mode  # The site's processes may run as another user.
             save_config(lake, config)
             config.chmod(mode)
     click.echo(f"{name} serves.")
+
+
+def _write_record(record: Path, site: str) -> None:
+    try:
+        record.touch()
+    except OSError as error:
+        raise BadRequest(
+            f"{site} was not created, since {record} could not record that: {error.strerror}. Run"
+            " this as a user who may write there, or keep the config in a folder that is writable"
+        ) from error
 
 
 async def _require_new_to_siblings(lake: LakeConfig, gateway: str, deadline: float) -> None:

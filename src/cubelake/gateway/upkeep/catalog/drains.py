@@ -24,10 +24,11 @@ def drains_for(view: View, nodes: Nodes, disk: NodeLink) -> list[Drain]:
     """What must be logged before a disk is enrolled, as a new one or under a new name."""
     known, node = view.disks.get(disk.serial), disk.section.name
     reused = {n for n in (disk.name, node) if n in view.removed and not _is_back(view, nodes, n)}
-    if known:
-        is_drained = known.node in view.draining
-    else:
-        is_drained = node in view.draining and node not in reused
+    if known:  # From format 6 on, its enrolment moves its drain.
+        is_drained = view.format < 6 and known.node in view.draining
+    else:  # A node's drained disks may have left under another name.
+        has_left = all(one.name not in view.draining for one in nodes.named(node))
+        is_drained = node in view.draining and node not in reused and not has_left
     return [Drain(disk.name, True)] if is_drained else [Drain(n, False) for n in sorted(reused)]
 
 

@@ -34,6 +34,7 @@ async def enrol_disks(
         async with asyncio.timeout(until_tick(settings.heartbeat)):
             await nodes.arrived.wait()
     nodes.arrived.clear()
+    nodes.refuse_copies()
     await _note_copies(catalog, nodes)
     if not (
         nodes.unnamed() or any(_is_due(catalog, gateways, node) for node in nodes.unrecorded())
