@@ -1,6 +1,6 @@
 # 2290. Only 100 mixed fields of a site are listed
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model reading the manual's limits.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `note_mixed` in `gateway/reading/planning/history.py` makes an entry for each field, and so stops at `MOST_LISTED`.
 
-**Fix.** None has been tried. A site could send packed moments, as it does for fields that have gone.
+**Fix.** A site lists them as ranges of times, and joins entries that differ in one key.
 
-**Tests.** `test_every_mixed_field_is_listed` in `tests/query/test_what_is_named_is_due.py` is expected to fail.
+**Cost.** None.
+
+**Tests.** `test_every_mixed_field_is_listed` in `tests/query/test_what_is_named_is_due.py`.

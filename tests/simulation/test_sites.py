@@ -12,6 +12,7 @@ from tests.simulation.scenes import failures_of
         "copy_scenes",
         "arrival_scenes",
         "expiry_scenes",
+        "one_call_scenes",
         "twin_scenes",
         "correction_scenes",
         "lasting_scenes",

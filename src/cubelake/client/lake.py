@@ -127,6 +127,10 @@ class Lake:
         """The same lake, but its partial answers list no keys in `filled_in`."""
         return Lake(self._gateways.without_filling_in(), self._memory_limit)
 
+    def _in_one_call(self) -> "Lake":
+        """For a chain of requests by `as_of`, which keep the first one's steps if those expire."""
+        return Lake(self._gateways.in_one_call(), self._memory_limit)
+
     def call(self, method: str, path: str, body: Any = None, site: str | None = None) -> Any:
         """Any JSON call of the HTTP API, tried again like all others. `site` picks its gateways."""
         site = site and self._gateways.site_named(site)
@@ -157,7 +161,8 @@ class Lake:
         query = encode_query(
             request, partial, feature, reduce, as_of, join, grid=grid, interpolation=interpolation
         )
-        sent, moved = self.with_valid_cells(query)
+        lake = self._in_one_call() if _may_seek_valid_cells(query) else self
+        sent, moved = lake.with_valid_cells(query)
         with reporting(progress, "extracting") as report:
             read = functools.partial(
                 assemble,
@@ -166,7 +171,7 @@ class Lake:
                 most_values=most_values,
                 asked=SentQuery(query, self.download),
             )
-            result = self._gateways.read_frames("/v1/extract", sent, read)
+            result = lake._gateways.read_frames("/v1/extract", sent, read)
         result.query = query
         if moved:
             from cubelake.client.read.valid_cells import check_moved
@@ -177,12 +182,12 @@ class Lake:
 
     def with_valid_cells(self, query: bytes) -> "tuple[bytes, Points | None]":
         """For `nearest: valid`, the query with its cells found, and its points. Else as it is."""
-        if b'"nearest":' not in query.lower():
+        if not _may_seek_valid_cells(query):
             return query, None
         with naming_extras("geo"):
             from cubelake.client.read.valid_cells import with_valid_cells
 
-            return with_valid_cells(self, query)
+            return with_valid_cells(self._in_one_call(), query)
 
     @naming_extras("xarray")
     def open_dataset(
@@ -653,3 +658,7 @@ class Lake:
 def _unpickled(recipe: Recipe, memory_limit: int | None) -> Lake:
     """Shared, so that a worker's tasks reuse its connections."""
     return Lake(Endpoints.from_recipe(recipe), memory_limit)
+
+
+def _may_seek_valid_cells(query: bytes) -> bool:
+    return b'"nearest":' in query.lower()

@@ -3,7 +3,7 @@
 import functools
 import itertools
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 
 import numpy as np
 from msgspec.structs import replace
@@ -26,6 +26,7 @@ from cubelake.simulations.record import RunName
 from cubelake.simulations.schedules import Order, orders_in, pack
 
 FEW_DECLARATIONS = 64  # A variable that has more drops those whose days have expired.
+LONG_RUN = 10_000  # steps
 
 
 def note_steps(state: State, stream: Stream, variables: Iterable[int], sequences: Ints) -> None:
@@ -262,6 +263,32 @@ def as_it_was(
     )
     shown = from_steps(recorded, streams) | {number: unpack(own) for number, own in kept.items()}
     return {number: packed(shown[number], now) for number, now in recorded.items()}
+
+
+def before_going_on(
+    recorded: dict[int, bytes], streams: Streams, spaced: Container[int]
+) -> dict[int, bytes]:
+    """These records as they were when their runs had only those streams, and the same spacings.
+
+    A record may count steps that the streams lack, as a `spaced` copy's does. It is then only cut
+    short, and so is that of a long run, whose first steps show nothing new.
+    """
+
+    @functools.cache
+    def earlier(packed: bytes, shown: Schedule, is_spaced: bool) -> bytes:
+        now = Schedule.unpack(packed)
+        if shown.empty:
+            return packed
+        if is_spaced or (shown.first, shown.stride) != (now.first, now.stride):
+            return now.until(shown.last).pack()
+        return replace(shown, declared=now.declared).pack()
+
+    if sum(one.last for one in streams) > LONG_RUN and not any(one.hidings for one in streams):
+        last = max(one.ends[0] for one in streams)
+        cut = functools.cache(lambda packed: Schedule.unpack(packed).until(last).pack())
+        return {number: cut(packed) for number, packed in recorded.items()}
+    shown = from_steps(recorded, streams)
+    return {n: earlier(packed, shown[n], n in spaced) for n, packed in recorded.items()}
 
 
 def from_steps(

@@ -177,13 +177,18 @@ class FieldView(StreamView):
         streams = streams.as_of(self.as_of, self.later_orders, kept=self.is_kept)
         if not sees_all:
             return _held_by(streams, group)
-        # Only a schedule that has changed since then must be worked out again.
-        as_now = [m._replace(streams=streams) for m in group if m.known.rescheduled <= self.as_of]
+        alike = {n: known.cadence for n, known, _ in group if known.rescheduled <= self.as_of}
+        cadences = scheduling.before_going_on(alike, streams, self._tables.spaced) if alike else {}
+        went_on = [
+            Match(number, replace(known, cadence=cadences[number]), streams)
+            for number, known, _ in group
+            if number in cadences
+        ]
         changed = [match for match in group if match.known.rescheduled > self.as_of]
         if not changed:
-            return as_now
+            return went_on
         then = scheduling.recorded_at(self.as_of, self._tables.rescheduled)
-        return as_now + _held_by(streams, changed, then)
+        return went_on + _held_by(streams, changed, then)
 
 
 def is_asked(request: Request, stream: Stream) -> bool:

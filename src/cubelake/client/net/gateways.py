@@ -9,6 +9,7 @@ import random
 import ssl
 import threading
 import time
+import uuid
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
@@ -26,7 +27,7 @@ from cubelake.errors import BadRequest, CubelakeError, Incomplete, Unauthorized,
 from cubelake.flow.hedging import HedgeBudget
 from cubelake.protocol.api import IDEMPOTENCY_KEY, Sites, with_address
 from cubelake.protocol.messages import BULK_PROTOCOL
-from cubelake.protocol.tiles import FILLED_IN_HEADER
+from cubelake.protocol.tiles import CALL_HEADER, CHAINED_HEADER, FILLED_IN_HEADER
 
 T = TypeVar("T")
 RECHECK_EVERY = 1.0  # seconds between health checks of a gateway that failed
@@ -132,6 +133,7 @@ class Endpoints:
         """`ca` is a PEM file, or its text."""
         self._ca = ca
         self._may_fill_in = True  # left-out keys, while a site is silent
+        self._call: dict[str, str] = {}  # the headers of a call that makes several requests
         self._login_path = token.path if isinstance(token, Login) else None
         self._read_tokens: TTLCache[str, str] = TTLCache(16, READ_TOKEN_REUSE)  # by full token
         # By process, since a child may be forked while another thread holds its parent's.
@@ -178,6 +180,11 @@ class Endpoints:
     def without_filling_in(self) -> "Endpoints":
         other = copy.copy(self)
         other._may_fill_in = False
+        return other
+
+    def in_one_call(self) -> "Endpoints":
+        other = copy.copy(self)
+        other._call = self._call or {CALL_HEADER: uuid.uuid4().hex, CHAINED_HEADER: "1"}
         return other
 
     def for_reading(self) -> "Endpoints":
@@ -267,10 +274,11 @@ class Endpoints:
 
     def read_frames(self, path: str, query: bytes, read: Callable[[Exchange], T]) -> T:
         """Posts a query, and has `read` take the answer. It starts again if the gateway fails."""
+        headers = self._call or {CALL_HEADER: uuid.uuid4().hex}
 
         def attempt(endpoint: Endpoint) -> T:
             with self.open(
-                endpoint, "POST", path, query, lateness=self.watch(endpoint)
+                endpoint, "POST", path, query, lateness=self.watch(endpoint), headers=headers
             ) as exchange:
                 exchange.await_reply()
                 answer = read(exchange)

@@ -49,7 +49,7 @@ def write_regridded(
     lake: Lake, query: Query, path: Path, most_bytes: int
 ) -> tuple[int, Download | Result]:
     """Returns how many fields were written, and the answer that they were made from."""
-    request = parse_request(query.request)
+    request, lake = parse_request(query.request), lake._in_one_call()
     if request.reduce and not request.reduce.stages[-1].makes_boxes:
         raise BadRequest("GRIB holds no statistics: `reduce` needs a `feature`")
     feature: Any = request.feature

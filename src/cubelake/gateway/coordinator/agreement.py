@@ -47,6 +47,10 @@ class Agreement:
         if not self._is_fixed:
             moves.learn(self._known, name, history)
 
+    def known_before(self, name: str, mark: str) -> moves.Known:
+        """For a result that is read again, which is as old as its mark."""
+        return self._known_then.get((name, mark), {})
+
     def lags(self, streams: Streams) -> dict[str, list[Lag]]:
         if self._agreed and _marks(streams).items() <= self._agreed.items():
             return {}

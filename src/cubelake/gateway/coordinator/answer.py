@@ -111,6 +111,7 @@ class Answer:
     async def relay(self, outlet: Outlet) -> None:
         if self._place:
             self._places.send_to(self._place, outlet)
+        await self._sites.keep()
         # With every SiteResult first, the client can put a series' rows together.
         for stream in self._sites.in_order().values():
             stream.announce(outlet)

@@ -64,6 +64,7 @@ class ReducedAnswer(Answer):
     _masks: dict[str, bytes]
     _mask_marks: dict[str, str]  # of the sites that only its masks were read at
     _mask_ends: list[End]
+    _masks_at: dict[str, str] | None = None  # the marks of the fields, when the masks were read
     _settled = False  # on what the request's dates mean
 
     async def open(self) -> None:
@@ -101,7 +102,7 @@ class ReducedAnswer(Answer):
     def end(self) -> End:
         end = super().end()
         for own in self._mask_ends:
-            end.missing = end.missing + own.missing
+            end.missing = end.missing + [one for one in own.missing if one not in end.missing]
             end.unheard = list(dict.fromkeys(end.unheard + own.unheard))
             end.filled_in = sorted({*end.filled_in, *own.filled_in})
         return end
@@ -176,30 +177,50 @@ class ReducedAnswer(Answer):
     async def _read_masks(self) -> None:
         basis = self._round.basis
         if mask := _mask_of(basis.reduction):
+            if self._masks_at != (marks := self._marks_of_fields()):  # A site was read anew.
+                self._masks, self._mask_ends, self._masks_at = {}, [], marks
             for grid in dict.fromkeys(
                 grid for result in basis.site_results for grid in result.reach
             ):
                 if grid not in self._masks:
                     self._masks[grid] = await self._read_mask(mask, grid)
 
+    def _marks_of_fields(self) -> dict[str, str]:
+        asked = set(self._names).difference(self._sites.passed_over)
+        return {name: mark for name, mark in super().marks().items() if name in asked and mark}
+
     async def _read_mask(self, mask: Mask, grid: str) -> bytes:
+        """At the answer's snapshot. A first reading may have to add the other sites to that."""
         request = query.parse_request(mask.selector | {"gridspec": grid})
         request.as_of = then = self._order.request.as_of
         if then and self._order.request.sites:  # A site that it did not ask was not silent.
             heard = {name: mark for name, mark in then.items() if not is_unheard(mark)}
             request.as_of = heard or then
-        order = replace(self._order, request=request, want="messages", guess=None, size="small")
+        own = self._marks_of_fields()
+        if not (then or self._sites.unheard()) and own.keys() >= set(self._routes.sites):
+            request.as_of = own
+        message, marks = await self._mask_message(request)
+        if not (request.as_of or marks.items() >= (fixed := self._mask_marks | own).items()):
+            request = msgspec.structs.replace(request, as_of=marks | fixed)
+            message, marks = await self._mask_message(request)
+        self._mask_marks = {
+            name: marks[name] for name in marks if name not in own
+        } | self._mask_marks
+        return await self._threads.run(pack_ranges, message, mask)
+
+    async def _mask_message(self, request: query.Request) -> tuple[bytes, dict[str, str]]:
+        """Also returns the snapshot that it was read at."""
+        order = replace(
+            self._order, request=request, want="messages", guess=None, size="small", keeping=None
+        )
         answer, outlet = Answer(self._shared, order), Collector()
         await answer.open()
         with contextlib.closing(answer):
             _check_is_one_field(answer)
             await answer.relay(outlet)
             _check_is_one_field(answer)
-            marks = answer.marks()
             self._mask_ends.append(answer.end())
-        asked = set(self._names).difference(self._sites.passed_over)
-        self._mask_marks |= {name: marks[name] for name in marks if name not in asked}
-        return await self._threads.run(pack_ranges, outlet.last_message(), mask)
+            return outlet.last_message(), answer.marks()
 
 
 def _check_is_one_field(mask: Answer) -> None:

@@ -21,6 +21,8 @@ from cubelake.gateway.reading.calls import (
     Guess,
     HoldResult,
     IsHeld,
+    Keeping,
+    KeepResult,
     Nearer,
     Opened,
     OpenResult,
@@ -47,6 +49,7 @@ from cubelake.transport import Reply
 STALL = 0.5  # a client that takes nothing for this long loses what was read ahead for it
 WHOLE_FIELD = 30.0  # seconds that one may take to gather. Heartbeats find a hung gateway sooner
 HOLD_AGAIN = 0.5  # seconds between tries to reach a snapshot after a cut
+KEEP_WAIT = 5.0  # seconds. The answer then goes on without the note
 Drawn = Reply[int | ShortBatch]
 
 
@@ -78,6 +81,7 @@ class SiteOrder:
     nearer: Nearer | None = None
     may_fill_in: bool = False  # Its client shows which keys were, while a site is silent.
     reads_maps: bool = False  # Its client reads statistics that the sites have interpolated.
+    keeping: Keeping | None = None
 
     @property
     def is_plain(self) -> bool:
@@ -116,7 +120,7 @@ class SiteStream:
         self._short = False
         self._widest, self._weight = USUAL_WINDOW, 1  # A large batch counts as several.
         self._cells: dict[str, Buffer] = {}  # by grid, encoded
-        self._ticket = runtime().random_name(8)
+        self._ticket = (order.keeping.call if order.keeping else "") + runtime().random_name(8)
         self._announced = False
         self._count = 0  # of batches
         self._inputs = order.guess.inputs if order.guess else None
@@ -177,7 +181,20 @@ class SiteStream:
     @property
     def kept_as(self) -> str:
         """The name under which its site may have noted its snapshot."""
-        return (self.reread and self.reread.kept_as) or self._ticket
+        return self.opened.kept_as or (self.reread and self.reread.kept_as) or self._ticket
+
+    @property
+    def is_only_pinned(self) -> bool:
+        """Whether its steps may expire, and only the gateway that sent them keeps them."""
+        return bool(self.opened.kept_as) and not self.opened.is_noted
+
+    async def keep(self) -> None:
+        """Lets any gateway of its site read its steps again, even once they have expired."""
+        if self.is_only_pinned:
+            self.opened.is_noted = True
+            with contextlib.suppress(Unavailable, TimeoutError):
+                async with asyncio.timeout(KEEP_WAIT):
+                    await self._route.call(KeepResult(self._ticket))
 
     @contextlib.contextmanager
     def holding_on(self) -> Iterator[None]:
@@ -266,7 +283,7 @@ class SiteStream:
             del batch
         self.is_sent = True
         if not self._inputs:  # A reduction may need another round.
-            self.close()
+            self._finish()
 
     def withdraw(self) -> None:
         """It sends nothing more, so another result of its site can take its place."""
@@ -277,8 +294,14 @@ class SiteStream:
         self._ahead.forget()
         abandon(self._hold)
 
+    def _finish(self) -> None:
+        """Steps that may expire are held until the whole answer ends, which may begin anew."""
+        self._ahead.forget()
+        if not self.opened.kept_as:
+            self.close()
+
     async def _open(self, tolerated: list[str]) -> None:
-        order = self._order
+        order, link = self._order, self._route.link
         call = OpenResult(
             self._ticket,
             order.request,
@@ -290,6 +313,7 @@ class SiteStream:
             order.newest_tiles,
             order.reread,
             order.nearer,
+            keeping=None if link and link.reads_format < 6 else order.keeping,
         )
         self._opened = await self._route.call(call, bulk=order.size != "small")
         self.site_result = unpack(self.opened.site_result)
@@ -300,10 +324,10 @@ class SiteStream:
             self._short = self._count <= FIRST_WINDOW and order.size == "small"
             if self.site_result.site != self._route.routes.here:
                 self._widest = WIDEST_WINDOW
-        if self.opened.batches:
+        if self.opened.batches or self.opened.kept_as:
             self._hold.append(asyncio.create_task(self._keep_holding()))
-        else:
-            self.close()
+        if not self.opened.batches:
+            self._finish()
 
     async def _keep_holding(self) -> None:
         """A new snapshot would lack the steps that have expired since, so this one is kept."""

@@ -23,6 +23,7 @@ from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.reading.arrival import arrival
 from cubelake.gateway.reading.calls import (
     STRAYS,
+    Keeping,
     Nearer,
     Opened,
     Reread,
@@ -66,6 +67,9 @@ class SiteStreams:
         self.passed_over: list[str] = []  # late sites, which were not known to be needed
         self.uncompared: list[Missing] = []
         self._routes, self._summaries, self._admission = routes, judge.summaries, admission
+        if len(self.names) > 1:
+            keeping = msgspec.structs.replace(order.keeping or Keeping(), has_company=True)
+            order = replace(order, keeping=keeping)
         self._order, self._eager, self._then = order, eager, order.request.as_of or {}
         self._streams: dict[str, SiteStream] = {}
         self._corrected: set[str] = set()  # the sites that have skipped too much
@@ -138,6 +142,19 @@ class SiteStreams:
         finally:
             if arrived:
                 arrived.close()
+        if earlier := {n: own.earlier for n, own in self.histories().items() if own.earlier}:
+            await all_of([self._take_up(*one) for one in earlier.items()])
+
+    async def _take_up(self, name: str, earlier: Reread) -> None:
+        """The client has tried this call before, and that try's snapshot still holds."""
+        self.withdraw(name)
+        if not await self._open_stream(name, reread=earlier):
+            await self._open_stream(name)
+
+    async def keep(self) -> None:
+        """So that the client can try again at any gateway, and get the same steps."""
+        if pinned := [own for own in self._streams.values() if own.is_only_pinned]:
+            await all_of([own.keep() for own in pinned])
 
     def _restraint(self, name: str) -> Restraint:
         return self._admission.restraints[name, self._order.size, self._order.may_be_large]
@@ -158,7 +175,11 @@ class SiteStreams:
             if not self.may_disagree:
                 break
             stale = await self._agreement.outdated(self.in_order(), at_first=at_first and not done)
-            if not (stale := stale or await self._share_orders()):
+            if not stale and lacking_orders(self.histories()):
+                # A result that is read again may have lost a step that has moved since.
+                stale = await self._share_orders()
+                stale = stale or await self._agreement.outdated(self.in_order())
+            if not stale:
                 break
             await all_of(list(map(self._reopen, sorted(stale))))
         else:
@@ -222,7 +243,7 @@ class SiteStreams:
     ) -> SiteStream:
         as_of = {name: mark} if mark else None
         request = msgspec.structs.replace(request or self._order.request, as_of=as_of)
-        order = replace(self._order, request=request, want="keys", guess=None)
+        order = replace(self._order, request=request, want="keys", guess=None, keeping=None)
         return await SiteStream.open(
             self._routes, name, order, self._admission, [], self._cells, eager=False
         )
@@ -244,6 +265,8 @@ class SiteStreams:
         if reread or nearer:
             order = replace(order, reread=reread, nearer=nearer)
         terms = self._routes, name, order, self._admission, tolerated, self._cells
+        if reread:
+            known = self._agreement.known_before(name, reread.mark)
         known = dict(self._known) if known is None else known
         try:
             stream = self._streams[name] = await SiteStream.open(*terms, eager=self._eager)
@@ -268,16 +291,18 @@ class SiteStreams:
         ask, failed = functools.partial(self._routes.ask, expected=1.0), set[str]()
 
         async def catch_up(name: str, lacking: Lacking) -> None:
-            self.withdraw(name)
-            try:
-                for run, ahead in lacking.news:
-                    await relay(ask, [run], ahead, name)
-            except Unavailable:
-                failed.update((name, ahead))  # Reading both again shows which has fallen silent.
-            else:
-                await self._open_stream(name, reread=lacking.reread)
-                if name not in self._streams:  # Its result may be too old for those orders.
-                    failed.add(name)
+            with (old := self._streams[name]).holding_on():
+                self.withdraw(name)
+                await old.keep()
+                try:
+                    for run, ahead in lacking.news:
+                        await relay(ask, [run], ahead, name)
+                except Unavailable:
+                    failed.update((name, ahead))  # Reading both again shows which is silent.
+                    return
+                lacking.reread.kept_as = old.opened.kept_as
+                if not await self._open_stream(name, reread=lacking.reread):
+                    failed.add(name)  # Its result may be too old for those orders.
 
         await all_of([catch_up(*one) for one in lacking_orders(self.histories()).items()])
         return failed

@@ -6,6 +6,7 @@ import re
 from dataclasses import replace
 
 import msgspec
+import xxhash
 from aiohttp import web
 
 from cubelake.errors import BadRequest, CubelakeError, Missing, Outgrown, Unavailable
@@ -26,12 +27,14 @@ from cubelake.gateway.http.common import (
     reply,
 )
 from cubelake.gateway.http.outlet import ResponseOutlet
-from cubelake.gateway.reading.calls import Want
+from cubelake.gateway.reading.calls import Keeping, Want
 from cubelake.gateway.reading.packing import newer_variable_in
 from cubelake.geometry.features import least_effort
 from cubelake.protocol.answer import CONTENT_TYPE, End, Failure, SiteResult, frame_head
 from cubelake.protocol.tiles import (
     CALENDARS_HEADER,
+    CALL_HEADER,
+    CHAINED_HEADER,
     FILLED_IN_HEADER,
     FIRST_TILES,
     MAPS_HEADER,
@@ -133,7 +136,18 @@ async def _read_order(request: web.Request, reader: Identity, want: Want) -> Sit
     terms = parsed, want, reader.subject, partial, reader.sees, _newest_tiles(request)
     may_fill_in = FILLED_IN_HEADER in request.headers
     reads_maps = MAPS_HEADER in request.headers or TILES_HEADER not in request.headers
-    return SiteOrder(*terms, whole=whole, may_fill_in=may_fill_in, reads_maps=reads_maps)
+    keeping = _keeping(request, reader.subject)
+    return SiteOrder(
+        *terms, whole=whole, may_fill_in=may_fill_in, reads_maps=reads_maps, keeping=keeping
+    )
+
+
+def _keeping(request: web.Request, subject: str) -> Keeping | None:
+    """A call's name means something only among its analyst's."""
+    if not (name := request.headers.get(CALL_HEADER)):
+        return None
+    call = xxhash.xxh3_64_hexdigest(ascii((subject, name)).encode())
+    return Keeping(f"{call}.", CHAINED_HEADER in request.headers)
 
 
 def _refuse_strays(missing: list[Missing]) -> None:

@@ -54,6 +54,14 @@ class Reread(msgspec.Struct, forbid_unknown_fields=True):
     kept_as: str = ""  # a kept snapshot, so that it has the steps which have since expired
 
 
+class Keeping(msgspec.Struct, forbid_unknown_fields=True, frozen=True):
+    """Why a result's snapshot may be read again. See kept_snapshots.py."""
+
+    call: str = ""  # the client's, if it has named it. Each of its tickets begins so.
+    is_chained: bool = False  # The call may go on with further requests, by `as_of`.
+    has_company: bool = False  # Other sites' results may hold up the answer, or change it.
+
+
 class ResultHistory(msgspec.Struct):
     """What a result says of its simulations' past. See planning/history.py."""
 
@@ -71,6 +79,7 @@ class ResultHistory(msgspec.Struct):
     mixed: list[Missing] = []  # what it delivers of steps that a higher attempt replaced in part
     kept: list[str] = []  # the names of the site's kept snapshots
     lapsed_at: dict[int, bytes] = {}  # the moments of `lapsed` by series, if all are known
+    earlier: Reread | None = None  # what an earlier try at the call had, if fields have gone since
 
 
 TimeSpan = tuple[Moment, Moment]  # the first and the last
@@ -98,6 +107,8 @@ class Opened(msgspec.Struct):
     held_cells: dict[str, bytes] = {}  # by grid, a digest of those that `ReadCells` gives
     copied: dict[int, CopiedSeries] = {}  # the series of the runs in `nearer`, by their places
     account_mark: str = ""  # Only of a site in maintenance: what the answer's snapshot has for it.
+    kept_as: str = ""  # If its steps may expire: the name of its snapshot, which is to be held.
+    is_noted: bool = False  # in the catalog. Otherwise `KeepResult` does that.
 
 
 class ShortBatch(msgspec.Struct):
@@ -120,6 +131,7 @@ class OpenResult(Call[Opened], tag="OpenShare"):
     reread: Reread | None = None
     nearer: Nearer | None = None
     names_only: bool = False  # The fields are chosen as for `want`, but none is read.
+    keeping: Keeping | None = None  # of format 6
 
     @property
     def size(self) -> Size | None:
@@ -135,6 +147,12 @@ class OpenResult(Call[Opened], tag="OpenShare"):
 
 class HoldResult(Call[None], tag="HoldShare"):
     """Lasts until it is cancelled, and the snapshot with it. After a cut it can be made again."""
+
+    ticket: str
+
+
+class KeepResult(Call[None]):
+    """Notes a held snapshot in the catalog. Only of a result that has `kept_as`."""
 
     ticket: str
 

@@ -1,7 +1,8 @@
 """Notes a snapshot in the catalog before its answer begins, if its steps may expire meanwhile.
 
 The site then keeps their bytes even if this gateway stops, and any gateway can go on from the
-snapshot. Upkeep drops one that has outlived its request: see upkeep/readers.py.
+snapshot. The note lingers, so that the client's next try or next request can take it over.
+Upkeep drops one that has outlived its call: see upkeep/readers.py.
 """
 
 import asyncio
@@ -9,12 +10,14 @@ import asyncio
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import DropSnapshot, KeepSnapshot
 from cubelake.catalog.view import View
+from cubelake.gateway.reading.calls import Keeping
 from cubelake.gateway.reading.planning.plan import Plan
 from cubelake.host.process import Background
 from cubelake.model.moments import Moments
 from cubelake.runtime import runtime
 
 NOTE_WAIT = 1.0  # seconds. The request then goes on, pinned at this gateway alone
+NEXT_TRY, NEXT_REQUEST = 5.0, 60.0  # seconds for which a note waits for either
 
 
 class KeptSnapshots:
@@ -22,10 +25,18 @@ class KeptSnapshots:
         self._catalog, self._noting = catalog, Background()
         self._names: dict[str, str] = {}  # by ticket
 
-    async def keep_if_expiring(self, ticket: str, plan: Plan, entry: int, deadline: float) -> None:
-        """`plan` was made after that entry, and the caller has it pinned."""
+    def may_expire(self, plan: Plan, entry: int, deadline: float) -> bool:
+        """`plan` was made after that entry."""
         view, end = self._catalog.view, runtime().wall_time() + deadline - runtime().monotonic()
-        if view.format >= 5 and ticket not in self._names and _may_expire(view, plan, entry, end):
+        return view.format >= 5 and _may_expire(view, plan, entry, end)
+
+    def name_of(self, ticket: str) -> str:
+        """Empty unless it is noted."""
+        return self._names.get(ticket, "")
+
+    async def keep(self, ticket: str, entry: int) -> None:
+        """The caller has that entry pinned."""
+        if ticket not in self._names:
             self._names[ticket] = ticket
             noting = self._noting.spawn(self._catalog.propose(KeepSnapshot(ticket, ticket, entry)))
             await asyncio.wait([noting], timeout=NOTE_WAIT)
@@ -34,9 +45,21 @@ class KeptSnapshots:
         if await self._catalog.propose(KeepSnapshot(name, ticket)):
             self._names[ticket] = name
 
-    def end(self, ticket: str, *, may_resume: bool = False) -> None:
+    def end(self, ticket: str, keeping: Keeping | None, *, may_resume: bool = False) -> None:
         if (name := self._names.pop(ticket, None)) and not may_resume:
-            self._noting.spawn(self._catalog.propose(DropSnapshot(name, ticket)))
+            wait = NEXT_REQUEST if keeping and keeping.is_chained else NEXT_TRY
+            self._noting.spawn(self._drop(name, ticket, wait if keeping and keeping.call else 0))
+
+    async def _drop(self, name: str, ticket: str, wait: float) -> None:
+        await asyncio.sleep(wait)
+        if not wait or self._catalog.view.kept_snapshots.get(name, (ticket,))[0] == ticket:
+            await self._catalog.propose(DropSnapshot(name, ticket))
+
+
+def noted_for(view: View, keeping: Keeping | None) -> str:
+    """The name of the first snapshot that is kept for the call, if any."""
+    names = view.kept_snapshots if keeping and keeping.call else ()
+    return next((name for name in names if keeping and name.startswith(keeping.call)), "")
 
 
 def _may_expire(view: View, plan: Plan, entry: int, end: float) -> bool:

@@ -32,18 +32,20 @@ from cubelake.gateway.reading.calls import (
     FirstApplied,
     HoldResult,
     IsHeld,
+    KeepResult,
     Opened,
     OpenResult,
     ReadBatch,
     ReadCells,
     ReduceBatch,
     Reread,
+    ResultHistory,
     RunHistory,
     ShortBatch,
 )
 from cubelake.gateway.reading.copies import copied_in
 from cubelake.gateway.reading.fetching.reader import FieldReader
-from cubelake.gateway.reading.kept_snapshots import KeptSnapshots
+from cubelake.gateway.reading.kept_snapshots import NEXT_TRY, KeptSnapshots, noted_for
 from cubelake.gateway.reading.packing import pack
 from cubelake.gateway.reading.planning.history import history_of, later_orders
 from cubelake.gateway.reading.planning.plan import Plan
@@ -77,6 +79,7 @@ class Snapshot:
     pin: contextlib.ExitStack = field(default_factory=contextlib.ExitStack)
     lapse: asyncio.TimerHandle | None = None
     reducer: Reducer | None = None
+    is_sent: bool = False  # It went back whole, and is held only in case it is read again.
 
     def begin_reading(self) -> None:
         """Only a small request's batches may be asked for before its cells."""
@@ -110,6 +113,7 @@ class SiteReads:
         self.handlers: Handlers = {
             OpenResult: self._open,
             HoldResult: self._hold,
+            KeepResult: self._keep,
             IsHeld: self._is_held,
             ReadCells: self._read_cells,
             ReadBatch: self._read_batch,
@@ -125,14 +129,15 @@ class SiteReads:
             await self._turnstile.enter(call.analyst)
         with contextlib.ExitStack() as pin:
             pin.enter_context(self._catalog.pinned())
-            pin.callback(self._kept.end, call.ticket)
+            pin.callback(self._kept.end, call.ticket, call.keeping)
             if call.reread and call.reread.kept_as:
-                await self._kept.take_over(call.reread.kept_as, call.ticket)
-                pin.push(lambda failed, *_: self._kept.end(call.ticket, may_resume=bool(failed)))
+                await self._take_over(call.reread.kept_as, call, pin)
+            as_of = (call.request.as_of or {}).get(self._site_name)
             accounts = await self.accounts() if self.accounts and self._catalog.view.rivals else {}
-            view = await self._view_for(
-                (call.request.as_of or {}).get(self._site_name), call.reread
-            )
+            view = await self._view_for(as_of, call.reread)
+            if as_of and not call.reread and (kept_as := noted_for(view, call.keeping)):
+                await self._take_over(kept_as, call, pin)
+                view.is_kept = kept_as in view.kept_snapshots
             view = view.narrowed(call.projects, view.as_of)
             mark, stamp, entry = view.mark(), view.last_stamp, view.index
             plan = await self.plans.plan(view, call.request, listing=call.want == "keys")
@@ -145,6 +150,8 @@ class SiteReads:
                 if view.as_of is None and run.name not in plan.past.names
             ]
             history.orders = call.reread.orders if call.reread else history.orders
+            if not (as_of or call.reread):
+                history.earlier = _earlier(view, noted_for(view, call.keeping), history)
             copied: dict[int, CopiedSeries] = {}
             if call.nearer:
                 placed = await self._placed_by_files(view, plan) if call.request.feature else []
@@ -162,8 +169,10 @@ class SiteReads:
             if call.request.reduce and batches.reads:
                 # What to read is known only once the entry gateway has judged all results.
                 snapshot.reducer, count = self._new_reducer(plan, call, batches), 1
-            if call.want == "cost" or not count:
+            if call.want == "cost":
                 return Reply(opened(0, 0, batches.gaps))
+            if not count:
+                return await self._whole(snapshot, pin, Reply(opened(0, 0, batches.gaps)))
             # An entry gateway cannot see this, if it is one of many and has few requests.
             if self._reader.turns_away(call.request_id, bulk=count > 1 or bool(snapshot.reducer)):
                 raise Overloaded(f"the nodes of {self._site_name} are too busy", retry_after=2.0)
@@ -171,15 +180,54 @@ class SiteReads:
                 with self._reader.ration.serving(call.analyst):
                     batch = await self._read(snapshot, 0)
                 gaps = batches.gaps + batch.gaps
-                return Reply(opened(0, batch.read_bytes, gaps), batch.frames)
-            await self._kept.keep_if_expiring(call.ticket, plan, entry, deadline)
-            snapshot.pin = pin.pop_all()
-        snapshot.lapse = asyncio.get_running_loop().call_later(HOLD_WAIT, self._drop, call.ticket)
-        self._held[call.ticket] = snapshot
+                reply = Reply(opened(0, batch.read_bytes, gaps), batch.frames)
+                return await self._whole(snapshot, pin, reply)
+            if self._is_expiring(snapshot, history):
+                await self._kept.keep(call.ticket, entry)
+            self._await_hold(snapshot, pin, HOLD_WAIT)
+        held = {grid: encoded.digest for grid, encoded in batches.held_cells.items()}
+        name = self._kept.name_of(call.ticket)
+        terms = count, 0, batches.gaps
+        return Reply(opened(*terms, held_cells=held, kept_as=name, is_noted=bool(name)))
+
+    async def _take_over(self, name: str, call: OpenResult, pin: contextlib.ExitStack) -> None:
+        """If this try fails, the snapshot is left for the next."""
+        await self._kept.take_over(name, call.ticket)
+        end = partial(self._kept.end, call.ticket, call.keeping)
+        pin.push(lambda failed, *_: end(may_resume=bool(failed)))
+
+    async def _whole(
+        self, snapshot: Snapshot, pin: contextlib.ExitStack, reply: Reply[Opened]
+    ) -> Reply[Opened]:
+        """A result that has all its frames is held only if it may be read again, and expire."""
+        ticket, keeping, opened = snapshot.call.ticket, snapshot.call.keeping, reply.value
+        if not (keeping and (keeping.is_chained or keeping.has_company)):
+            return reply
+        if self._is_expiring(snapshot, opened.history):
+            if keeping.is_chained:
+                await self._kept.keep(ticket, snapshot.entry)
+            name = self._kept.name_of(ticket)
+            opened.kept_as, opened.is_noted, snapshot.is_sent = name or ticket, bool(name), True
+            self._await_hold(snapshot, pin, NEXT_TRY)
+        return reply
+
+    def _is_expiring(self, snapshot: Snapshot, history: ResultHistory) -> bool:
+        """What a snapshot has already lost cannot be kept."""
+        if self._kept.name_of(snapshot.call.ticket):
+            return True
+        may_expire = self._kept.may_expire(snapshot.plan, snapshot.entry, snapshot.deadline)
+        return may_expire and not history.lapsed
+
+    def _await_hold(self, snapshot: Snapshot, pin: contextlib.ExitStack, wait: float) -> None:
+        ticket, snapshot.pin = snapshot.call.ticket, pin.pop_all()
+        snapshot.lapse = asyncio.get_running_loop().call_later(wait, self._drop, ticket)
+        self._held[ticket] = snapshot
         self._opened.set()
         self._opened = asyncio.Event()
-        held = {grid: encoded.digest for grid, encoded in batches.held_cells.items()}
-        return Reply(opened(count, 0, batches.gaps, held_cells=held))
+
+    async def _keep(self, call: KeepResult, body: memoryview) -> None:
+        if snapshot := self._held.get(call.ticket):
+            await self._kept.keep(call.ticket, snapshot.entry)
 
     async def _placed_by_files(self, view: View, plan: Plan) -> list[str]:
         usable, runs = self.grid_files.usable, plan.past.names
@@ -231,8 +279,8 @@ class SiteReads:
         return call.ticket in self._held
 
     def _drop(self, ticket: str, *, may_resume: bool = False) -> None:
-        self._kept.end(ticket, may_resume=may_resume)
         if snapshot := self._held.pop(ticket, None):
+            self._kept.end(ticket, snapshot.call.keeping, may_resume=may_resume)
             snapshot.pin.close()
 
     async def _read_cells(self, call: ReadCells, body: memoryview) -> Reply[None]:
@@ -265,7 +313,7 @@ class SiteReads:
     async def _snapshot(self, ticket: str) -> Snapshot:
         try:
             async with asyncio.timeout(HOLD_WAIT):
-                while ticket not in self._held:
+                while ticket not in self._held or self._held[ticket].is_sent:
                     await self._opened.wait()
         except TimeoutError:
             raise Unavailable("the request's snapshot is gone") from None
@@ -317,3 +365,11 @@ class SiteReads:
             addresses = [saved.address if saved else None for saved in found]
             digests = iter(await self._reader.digests([a for a in addresses if a]))
         return [next(digests) if address else b"" for address in addresses]
+
+
+def _earlier(view: View, kept_as: str, history: ResultHistory) -> Reread | None:
+    """How to read the snapshot of an earlier try at the call, if it has fields that have gone."""
+    if not kept_as or (entry := view.kept_snapshots[kept_as][1]) >= history.last_gone:
+        return None
+    orders = {run: view.orders_applied(run, entry) for run in history.orders}
+    return Reread(str(view.mark(entry)), orders, kept_as)

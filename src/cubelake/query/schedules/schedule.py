@@ -140,6 +140,13 @@ class Schedule(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True)
             is_alike and not before.empty and (not self.stride or self._demands == before._demands)
         )
 
+    def until(self, last: int) -> Self:
+        """Without its bases after that one, but with the same spacings."""
+        if not self.first <= last < self.last:
+            return self
+        days = tuple(day for day in self.first_days if day <= last // DAY)
+        return replace(self, last=last, first_days=days)
+
     def declaring(self, declarations: Declarations) -> Self:
         return replace(self, declared=self.declared.merge(declarations))
 

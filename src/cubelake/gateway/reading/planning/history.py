@@ -1,6 +1,7 @@
 """What a result says of its simulations' past: hidden fields, attempts, rivals and its snapshot."""
 
 import copy
+import functools
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
@@ -24,14 +25,18 @@ from cubelake.model.moments import Moment, Moments, time_key
 from cubelake.model.run_names import simulation_keys, simulation_name
 from cubelake.protocol.answer import SeriesRows, SiteResult
 from cubelake.query import Request
+from cubelake.query.completeness.compact import TimeBox, boxes, merge_missing
 from cubelake.query.completeness.reasons import MOST_NOTES, Gone
+from cubelake.query.match.timelines import among, united
+from cubelake.query.selection import column
 from cubelake.simulations import attempts
 from cubelake.simulations.orders import Order, OrderName, code_of
 from cubelake.simulations.record import RunName, given_between
 from cubelake.simulations.scopes import Scope, scopes_of
 
-MOST_LISTED = 100  # steps of a rival, fields of mixed steps, and expired series of a snapshot
+MOST_LISTED = 100  # steps of a rival, and expired series of a snapshot
 SINCE_THE_SNAPSHOT = "since the snapshot"
+Mixed = tuple[int, tuple[str, ...], tuple[tuple[str, str], ...]]  # a higher attempt, axes and keys
 
 
 @dataclass(slots=True)
@@ -169,6 +174,7 @@ class Historian:
         self._past = past
         self._as_of = as_of
         self._lapsed: dict[tuple[str, bytes], bytes] = {}  # what the snapshot had of `_splits`
+        self._mixed = defaultdict[Mixed, list[Moments]](list)
         self._copies: dict[tuple[int, ...], list[Stream]] = {}
         self._gone: dict[tuple[str, str], Gone] = {}
         self._splits: dict[tuple[str, bytes], list[tuple[Gone, bytes]]] = {}
@@ -196,15 +202,11 @@ class Historian:
 
     def note_mixed(self, number: int, variable: Variable, stream: Stream, delivered: bytes) -> None:
         """Lists the left-over fields among the moments that are delivered of a series."""
-        mixed = self._past.mixed
-        for one, steps in stream.left_over(number, self._as_of) if len(mixed) < MOST_LISTED else ():
+        key = tuple(pair for pair in variable.key.items() if pair[0] not in SOFT_KEYS)
+        for one, steps in stream.left_over(number, self._as_of):
             moments = stream.moments(steps)
-            asked = moments[np.isin(moments.sortable(), Moments.unpack(delivered).sortable())]
-            key = {name: value for name, value in variable.key.items() if name not in SOFT_KEYS}
-            note = why_mixed(one.attempt.number)
-            for moment in asked[: MOST_LISTED - len(mixed)].pairs():
-                entry = Missing(key | time_key(variable.axes, *moment), "mixed", note=note)
-                mixed += [entry] * (entry not in mixed)
+            if len(asked := moments[among(moments, Moments.unpack(delivered))]):
+                self._mixed[one.attempt.number, variable.axes, key].append(asked)
                 self.note_entry(one.entry)
 
     def note_entry(self, entry: int) -> None:
@@ -212,6 +214,7 @@ class Historian:
         self._past.last_gone = max(self._past.last_gone, entry)
 
     def finish(self) -> None:
+        self._past.mixed += _listed_as_mixed(self._mixed)
         if self._gone.keys() - {("expired", "")}:
             self._past.gone = list(self._gone.values())
 
@@ -267,3 +270,21 @@ def _hidden_as_expired(stream: Stream, variable: int) -> Stream:
     shown.expiries = np.where(hidden, EXPIRED, stream.expiry_array()).tobytes()
     shown.hiding_codes = ((None, codes.astype("<i4").tobytes()),)
     return shown
+
+
+def _listed_as_mixed(found: dict[Mixed, list[Moments]]) -> list[Missing]:
+    """Every field, in few entries."""
+
+    @functools.cache
+    def spelled(axes: tuple[str, ...], packed: bytes) -> list[TimeBox]:
+        return boxes({name: column(name, Moments.unpack(packed)) for name in axes})
+
+    by_attempt = defaultdict[int, list[Missing]](list)
+    for (attempt, axes, key), moments in found.items():
+        for box in spelled(axes, united(moments, sort=True).pack()):
+            by_attempt[attempt].append(Missing(dict(key) | box.key, "mixed", box.times(1)))
+    return [
+        replace(entry, note=why_mixed(attempt))
+        for attempt, entries in by_attempt.items()
+        for entry in merge_missing(entries)
+    ]
