@@ -175,6 +175,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Uploads behind a cut](uploads-behind-a-cut.md) | The rest of a half replaced step is listed as mixed, and nothing is hidden before its bytes are compared. **Replaced** by the next |
 | [No guesses behind a cut](no-guesses-behind-a-cut.md) | An upload hides only the versions that it has compared, and only a restart hides fields unseen |
 | [When a claim may go](spent-claims.md) | Once no site remembers its steps, so that an operational run does not slow down |
+| [One call keeps its snapshot](one-call-keeps-its-snapshot.md) | The client names its call, and sites note a snapshot under that name only if its steps may expire |
 | [Which sites a request waits for](which-sites-a-request-waits-for.md) | All are asked, a late one that holds nothing is named and not waited for, and a left-out key needs every site |
 | [Reading copies once](reading-copies-once.md) | Far sites skip what nearer ones are thought to have, and versions replace digests |
 | [Maintenance](maintenance.md) | The account is the site's own checkpoint, on which the other sites run its handlers |
