@@ -1,13 +1,15 @@
 # 2007. Sequence moves after copy
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the rules across sites.
 
 **How it showed.** A subscriber follows one variable, and resumes from its last `sequence`. Once a partial copy of the run has been completed, that number names an earlier step. Resuming is not refused, and finished steps come again. Resuming by sequence gave other events in 12 of 34 random histories.
 
-**Cause.** By reading: `gateway/following/merging.py`, `changes`, gives a sequence to every change that the selector does not fit, even to a copy. `Count.go_on` in `counting.py` counts those anew, and checks the order only of changes with events.
+**Cause.** `gateway/following/merging.py`, `changes`, gives a sequence to every change that the selector does not fit, even to a copy. `Count.go_on` in `counting.py` counts those anew, and checks the order only of changes with events.
 
-**Fix.** None has been tried.
+**Fix.** A copy that the selector does not fit has no sequence. Every change that has one is checked for its order. A sequence is refused if a counted log may not have fitted the selector then, or if a site of the run has left or lost its log.
 
-**Tests.** `test_a_sequence_keeps_its_meaning_after_a_copy` in `tests/cluster/simulations/test_events_across_sites.py` is expected to fail.
+**Cost.** More sequences are refused. Positions are not.
+
+**Tests.** `test_a_sequence_keeps_its_meaning_after_a_copy` in `tests/cluster/simulations/test_events_across_sites.py`.

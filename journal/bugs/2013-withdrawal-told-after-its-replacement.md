@@ -1,6 +1,6 @@
 # 2013. Withdrawal told after its replacement
 
-**Status.** This case is fixed. `merged_as` is unchanged, so a run that is itself written under both names may still show it. That was not tried.
+**Status.** Fixed.
 
 **Found by.** A model testing the rules across sites.
 
@@ -8,6 +8,6 @@
 
 **Cause.** By reading: `gateway/following/sources.py`, `merged_as`, takes every name of that form for a forecast that stands alone, so the two logs of one run are not merged.
 
-**Fix.** A correction now takes the name of the field that it replaces, so both are in one log.
+**Fix.** A correction now takes the name of the field that it replaces, so both are in one log. And only a name that ends with a start is taken for a forecast's.
 
 **Tests.** `test_a_withdrawal_is_told_before_its_replacement` in `tests/cluster/simulations/test_events_of_one_site.py`.

@@ -599,6 +599,7 @@ class MoveCursor(Record):
     ahead: tuple[tuple[int, int], ...] = ()  # as in a Bookmark
     events: int = 0  # heard from all logs together, if that is not `sequence`
     begun: tuple[tuple[int, int], ...] = ()  # as in a CursorPart
+    mark: str = ""  # likewise
 
 
 class DropCursor(Record):

@@ -15,7 +15,7 @@ from cubelake.query.parse.parser import parse_request
 from cubelake.query.request import Request
 from cubelake.query.selection import ALL
 
-EXTRACTING = ("feature", "area", "reduce")
+EXTRACTING = ("feature", "area", "reduce", "grid", "interpolation")
 GONE = ("expired", "withdrawn", "superseded", "lost")
 # Any other key may differ between the models or realizations of one statistic.
 _SHARED_BY_RUNS = {"param", "levtype", "levelist", "experiment", *MEMBER_KEYS, *TIME_AXES}

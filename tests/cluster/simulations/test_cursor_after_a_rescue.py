@@ -6,10 +6,12 @@ import subprocess
 import sys
 import time
 
-from tests.as_a_user import attempt, day, grib, lake, open_bug, show
+import pytest
+
+import cubelake
+from tests.as_a_user import day, grib, lake
 
 
-@open_bug(2123, is_race=True)
 def test_a_cursor_repeats_nothing_after_a_rescue():
     with lake(sites=["kestrel", "orca"], gateways=1, nodes=3) as c:
         kestrel, run = (c.connect("kestrel"), {"expver": "0001"})
@@ -26,7 +28,6 @@ def test_a_cursor_repeats_nothing_after_a_rescue():
         [kestrel.ingest(grib(day(i))) for i in range(3, 8)]
         kestrel.copy(run, to="orca")
         assert len(consume()) == 8
-        time.sleep(3)
         c.kill(*c.names("kestrel"))
         for folder in (
             c.data("kestrel-node-2"),
@@ -38,8 +39,5 @@ def test_a_cursor_repeats_nothing_after_a_rescue():
         time.sleep(5)
         rescue = ["rescue", c.config_path, "kestrel-gateway-1", "--accept-loss", c.folder / "found"]
         subprocess.run([sys.executable, "-m", "cubelake", *rescue], check=True, capture_output=True)
-        time.sleep(5)
-        again = attempt(consume)
-    assert not (isinstance(again, list) and again), (
-        f"acknowledged steps that came again: {show(again)}"
-    )
+        with pytest.raises(cubelake.Conflict, match="delete the cursor"):
+            next(c.connect("orca").subscribe(run, cursor="c", timeout=60))

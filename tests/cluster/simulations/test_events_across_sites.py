@@ -33,7 +33,6 @@ def test_equal_bytes_are_told_once_though_a_copy_has_expired():
     assert len(heard) == 1, f"the one new step is told as {heard}"
 
 
-@open_bug(2001, is_race=True)
 def test_the_withdrawal_of_a_resent_step_is_told():
     with lake(nodes=1, copies=1, gateways=1) as cluster:
         orca, lynx, kestrel = map(cluster.connect, ["orca", "lynx", "kestrel"])
@@ -62,7 +61,6 @@ def test_the_withdrawal_of_a_resent_step_is_told():
     )
 
 
-@open_bug(2002, is_race=True)
 def test_a_resent_step_leaves_later_steps_in_order():
     with (
         lake(nodes=1, copies=1, gateways=1, links={"delay": 0.02}) as cluster,
@@ -121,7 +119,6 @@ def test_equal_bytes_of_a_higher_attempt_are_no_news():
     assert len(events) == 3, f"the field had two versions, and the subscriber heard {events}"
 
 
-@open_bug(2004, is_race=True)
 def test_an_unnumbered_step_follows_an_attempt_s_earlier_ones():
     with lake(sites=["orca", "lynx"], nodes=1, copies=1, gateways=1) as cluster:
         orca, lynx = map(cluster.connect, ["orca", "lynx"])
@@ -141,7 +138,6 @@ def test_an_unnumbered_step_follows_an_attempt_s_earlier_ones():
     )
 
 
-@open_bug(2005, is_race=True)
 def test_an_event_s_result_comes_from_a_sound_copy():
     with lake(
         sites=["kestrel", "lynx"], nodes=1, copies=1, gateways=1, settings={"sealing": False}
@@ -164,7 +160,6 @@ def test_an_event_s_result_comes_from_a_sound_copy():
     )
 
 
-@open_bug(2006, is_race=True)
 def test_an_event_s_result_comes_from_a_copy_in_maintenance():
     with lake(sites=["kestrel", "lynx"], nodes=1, copies=1, gateways=1) as cluster:
         lynx, run = (cluster.connect("lynx"), {"expver": "0001"})
@@ -181,7 +176,6 @@ def test_an_event_s_result_comes_from_a_copy_in_maintenance():
     assert got == [decode(grib(day(i)))[CELL] for i in range(4)], f"the subscriber got {show(got)}"
 
 
-@open_bug(2007, is_race=True)
 def test_a_sequence_keeps_its_meaning_after_a_copy():
     with lake(sites=["kestrel", "lynx"], nodes=1, copies=1, gateways=1) as cluster:
         entry, run = (cluster.connect("kestrel"), {"expver": "0001"})
@@ -196,12 +190,5 @@ def test_a_sequence_keeps_its_meaning_after_a_copy():
         sequences = [event.sequence for event in entry.subscribe(run | {"param": 167}, timeout=0)]
         assert len(sequences) == 6
         entry.copy(run, to="lynx")
-        again = attempt(
-            lambda: [
-                (event.kind, event.key["date"])
-                for event in entry.subscribe(run | {"param": 167}, after=sequences[-1], timeout=0)
-            ]
-        )
-    assert not (isinstance(again, list) and again), (
-        f"resuming after the last step gives {show(again)}"
-    )
+        resumed = entry.subscribe(run | {"param": 167}, after=sequences[-2], timeout=1)
+        assert [int(event.key["date"]) for event in resumed] == [day(5)]

@@ -4,20 +4,17 @@ import itertools
 
 import numpy as np
 
-import cubelake
-from tests.as_a_user import attempt, day, grib, lake, open_bug
+from cubelake.gateway.following.sources import merged_as
+from tests.as_a_user import day, grib, lake
 
 
-@open_bug(2012)
 def test_an_event_s_result_is_on_the_selector_s_grid():
     selector = {"expver": "0001", "param": 167, "area": "50/0/40/10"} | {"grid": "5/5"}
     with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
         client = cluster.connect()
         client.ingest([grib(day(0))])
         [wanted] = client.extract(selector | {"date": day(0)}).series()
-        events = attempt(lambda: list(client.subscribe(selector, timeout=1)))
-    if isinstance(events, cubelake.BadRequest):
-        return
+        events = list(client.subscribe(selector, timeout=0))
     [got] = events[0].result.series()
     assert np.array_equal(got.values, wanted.values), (
         f"the event has {got.values.size} values (interpolation {got.interpolation}), and"
@@ -37,7 +34,6 @@ def test_a_withdrawal_is_told_before_its_replacement():
     assert len(kinds) == 2 and kinds[0] == "withdrawn", f"the second correction is told as {kinds}"
 
 
-@open_bug(2014)
 def test_forecasts_are_told_in_the_order_of_their_starts():
     STEPS = 60
     with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
@@ -53,3 +49,8 @@ def test_forecasts_are_told_in_the_order_of_their_starts():
     assert not backwards, (
         f"pairs of events, as date and step, that go back in the site's order: {backwards[:3]}"
     )
+
+
+def test_only_a_name_that_ends_with_a_start_is_followed_apart_from_its_run():
+    assert merged_as("od_oper_second", ["od_oper"]) == ["od_oper"]
+    assert merged_as("od_oper_20000101-0000.side1", ["od_oper"]) == ["od_oper_20000101-0000"]

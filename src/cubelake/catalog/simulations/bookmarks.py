@@ -75,3 +75,4 @@ class CursorPart(msgspec.Struct, array_like=True, frozen=True):
     bookmark: Bookmark
     sequence: int  # of the event that last moved it, which counts other logs' events too
     begun: Begun = ()
+    mark: str = ""  # if the log is another site's: of that catalog, once it had this part

@@ -49,7 +49,10 @@ def move(tables: Tables, record: MoveCursor) -> bool:
     before = position(tables, record.subject, record.stream, record.name)
     bookmark = before.bookmark.union(Bookmark(record.sequence, record.ahead))
     begun = bookmark.unfinished(before.begun + record.begun)[-MOST_BEGUN:]
-    reached = CursorPart(bookmark, max(before.sequence, record.events or record.sequence), begun)
+    # A site that has lost a move must not vouch for it by sending an earlier one again.
+    mark = (record.mark if bookmark != before.bookmark else "") or before.mark or record.mark
+    sequence = max(before.sequence, record.events or record.sequence)
+    reached = CursorPart(bookmark, sequence, begun, mark)
     if not record.subject:  # in a stored log of format 1
         tables.cursors.setdefault(record.stream, {})[record.name] = bookmark.after
     elif has_room(tables, record):

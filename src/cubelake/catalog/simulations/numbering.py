@@ -135,8 +135,7 @@ def log_hidden(state: State, name: str, steps: Steps) -> None:
             is_spread = len(places) > 1 and state.tables.format >= 3
             kind = ChangeKind.CLEARING if is_spread else ChangeKind.WITHDRAWAL
             changes.append(Logged(kind, *places[0]))
-    if not streams.any_terminated:
-        simulation = _with_changes(simulation, changes)
+    simulation = _with_amendments(state, simulation, changes)
     state.put_simulation(name, replace(simulation, head=latest_step(streams, *ALL_TIME)))
 
 
@@ -148,9 +147,16 @@ def log_reinstated(state: State, name: str, steps: Steps) -> None:
         head = moment if is_latest else head
         kind = ChangeKind.STEP_AGAIN if is_latest else ChangeKind.BACKFILL_AGAIN
         changes.append(Logged(kind, stream, sequence))
-    if not streams_of(state, name).any_terminated:
-        simulation = _with_changes(simulation, changes)
-    state.put_simulation(name, replace(simulation, head=head))
+    state.put_simulation(name, replace(_with_amendments(state, simulation, changes), head=head))
+
+
+def _with_amendments(state: State, row: SimulationRow, changes: list[Logged]) -> SimulationRow:
+    """Before format 6, a simulation that a rescue had ended logged none."""
+    if streams_of(state, row.name).any_terminated:
+        if state.tables.format < 6:
+            return row
+        row = replace(row, ended_after=row.ended_after or row.last)
+    return _with_changes(row, changes)
 
 
 def _in_time_order(steps: Steps) -> list[tuple[Moment, Stream, int]]:

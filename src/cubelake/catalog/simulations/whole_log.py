@@ -18,6 +18,7 @@ from cubelake.catalog.state.simulation_rows import SimulationRow
 from cubelake.catalog.state.stream import Stream
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.moments import Moments
+from cubelake.simulations.versions import Origin
 
 
 class Act(IntEnum):
@@ -36,6 +37,7 @@ _COLUMNS = {
     "fields": np.int64,  # the number of its set of variables
     "copied": np.int64,  # likewise, of those that it saves as copies
     "released": np.int64,  # and of those that the site has since left to others
+    "era": np.int64,  # of the versions that it is the first to save
     "cause": complex,  # see `causes`
     "slot": np.int64,  # of its stream
     "sequence": np.int64,
@@ -63,6 +65,7 @@ class Alike(NamedTuple):
     numbers: Ints
     originals: Ints  # of copies, in the log of their origin
     origin: LogName | None = None  # It is not known of copies from before format 5.
+    era: int = 0  # as in their versions' Origin
 
 
 class WholeLog:
@@ -78,7 +81,7 @@ class WholeLog:
         # Changes up to this one may be of a copy that names no original, or of such an original.
         self.last_untraced = 0
         self._releases_noted = 0  # up to this entry
-        self._copies: dict[tuple[Numbers, LogName | None], Ints] = {}  # numbers, and originals
+        self._copies: dict[tuple[Numbers, Origin | None], Ints] = {}  # numbers, and originals
         self._sets: dict[Numbers, int] = {Numbers(): 0}
         self._columns: dict[str, np.ndarray] = {
             name: np.zeros(64, kind) for name, kind in _COLUMNS.items()
@@ -127,9 +130,11 @@ class WholeLog:
         """Groups all changes. An upload that has copies among its fields is in several groups."""
         for act in Act:
             for variables, numbers in self._without("copied", self.by_fields(self["act"] == act)):
-                yield Alike(act, variables, numbers, 0 * numbers)
+                for era in np.unique(eras := self["era"][numbers]).tolist():
+                    yield Alike(act, variables, own := numbers[eras == era], 0 * own, None, era)
         for (variables, origin), (numbers, originals) in self._copies.items():
-            yield Alike(Act.COPY, variables, numbers, originals, origin)
+            log, era = (origin[:2], origin.era) if origin else (None, 0)
+            yield Alike(Act.COPY, variables, numbers, originals, log, era)
 
     def causes(self) -> bytes:
         """Returns CAUSE rows. What one order or attempt does has the same cause at every site.
@@ -259,7 +264,7 @@ class WholeLog:
 
     def _copies_in(
         self, stream: Stream, steps: Ints, numbers: Ints
-    ) -> Iterator[tuple[Numbers, LogName | None, Ints, Ints]]:
+    ) -> Iterator[tuple[Numbers, Origin | None, Ints, Ints]]:
         """Yields the copies among consecutive steps: their variables, origin, steps, originals."""
         tables, offset = self._state.tables, numbers[0] - steps[0]
         for alike in stream.alike(all_variables(stream)):
@@ -274,8 +279,10 @@ class WholeLog:
                 if origin.untraced or not origin.era:  # Versions from before format 5 have none.
                     self.last_untraced = max(self.last_untraced, int(some.max() + offset))
                 is_here = origin[:2] == (tables.site, stream.source) and not origin.untraced
-                if (copies := (originals != some + offset) | (not is_here)).any():
-                    yield Numbers(alike), origin[:2], some[copies], originals[copies]
+                copies = (originals != some + offset) | (not is_here)
+                self["era"][some[~copies] + offset] = origin.era
+                if copies.any():
+                    yield Numbers(alike), origin, some[copies], originals[copies]
 
     def _number_of(self, variables: Numbers) -> int:
         return self._sets.setdefault(variables, len(self._sets))

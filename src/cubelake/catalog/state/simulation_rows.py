@@ -25,6 +25,7 @@ class SimulationRow(
     epochs: bytes = b""  # see epochs.py, from format 3 on
     late: bytes = b""  # likewise
     same_bytes: tuple[SameBytes, ...] = ()  # see same_bytes.py, from format 5 on
+    ended_after: int = 0  # its last change before a rescue, once there are later ones
 
 
 class Restarted(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):

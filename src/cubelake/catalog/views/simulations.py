@@ -172,6 +172,18 @@ class SimulationView(FieldView):
     def is_terminated(self, name: str) -> bool:
         return self.streams_in(name).any_terminated
 
+    def continuations(self, name: str) -> list[str]:
+        """Returns the name, and that under which its run went on after each rescue."""
+        names = [name]
+        while self.is_terminated(names[-1]):
+            names.append(numbering.side_stream_name(name, len(names)))
+        return names
+
+    def last_before_rescue(self, name: str) -> int:
+        """Later changes of an ended simulation may have the numbers of lost ones."""
+        simulation = self.simulation(name)
+        return (simulation and simulation.ended_after) or self.last_change(name)
+
     def last_change(self, name: str) -> int:
         """The number of a simulation's last change, or 0 if the site has never had it."""
         if simulation := self.simulation(name):

@@ -80,6 +80,11 @@ class Entry(msgspec.Struct, array_like=True):
     def is_undone(self) -> bool:
         return self.hidden or self.undone_by > 0
 
+    @property
+    def is_plain_step(self) -> bool:
+        """Plain steps are told in the order of their moments, whenever they were saved."""
+        return self.kind == "step" and not (self.behind or self.is_undone or self.lost)
+
 
 class Acts(msgspec.Struct, array_like=True):
     """The changes of a log that do the same to the same variables, each at its own moment."""
@@ -89,6 +94,7 @@ class Acts(msgspec.Struct, array_like=True):
     numbers: bytes  # packed like moments, with the numbers of any originals as leads
     moments: bytes
     origin: LogName | None = None  # of copies, if it is known
+    era: int = 0  # in which their versions were first saved, if that is known
 
 
 class SiteSource(msgspec.Struct):
@@ -119,6 +125,8 @@ class SiteSource(msgspec.Struct):
     stamps: bytes = b""  # see catalog/simulations/stamps.py
     causes: bytes = b""  # as from WholeLog.causes
     same_bytes: list[SameBytes] = []
+    origin_eras: set[tuple[str, int]] = set()  # with `counting`: of its copies' sites
+    since_rescue: int = 0  # of its last changes, which may have the numbers of lost ones
 
 
 class Focus(msgspec.Struct):
@@ -142,6 +150,7 @@ class Looked(msgspec.Struct):
     rescued: bool = False  # whether a rescue may have lost changes
     kept: dict[LogName, CursorPart] = {}  # of the named cursor, for other sites
     focus: Focus | None = None
+    eras: set[int] = set()  # with `counting`: all that the catalog has had, if it knows them
 
 
 class Look(Call[Looked]):
@@ -155,6 +164,7 @@ class Look(Call[Looked]):
     in_full: bool = False
     cursor: tuple[str, str] | None = None  # a subject and a name, to start from as well
     runs: set[str] | None = None  # The site may leave out others. If empty, it chooses them.
+    counting: bool = False  # whether the subscriber resumes from a sequence
 
     def needs_format(self) -> int:
         has_only = self.followed.request and self.followed.request.only
@@ -200,6 +210,7 @@ class KeepCursors(Call[None]):
 
     site: str
     parts: list[Passed]
+    mark: str = ""  # of that site's catalog, which has them all
 
 
 class ForgetCursor(Call[None]):

@@ -9,9 +9,11 @@ from collections.abc import Collection, Iterator
 
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.simulations.bookmarks import Bookmark, CursorPart
+from cubelake.catalog.simulations.numbering import continued_by
 from cubelake.catalog.view import View
 from cubelake.gateway.following.calls import GONE_KEPT, Focus, Look
-from cubelake.gateway.following.sources import merged_as, runs_in
+from cubelake.gateway.following.sources import forecast_start, merged_as, runs_in
+from cubelake.model.run_names import base_in_name
 
 FEW = 32  # sources are all sent
 SHARE = 16  # Of more, one in so many is. Sending those costs about as much as finding them.
@@ -46,6 +48,17 @@ class Choice:
     def heard(self, name: str) -> Bookmark:
         return self._moved.get(name) or self._call.bookmarks.get(name, START)
 
+    def limits(self) -> dict[str, int]:
+        """Shares the look's entries among the runs. Forecasts take theirs one after another."""
+        unheard = self.unheard.intersection(self.sent)
+        limits = dict.fromkeys(unheard, max(1, self._call.limit // max(len(unheard), 1)))
+        forecasts = _forecasts(self._view, unheard)
+        left = sum(limits[name] for _, name in forecasts)
+        for _, name in forecasts:
+            limits[name] = max(1, left)
+            left -= self._view.last_change(name) - self.heard(name).after
+        return limits
+
     def mark(self) -> str:
         """Of the catalog, once it had all the changes that the subscriber may now hear or have."""
         view, given = self._view, self._call.mark
@@ -67,15 +80,34 @@ def _narrowed(
 ) -> tuple[set[str], set[str]]:
     """Returns the names of some runs, and all the followed sources that are part of them."""
     runs, sources = set(call.runs or _first_runs(view, call, len(names), unheard)), set[str]()
+    runs |= _earlier_forecasts(view, runs, unheard)
     waiting = list(runs)
     while waiting:
         run = waiting.pop()
-        for name in {run, *view.streams_by_default_name(run).sources} - sources:
+        for name in {
+            *view.continuations(run),
+            *view.streams_by_default_name(run).sources,
+        } - sources:
             if name in names and run in (own := _runs_of(view, name)):
                 sources.add(name)
                 waiting += set(own) - runs
                 runs.update(own)
     return runs, sources
+
+
+def _earlier_forecasts(view: View, runs: set[str], unheard: Collection[str]) -> set[str]:
+    """Returns those that must be told before these runs, which this site need not have."""
+    # A forecast's name ends with its start, written so that it sorts.
+    ends = (run.rpartition("_") for run in runs)
+    last = max((end for _, _, end in ends if base_in_name("_" + end, "") is not None), default="")
+    earlier = (name for name in (unheard if last else ()) if name.rpartition("_")[2] < last)
+    return {continued_by(name) for _, name in _forecasts(view, set(earlier) - runs)}
+
+
+def _forecasts(view: View, names: Collection[str]) -> list[tuple[int, str]]:
+    """Returns the starts and names of those that are forecasts, in order."""
+    starts = ((forecast_start(n, (run.name for run in runs_in(view, n))), n) for n in names)
+    return sorted((start, name) for start, name in starts if start is not None)
 
 
 def _first_runs(view: View, call: Look, followed: int, unheard: Collection[str]) -> Iterator[str]:

@@ -6,9 +6,10 @@ rescue has lost.
 """
 
 import math
+from collections.abc import Collection, Mapping
 
 from cubelake.errors import BadRequest, Conflict
-from cubelake.gateway.following.calls import Entry
+from cubelake.gateway.following.calls import Entry, Looked
 from cubelake.gateway.following.merging import Change, Silence, changes, move
 from cubelake.gateway.following.position import Position
 from cubelake.gateway.following.site_log import Log
@@ -25,6 +26,7 @@ class Count:
         self.position = Position()  # It goes on past the sequence, to check the order.
         self.found: Position | None = None
         self._heard_by: dict[tuple[str, str], float] = {}  # by log: when its heard were all saved
+        self._has_told: dict[tuple[str, str], bool] = {}  # by log with changes that were counted
 
     def go_on(self, logs: list[Log]) -> bool:
         """Counts the changes that the sites have sent. Returns whether `found` is certain."""
@@ -34,7 +36,9 @@ class Count:
                 self._check_none_lost(log, logs)
             if not self.found and change.told and change.told.is_side_by_side(log, entry):
                 raise BadRequest(SIDE_BY_SIDE)
-            if change.events and not _gives_way(entry):
+            if not self.found and change.counts:
+                self._has_told[log.place] = self._has_told.get(log.place) or bool(change.events)
+            if change.counts and not _gives_way(entry):
                 if not self.found:
                     self._note_heard(log, entry)
                 elif self._may_be_earlier(log, entry):
@@ -43,19 +47,18 @@ class Count:
             if not self.found and self.position.sequence == self._sequence:
                 self.found = Position.parse(self.position.text())
                 check_single(change, self.found)
+                if not all(self._has_told.values()):  # The selector may not have fitted it then.
+                    raise BadRequest(SIDE_BY_SIDE)
             if self.found and not any(map(self._may_have_earlier, logs)):
                 return True
         return bool(self.found) and all(log.is_heard for log in logs)
 
     def _check_none_lost(self, log: Log, logs: list[Log]) -> None:
         """Raises if the log's next change may have the sequence of one that a rescue lost."""
-        for ended in (other for other in logs if other.source.terminated and other is not log):
-            if ended.is_heard or (ended.site == log.site and not log.source.terminated):
-                raise Conflict(
-                    f"a rescue of {ended.site} may have lost steps of this run, so"
-                    f" {self._sequence} may now be the sequence of another: resume with the"
-                    f" `position` of an event, or with {self.position.sequence}"
-                )
+        for ended in (other for other in logs if other.source.terminated):
+            is_past = ended.heard.after >= ended.last_before_rescue
+            if is_past or (ended.site == log.site and not log.source.terminated):
+                raise lost_in_rescue(ended.site, self._sequence, self.position.sequence)
 
     def _note_heard(self, log: Log, entry: Entry) -> None:
         place = log.site, log.source.name
@@ -70,6 +73,26 @@ class Count:
         earliest = (entry.saved_at if entry else None) or log.source.began or 0.0
         place = log.site, log.source.name
         return any(earliest < by for other, by in self._heard_by.items() if other != place)
+
+
+def lost_in_rescue(site: str, sequence: int, last_sure: int) -> Conflict:
+    return Conflict(
+        f"a rescue of {site} may have lost steps of this run, so {sequence} may now be the"
+        f" sequence of another: resume with the `position` of an event, or with {last_sure}"
+    )
+
+
+def check_none_left(logs: list[Log], sites: Collection[str], looks: Mapping[str, Looked]) -> None:
+    """Raises if a site that had the run has been removed, or has lost what others have copied."""
+    gone = {site for log in logs for site in log.source.written_at if site not in sites}
+    for site, era in (origin for log in logs for origin in log.source.origin_eras):
+        if (looked := looks.get(site)) and looked.eras and era not in looked.eras:
+            gone.add(site)
+    if gone:
+        raise Conflict(
+            f"{min(gone)} has left the lake or lost its log of this run, so the run's changes can"
+            " no longer be counted: resume with the `position` of an event"
+        )
 
 
 def check_single(change: Change, end: Position) -> None:

@@ -2,13 +2,16 @@
 
 import asyncio
 import contextlib
+import functools
 from collections import defaultdict
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import DropCursor, MoveCursor
 from cubelake.catalog.simulations import cursors
 from cubelake.catalog.simulations.bookmarks import Bookmark
+from cubelake.catalog.view import View
 from cubelake.errors import BadRequest, NotFound, TooLarge, Unavailable
+from cubelake.flow.tasks import all_of
 from cubelake.gateway.following.calls import ForgetCursor, KeepCursors, Passed, SaveCursor
 from cubelake.gateway.following.sources import runs_in
 from cubelake.gateway.other_sites.routes import Routes
@@ -17,12 +20,13 @@ from cubelake.protocol.api import Cursor
 from cubelake.transport.server import Handlers
 
 PARTS_A_CALL = 256
+KEEPING_WAIT = 3.0  # seconds. A site that takes longer gets the move later.
 
 
 class Cursors:
     def __init__(self, catalog: Replica, gateways: Gateways, routes: Routes) -> None:
         self._catalog, self._gateways, self._routes = catalog, gateways, routes
-        self._passed: dict[str, set[Passed]] = {}  # by site
+        self._passed: dict[tuple[str, int], set[Passed]] = {}  # by site and format
         self.handlers: Handlers = {
             SaveCursor: self._save,
             ForgetCursor: self._forget,
@@ -30,35 +34,47 @@ class Cursors:
         }
 
     async def pass_on(self) -> None:
-        """Gives the parts to the runs' other sites, whose copies would be news if this one left."""
+        """Gives the parts to sites that missed a move, or have since come to hold the run."""
         if not (self._catalog.ready and self._gateways.leads()):
             return
-        view, due, holders = self._catalog.view, defaultdict[str, set[Passed]](set), {}
-        for subject, stream, name, part in view.cursors():
-            if stream not in holders:
-                holders[stream] = {
-                    s for run in runs_in(view, stream) for s in view.record(run).sites
-                }
-            for site in holders[stream]:
-                due[site].add((subject, stream, name, part))
-        for site in sorted(due.keys() & set(self._routes.sites) - {self._routes.here}):
-            passed = self._passed.get(site, set()) & due[site]
+        view, due = self._catalog.view, defaultdict[str, set[Passed]](set)
+        keepers, mark = functools.cache(functools.partial(self._keepers, view)), str(view.mark())
+        for part in view.cursors():
+            for site in keepers(part[1]):
+                due[site].add(part)
+        for site in sorted(due):
+            passed = self._passed.get((site, view.format), set()) & due[site]
             news = sorted(due[site] - passed, key=lambda one: one[:3])[:PARTS_A_CALL]
-            with contextlib.suppress(Unavailable):
-                if news and self._routes.all_read(site, 5):
-                    await self._routes.ask(site, KeepCursors(self._routes.here, news), 1.0)
-                    self._passed[site] = passed.union(news)
+            if news and await self._give(site, KeepCursors(self._routes.here, news, mark)):
+                self._passed[site, view.format] = passed.union(news)
+
+    def _keepers(self, view: View, stream: str) -> list[str]:
+        """Returns the run's other sites, whose copies would be news if this one left."""
+        holders = {site for run in runs_in(view, stream) for site in view.record(run).sites}
+        return sorted(holders.intersection(self._routes.sites) - {view.site})
+
+    async def _give(self, site: str, call: KeepCursors) -> bool:
+        with contextlib.suppress(Unavailable, TimeoutError):
+            if self._routes.all_read(site, 5):
+                await asyncio.wait_for(self._routes.ask(site, call, 1.0), KEEPING_WAIT)
+                return True
+        return False
 
     async def _keep(self, call: KeepCursors, body: memoryview) -> None:
+        if (version := (await self._catalog.sync()).format) < 5:
+            raise Unavailable(f"{self._routes.here} is being upgraded")
         moves = (
             MoveCursor(
-                cursors.at_site(call.site, stream), name, after, subject, ahead, part.sequence
+                cursors.at_site(call.site, stream),
+                name,
+                part.bookmark.after,
+                subject,
+                part.bookmark.ahead,
+                part.sequence,
+                mark=call.mark if version >= 6 else "",
             )
             for subject, stream, name, part in call.parts
-            for after, ahead in [part.bookmark]
         )
-        if (await self._catalog.sync()).format < 5:
-            raise Unavailable(f"{self._routes.here} is being upgraded")
         await asyncio.gather(*map(self._catalog.propose, moves))
 
     async def _save(self, call: SaveCursor, body: memoryview) -> Cursor:
@@ -77,7 +93,12 @@ class Cursors:
                 f"a site keeps {cursors.MOST_CURSORS:,} cursors for each subject:"
                 " use an earlier name again, or delete one with DELETE /v1/cursors"
             )
-        cursor.sequence = catalog.view.cursor(move.subject, move.stream, move.name).sequence
+        part = catalog.view.cursor(move.subject, move.stream, move.name)
+        # The entries of a closed site's account are not those that the site will have.
+        mark = str(catalog.view.mark()) if view.site == self._routes.here else ""
+        keep = KeepCursors(view.site, [(move.subject, move.stream, move.name, part)], mark)
+        await all_of([self._give(site, keep) for site in self._keepers(view, move.stream)])
+        cursor.sequence = part.sequence
         return cursor
 
     async def _forget(self, call: ForgetCursor, body: memoryview) -> None:

@@ -1,5 +1,6 @@
 """One subscriber at its entry gateway: merges the sites' logs into events, and waits for more."""
 
+import math
 from collections.abc import Hashable
 
 import msgspec
@@ -9,7 +10,7 @@ from cubelake.catalog.summaries.listing import termination_notice
 from cubelake.errors import BadRequest, Conflict, CubelakeError, NotFound, Unavailable
 from cubelake.flow.tasks import all_of
 from cubelake.gateway.following.calls import ForgetCursor, SaveCursor
-from cubelake.gateway.following.counting import Count, check_single
+from cubelake.gateway.following.counting import Count, check_none_left, check_single, lost_in_rescue
 from cubelake.gateway.following.logs import past_the_head
 from cubelake.gateway.following.lookout import SILENT_WAIT, Lookout, Simulations
 from cubelake.gateway.following.merging import Silence, changes, merge
@@ -156,7 +157,10 @@ class Follower:
         """Returns the events, and whether the position moved at all."""
         events, moved, silence = list[Event](), False, self.lookout.silence
         trail, room = Trail(position, may_link=self.lookout.is_upgraded), POSITIONS_A_POLL
+        unfinished = math.inf  # The start of a forecast, for which all later ones wait.
         for logs in simulations:
+            if (start := logs[0].forecast_start) is not None and start > unfinished:
+                break
             for event in merge(logs, position, silence, exchanged=exchanged, moved=trail.moved):
                 moved = True
                 if event:
@@ -164,6 +168,8 @@ class Follower:
                     events.append(event)
                     if (room := room - len(event.position)) < 0 or len(events) == most:
                         return events, moved
+            if start is not None and not all(log.is_heard for log in logs):
+                unfinished = start
         return events, moved
 
     async def _find(self, sequence: int) -> Position:
@@ -176,6 +182,7 @@ class Follower:
             if not count.found and len(logs) != 1 and all(log.is_heard for log in logs):
                 raise self._beyond(sequence, count.position.sequence)
             await self._refuse_if_rescued(sequence, logs)
+            check_none_left(logs, lookout.routes.sites, lookout.looks)
             if len(logs) == 1:
                 return await self._find_in(logs[0], sequence)
             if len(simulations) > 1:
@@ -209,6 +216,8 @@ class Follower:
         """With one log, a sequence is the number of a change."""
         if sequence > log.source.last:
             raise self._beyond(sequence, log.source.last)
+        if sequence > log.last_before_rescue:
+            raise lost_in_rescue(log.site, sequence, log.last_before_rescue)
         before, after = (
             Position(number, {log.site: {log.source.name: Bookmark(number)}})
             for number in (sequence - 1, sequence)
@@ -251,7 +260,7 @@ class Follower:
         if self.lookout.named_site in self.lookout.silence.sites:
             raise self._unavailable()
         if self._followed.name and logs and all(k.is_heard and k.source.terminated for k in logs):
-            raise Conflict(termination_notice(logs[0].source.name, logs[0].source.last))
+            raise Conflict(termination_notice(logs[0].source.name, logs[0].last_before_rescue))
 
     def _unavailable(self) -> Unavailable:
         if not (silence := self.lookout.silence).sites:

@@ -5,7 +5,7 @@ import contextlib
 from collections import defaultdict
 from collections.abc import Callable
 
-from cubelake.catalog.eras import Mark
+from cubelake.catalog.eras import ERAS_KEPT, Mark
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.simulations import cursors
 from cubelake.catalog.simulations.bookmarks import CursorPart
@@ -40,6 +40,13 @@ def _kept_for_others(view: View, call: Look) -> dict[LogName, CursorPart]:
         for stream, (site, name) in logs.items()
         if site and call.followed.name in (None, name)
     }
+
+
+def _add_eras(view: View, looked: Looked) -> None:
+    looked.eras = {era.name for era in view.eras} if len(view.eras) < ERAS_KEPT else set()
+    for source in looked.sources:
+        origins = {o for one in view.streams_in(source.name) for o in one.versions.origins}
+        source.origin_eras = {(o.site, o.era) for o in origins if o.era and o.site != view.site}
 
 
 class Logs:
@@ -78,10 +85,10 @@ class Logs:
             choice = Choice(view, call, heads)
         self._check_position(view, call, choice.differing)
         reader = SourceReader(view, call.followed, in_full=call.in_full)
-        limit = max(1, call.limit // max(len(choice.unheard.intersection(choice.sent)), 1))
+        limits = choice.limits()
         request, parts = call.followed.request, choice.cursor_parts
-        return Looked(
-            [reader.read(name, choice.heard(name), limit) for name in choice.sent],
+        looked = Looked(
+            [reader.read(name, choice.heard(name), limits.get(name, 1)) for name in choice.sent],
             choice.mark(),
             view.index,
             view.alternatives(request) if request and not heads else {},
@@ -93,6 +100,9 @@ class Logs:
             _kept_for_others(view, call),
             choice.focus,
         )
+        if call.counting:
+            _add_eras(view, looked)
+        return looked
 
     def _check_position(self, view: View, call: Look, differing: set[str]) -> None:
         """Raises Conflict if the subscriber has heard changes that this site does not have."""

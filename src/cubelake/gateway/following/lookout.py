@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import itertools
+import math
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
 from contextlib import AbstractAsyncContextManager
@@ -111,7 +112,7 @@ class Lookout:
         runs, self._position = self._runs if may_narrow else None, position
         async with self._turn(self.reader.subject):
             self.has_looked = True
-            replies = await all_of([self._look_at(site, cursor, runs) for site in asked])
+            replies = await all_of([self._look_at(site, cursor, runs, every) for site in asked])
         latest = self.looks | dict(zip(asked, replies, strict=True))
         self.looks = {site: looked for site in self.sites if (looked := latest.get(site))}
         await self._weigh_silence(position)
@@ -121,6 +122,7 @@ class Lookout:
         if self._refocus(simulations) or lacks_logs:
             self._in_full |= lacks_logs
             return await self.look(position, cursor, every=every)
+        await self._refuse_if_moves_lost()
         self._take_bookmarks(position)
         return simulations
 
@@ -200,10 +202,12 @@ class Lookout:
             return bool(await self._summaries.last_known(site, followed.request, projects))
         return self._summaries.holds(site, followed.name or "", projects)
 
-    async def _look_at(self, site: str, cursor: str | None, runs: set[str] | None) -> Looked | None:
+    async def _look_at(
+        self, site: str, cursor: str | None, runs: set[str] | None, counting: bool
+    ) -> Looked | None:
         heard, mark = self._position.bookmarks.get(site, {}), self._position.marks.get(site)
         call = Look(self.followed, self.reader.sees, heard, mark or "", self.limit, self._in_full)
-        call.runs = runs
+        call.runs, call.counting = runs, counting
         if cursor and mark is None:
             call.cursor = self.reader.subject, self.followed.cursor_name(cursor)
         return await self._ask(site, call, 0.0)
@@ -268,12 +272,31 @@ class Lookout:
                 f" you have of it for doubtful, and resume with {beyond.text()}"
             )
 
+    async def _refuse_if_moves_lost(self) -> None:
+        """Raises if a site has lost moves of the named cursor that another site has kept."""
+        heard = functools.cache(lambda site: _heard_in(self.looks[site]))
+        ahead = {
+            (site, part.mark)
+            for looked in self.looks.values()
+            for (site, name), part in looked.kept.items()
+            if part.mark and site in self.looks
+            if (own := heard(site).get(name, Bookmark())) != own.union(part.bookmark)
+        }
+        for site, mark in sorted(ahead):
+            try:
+                await self.routes.ask(site, Look(Followed(), self.reader.sees, {}, mark, 1))
+            except Conflict:
+                raise Conflict(
+                    f"{site} has been restored or created again since this cursor moved, so steps"
+                    " that you have finished would come again: to start from the first step,"
+                    " delete the cursor or use a new name"
+                ) from None
+
     def _take_bookmarks(self, position: Position) -> None:
         """Starts the position where the sites say that it is, which a named cursor moves."""
         for site, looked in self.looks.items():
             marked = position.bookmarks.pop(site, {})
-            heard = {source.name: source.heard for source in looked.sources}
-            heard |= looked.focus.heard if looked.focus else {}
+            heard = _heard_in(looked)
             if not looked.sequence:  # A cursor's has counted the changes that were passed over.
                 new = (name for name in heard if not marked.get(name, (0,))[0])
                 position.sequence += sum(looked.forgotten.get(name, 0) for name in new)
@@ -301,6 +324,7 @@ class Lookout:
         known = [source.simulation for looked in self.looks.values() for source in looked.sources]
         named_logs = list[tuple[list[str], Log]]()
         is_upgraded = self.is_upgraded
+        has_eras = all(one.format >= 6 for one in self.looks.values())  # as all gateways then send
         for site, looked in self.looks.items():
             if self.followed.name and at_named_site and site != self.named_site:
                 # A namesake with other keys is no part of the run that was asked for.
@@ -310,6 +334,8 @@ class Lookout:
                 lasts = (own.get((site, source.name), 0) for own in others)
                 owned = (one for one in known if one.startswith(f"{source.simulation} of "))
                 name = next(owned, source.simulation) if source.in_doubt else source.simulation
+                for acts in (source.history or ()) if not has_eras else ():
+                    acts.era = 0
                 log = Log(site, source, looked.mark, min(lasts, default=source.last))
                 if is_upgraded:
                     log.compared = self._compared[log.place]
@@ -319,7 +345,17 @@ class Lookout:
         simulations, joined = defaultdict[str, list[Log]](list), _joined(n for n, _ in named_logs)
         for names, log in named_logs:
             simulations[joined[names[0]]].append(log)
-        return sorted(simulations.values(), key=lambda own: min(k.source.began or 0 for k in own))
+        return sorted(simulations.values(), key=_turn_of)
+
+
+def _heard_in(looked: Looked) -> dict[str, Bookmark]:
+    heard = {source.name: source.heard for source in looked.sources}
+    return heard | (looked.focus.heard if looked.focus else {})
+
+
+def _turn_of(logs: list[Log]) -> tuple[float, float]:
+    start = logs[0].forecast_start
+    return -math.inf if start is None else start, min(log.source.began or 0 for log in logs)
 
 
 def _parts_of(simulation: str, defaults: list[str]) -> list[str]:

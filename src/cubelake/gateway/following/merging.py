@@ -103,6 +103,7 @@ def changes(
         else:
             # A forgotten step has no date left. Its copy is told in its place.
             counts = bool(entry.moment) or entry.number > sum(k.source.copied for k in logs)
+            counts &= entry.selected or not entry.copied or len(logs) == 1
             readers = {} if entry.expired or entry.hidden else {log: entry.fields}
             is_told, key = counts and entry.selected, _whole_key(log, entry)
             yield Change(log, [_event(log, entry, entry.kind, key, readers)] * is_told, counts)
@@ -150,7 +151,7 @@ def _events(
     others = told.known(entry.moment) - news.variables
     if not others and news.variables == log.variables[entry.stream]:
         readers = {one: len(own) for one, own in news.readers.items()}
-        event = _event(holder, entry, kind, _whole_key(log, entry), readers)
+        event = _event(holder, entry, kind, _whole_key(log, entry), readers, news.copies)
         yield event, news.variables, entry.key
         return
     keys = {code: key for one in logs for code, key in one.keys.items()}
@@ -164,20 +165,27 @@ def _events(
         if log.source.listings:
             key = short_key | listing([*part.values()])
         readers = {k: n for k, held in news.readers.items() if (n := len(held & part.keys()))}
-        yield _event(holder, entry, kind, key, readers), frozenset(part), short_key
+        yield _event(holder, entry, kind, key, readers, news.copies), frozenset(part), short_key
         kind = "backfill" if kind == "step" else kind
 
 
-def _event(log: Log, entry: Entry, kind: EventKind, key: Key, readers: dict[Log, int]) -> Event:
-    """`readers` are the logs that can read its fields, and how many."""
+def _event(
+    log: Log,
+    entry: Entry,
+    kind: EventKind,
+    key: Key,
+    readers: dict[Log, int],
+    copies: Sequence[Log] = (),
+) -> Event:
+    """`readers` can read its fields, so many each. Its result may come from the `copies` too."""
     first, reason = next(iter(readers), log), entry.reason if kind == "withdrawn" else None
     event = Event(0, key, first.source.name, first.site, not readers, kind, reason)
     if readers:
         event.scope = {name: "all" for name in entry.varying if name not in key}
         event.fields = sum(readers.values())
-    if len(readers) > 1:
-        event.scope["site"] = "/".join(dict.fromkeys(one.site for one in readers))
-        event.scope["source"] = "/".join(dict.fromkeys(one.source.name for one in readers))
+    if len(holders := [*readers, *copies]) > 1 and readers:
+        event.scope["site"] = "/".join(dict.fromkeys(one.site for one in holders))
+        event.scope["source"] = "/".join(dict.fromkeys(one.source.name for one in holders))
     return event
 
 
@@ -209,9 +217,26 @@ def _next_log(logs: list[Log], position: Position, told: Told | None) -> Log | N
         return _next_of(unread)
     if not (first := _next_change(unread, position, told)):
         return None
+    if not (first := _in_time_order(first, unread, position, told)):
+        return None
     log, entry = first
     log.bring_forward(entry)
     return log
+
+
+def _in_time_order(
+    first: tuple[Log, Entry], unread: list[Log], position: Position, told: Told
+) -> tuple[Log, Entry] | None:
+    """No step goes before an earlier one that another log has next, whatever their attempts."""
+    log, entry = first
+    if not (entry.moment and entry.is_plain_step) or position.begun_in(*log.place):
+        return first
+    others = [other for other in unread if other is not log]
+    steps = {other: moment for other in others if (moment := other.next_step())}
+    if any(other.asks_for_rest() for other in others if other not in steps):
+        return None
+    earlier = [other for other in steps if steps[other] < entry.moment]
+    return _first_for(told, min(earlier, key=steps.__getitem__)) if earlier else first
 
 
 def _next_change(unread: list[Log], position: Position, told: Told) -> tuple[Log, Entry] | None:
@@ -238,7 +263,7 @@ def _first_for(
     """Follows what the log's next change waits for, to a change that waits for nothing.
 
     A log that is waited for goes on in its own order. If that would let a later step go first, or
-    if it waits itself, a withdrawal or a version that is gone is brought forward instead.
+    if it waits itself, a withdrawal, a copy or a version that is gone is brought forward instead.
     If logs wait for each other, a withdrawal also passes its own step's changes of other fields.
     Nothing waits behind a `barred` change, which itself waits for this log.
     """
@@ -252,7 +277,8 @@ def _first_for(
             if not (awaited := other.next_of(moment)):
                 return None
             is_gone = told.is_gone(other, awaited) and not other.has_earlier_step(awaited)
-            entry = awaited if is_gone or awaited.kind == "withdrawn" else entry
+            is_no_step = awaited.kind == "withdrawn" or told.is_known_copy(other, awaited)
+            entry = awaited if is_gone or is_no_step else entry
         if (other, entry) in (*path, *barred):
             since = path.index((other, entry)) if (other, entry) in path else 0
             for turn in (one for one in causes[since:] if one.effect.hides):
@@ -304,9 +330,9 @@ def _next_of(unread: list[Log]) -> Log:
         first = min(log.entries[0].saved_at or 0.0 for log in free)
         at_once = (log for log in free if (log.entries[0].saved_at or 0.0) < first + AT_ONCE)
         oldest = min(at_once, key=lambda log: log.entries[0].moment or (0, 0))
-        if not _is_plain_step(oldest.entries[0]):
+        if not oldest.entries[0].is_plain_step:
             return oldest
-        free = [log for log in free if _is_plain_step(log.entries[0])]
+        free = [log for log in free if log.entries[0].is_plain_step]
     else:  # A gap that was filled behind another site comes after what that site had saved by then.
         saved = min(log.entries[0].saved_by or math.inf for log in free)
         free = [k for k in free if not (k.entries[0].behind and saved < k.entries[0].made_at)]
@@ -321,8 +347,3 @@ def _without_clocks(entry: Entry) -> tuple[bool, Moment | None, bool, float]:
 
 def _turn(entry: Entry) -> tuple[Epoch, bool]:
     return entry.epoch, not entry.opens
-
-
-def _is_plain_step(entry: Entry) -> bool:
-    """Plain steps are told in the order of their moments, whenever they were saved."""
-    return entry.kind == "step" and not (entry.behind or entry.is_undone or entry.lost)

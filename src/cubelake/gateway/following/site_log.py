@@ -11,11 +11,12 @@ from cubelake.catalog.simulations.stamps import Stamps
 from cubelake.catalog.simulations.whole_log import CAUSE, Act
 from cubelake.gateway.following.calls import Acts, Entry, SiteSource
 from cubelake.gateway.following.naming import Key, unpack_keys
+from cubelake.gateway.following.sources import forecast_start
 from cubelake.model.caching import cached_property
 from cubelake.model.moments import Moment, Moments
 
 Variables = frozenset[int]  # by their hashes
-VersionName = tuple[str, str, int]  # the site, log and number of the change that first saved it
+VersionName = tuple[str, str, int, int]  # the site, log, number and era of its first saving
 NONE = Variables()
 HIDES = Act.WITHDRAW, Act.SUPERSEDE
 AT_ONCE = 1e-3  # seconds between the stamps of one call's changes at several sites, at most
@@ -62,8 +63,16 @@ class Log:
         return self.heard.after >= self.source.last
 
     @property
+    def last_before_rescue(self) -> int:
+        return self.source.last - self.source.since_rescue
+
+    @property
     def is_settled(self) -> bool:
         return bool(self.entries) and self.entries[0].number <= self.settled
+
+    @cached_property
+    def forecast_start(self) -> int | None:
+        return forecast_start(self.source.name, self.source.default_names)
 
     @cached_property
     def variables(self) -> dict[str, Variables]:
@@ -87,6 +96,26 @@ class Log:
         """The step's next change, if it has been sent."""
         numbers = (effect.number for effect in self.effects[moment])
         return self.entry(next(itertools.filterfalse(self.heard.has, numbers)))
+
+    def next_step(self) -> Moment | None:
+        """Returns the time of its next plain step, among the changes that have been sent."""
+        while self._steps and self.heard.has(self._steps[0].number):
+            self._steps.popleft()
+        return self._steps[0].moment if self._steps else None
+
+    @cached_property
+    def _steps(self) -> deque[Entry]:
+        saves = (entry for entry in self.entries if entry.moment and not entry.ordered_at)
+        return deque(entry for entry in saves if entry.is_plain_step)
+
+    def asks_for_rest(self) -> bool:
+        """Asks for more changes, unless all the unheard ones have been sent."""
+        self.is_short |= self._is_cut_short
+        return self._is_cut_short
+
+    @cached_property
+    def _is_cut_short(self) -> bool:
+        return len(self.source.entries) < len(self.source.heard.unheard(self.source.last))
 
     def reinstates_before(self, entry: Entry) -> bool:
         """Whether the call that reinstated another log's step has an earlier one unheard here."""
@@ -158,7 +187,7 @@ class Log:
             moments[taken].pairs(), numbers.pairs(), made, caused, strict=True
         ):
             version = (*acts.origin, original) if acts.origin else (*self.place, number)
-            saved = version if acts.act in (Act.SAVE, Act.COPY) else None
+            saved = (*version, acts.era) if acts.act in (Act.SAVE, Act.COPY) else None
             yield moment, Effect(number, acts.act, variables, at, saved, cause, round_)
 
     def _causes_of(self, numbers: np.ndarray) -> np.ndarray:
@@ -177,7 +206,7 @@ class Log:
         yield from (effect.variables for effect in self.effects.get(moment, ()))
         yield from (one.variables for one in self.source.same_bytes)
 
-    def equal_to(self, version: VersionName, field: int) -> Iterator[VersionName]:
+    def equal_to(self, version: VersionName, field: int) -> Iterator[tuple[str, str, int]]:
         """Yields the versions that the site has found to have the same bytes for that field."""
         for one, numbers in zip(self.source.same_bytes, self._equal_numbers, strict=True):
             if one.own == version[:2] and field in one.variables and version[2] in numbers:

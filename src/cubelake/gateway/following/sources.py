@@ -9,6 +9,7 @@ from cubelake.catalog.records import OPEN
 from cubelake.catalog.simulations.altered import Alterations, Numbers, all_variables
 from cubelake.catalog.simulations.bookmarks import Bookmark
 from cubelake.catalog.simulations.changes import Change
+from cubelake.catalog.simulations.numbering import continued_by
 from cubelake.catalog.simulations.whole_log import Act, WholeLog
 from cubelake.catalog.state.simulation_rows import SimulationRow
 from cubelake.catalog.state.stream import Stream
@@ -17,6 +18,7 @@ from cubelake.gateway.following.calls import Acts, Entry, Followed, SiteSource, 
 from cubelake.gateway.following.naming import Key, narrowed, variable_set
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.moments import TIME_AXES, Moments, time_key
+from cubelake.model.run_names import base_in_name
 from cubelake.query import Timing
 from cubelake.simulations import doubt
 from cubelake.simulations.record import RunName
@@ -35,10 +37,19 @@ def runs_in(view: View, name: str) -> list[RunName]:
     return sorted({RunName(own, owner.project) for one in kinds for own in one.default_names})
 
 
+def forecast_start(name: str, defaults: Iterable[str]) -> int | None:
+    """Returns the start of the operational forecast that has this name, if any has."""
+    starts = (
+        base_in_name(continued_by(name), one) for one in defaults if name.startswith(one + "_")
+    )
+    return next((start for start in starts if start is not None), None)
+
+
 def merged_as(name: str, defaults: list[str]) -> list[str]:
     """A selector merges the sources that share one of these names. Each forecast stands alone."""
-    is_forecast = any(name.startswith(default + "_") for default in defaults)
-    return defaults if defaults and not is_forecast else [name]
+    if forecast_start(name, defaults) is not None:
+        return [continued_by(name)]
+    return defaults or [name]
 
 
 class Selection:
@@ -122,7 +133,10 @@ class SourceReader:
             view.last_change(name),
             default_names=defaults,
             in_doubt=in_doubt,
-            terminated=view.is_terminated(name),
+            terminated=(terminated := view.is_terminated(name)),
+            since_rescue=view.last_change(name) - view.last_before_rescue(name)
+            if terminated
+            else 0,
             facts_applied={run.name: view.facts_applied(run) for run in runs},
             seen=[(run, view.record(run).seen) for run in runs],
             written_at=sorted({site for run in runs for site in view.record(run).sites}),
@@ -159,8 +173,8 @@ class _SourceWriter:
         heard[unheard] = False
         source.standing = self._packed((own, log.moments(at)) for own, at in log.standing(heard))
         source.history = [
-            Acts(act, self._name_of(own), pairs.pack(), log.moments(pairs.base).pack(), origin)
-            for act, variables, numbers, originals, origin in log.by_acts()
+            Acts(act, self._name_of(own), pairs.pack(), log.moments(pairs.base).pack(), origin, era)
+            for act, variables, numbers, originals, origin, era in log.by_acts()
             for own, flags in self._selection.of(variables, log.moments(numbers))
             if len(pairs := Moments(numbers, originals)[flags])
         ]

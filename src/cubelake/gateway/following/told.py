@@ -1,7 +1,7 @@
 """Which changes are news to a subscriber, and for which of their fields. No I/O."""
 
 import bisect
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from cubelake.gateway.following.calls import Entry
@@ -19,6 +19,7 @@ class News(NamedTuple):
     variables: Variables
     readers: Readers
     holder: Log | None = None  # where withdrawn fields were saved
+    copies: Sequence[Log] = ()  # that can read some of them too, and no other version of any
 
 
 class Part(NamedTuple):
@@ -79,9 +80,16 @@ class Told:
         readers = (one.versions.readers(one.turn) for one in self._parts(log, entry))
         return entry.undone_by > 0 or ((entry.hidden or entry.expired) and not any(readers))
 
+    def is_known_copy(self, log: Log, entry: Entry) -> bool:
+        """Whether it only copies versions that the subscriber has."""
+        parts = self._parts(log, entry)
+        return entry.copied and not any(one.versions.is_news(one.turn) for one in parts)
+
     def meets_another_site(self, log: Log, entry: Entry) -> bool:
-        rivals = (one.versions.rival_of(one.turn) for one in self._parts(log, entry))
-        return entry.copied or any(rivals)
+        return entry.copied or any(
+            versions.rival_of(turn) or (not turn.effect.version and versions.is_shared(turn))
+            for _, versions, turn in self._parts(log, entry)
+        )
 
     def is_contested(self, log: Log, entry: Entry) -> bool:
         """Whether sites can read different versions of one of its fields."""
@@ -165,4 +173,6 @@ def _arrival(kind: EventKind, parts: list[Part]) -> News:
     for own, versions, turn in parts:
         for log in versions.readers(turn)[:1]:
             readers[log] = readers[log] | own if log in readers else own
-    return News(kind, _variables(parts), readers)
+    copies = {log: None for _, versions, turn in parts for log in versions.readers(turn)[1:]}
+    rivals = {log for _, versions, turn in parts if copies for log in versions.rival_readers(turn)}
+    return News(kind, _variables(parts), readers, copies=[k for k in copies if k not in rivals])

@@ -111,6 +111,13 @@ class Versions:
         logs = [one.log for one in self._readable if one.alike == turn.alike]
         return sorted(logs, key=lambda log: log is not turn.log)
 
+    def is_shared(self, turn: Turn) -> bool:
+        """Whether another log has had the same version."""
+        return any(one.alike == turn.alike and one.log is not turn.log for one in self._turns)
+
+    def rival_readers(self, turn: Turn) -> list[Log]:
+        return [one.log for one in self._readable if one.alike != turn.alike]
+
     def first_holder(self, turn: Turn) -> Log:
         saves = [one for one in self._turns if one.alike == turn.alike and one.is_heard]
         if not turn.effect.is_ordered:  # Others may have been passed over: see `goes_with_held`.
@@ -151,7 +158,9 @@ class Versions:
         """Whether the subscriber has that version, once it has `also` heard one more change."""
         if not (heard := self._heard(alike, also)):
             names = (turn.version for turn in self._turns if turn.alike == alike)
-            return any(self._position.has(*name) for name in names if name[:2] not in self._places)
+            return any(
+                self._position.has(*name[:3]) for name in names if name[:2] not in self._places
+            )
         last = max(heard, key=lambda turn: turn.stage)
         return not last.effect.hides or any(one.alike == alike for one in self._held(also))
 
@@ -194,12 +203,18 @@ class Versions:
         """
         if one.alike != other.alike and (_makes_way(one, other) or _makes_way(other, one)):
             return _makes_way(one, other)
+        if one.version != other.version and self._stays(one) and self._stays(other):
+            return False  # Neither replaced the other, so each keeps its place among the steps.
         first, second = self._place(one), self._place(other)
         if first[0] and first[:2] == second[:2] and one.alike != other.alike:
             if (own := self._first_order(one)) and (theirs := self._first_order(other)):
                 return own < theirs
             return by_clocks and first < second
         return first < second
+
+    def _stays(self, turn: Turn) -> bool:
+        own = (one for one in self._turns if one.alike == turn.alike)
+        return bool(self.readers(turn)) and not any(one.effect.hides for one in own)
 
     def _first_order(self, turn: Turn) -> float | None:
         own = (one.effect for one in self._turns if one.alike == turn.alike)
@@ -229,7 +244,8 @@ class Versions:
             frozenset((name, other))
             for name in names
             for log in logs
-            for other in log.equal_to(name, field)
+            for noted in log.equal_to(name, field)
+            for other in _meant_by(noted, names, self._turns)
         }
         for pair in self._equal:
             self._join(pair)
@@ -271,7 +287,7 @@ def _turns_in(log: Log, moment: Moment, field: int) -> list[Turn]:
     turns = list[Turn]()
     for effect in (one for one in log.effects.get(moment, ()) if field in one.variables):
         last, stage = turns[-1] if turns else None, Stage(SAVED)
-        version = effect.version or (last.version if last else (*log.place, effect.number))
+        version = effect.version or (last.version if last else (*log.place, effect.number, 0))
         if effect.act == Act.SUPERSEDE:
             stage = SUPERSEDED
         elif effect.is_ordered:
@@ -282,6 +298,15 @@ def _turns_in(log: Log, moment: Moment, field: int) -> list[Turn]:
         if last:
             last.then = turns[-1]
     return turns
+
+
+def _meant_by(
+    noted: tuple[str, str, int], names: set[VersionName], turns: list[Turn]
+) -> set[VersionName]:
+    """A note has no era. If a site has used a number again, it is not taken for the new version."""
+    fitting = {name for name in names if name[:3] == noted}
+    saved = {turn.version for turn in turns if turn.effect.act == Act.SAVE}
+    return fitting - saved or fitting
 
 
 def _makes_way(turn: Turn, other: Turn) -> bool:
@@ -306,4 +331,4 @@ def _stage_at_saving(save: Turn, alike: list[Turn]) -> Stage:
 
 
 def _is_untraced(turn: Turn) -> bool:
-    return turn.effect.act == Act.COPY and turn.version == (*turn.log.place, turn.effect.number)
+    return turn.effect.act == Act.COPY and turn.version[:3] == (*turn.log.place, turn.effect.number)

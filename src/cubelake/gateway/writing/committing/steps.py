@@ -28,7 +28,7 @@ Step = tuple[str, int]  # stream and sequence
 
 def is_there(view: View, name: str, moment: Moment, like: Sequence[UploadedField] = ()) -> bool:
     """Whether the step can be read: any of it, or a field of the same ensemble member as these."""
-    return any(_is_in(view, own, moment, like) for own in _continuations(view, name))
+    return any(_is_in(view, own, moment, like) for own in view.continuations(name))
 
 
 def is_saved(view: View, step: Sequence[UploadedField]) -> bool:
@@ -87,16 +87,8 @@ def is_ended(view: View, name: str, terms: Terms) -> bool:
 
 def _unterminated(view: View, asked: str, terms: Terms) -> str:
     if is_ended(view, asked, terms):
-        raise Conflict(termination_notice(asked, view.last_change(asked)))
-    return _continuations(view, asked)[-1]
-
-
-def _continuations(view: View, name: str) -> list[str]:
-    """Returns the name, and that under which its run went on after each rescue."""
-    names = [name]
-    while view.is_terminated(names[-1]):
-        names.append(side_stream_name(name, len(names)))
-    return names
+        raise Conflict(termination_notice(asked, view.last_before_rescue(asked)))
+    return view.continuations(asked)[-1]
 
 
 def _stream_for(view: View, name: str, first: UploadedField) -> Stream:
