@@ -203,6 +203,7 @@ class SaveCursor(Call[Cursor]):
     ahead: tuple[tuple[int, int], ...] = ()  # as in MoveCursor
     events: int = 0
     begun: Begun = ()
+    holders: list[str] = []  # of the run, as the position shows. The site may not know them yet.
 
 
 class KeepCursors(Call[None]):

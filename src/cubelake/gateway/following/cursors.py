@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 from collections import defaultdict
+from collections.abc import Collection
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import DropCursor, MoveCursor
@@ -48,10 +49,10 @@ class Cursors:
             if news and await self._give(site, KeepCursors(self._routes.here, news, mark)):
                 self._passed[site, view.format] = passed.union(news)
 
-    def _keepers(self, view: View, stream: str) -> list[str]:
+    def _keepers(self, view: View, stream: str, known: Collection[str] = ()) -> list[str]:
         """Returns the run's other sites, whose copies would be news if this one left."""
         holders = {site for run in runs_in(view, stream) for site in view.record(run).sites}
-        return sorted(holders.intersection(self._routes.sites) - {view.site})
+        return sorted(holders.union(known).intersection(self._routes.sites) - {view.site})
 
     async def _give(self, site: str, call: KeepCursors) -> bool:
         with contextlib.suppress(Unavailable, TimeoutError):
@@ -97,7 +98,8 @@ class Cursors:
         # The entries of a closed site's account are not those that the site will have.
         mark = str(catalog.view.mark()) if view.site == self._routes.here else ""
         keep = KeepCursors(view.site, [(move.subject, move.stream, move.name, part)], mark)
-        await all_of([self._give(site, keep) for site in self._keepers(view, move.stream)])
+        keepers = self._keepers(view, move.stream, call.holders)
+        await all_of([self._give(site, keep) for site in keepers])
         cursor.sequence = part.sequence
         return cursor
 

@@ -91,7 +91,7 @@ class Follower:
         reached = [position.sequence]
         for first in range(0, len(moves), MOVES_AT_ONCE):
             some = moves[first : first + MOVES_AT_ONCE]
-            reached += await all_of([self._save(*move, position.sequence) for move in some])
+            reached += await all_of([self._save(*move, position) for move in some])
         return max(reached)
 
     async def forget_cursor(self, name: str) -> None:
@@ -107,9 +107,10 @@ class Follower:
 
         await all_of([forget(site) for site in lookout.sites])
 
-    async def _save(self, cursor: Cursor, heard: Bookmark, begun: Begun, events: int) -> int:
+    async def _save(self, cursor: Cursor, heard: Bookmark, begun: Begun, to: Position) -> int:
         reader, routes = self._reader, self.lookout.routes
-        call = SaveCursor(cursor, reader.subject, reader.sees, heard.ahead, events, begun)
+        call = SaveCursor(cursor, reader.subject, reader.sees, heard.ahead, to.sequence, begun)
+        call.holders = [site for site, own in to.bookmarks.items() if cursor.stream in own]
         return (await routes.ask(cursor.site, call, 1.0)).sequence
 
     async def _read_on(
