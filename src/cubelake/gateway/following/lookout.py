@@ -275,16 +275,17 @@ class Lookout:
     async def _refuse_if_moves_lost(self) -> None:
         """Raises if a site has lost moves of the named cursor that another site has kept."""
         heard = functools.cache(lambda site: _heard_in(self.looks[site]))
-        ahead = {
-            (site, part.mark)
-            for looked in self.looks.values()
-            for (site, name), part in looked.kept.items()
-            if part.mark and site in self.looks
-            if (own := heard(site).get(name, Bookmark())) != own.union(part.bookmark)
-        }
-        for site, mark in sorted(ahead):
+        checks: dict[tuple[str, str], Look] = {}
+        for (site, name), part in (one for own in self.looks.values() for one in own.kept.items()):
+            own = heard(site).get(name, Bookmark()) if site in self.looks else part.bookmark
+            if own != own.union(part.bookmark):
+                # A part of format 5 has no mark, and shows a loss only by passing its log's end.
+                followed, ends = (None, {}) if part.mark else (name, {name: part.bookmark})
+                check = Look(Followed(followed), self.reader.sees, ends, part.mark, 1)
+                checks[site, part.mark or name] = check
+        for (site, _), check in checks.items():
             try:
-                await self.routes.ask(site, Look(Followed(), self.reader.sees, {}, mark, 1))
+                await self.routes.ask(site, check)
             except Conflict:
                 raise Conflict(
                     f"{site} has been restored or created again since this cursor moved, so steps"
