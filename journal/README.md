@@ -154,6 +154,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Explicit attempts](explicit-attempts.md) | An upload hides only what it brings other bytes for, and a restart is a call of its own |
 | [A version's identity](version-identity.md) | Copies keep it, orders name it, and a release waits for another site's word |
 | [Telling by identity](telling-by-identity.md) | Subscribers hear of each version and each order once, whatever has expired since |
+| [The order of events](order-of-events.md) | The order of events, and what a place in them means |
 | [Many runs](many-runs.md) | A site sends a subscriber only the runs with unheard changes, and a long position is written in links |
 | [Due in any order](due-in-any-order.md) | One spacing for each variable, and a mark on answers that rest on it |
 | [Creating and moving](creating-and-moving.md) | A site begins, and its catalog moves, only on an operator's order |

@@ -93,7 +93,7 @@ def changes(
                 awaited.is_awaited = True
                 return
             if log.compared is not None and entry.number not in log.compared:
-                log.to_compare = told.readable_rivals(log, entry)
+                log.to_compare = told.to_compare(log, entry)
                 if log.to_compare:
                     return
             each = told.take(log, entry, entry.moment)

@@ -95,14 +95,15 @@ class Told:
         """Whether sites can read different versions of one of its fields."""
         return any(one.versions.is_contested() for one in self._parts(log, entry))
 
-    def readable_rivals(self, log: Log, entry: Entry) -> set[tuple[Log, Log]]:
-        """Returns where the change's versions can be read, and where others of the same fields."""
-        return {
-            (own[0], theirs[0])
-            for _, versions, turn in self._parts(log, entry)
-            if not turn.effect.hides and (rival := versions.rival_of(turn))
-            if (own := versions.readers(turn)) and (theirs := versions.readers(rival))
-        }
+    def to_compare(self, log: Log, entry: Entry) -> set[tuple[Log, Log]]:
+        """Returns where the change's versions can be read, and where others can or have expired."""
+        pairs = set[tuple[Log, Log]]()
+        for _, versions, turn in self._parts(log, entry):
+            if not turn.effect.hides and (own := versions.readers(turn)):
+                rival = versions.rival_of(turn)
+                theirs = versions.readers(rival)[:1] if rival else versions.expired_beside(turn)
+                pairs.update((own[0], other) for other in theirs)
+        return pairs
 
     def is_side_by_side(self, log: Log, entry: Entry) -> bool:
         return any(part.versions.were_side_by_side() for part in self._parts(log, entry))

@@ -115,6 +115,12 @@ class Versions:
         """Whether another log has had the same version."""
         return any(one.alike == turn.alike and one.log is not turn.log for one in self._turns)
 
+    def expired_beside(self, turn: Turn) -> list[Log]:
+        """Returns other sites' logs in which another version was heard of, and has expired."""
+        lasts = (own[-1] for log, own in self._by_log.items() if log.site != turn.log.site)
+        heard = (one for one in lasts if one.is_heard and one.alike != turn.alike)
+        return [one.log for one in heard if not (one.effect.hides or self.readers(one))]
+
     def rival_readers(self, turn: Turn) -> list[Log]:
         return [one.log for one in self._readable if one.alike != turn.alike]
 

@@ -36,6 +36,7 @@ from cubelake.protocol.api import NO_SUPERSEDE, Changed
 from cubelake.runtime import runtime
 from cubelake.simulations import doubt
 from cubelake.simulations.attempts import Senders, end_of, member_of
+from cubelake.simulations.versions import Version
 from cubelake.transport.server import Handlers
 
 NOTE_WAIT = 1.0  # A site whose catalog takes no changes saves nothing, and must still answer.
@@ -124,11 +125,15 @@ class Answerer:
 
     async def _compare_expired(
         self, call: CompareExpired, body: memoryview
-    ) -> list[tuple[CodedKey, Senders]]:
+    ) -> list[tuple[CodedKey, Senders, Version]]:
         view, name = await self._catalog.current(), call.run.name
         equal = [*equal_to(view, name, dict(call.digests))] if has_run(view, call.run) else []
         senders = senders_of(view, name, (place for _, place in equal))
-        return [(key, senders[place]) for key, place in equal if place in senders]
+        return [
+            (key, senders[place], stream.version(place.variable, place.sequence))
+            for key, place in equal
+            if place in senders and (stream := view.stream(place.stream))
+        ]
 
     async def preview(self, call: Preview, body: memoryview) -> list[Changed]:
         view = await self._catalog.current()

@@ -7,13 +7,14 @@ from cubelake.gateway.simulations.calls import Place, Run
 from cubelake.gateway.writing.checksums import checksum_of
 from cubelake.model.moments import Moment, Moments
 from cubelake.simulations.attempts import Senders
+from cubelake.simulations.versions import Version
 from cubelake.transport import Call
 
 CodedKey = tuple[int, Moment]  # a variable's code, as orders have it
 
 
-class CompareExpired(Call[list[tuple[CodedKey, Senders]]]):
-    """Asks which attempts had sent these digests to the site, in fields that have expired."""
+class CompareExpired(Call[list[tuple[CodedKey, Senders, Version]]]):
+    """Asks for the attempts and versions of the site's expired fields that had these digests."""
 
     run: Run
     digests: list[tuple[CodedKey, bytes]]

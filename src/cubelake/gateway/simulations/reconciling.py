@@ -91,6 +91,13 @@ class Reconciler:
             for default_name in stream.default_names if len(steps) else ():
                 span = Span(self._run(default_name), *_ends(stream, steps))
                 await self._differing(call.site, span, stream, steps)
+                # Only what was saved unseen may repeat an expired field. The rest is saved again.
+                noted = Moments.unpack(
+                    self._catalog.view.rivals.get((default_name, call.site), b"")
+                )
+                unseen = noted[np.isin(noted.sortable(), stream.moments(steps).sortable())]
+                if len(unseen) and self._catalog.format >= 6:
+                    await self._compare_with_expired(call.site, span.run, unseen)
 
     def _run(self, default_name: str) -> Run:
         return Run(default_name, None, self._catalog.view.project_by_keys(default_name) or "")
@@ -145,7 +152,8 @@ class Reconciler:
                 digests = await self._reader.digests([one.address for one, _ in own.values()])
             if sound := [(key, one) for key, one in zip(own, digests, strict=True) if one]:
                 told = await self._routes.ask(name, CompareExpired(run, sound), 1.0)
-                await self._share_senders(run.name, [(_place(*own[key]), by) for key, by in told])
+                await self._share_senders(run.name, [(_place(*own[k]), by) for k, by, _ in told])
+                await self._note_same_bytes([(_place(*own[k]), one) for k, _, one in told])
 
     async def _differing(
         self, name: str, span: Span, stream: Stream, steps: Ints, *, or_lost: bool = False
