@@ -83,6 +83,7 @@ def swallow_backfills() -> None:
 def follow_site_by_site() -> None:
     """A run that moved is told one site's steps at a time."""
     merging._next_of = lambda unread: min(unread, key=lambda log: log.site)
+    merging._in_time_order = lambda first, unread, position, told: first
 
 
 def keep_the_old_run() -> None:

@@ -8,7 +8,8 @@
 
 **Cause.** `gateway/following/merging.py`, `changes`, gives a sequence to every change that the selector does not fit, even to a copy. `Count.go_on` in `counting.py` counts those anew, and checks the order only of changes with events.
 
-**Fix.** A copy that the selector does not fit has no sequence. Every change that has one is checked for its order. A sequence is refused if a counted log may not have fitted the selector then, or if a site of the run has left or lost its log.
+**Fix.** A copy that the selector does not fit has no sequence, unless it was made in format 5. Every change that has one is checked for its order, as if it had been saved no earlier than the selector came to fit its log. A sequence is also refused if a site of the run has left or lost its log.
+A first fix counted no such copy, so a sequence from format 5 [skipped steps](2500-old-sequence-skips-steps.md).
 
 **Cost.** More sequences are refused. Positions are not.
 

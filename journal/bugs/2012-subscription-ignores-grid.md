@@ -8,8 +8,8 @@
 
 **Cause.** `query/events.py`, `split_selector` takes only `feature`, `area` and `reduce` for the extraction, and `Extraction.of` drops the selector's `grid`.
 
-**Fix.** `grid` and `interpolation` belong to the extraction.
+**Fix.** `grid` and `interpolation` belong to the extraction. A `grid` also stays in the selector, or its [cursor would start again](2501-cursor-with-a-grid-starts-again.md).
 
-**Cost.** A selector with these keys has another cursor than before.
+**Cost.** None.
 
 **Tests.** `test_an_event_s_result_is_on_the_selector_s_grid` in `tests/cluster/simulations/test_events_of_one_site.py`.

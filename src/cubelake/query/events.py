@@ -15,16 +15,26 @@ from cubelake.query.parse.parser import parse_request
 from cubelake.query.request import Request
 from cubelake.query.selection import ALL
 
-EXTRACTING = ("feature", "area", "reduce", "grid", "interpolation")
+EXTRACTING = {"feature", "area", "reduce"}
+INTERPOLATING = {"grid", "interpolation"}
 GONE = ("expired", "withdrawn", "superseded", "lost")
 # Any other key may differ between the models or realizations of one statistic.
 _SHARED_BY_RUNS = {"param", "levtype", "levelist", "experiment", *MEMBER_KEYS, *TIME_AXES}
 
 
 def split_selector(given: Mapping[str, Any]) -> tuple[dict[str, Any], dict[str, Any]]:
-    """The keys that say which steps to follow, and those that say what to take from each."""
+    """The keys that say which steps to follow, and those that say what to take from each.
+
+    A `grid` is among both, since it is part of the selector by which stored cursors are named.
+    """
     extraction = {name: given[name] for name in given if name.lower() in EXTRACTING}
-    return {name: given[name] for name in given if name not in extraction}, extraction
+    keys = {name: given[name] for name in given if name not in extraction}
+    if not extraction:
+        return keys, {}
+    gridding = {name: keys[name] for name in keys if name.lower() in INTERPOLATING}
+    if "grid" not in map(str.lower, gridding) or gridding == keys:
+        keys = {name: keys[name] for name in keys if name not in gridding}
+    return keys, extraction | gridding
 
 
 @dataclass(frozen=True)

@@ -194,3 +194,22 @@ def test_a_sequence_keeps_its_meaning_after_a_copy():
         entry.copy(run, to="lynx")
         resumed = entry.subscribe(run | {"param": 167}, after=sequences[-2], timeout=1)
         assert [int(event.key["date"]) for event in resumed] == [day(5)]
+
+
+def test_one_variable_of_a_copied_run_is_resumed_from_each_sequence():
+    with lake(sites=["kestrel", "lynx"], nodes=1, copies=1, gateways=1) as cluster:
+        entry, run = cluster.connect("kestrel"), {"expver": "0001"}
+        for i in range(6):
+            for param in 167, 151:
+                entry.ingest(grib(day(i), param=param), site="kestrel")
+            if i == 3:
+                entry.copy(run, to="lynx")
+
+        def heard(after):
+            events = entry.subscribe(run | {"param": 167}, after=after, timeout=0)
+            return [(event.sequence, int(event.key["date"])) for event in events]
+
+        every = heard(0)
+        assert every == [(2 * i + 1, day(i)) for i in range(6)]
+        for count, (sequence, _) in enumerate(every, 1):
+            assert heard(sequence) == every[count:]

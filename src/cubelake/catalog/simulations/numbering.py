@@ -114,7 +114,7 @@ def log_saved(state: State, name: str, steps: list[tuple[Moment, Stream, int]]) 
             others = (other for other in siblings if other is not stream)
             kind = ChangeKind.ADDITION if has_step(others, moment) else ChangeKind.BACKFILL
         changes.append(Logged(kind, stream, sequence))
-    state.put_simulation(name, replace(_with_changes(simulation, changes), head=head))
+    state.put_simulation(name, replace(_with_changes(state, simulation, changes), head=head))
 
 
 def log_hidden(state: State, name: str, steps: Steps) -> None:
@@ -156,7 +156,7 @@ def _with_amendments(state: State, row: SimulationRow, changes: list[Logged]) ->
         if state.tables.format < 6:
             return row
         row = replace(row, ended_after=row.ended_after or row.last)
-    return _with_changes(row, changes)
+    return _with_changes(state, row, changes)
 
 
 def _in_time_order(steps: Steps) -> list[tuple[Moment, Stream, int]]:
@@ -236,8 +236,10 @@ def _place_of(simulation: SimulationRow, stream: str) -> int:
     return place if is_there else simulation.streams.index(stream)
 
 
-def _with_changes(simulation: SimulationRow, changes: list[Logged]) -> SimulationRow:
+def _with_changes(state: State, simulation: SimulationRow, changes: list[Logged]) -> SimulationRow:
     """A change lengthens the log's last row if it continues it, and else begins a new one."""
+    if changes and state.tables.format >= 6 and not simulation.first_of_format_6:
+        simulation = replace(simulation, first_of_format_6=simulation.last + 1)
     log = bytearray(simulation.log)
     names = {change.stream.name for change in changes}
     places = {name: _place_of(simulation, name) for name in names}

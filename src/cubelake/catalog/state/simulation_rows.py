@@ -26,6 +26,7 @@ class SimulationRow(
     late: bytes = b""  # likewise
     same_bytes: tuple[SameBytes, ...] = ()  # see same_bytes.py, from format 5 on
     ended_after: int = 0  # its last change before a rescue, once there are later ones
+    first_of_format_6: int = 0  # of its changes, if it has any
 
 
 class Restarted(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):

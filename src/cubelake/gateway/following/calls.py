@@ -127,6 +127,8 @@ class SiteSource(msgspec.Struct):
     same_bytes: list[SameBytes] = []
     origin_eras: set[tuple[str, int]] = set()  # with `counting`: of its copies' sites
     since_rescue: int = 0  # of its last changes, which may have the numbers of lost ones
+    first_of_format_6: int = 0  # of its changes, if it has any
+    fitted_by: float = 0.0  # in full: when the selector came to fit it, unless it did at once
 
 
 class Focus(msgspec.Struct):

@@ -26,7 +26,6 @@ class Count:
         self.position = Position()  # It goes on past the sequence, to check the order.
         self.found: Position | None = None
         self._heard_by: dict[tuple[str, str], float] = {}  # by log: when its heard were all saved
-        self._has_told: dict[tuple[str, str], bool] = {}  # by log with changes that were counted
 
     def go_on(self, logs: list[Log]) -> bool:
         """Counts the changes that the sites have sent. Returns whether `found` is certain."""
@@ -36,8 +35,6 @@ class Count:
                 self._check_none_lost(log, logs)
             if not self.found and change.told and change.told.is_side_by_side(log, entry):
                 raise BadRequest(SIDE_BY_SIDE)
-            if not self.found and change.counts:
-                self._has_told[log.place] = self._has_told.get(log.place) or bool(change.events)
             if change.counts and not _gives_way(entry):
                 if not self.found:
                     self._note_heard(log, entry)
@@ -47,8 +44,6 @@ class Count:
             if not self.found and self.position.sequence == self._sequence:
                 self.found = Position.parse(self.position.text())
                 check_single(change, self.found)
-                if not all(self._has_told.values()):  # The selector may not have fitted it then.
-                    raise BadRequest(SIDE_BY_SIDE)
             if self.found and not any(map(self._may_have_earlier, logs)):
                 return True
         return bool(self.found) and all(log.is_heard for log in logs)
@@ -61,8 +56,9 @@ class Count:
                 raise lost_in_rescue(ended.site, self._sequence, self.position.sequence)
 
     def _note_heard(self, log: Log, entry: Entry) -> None:
-        place = log.site, log.source.name
-        self._heard_by[place] = max(self._heard_by.get(place, 0.0), entry.saved_by or math.inf)
+        """No change of a log was counted before the selector came to fit that log."""
+        known = self._heard_by.get(log.place, log.source.fitted_by)
+        self._heard_by[log.place] = max(known, entry.saved_by or math.inf)
 
     def _may_have_earlier(self, log: Log) -> bool:
         is_next = log.entries and log.entries[0].number == log.heard.after + 1

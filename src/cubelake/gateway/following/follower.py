@@ -196,10 +196,11 @@ class Follower:
                     f"withdrawals of {self._described()} have been forgotten, so its changes can no"
                     " longer be counted: resume with the `position` of an event"
                 )
-            lookout.limit = max(lookout.limit, EVENTS_A_CALL)
             if count.go_on(logs):
                 break
-            if all(k.heard == k.source.heard for k in logs) and not lookout.look_further(logs):
+            if lookout.limit < EVENTS_A_CALL:
+                lookout.limit = EVENTS_A_CALL
+            elif all(k.heard == k.source.heard for k in logs) and not lookout.look_further(logs):
                 raise Unavailable(UNHEARD_ATTEMPT)
         return count.found or Position()
 

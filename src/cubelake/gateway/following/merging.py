@@ -103,7 +103,9 @@ def changes(
         else:
             # A forgotten step has no date left. Its copy is told in its place.
             counts = bool(entry.moment) or entry.number > sum(k.source.copied for k in logs)
-            counts &= entry.selected or not entry.copied or len(logs) == 1
+            # Subscribers have sequences that count the copies of other fields from before format 6.
+            if entry.copied and not entry.selected and len(logs) > 1:
+                counts &= not 0 < log.source.first_of_format_6 <= entry.number
             readers = {} if entry.expired or entry.hidden else {log: entry.fields}
             is_told, key = counts and entry.selected, _whole_key(log, entry)
             yield Change(log, [_event(log, entry, entry.kind, key, readers)] * is_told, counts)

@@ -1,5 +1,6 @@
 """What this site has of a name or a selector, read from its logs of changes. No I/O."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
@@ -183,8 +184,17 @@ class _SourceWriter:
         # Only times tie an untraced copy to its original, so they are needed even once heard.
         source.stamps = self._stamps.outside(log.last_untraced, source.heard.after)
         source.causes, source.same_bytes = log.causes(), list(self._simulation.same_bytes)
+        source.first_of_format_6 = self._simulation.first_of_format_6
+        source.fitted_by = self._fitted_by(log)
         source.copied = int((log["act"] == Act.COPY).sum())
         source.live = self._packed((own, log.moments(at)) for own, at in log.readable())
+
+    def _fitted_by(self, log: WholeLog) -> float:
+        if not self._selection.request:
+            return 0.0
+        firsts = sorted((int(at[0]), own) for own, at in log.by_fields(log["act"] > 0))
+        number = next((first for first, own in firsts if self._selection.among(own)), 0)
+        return self._stamps.by(number) or math.inf if number and number > firsts[0][0] else 0.0
 
     def _entry(self, change: Change) -> Entry:
         saved_at, behind = self._stamps.of(change.number)
