@@ -78,6 +78,17 @@ def test_nothing_is_saved_or_answered_with_a_site_of_too_old_a_release(
     check_run(lake, "0001", 4)
 
 
+def test_a_subscriber_resumes_and_acknowledges_at_a_site_of_the_last_release(make_cluster, release):
+    cluster, run = lake_of(make_cluster, release(LAST)), {"expver": "0001"}
+    eventually(lambda: formats_of(cluster.connect()) == {LAST})
+    cluster.connect(OLD).ingest([field("0001", day) for day in range(3)])
+    restart(cluster, cluster.names(NEW))
+    lake = cluster.connect(NEW)
+    assert [event.sequence for event in lake.subscribe(run, after=1, timeout=5)] == [2, 3]
+    next(lake.subscribe(run, cursor="maps", timeout=30)).ack()
+    assert next(lake.subscribe(run, cursor="maps", timeout=30)).sequence == 2
+
+
 def test_a_position_of_format_2_resumes(make_cluster, release):
     cluster = lake_of(make_cluster, release(2))
     lake = cluster.connect()

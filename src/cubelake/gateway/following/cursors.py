@@ -39,7 +39,7 @@ class Cursors:
         if not (self._catalog.ready and self._gateways.leads()):
             return
         view, due = self._catalog.view, defaultdict[str, set[Passed]](set)
-        keepers, mark = functools.cache(functools.partial(self._keepers, view)), str(view.mark())
+        keepers, mark = functools.cache(functools.partial(self._keepers, view)), self._mark(view)
         for part in view.cursors():
             for site in keepers(part[1]):
                 due[site].add(part)
@@ -48,6 +48,10 @@ class Cursors:
             news = sorted(due[site] - passed, key=lambda one: one[:3])[:PARTS_A_CALL]
             if news and await self._give(site, KeepCursors(self._routes.here, news, mark)):
                 self._passed[site, view.format] = passed.union(news)
+
+    def _mark(self, view: View) -> str:
+        """The entries of a closed site's account are not those that the site will have."""
+        return str(view.mark()) if view.format >= 6 and view.site == self._routes.here else ""
 
     def _keepers(self, view: View, stream: str, known: Collection[str] = ()) -> list[str]:
         """Returns the run's other sites, whose copies would be news if this one left."""
@@ -95,8 +99,7 @@ class Cursors:
                 " use an earlier name again, or delete one with DELETE /v1/cursors"
             )
         part = catalog.view.cursor(move.subject, move.stream, move.name)
-        # The entries of a closed site's account are not those that the site will have.
-        mark = str(catalog.view.mark()) if view.site == self._routes.here else ""
+        mark = self._mark(catalog.view)
         keep = KeepCursors(view.site, [(move.subject, move.stream, move.name, part)], mark)
         keepers = self._keepers(view, move.stream, call.holders)
         await all_of([self._give(site, keep) for site in keepers])

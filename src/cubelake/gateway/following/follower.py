@@ -110,7 +110,8 @@ class Follower:
     async def _save(self, cursor: Cursor, heard: Bookmark, begun: Begun, to: Position) -> int:
         reader, routes = self._reader, self.lookout.routes
         call = SaveCursor(cursor, reader.subject, reader.sees, heard.ahead, to.sequence, begun)
-        call.holders = [site for site, own in to.bookmarks.items() if cursor.stream in own]
+        if self.lookout.is_in_format_6:
+            call.holders = [site for site, own in to.bookmarks.items() if cursor.stream in own]
         return (await routes.ask(cursor.site, call, 1.0)).sequence
 
     async def _read_on(
