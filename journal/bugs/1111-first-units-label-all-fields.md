@@ -1,6 +1,6 @@
 # A variable's first units labelled all its fields
 
-**Status.** Fixed. Open: `kelvin` is refused after `K`.
+**Status.** Fixed.
 
 **Found by.** [An independent tester](../breaking-prepared-reads.md).
 
@@ -10,7 +10,6 @@
 
 **Fix.** An upload with other units or another method gets `Conflict`. The judge refuses one series of two kinds, and the planner one statistic. A variable that was never saved, as after a dry run, is described anew under a new number.
 
-**Cost.** Units are compared as written, so `K` and `kelvin` differ. Wrong units are corrected [under a key that requests may leave out](1305-wrong-units-and-other-stamps.md).
+**Cost.** Units are the same only if they parse to the same powers of the same names, in their common spellings. Those in which something cancels, as in `kg/kg`, are compared as written. Wrong units are corrected [under a key that requests may leave out](1305-wrong-units-and-other-stamps.md).
 
-**Tests.** `tests/cf/test_meanings.py`.
-`test_kelvin_may_follow_k` in `tests/cf/test_open_bugs_of_files.py` is expected to fail.
+**Tests.** `tests/cf/test_meanings.py`, and `test_kelvin_may_follow_k` and the two tests after it in `tests/cf/test_ordinary_files.py`.

@@ -1,6 +1,6 @@
 # A stale valid range saved nothing but NaN
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** [An independent tester](../breaking-prepared-reads.md).
 
@@ -8,6 +8,8 @@
 
 **Cause.** The lake masks wherever netCDF4 does.
 
-**Fix.** A variable that loses every value is refused, but a range that spares some still masks the rest, as in netCDF4. Refusing over ten different values outside the range failed, and was undone: it refused sound files with noisy values ([1907](1907-outliers-refuse-file.md)).
+**Fix.** A variable is refused if it loses every value, or over 5% of them besides noise and codes. Noise lies within about 1% of the range's width from its ends, and codes are the 16 commonest outliers. Refusing over ten different outliers failed, and was undone: it refused sound files with noisy values ([1907](1907-outliers-refuse-file.md)).
 
-**Tests.** `test_a_stale_range_is_refused` in `tests/cf/test_values.py` is expected to fail for a range that spares some values.
+**Cost.** A stale range that takes under 5% of the values cannot be told from a true one, and masks them as in netCDF4. A true range with more junk than that is refused until the junk is made missing.
+
+**Tests.** `test_a_stale_range_is_refused` and `test_many_outliers_of_a_true_range_are_missing` in `tests/cf/test_values.py`.

@@ -1,6 +1,6 @@
 # Cells of some projections lay degrees off
 
-**Status.** Fixed. Open: axes in km with a false origin in metres are refused.
+**Status.** Fixed.
 
 **Found by.** [An independent tester](../breaking-prepared-reads.md).
 
@@ -10,7 +10,6 @@
 
 **Fix.** Points go to WGS 84, from the system's own unit. Without WKT or coordinates, axes with no units are refused, and so is a false origin beside axes in km.
 
-**Cost.** A file with axes in km and a false origin in metres was read rightly, and is now refused. Nothing tells the two kinds apart.
+**Cost.** Beside axes in km, a false origin of 100,000 or more is in metres, since as km it would lie far off the Earth. A smaller one may be in either, and is refused.
 
-**Tests.** `tests/cf/test_ingest.py`.
-`test_axes_in_km_may_have_a_false_origin_in_metres` in `tests/cf/test_open_bugs_of_files.py` is expected to fail.
+**Tests.** `tests/cf/test_ingest.py`, and `test_axes_in_km_may_have_a_false_origin_in_metres` in `tests/cf/test_ordinary_files.py`.

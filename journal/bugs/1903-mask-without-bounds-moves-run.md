@@ -10,6 +10,6 @@
 
 **Fix.** That rule was undone.
 
-**Cost.** 2073 is open again.
+**Cost.** 2073 needed another fix.
 
 **Tests.** `test_another_model_s_file_splits_no_run` in `tests/cf/test_places.py`.

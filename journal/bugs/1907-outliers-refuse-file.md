@@ -10,6 +10,6 @@
 
 **Fix.** That rule was undone.
 
-**Cost.** 1113 is open again.
+**Cost.** 1113 needed another fix.
 
 **Tests.** `test_many_outliers_of_a_true_range_are_missing` in `tests/cf/test_values.py`.

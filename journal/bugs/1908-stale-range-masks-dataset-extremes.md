@@ -10,6 +10,6 @@
 
 **Fix.** That rule was undone.
 
-**Cost.** 2083 is open again for stores and Datasets.
+**Cost.** 2083 needed another fix.
 
 **Tests.** `test_a_range_does_not_count_in_stores_and_datasets` in `tests/cf/test_values.py`.

@@ -10,6 +10,6 @@
 
 **Fix.** That rule was undone.
 
-**Cost.** 2080 is open again.
+**Cost.** 2080 needed another fix.
 
 **Tests.** `test_messages_and_files_may_be_padded_to_a_block` in `tests/grib/test_splitting.py`.

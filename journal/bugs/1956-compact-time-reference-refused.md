@@ -1,6 +1,6 @@
 # 1956. A time reference without hyphens is refused
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** [An independent tester](../breaking-prepared-reads.md).
 
@@ -8,8 +8,8 @@
 
 **Cause.** `_spelt_out` in `client/cf/times.py` takes no such form.
 
-**Fix.** None has been tried.
+**Fix.** A date and time without separators is read, as UDUNITS does.
 
-**Cost.** None so far.
+**Cost.** None.
 
-**Tests.** `test_a_time_reference_needs_no_hyphens` in `tests/cf/test_open_bugs_of_files.py` is expected to fail.
+**Tests.** `test_a_time_reference_needs_no_hyphens` in `tests/cf/test_ordinary_files.py`.

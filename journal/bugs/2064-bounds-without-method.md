@@ -1,6 +1,6 @@
 # 2064. Bounds without method
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model trying public reports and files.
 
@@ -8,6 +8,8 @@
 
 **Cause.** By reading: `times_of` in `client/cf/times.py` ignores the bounds unless `cell_methods` names time.
 
-**Fix.** None has been tried.
+**Fix.** Where the bounds are the calendar's months, the times lie amid them and no method is stated, the fields cover those months and count as means, as GRIB's monthly instants do. Other bounds without a method stay those of snapshots, since tools add bounds to any axis.
 
-**Tests.** `test_bounds_without_a_method_make_a_whole_series` in `tests/cf/test_times_of_real_files.py` is expected to fail.
+**Cost.** Such fields now have the date of their month's first day. Withdraw those that an earlier release saved, and ingest the files again.
+
+**Tests.** `test_months_without_a_method_are_periods` in `tests/cf/test_ordinary_files.py`, and `test_snapshots_with_bounds_stay_snapshots` in `tests/cf/test_times.py`.

@@ -1,6 +1,6 @@
 # 2073. Second files bounds ignored
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing rights and libraries.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `client/cf/grids.py`, `Grids._find`, puts areas into the grid's name only if they come from `cell_measures`. `client/write/grids.py`, `save_columns`, then accepts any saved file.
 
-**Fix.** One failed, and was undone. It put the areas into the name where they differed from the site's by over 1%. A name then depended on what came first, which [split runs in three ways](../naming-grids.md).
+**Fix.** A run that is new to a grid gets `Conflict` if its own areas weigh the cells otherwise than the site's, and `--set cell_areas=NAME` gives it a grid file of its own. An earlier fix put such areas into the name by itself. A name then depended on what came first, which [split runs in three ways](../naming-grids.md).
 
-**Tests.** `test_each_run_has_its_own_cell_bounds` in `tests/cf/test_places.py` is expected to fail.
+**Cost.** A client reads the site's grid file once for each run with bounds. Runs that are stored already keep the site's areas. If the first file had no bounds, area means are still refused until `--grid` gives areas.
+
+**Tests.** `test_each_run_has_its_own_cell_bounds` in `tests/cf/test_places.py`.

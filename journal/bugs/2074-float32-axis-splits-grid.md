@@ -1,6 +1,6 @@
 # 2074. Float32 axis splits grid
 
-**Status.** Open.
+**Status.** The wrong answer is fixed. Open: such axes are still two grids.
 
 **Found by.** A model trying public reports and files.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `rectangle` in `client/cf/templates.py` keeps the corners and steps to a millionth of a degree, and they name the grid.
 
-**Fix.** One failed, and was undone. It took a float32 axis for the simplest even fractions that round to it, which [split other axes and stored runs](../naming-grids.md).
+**Fix.** Running windows of a series that changes its grid are not whole, as its anomalies and overall statistics already were not. Making one grid of the two failed, and was undone. It took a float32 axis for the simplest even fractions that round to it, which [split other axes and stored runs](../naming-grids.md).
 
-**Tests.** `test_float32_rounding_makes_no_second_grid` in `tests/cf/test_places.py` is expected to fail.
+**Cost.** Such a request gets `Incomplete`, and needs upgraded gateways and clients.
+
+**Tests.** `test_a_running_mean_across_two_grids_is_not_whole` in `tests/cf/test_places.py`. `test_float32_rounding_makes_no_second_grid` there is expected to fail.

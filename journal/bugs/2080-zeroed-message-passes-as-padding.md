@@ -1,6 +1,6 @@
 # 2080. Zeroed message passes as padding
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model reproducing earlier suspicions.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `Gap.fault` in `grib/messages/gaps.py` takes any run of zeros up to 32 KiB for padding, wherever it ends.
 
-**Fix.** One failed, and was undone. Padding had to end with a Fortran record, or a block of 120 or 10,240 bytes or a power of two. That refused sound files in fixed records of other lengths ([1910](1910-fixed-records-refused.md)). Also allowing equal strides between all messages has not been tried.
+**Fix.** 120 zeros or more are padding only if they end at a round length, or if the message before or after fills records of the same length, or if the file is one record (`grib/messages/padding.py`). Allowing only a few known blocks failed, and was undone: it refused sound files in fixed records of other lengths ([1910](1910-fixed-records-refused.md)).
 
-**Tests.** `test_a_zeroed_message_is_no_padding` in `tests/grib/test_splitting.py` is expected to fail.
+**Cost.** A zeroed message that happens to end at a round length still passes, as does the second of two that differ in length. A file with other runs of zeros is refused until `grib_copy` removes them.
+
+**Tests.** `test_a_zeroed_message_is_no_padding` and `test_records_may_have_any_length` in `tests/grib/test_splitting.py`.

@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 import xarray as xr
 
-from cubelake.errors import BadRequest
+from cubelake.errors import BadRequest, Conflict, Incomplete
 from tests.as_a_user import open_bug
 from tests.calendars.runs import POINT
 from tests.cf.datasets import EAST, NORTH, cmip, on_cells
@@ -69,16 +69,12 @@ def gridspecs(lake, model):
     return {key["gridspec"] for key in lake.keys({"model": model})}
 
 
-@pytest.mark.parametrize(
-    ("by", "together"),
-    [
-        pytest.param("model", False, marks=open_bug(2073)),
-        pytest.param("model", True, marks=open_bug(2073)),
-        pytest.param("experiment", False, marks=open_bug(1900)),
-    ],
-)
+@pytest.mark.parametrize(("by", "together"), [("model", 0), ("model", 1), ("experiment", 0)])
 def test_each_run_has_its_own_cell_bounds(lake, by, together):
-    rows, east = np.array([250.0, 290, 300, 285, 255]), np.arange(0.0, 360, 30) + together
+    rows, east = (
+        np.array([250.0, 290, 300, 285, 255]),
+        np.arange(0.0, 360, 30) + together + len(by) / 4,
+    )
     edges = {
         f"a{together}": [-90.0, -30, -10, 10, 40, 90],
         f"b{together}": [-90.0, -55, -15, 20, 55, 90],
@@ -92,9 +88,16 @@ def test_each_run_has_its_own_cell_bounds(lake, by, together):
         data.lat.attrs["bounds"], data.lon.attrs["bounds"] = "south_north", "west_east"
         return data.assign_attrs(source_id=model if by == "model" else "one", experiment_id=model)
 
-    files = list(map(bounded, edges))
-    for sources in 2 * ([files] if together else files):
-        lake.ingest(sources)
+    first, second = map(bounded, edges)
+    if not together:
+        lake.ingest(first)
+    before = list(lake.keys())
+    with pytest.raises(Conflict, match=r"other areas.*--set cell_areas=NAME"):
+        lake.ingest([first, second] if together else second)
+    assert list(lake.keys()) == before
+    for _ in range(2):
+        lake.ingest(first)
+        lake.ingest(second, set={"cell_areas": "second"})
     for model, own in edges.items():
         request = {"model": "one", by: model, "area": "global"}
         [got] = lake.extract(request, reduce="area-mean").series()
@@ -113,6 +116,19 @@ def test_float32_rounding_makes_no_second_grid(north):
         own = {name: axis.astype(first).astype(then) for name, axis in axes.items()}
         names.update(read(dataset("tas", np.ones(1), [0.0], **own)).keys("gridspec"))
     assert len(names) == 1
+
+
+def test_a_running_mean_across_two_grids_is_not_whole(lake):
+    north = np.linspace(-90, 90, 192)[130:160]
+    for at, own in enumerate([north.astype(np.float32), north]):
+        lake.ingest(
+            dataset("tas", np.ones(5), np.arange(5.0) + 5 * at, lat=own), set={"model": "f4"}
+        )
+    request = {"model": "f4", "date": "all", "feature": POINT, "reduce": "running-3-mean"}
+    with pytest.raises(Incomplete, match="changes its grid"):
+        lake.extract(request)
+    [first] = lake.extract(request | {"date": "20000101/to/20000105"}).series()
+    assert first.values.ravel().tolist() == [1] * 3
 
 
 def name_of_grid(east):
@@ -150,6 +166,7 @@ def test_another_model_s_file_splits_no_run(lake, start, then):
     if then == "grid file":
         areas = dataset("areacella", [1e12], [0.0], units="m2", standard_name="cell_area", **axes)
         ingest("own", 1.0, grid=saved(areas.isel(time=0, drop=True)), replace_grid=True)
+        ingest("own", 2.0)
     else:
         ingest("own", 1.0, has_bounds=then != "no bounds")
     assert len(gridspecs(lake, f"own{start}")) == 1

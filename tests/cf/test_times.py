@@ -74,3 +74,32 @@ def test_a_snapshot_outside_the_bounds_of_its_axis_is_refused():
     data.coords["instant"] = data.instant.copy(data=data.instant.values - 3600)
     with pytest.raises(BadRequest, match="instant, which lies outside the bounds of time"):
         read(saved(data))
+
+
+def test_a_snapshot_far_from_an_axis_without_bounds_is_refused():
+    data = beside_means("instant").drop_vars(["tas", "time_bnds"])
+    assert read(saved(data)).keys("date") == [("20000201",), ("20000301",)]
+    data.coords["instant"] = data.instant.copy(data=data.instant.values - 3600)
+    with pytest.raises(BadRequest, match="instant, which lies more than a step from time"):
+        read(saved(data))
+
+
+@pytest.mark.parametrize(
+    ("lacking", "lengths"),
+    [
+        ([[0.5, -0.5]] * 3, ["1mo"] * 3),
+        ([[0, -1], [0, -1], [0, -2]], ["1mo", "1mo", "696h"]),
+        ([[0, -1]], ["720h"]),
+        ([[0, -10]] * 2, ["504h", "432h"]),
+    ],
+    ids=["noons", "a short last month", "one period", "parts of months"],
+)
+def test_only_months_that_all_lack_one_step_are_whole(lacking, lengths):
+    got = read(stamped_at_the_end(months(2001, len(lacking)) + lacking))
+    assert [length for (length,) in got.keys("timespan")] == lengths
+
+
+def test_snapshots_with_bounds_stay_snapshots():
+    bounds = months(2001, 3)
+    for times, about in (bounds[:, 0], {}), (bounds.mean(1), {"cell_methods": "time: point"}):
+        assert read(dataset("v", times, times, bounds, **about)).keys("timespan") == [(None,)] * 3

@@ -11,25 +11,6 @@ from tests.as_a_user import POINT, attempt, lake, open_bug, show
 from tests.datasets import dataset, differs, months, numbers, saved
 
 
-@open_bug(2064)
-def test_bounds_without_a_method_make_a_whole_series():
-    bounds = months(2000, 24, "standard")
-    series = np.arange(float(len(bounds)))
-    about = {}
-    data = dataset("t2m", series, bounds.mean(1), bounds, "standard", units="K", **about)
-    with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
-        client = cluster.connect()
-        got = attempt(lambda: client.ingest(saved(data), set={"model": "toy"}))
-        if isinstance(got, Exception) and "timespan" in str(got):
-            got = attempt(
-                lambda: client.ingest(saved(data), set={"model": "toy", "timespan": "1mo"})
-            )
-        if not isinstance(got, Exception):
-            request = {"model": "toy", "date": "all", "time": "all"}
-            got = attempt(lambda: numbers(client.extract(request, feature=POINT)))
-    assert not differs(got, series), f"the whole series gives {show(got)}"
-
-
 @open_bug(2068)
 def test_runs_in_both_gregorian_calendars_combine():
     with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:

@@ -7,7 +7,6 @@ import xarray as xr
 
 from cubelake import grib
 from cubelake.errors import BadRequest
-from tests.as_a_user import open_bug
 from tests.cf.datasets import cmip
 from tests.cf.reading import read
 from tests.datasets import dataset, saved
@@ -53,17 +52,25 @@ def test_values_outside_the_valid_range_are_missing(stored, about, wanted):
     np.testing.assert_allclose(got, wanted, rtol=1e-6)
 
 
-@pytest.mark.parametrize(
-    "values", [DAYS + 70, pytest.param(np.arange(50.0, 80), marks=open_bug(1113))]
-)
+@pytest.mark.parametrize("values", [DAYS + 70, np.arange(50.0, 80), np.linspace(-40, 110, 300)])
 def test_a_stale_range_is_refused(values):
     with pytest.raises(BadRequest, match=r"of v lies? outside its `valid_range`"):
         read(saved(dataset("v", values, values, valid_range=[-90.0, 60])))
 
 
-def test_many_outliers_of_a_true_range_are_missing():
-    values = np.r_[-0.001 * np.arange(1, 21), np.full(20, 5.0)]
-    got = read(saved(dataset("v", values, np.arange(40.0), valid_min=0.0))).first_cells()
+@pytest.mark.parametrize(
+    ("outliers", "valid"),
+    [
+        (-0.001 * np.arange(1, 41), 20),
+        (-np.arange(1.0, 13).repeat(9), 20),
+        (-np.arange(1.0, 31), 400),
+    ],
+    ids=["noise", "codes", "some junk"],
+)
+def test_many_outliers_of_a_true_range_are_missing(outliers, valid):
+    values = np.r_[outliers, np.full(valid, 5.0)]
+    days = np.arange(float(len(values)))
+    got = read(saved(dataset("v", values, days, valid_min=0.0))).first_cells()
     np.testing.assert_array_equal(got, np.where(values < 0, np.nan, values))
 
 
@@ -88,8 +95,8 @@ def test_a_variable_with_a_range_may_have_no_values():
         ("file", 100, "%"),
         ("file", 254, "flag table"),
         ("store", 254, "flag table"),
-        pytest.param("store", 100, "%", marks=open_bug(2083)),
-        pytest.param("decoded Dataset", 100, "%", marks=open_bug(2083)),
+        ("store", 100, "%"),
+        ("decoded Dataset", 100, "%"),
     ],
     indirect=["given"],
 )
@@ -97,6 +104,15 @@ def test_flags_outside_the_range_leave_the_units(given, most, units):
     about = {"valid_range": np.uint8([0, most]), "flag_values": np.uint8([253, 254])}
     got = read(given(dataset("ice", np.uint8([20, 254, 90]), DAYS, units="%", **about)))
     assert grib.describe(got.fields[0]).variable.units == units
+    np.testing.assert_array_equal(got.first_cells(), [20, np.nan if units == "%" else 254, 90])
+
+
+def test_packed_flags_are_missing_unless_xarray_has_forgotten_the_packing():
+    about = {"valid_range": np.uint8([0, 100]), "flag_values": np.uint8([253, 254])}
+    data = dataset("ice", np.uint8([20, 254, 90]), DAYS, units="1", scale_factor=0.01, **about)
+    decoded = xr.load_dataset(saved(data))
+    np.testing.assert_allclose(read(decoded).first_cells(), [0.2, np.nan, 0.9])
+    assert grib.describe(read(decoded.drop_encoding()).fields[0]).variable.units == "flag table"
 
 
 @pytest.mark.parametrize("kind", ["CLASSIC", "64BIT_OFFSET", "64BIT_DATA"])

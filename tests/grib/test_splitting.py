@@ -11,7 +11,6 @@ import pytest
 from cubelake.errors import BadGrib
 from cubelake.grib import Splitter, decode, describe, locate, scan
 from tests import gribs
-from tests.as_a_user import open_bug
 
 ONE, TWO = gribs.message(edition=1, missing=0.2), gribs.message(edition=2, seed=1)
 
@@ -247,12 +246,11 @@ def test_a_message_past_the_limit_is_refused_at_its_first_bytes():
         Splitter().feed(b"GRIB\0\0\0\x02" + (2**31 + 1).to_bytes(8, "big"))
 
 
-@open_bug(2080)
 @pytest.mark.parametrize("place", range(3))
 def test_a_zeroed_message_is_no_padding(place):
     parts = [ONE, TWO]
     parts.insert(place, bytes(179))
-    with pytest.raises(BadGrib):
+    with pytest.raises(BadGrib, match="179 zeros before byte"):
         split(b"".join(parts), 999)
 
 
@@ -262,3 +260,10 @@ def test_messages_and_files_may_be_padded_to_a_block(block):
         return content + bytes(-len(content) % block)
 
     assert split(padded(ONE) + padded(TWO)) == split(padded(ONE + TWO)) == [ONE, TWO]
+
+
+@pytest.mark.parametrize("record", [347, 1234, 5001])
+@pytest.mark.parametrize("count", [1, 2, 5])
+def test_records_may_have_any_length(record, count):
+    sent = [ONE, TWO, TWO, ONE, ONE][:count]
+    assert split(b"".join(own + bytes(-len(own) % record) for own in sent)) == sent

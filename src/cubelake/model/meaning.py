@@ -73,7 +73,7 @@ class Meaning:
     never_negative: bool  # as rain is, so that its running total cannot fall
     needs_format_5: bool  # for its running total, which format 4 takes for one of rain
     per_seconds: int  # of the time that a rate or an amount per day is given for
-    needs_format_6: bool  # Format 5 does not agree on whether it is a direction or a rate.
+    needs_format_6: bool  # Format 5 does not agree on whether it is a direction, a rate or a mean.
 
 
 def meaning_of(variable: Variable) -> Meaning:
@@ -86,6 +86,9 @@ def _meaning(
     dating: Dating, step_type: str, name: str, units: str, standard_name: str, *values: str | None
 ) -> Meaning:
     key, name = dict(zip(_KEYS, values, strict=True)), name.lower()
+    # A file's monthly values are taken for means if it states no method, as GRIB's are.
+    is_unstated = step_type.startswith(f"instant{CELL_METHODS}") and dating.months == 1
+    step_type = "avg" if is_unstated else step_type
     step_type = step_type.partition(CELL_METHODS)[0].removesuffix(ACROSS_RUNS)
     statistic, quantity = (
         _statistic(step_type, dating),
@@ -116,6 +119,7 @@ def _meaning(
     is_new = bool(rate and (rate.seconds != 1 or not _FORMAT_5_RATE.search(units)))
     if quantity == "direction":
         is_new = not (_names_a_direction(name) and _FORMAT_5_DEGREES.fullmatch(units.lower()))
+    is_new |= is_unstated
     return Meaning(dating, statistic, quantity, along_grid, accrual, *signs, per_seconds, is_new)
 
 

@@ -1,4 +1,4 @@
-"""The units of a rate, as GRIB's tables and CF files write them, and those of its total."""
+"""Units as GRIB's tables and CF files write them: which are the same, and which are of rates."""
 
 import re
 from fractions import Fraction
@@ -13,6 +13,20 @@ _SECONDS = {
 }
 _ENERGIES = {"W": "J", "mW": "mJ", "kW": "kJ", "MW": "MJ"}
 _ENERGIES |= dict.fromkeys(["watt", "watts", "Watt", "Watts"], "J")
+_SPELLINGS = {
+    "K": "kelvin kelvins Kelvin degK deg_K degree_K degrees_K",
+    "degC": "°C celsius Celsius deg_C degree_C degrees_C degree_Celsius degrees_Celsius",
+    "m": "meter meters metre metres",
+    "mm": "millimeter millimeters millimetre millimetres",
+    "kg": "kilogram kilograms",
+    "Pa": "pascal pascals Pascal",
+    "hPa": "mbar millibar millibars",
+    "W": "watt watts Watt Watts",
+    "J": "joule joules",
+    "degree": "degrees",
+}
+_SYMBOLS = {word: symbol for symbol, words in _SPELLINGS.items() for word in words.split()}
+_SYMBOLS |= {word: f"{seconds} s" for word, seconds in _SECONDS.items()}
 _WORD = re.compile(r"[^\W\d_⁰¹²³⁴-⁹]+")
 # What UDUNITS allows and Pint does not: a power without a sign, and a dot between factors.
 _BARE_POWER = re.compile(r"(?<=[A-Za-z)])(?<![\d.][eE])(?=[-+]?\d)")
@@ -55,6 +69,21 @@ def rate_of(units: str) -> Rate | None:
         powers = {_ENERGIES.get(name, name): power for name, power in powers.items()}
         return Rate(1, _written_like(units, powers))
     return None
+
+
+def are_same(units: str, others: str) -> bool:
+    """Whether they differ at most in their spelling."""
+    return units == others or _spelt_alike(units) == _spelt_alike(others)
+
+
+@lru_cache(maxsize=1024)
+def _spelt_alike(units: str) -> object:
+    """What cancels counts too, since `kg/kg` is not `mol/mol`."""
+    powers = _powers(units)
+    cancelled = set(_WORD.findall(units)) - {*_WORD.findall(" ".join(powers)), "per"}
+    if not powers or cancelled:
+        return units
+    return sorted((_SYMBOLS.get(name, name), power) for name, power in powers.items())
 
 
 def _rate_in_words(units: str) -> Rate | None:

@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from cubelake.client.cf.grids import Grid, Grids
+from cubelake.client.cf.grids import Grid, Grids, named_apart
 from cubelake.client.cf.keys import keys_along, run_keys, scalar_keys
 from cubelake.client.cf.opening import Region, Source, name_of, opened
 from cubelake.client.cf.slabs import slabs
@@ -16,11 +16,14 @@ from cubelake.client.cf.times import Times, times_of
 from cubelake.errors import BadRequest
 from cubelake.grib.naming.overrides import REQUEST_WORDS, Overrides
 from cubelake.grib.writer import FieldWriter
+from cubelake.model.arrays import Floats
 from cubelake.model.calendars import CALENDAR_KEY
 from cubelake.model.run_names import SIMULATION_KEYS
 from cubelake.query.parse.spelling import canonical_key
 
+AREAS_KEY = "cell_areas"  # Fields that are given it have a grid file of their own.
 _UNPLACED = "no latitude and longitude place its values"
+Run = frozenset[tuple[str, str]]
 
 
 class Reader:
@@ -32,6 +35,7 @@ class Reader:
         if CALENDAR_KEY in map(canonical_key, overrides):
             self._overrides[CALENDAR_KEY] = parsed.calendar.name
         self._listed: dict[object, Grid] = {}  # by their uuid
+        self.areas: dict[tuple[object, Run], Floats] = {}  # as each run's own files have them
         self._has_placed = False  # whether the grid file has given some cells their coordinates
         self.skipped: list[str] = []  # each variable that is not saved, and why
 
@@ -41,8 +45,12 @@ class Reader:
             found, reasons = self._fields_in(source)
             if "model" not in keys and self._overrides.keys().isdisjoint(SIMULATION_KEYS):
                 raise BadRequest("no attribute names its model: name the run by `--set model=NAME`")
+            named = (keys | self._overrides).items()
+            run = frozenset(own for own in named if own[0] in SIMULATION_KEYS.keys() - {"stream"})
             for name, (grid, times) in found.items():
                 self._note(source, name, grid)
+                if len(grid.columns) == 3:
+                    self.areas.setdefault((grid.keys["uuidOfHGrid"], run), grid.columns[2])
                 yield from _fields_of(source, name, grid, times, keys)
                 if times.begins_empty:
                     why = "its period has no length"
@@ -56,13 +64,17 @@ class Reader:
         if self._grid_file and not self._has_placed:
             with opened(self._grid_file) as source:
                 grids = Grids(source, None, is_grid_file=True)
-                own = [(name, grid) for name in _candidates(source) if (grid := grids.of(name))]
+                own = [(n, grid) for n in _candidates(source) if (grid := self._grid(grids, n))]
                 fitting = [pair for pair in own if pair[1].keys.get("uuidOfHGrid") in self._listed]
                 if self._listed and not any(len(grid.columns) == 3 for _, grid in fitting):
                     raise BadRequest("it has no areas or bounds for the cells of these fields")
                 for name, grid in fitting:
                     self._note(source, name, grid)
         return list(self._listed.values())
+
+    def _grid(self, grids: Grids, name: str) -> Grid | None:
+        grid = grids.of(name)
+        return grid and named_apart(grid, self._overrides.get(AREAS_KEY))
 
     def _note(self, source: Source, name: str, grid: Grid) -> None:
         """A variable of areas gives better ones than bounds do."""
@@ -77,7 +89,7 @@ class Reader:
         grids, found, reasons = Grids(source, self._grid_file), {}, {}
         blanks = []
         for name in _candidates(source):
-            grid = grids.of(name)
+            grid = self._grid(grids, name)
             times = grid and times_of(source, name, self._overrides)
             if not (grid and times and set(grid.dimensions).isdisjoint(times.dimensions)):
                 reasons[name] = _UNPLACED
@@ -95,6 +107,9 @@ class Reader:
             ):
                 reasons[name] = "it has no time, so it is in no step. Ingest it by itself"
                 del found[name]
+        empty = {str(n) for own in source.variables.values() for n in own.dims if not own.sizes[n]}
+        if not found and empty:
+            raise BadRequest(f"it has no fields, since its dimension {min(empty)} has the length 0")
         if not found and blanks:
             raise BadRequest(blanks[0])
         if not found:

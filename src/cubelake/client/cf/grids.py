@@ -26,6 +26,7 @@ _PLANE_AXES = {"Y": ("grid_latitude", "projection_y_coordinate")}
 _PLANE_AXES |= {"X": ("grid_longitude", "projection_x_coordinate")}
 _ROTATED = "rotated_latitude_longitude"
 _UNWRITTEN = 1e19  # and above, as fill values are
+_NO_FALSE_ORIGIN = 1e8  # metres. The zones of Gauss and Krüger reach 6e7.
 _MAPPING_HOLDS = 0.01  # degrees within which a grid mapping must give the file's own coordinates
 
 
@@ -103,6 +104,14 @@ def _placed_cells(grid: Grid, *columns: NDArray, by_areas: bool = False) -> Grid
         return listed(grid.dimensions, *columns, by_areas=by_areas)
     kept = (column.ravel()[placed] for column in columns)
     return listed(grid.dimensions, *kept, by_areas=by_areas)._replace(placed=placed)
+
+
+def named_apart(grid: Grid, label: str | None) -> Grid:
+    """So that the same coordinates can have another grid file."""
+    if not (label and (uuid := grid.keys.get("uuidOfHGrid"))):
+        return grid
+    uuid = sha256(f"{uuid} {label}".encode()).hexdigest()[:32]
+    return grid._replace(keys=grid.keys | {"uuidOfHGrid": uuid})
 
 
 def listed(dimensions: tuple[str, ...], *columns: NDArray, by_areas: bool = False) -> Grid:
@@ -247,8 +256,9 @@ def _check_lengths(x: str, units: str, mapping: dict) -> None:
     """CF has a false origin in the units of x, but pyproj and many files have it in metres."""
     if not units:
         raise BadRequest(f"{x} has no units, so nothing places the cells")
-    has_origin = mapping.get("false_easting") or mapping.get("false_northing")
-    if has_origin and factor_of(units, "length", x) != 1:
+    origin = max(np.abs(mapping.get(f"false_{way}", 0)).max() for way in ("easting", "northing"))
+    metres = factor_of(units, "length", x)
+    if metres != 1 and 0 < origin * metres < _NO_FALSE_ORIGIN:
         raise BadRequest(
             f"false_easting and false_northing may be in metres or in {units}, as {x} is: give"
             " them all in metres, or add latitudes and longitudes"

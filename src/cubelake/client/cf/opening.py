@@ -103,9 +103,9 @@ class Source:
     def range_of(self, name: str) -> ValidRange:
         """Only a NetCDF file's counts. xarray keeps a range on sums that have outgrown it."""
         if name not in self._ranges:
-            variable = self.variables[name]
-            about = {} if self._file is None else variable.attrs
-            self._ranges[name] = ValidRange(name, variable, about)
+            self._ranges[name] = ValidRange(
+                name, self.variables[name], only_flags=self._file is None
+            )
         return self._ranges[name]
 
 

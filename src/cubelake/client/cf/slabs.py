@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from cubelake.client.cf.opening import Region
 from cubelake.client.resources.scratch import scratch_folder
+from cubelake.errors import TooLarge
 
 BLOCK_VALUES = 1 << 21  # are read at once, unless one chunk or one slab has more
 BLOCK_SLABS = 1024  # likewise, since HDF5 takes 6 kB for each chunk of a read
@@ -55,7 +56,12 @@ def _through_a_file(
         kept = []
         for piece in pieces:
             kept.append((file.tell(), piece.dtype, piece.nbytes // count))
-            file.write(np.ascontiguousarray(piece).data)
+            try:
+                file.write(np.ascontiguousarray(piece).data)
+                file.flush()
+            except OSError as error:
+                where = f"{scratch_folder()}, which TMPDIR chooses"
+                raise TooLarge(f"cannot keep values in {where}: {error.strerror}") from error
         at_once, kind = max(1, BLOCK_VALUES // math.prod(shape)), {own[1] for own in kept}
         for first in range(0, count, at_once):
             block = np.empty((min(at_once, count - first), *shape), np.result_type(*kind))

@@ -1,5 +1,6 @@
 """When a variable's fields hold."""
 
+import contextlib
 import re
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
@@ -13,7 +14,7 @@ from cubelake.client.results.times import UNITS
 from cubelake.errors import BadRequest
 from cubelake.grib.naming.stated import INSTANT, method_over_time
 from cubelake.grib.writer import When, Whens, periods_between
-from cubelake.model.arrays import Ints
+from cubelake.model.arrays import Floats, Ints
 from cubelake.model.calendars import (
     BY_NAME,
     CALENDAR_KEY,
@@ -37,8 +38,11 @@ _REFERENCE = re.compile(
     r"([ T_](?P<hour>\d\d?)(?P<rest>:\d\d?(:\d\d?(\.\d+)?)?)?)?"
     r"( ?(Z|UTC?|GMT))?( ?(?P<zone>[+-]\d\d?(:?\d\d)?)| 00?(:?00)?)?( UTC)?"
 )
+_PACKED_REFERENCE = re.compile(r"(\d{4})(\d\d)(\d\d)(?:[ T](\d\d)(\d\d)(\d\d)?)?(?![\d-])")
+_ROUND_TIMES = 3600, 1800, 900, 600, 300, 60  # seconds
 _TIMES_AT_ONCE = 1024  # HDF5 takes 6 kB for each chunk of a read, and a time may be a chunk.
 _LONGEST_MODEL_STEP = 3600  # seconds. A first mean may include the step before the run.
+_LONGEST_STEP = 366 * DAY  # of an axis that has only one time
 _MOST_OVERHANG = 0.1  # of a period, by which bounds that stand for it may reach beyond it
 # A file that was converted from GRIB, as the CDS's are, may state its method in no other way.
 _GRIB_METHODS = {"accum": "sum", "avg": "mean", "max": "maximum", "min": "minimum"}
@@ -94,6 +98,8 @@ def times_of(source: Source, name: str, overrides: Mapping[str, str]) -> Times:
     variable = source.take(time)
     stamps = _seconds(source, time, variable, overrides).ravel()
     if method_over_time(methods) == INSTANT and "timespan" not in overrides:
+        if "time:" not in methods and (months := _months_around(source, time, stamps, overrides)):
+            return _along(variable, periods_between(*months, stamps), methods)
         each = Whens(stamps, [When()], np.broadcast_to(0, stamps.shape))
         return _along(variable, each, methods)
     bounds = source.bounds_of(time)
@@ -152,13 +158,18 @@ def _own_time(source: Source, name: str, time: str, overrides: Mapping[str, str]
     named = [own for own in rivals if own in source.text(name, "coordinates").split()]
     others = [own for own in named or rivals if (seconds(own) != seconds(time)).any()]
     if others and len(named) == 1:
+        stamps, axis = seconds(named[0]), seconds(time)
         if (bounds := source.bounds_of(time)) is not None:
-            ends, stamps = _seconds(source, time, bounds, overrides), seconds(named[0])
-            if ((stamps < ends.min(axis=-1)) | (ends.max(axis=-1) < stamps)).any():
-                raise BadRequest(
-                    f"{name} names {named[0]}, which lies outside the bounds of {time}:"
-                    " correct or drop either"
-                )
+            ends, where = _seconds(source, time, bounds, overrides), "outside the bounds of"
+        else:
+            step = np.abs(np.diff(axis.ravel())).max() if axis.size > 1 else _LONGEST_STEP
+            ends, where = np.stack([axis - step, axis + step], -1), "more than a step from"
+        is_a_start = source.text(time, "standard_name") == "forecast_reference_time"
+        is_far = ((stamps < ends.min(axis=-1)) | (ends.max(axis=-1) < stamps)).any()
+        if is_far and not (is_a_start and bounds is None):
+            raise BadRequest(
+                f"{name} names {named[0]}, which lies {where} {time}: correct or drop either"
+            )
         return named[0]
     if others:
         raise BadRequest(
@@ -227,7 +238,34 @@ def _periods(
             raise BadRequest(
                 f"a period of {time} begins minutes before its day, month or year. {_GIVE_A_LENGTH}"
             )
+    return _beyond_their_samples(starts, ends)
+
+
+def _beyond_their_samples(starts: Ints, ends: Ints) -> tuple[Ints, Ints]:
+    """CDO bounds a month by its first and last sample, so that each lacks the same one step."""
+    for timespan in "1mo", "1y":
+        first, last = _around((starts + ends) // 2, timespan)
+        lacks = np.stack([starts - first, last - ends], axis=1)
+        kinds, counts = np.unique(lacks, axis=0, return_counts=True)
+        usual = kinds[counts.argmax()]
+        is_a_step = usual.min() >= 0 and usual.any() and DAY % usual.sum() == 0
+        if is_a_step and counts.max() > max(1, len(starts) // 2):
+            are_whole = (lacks == usual).all(axis=1)
+            return np.where(are_whole, first, starts), np.where(are_whole, last, ends)
     return starts, ends
+
+
+def _months_around(
+    source: Source, time: str, stamps: Ints, overrides: Mapping[str, str]
+) -> tuple[Ints, Ints] | None:
+    """The bounds, if they are months and the times lie amid them, as no model's snapshots do."""
+    first, last = _around(stamps, "1mo")
+    if _are_amid(stamps, first, last) and (bounds := source.bounds_of(time)) is not None:
+        with contextlib.suppress(BadRequest, ValueError, OverflowError):  # Instants need no bounds.
+            ends = _seconds(source, time, bounds, overrides).reshape(len(stamps), -1)
+            if np.array_equal(ends, np.stack([first, last], axis=1)):
+                return first, last
+    return None
 
 
 def _mended(
@@ -275,7 +313,11 @@ def _holds_dates(source: Source, name: str) -> bool:
 def _spelt_out(time: str, units: str) -> str:
     """cftime passes over whatever it cannot read of a date, such as an hour without minutes."""
     unit, _, reference = " ".join(units.split()).partition(" since ")
-    if not (found := _REFERENCE.fullmatch(reference.upper())):
+    spelt = reference.upper()
+    if packed := _PACKED_REFERENCE.match(spelt):
+        clock = ":".join(filter(None, packed.groups()[3:]))
+        spelt = f"{'-'.join(packed.groups()[:3])} {clock}".strip() + spelt[packed.end() :]
+    if not (found := _REFERENCE.fullmatch(spelt)):
         raise BadRequest(f"{time} counts from {reference!r}: write that as in 1850-01-31 12:00")
     clock = (found["hour"] or "0") + (found["rest"] or ":00")
     return f"{unit} since {found['date']} {clock} {found['zone'] or 'Z'}"
@@ -309,7 +351,25 @@ def _seconds(
             values = np.asarray(cftime.num2date(values, _spelt_out(time, units), stated))
         calendar = BY_NAME[values.flat[0].calendar]
         seconds = cftime.date2num(values.ravel(), UNITS, calendar.name).reshape(values.shape)
+    if variable.encoding.get("dtype", variable.dtype) == np.float32:
+        with contextlib.suppress(
+            BadRequest, ValueError
+        ):  # xarray has read units that cftime cannot.
+            seconds = _as_meant(seconds, _spelt_out(time, units), calendar)
     times: Ints = np.rint(seconds).astype(np.int64) + calendar.origin * DAY
     if times.min() < calendar.seconds[0] or times.max() > calendar.seconds[1] + 1:
         raise BadRequest(f"{time} has dates outside the years 1 to 9999")
     return times
+
+
+def _as_meant(seconds: Floats, units: str, calendar: Calendar) -> Floats:
+    """The round times that float32 has stored as these, if there are such."""
+    zero, one = cftime.date2num(cftime.num2date([0, 1], units, calendar.name), UNITS, calendar.name)
+    stored = ((seconds - zero) / (one - zero)).astype(np.float32)
+    error = np.abs(np.spacing(stored)).astype(np.float64) * (one - zero)
+    if (np.abs(stored.astype(np.float64) * (one - zero) + zero - seconds) < 1).all():
+        for step in _ROUND_TIMES:
+            meant: Floats = np.rint(seconds / step) * step
+            if ((np.abs(meant - seconds) <= error) & (2 * error < step)).all():
+                return meant
+    return seconds

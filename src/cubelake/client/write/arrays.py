@@ -39,9 +39,15 @@ class Arrays:
 
     def save_grid_files(self, *, replace: bool = False, dry_run: bool = False) -> None:
         """The site keeps one that it has, unless a file was named. Then it raises Conflict."""
-        for grid in self._reader.grid_files() if self._reader else ():
-            from cubelake.client.write.grids import save_columns
+        if not (self._reader and (grids := self._reader.grid_files())):
+            return
+        from cubelake.client.write.grids import refuse_other_areas, save_columns
 
+        for grid in () if self._grid_file else grids:
+            uuid = grid.keys["uuidOfHGrid"]
+            areas = {run: own for (on, run), own in self._reader.areas.items() if on == uuid}
+            refuse_other_areas(self._lake, self._site, grid.keys, grid.columns, areas)
+        for grid in grids:
             if (uuid := grid.keys["uuidOfHGrid"]) not in self._saved_grids:
                 how = replace if self._grid_file else None
                 save_columns(self._lake, self._site, grid.keys, grid.columns, how, dry_run)

@@ -6,12 +6,17 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Protocol
 
+import numpy as np
+
 from cubelake import grib
 from cubelake.client.inputs.gridfiles import read_grid_file
 from cubelake.errors import BadRequest, Conflict
 from cubelake.geometry import needs_coordinates
 from cubelake.grib.grids import gridfields
 from cubelake.model.arrays import Buffer, Floats
+from cubelake.model.field import key_text
+
+_SAME_WEIGHTS = 0.01  # of all weight, by which the areas of one grid's files may differ
 
 
 class GridStore(Protocol):
@@ -21,10 +26,13 @@ class GridStore(Protocol):
     def keys(self) -> Callable[..., Any]: ...
     @property
     def ingest(self) -> Callable[..., Any]: ...
+    @property
+    def download(self) -> Callable[..., Any]: ...
 
 
 # The versions that each client has sent again, which a job need not do with every step.
 _sent = weakref.WeakKeyDictionary[GridStore, set[tuple[str, str, int]]]()
+_checked = weakref.WeakKeyDictionary[GridStore, set[object]]()  # likewise, the runs' own areas
 
 
 def add_grid(
@@ -67,6 +75,42 @@ def save_columns(
         with contextlib.suppress(Conflict):  # A project uses only a file that a member has sent.
             _save(lake, site, name, gridfields.to_fields(like, columns), version, dry_run)
         sent.update([] if dry_run else [(site, name, version)])
+
+
+def refuse_other_areas(
+    lake: GridStore,
+    site: str,
+    grid: Mapping[str, Any],
+    columns: Sequence[Floats],
+    areas: Mapping[frozenset[tuple[str, str]], Floats],
+) -> None:
+    """`areas` are those in each run's own files. `columns` count if the site has no grid file.
+
+    A run that is on the grid already goes on, since it may have been given better areas.
+    """
+    like = grib.FieldWriter("like", grid, {}).field(columns[0], None)
+    name, checked = grib.describe_stored(like).grid.name, _checked.setdefault(lake, set())
+    runs = {run: own for run, own in areas.items() if (site, name, run) not in checked}
+    if (version := _latest_version(lake, site, name) if runs else None) is not None:
+        keys = gridfields.selector(name) | {"param": "all", "site": site, "step": version}
+        columns = gridfields.from_fields(lake.download(keys).messages())
+    for run, own in runs.items():
+        is_other = len(columns) == 3 and _weigh_otherwise(own, columns[2])
+        if is_other and not any(lake.keys(dict(run) | {"gridspec": name, "site": site}, True)):
+            raise Conflict(
+                f"the cells of {key_text(dict(sorted(run)))} have the same coordinates as another"
+                f" run's at {site}, but other areas. Send all its files with `--set"
+                " cell_areas=NAME`, which gives them a grid file of their own, or give the site's"
+                " file by `--grid`"
+            )
+        checked.update([] if version is None else [(site, name, run)])
+
+
+def _weigh_otherwise(areas: Floats, others: Floats) -> bool:
+    """Masked cells do not count, and nor does the radius of the Earth."""
+    both = (areas > 0) & (others > 0)
+    one, other = (own[both] / own[both].sum() for own in (areas, others))
+    return bool(np.abs(one - other).sum() > _SAME_WEIGHTS)
 
 
 def _latest_version(lake: GridStore, site: str, name: str) -> int | None:

@@ -7,6 +7,7 @@ import re
 from collections.abc import Iterator
 
 from cubelake.grib.messages.files import READ_BYTES
+from cubelake.grib.messages.padding import Padding
 from cubelake.grib.messages.sections import END
 
 # A rescue writes this before a field that may be private. It has the form of an HTTP boundary.
@@ -65,6 +66,9 @@ class Gap:
     @property
     def has_rescue_label(self) -> bool:
         return RESCUE_LABEL in self._start
+
+    def add_to(self, padding: Padding) -> None:
+        padding.add(self._before, self.length, is_zeros=not any(self._start))
 
     def fault(self, after: int = 0) -> str | None:
         """Why it may not be skipped. `after` is the length of the message that follows it."""

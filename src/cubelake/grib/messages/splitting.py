@@ -8,6 +8,7 @@ from contextlib import contextmanager
 from cubelake.errors import BadGrib
 from cubelake.grib.messages.files import files_within
 from cubelake.grib.messages.gaps import Gap, other_format
+from cubelake.grib.messages.padding import Padding
 from cubelake.grib.messages.sections import message_length, standalone
 from cubelake.grib.messages.tarfiles import Skipped, TarFilter
 from cubelake.host import buffers
@@ -38,7 +39,7 @@ class Splitter:
         self._files_read = 0
         self._offset = 0  # of the message or gap being read
         self._tar = TarFilter()
-        self._gap = Gap()
+        self._gap, self._padding = Gap(), Padding()
         self._head = b""  # a message's first bytes, while they do not tell its length
         self._body: memoryview | None = None
         self._filled = 0
@@ -78,6 +79,7 @@ class Splitter:
             self._files_read += 1
         self._offset = self._file_start = self._fed = self._fed + skipped.length
         self._file, self._opening, self._found, self._gap = skipped.next_file, b"", 0, Gap()
+        self._padding = Padding()
 
     def _end_file(self) -> None:
         if self._body is not None:
@@ -98,6 +100,9 @@ class Splitter:
         if not self._found:
             size = self._fed - self._file_start
             raise self._error(f"not GRIB: no message in {size} bytes" if size else "empty: no GRIB")
+        with self._placing_errors():
+            self._gap.add_to(self._padding)
+            self._padding.finish()
 
     def _cut(self, view: memoryview) -> Iterator[Buffer]:
         self._refuse_other_formats(view)
@@ -128,6 +133,7 @@ class Splitter:
                 self._offset = gap_at
                 cure = "If they neither hold a field nor stand for one, `grib_copy` removes them"
                 raise BadGrib(f"{fault}. {cure}")
+            self._gap.add_to(self._padding)
             if length <= len(view) and view.readonly:
                 yield view[:length]
                 view = view[length:]

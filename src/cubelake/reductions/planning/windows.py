@@ -11,7 +11,7 @@ from cubelake.model.moments import Moments
 from cubelake.model.reduction import Stage
 from cubelake.query.limits import MAX_WINDOW_INPUTS, check_limit
 from cubelake.reductions.planning.lengths import factors_for, following
-from cubelake.reductions.planning.periods import judged
+from cubelake.reductions.planning.periods import OTHER_GRID, judged
 from cubelake.reductions.planning.tracks import Grouping, Times
 from cubelake.reductions.planning.wholeness import Range
 
@@ -60,6 +60,8 @@ def by_window(times: Times, stage: Stage, asked: Range, *, is_last: bool) -> Gro
         made = replace(made, moments=labels, begin=begin, end=end, utc_offset=stage.utc_offset)
     else:
         made = replace(made, cause=times.cause or cause)
+    if times.changes_grid:  # The windows that hold both grids are missing.
+        made = replace(made, whole=np.zeros_like(whole), cause=OTHER_GRID, needs_format_6=True)
     factors = factors_for(stage, local.begin, lengths, follows, takes, sizes)
     return Grouping(made, takes, sizes, factors)
 

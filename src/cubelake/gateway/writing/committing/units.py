@@ -5,13 +5,13 @@ from collections.abc import Iterable, Iterator
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict
 from cubelake.model.field import RESTATED_KEY, Variable, key_text
-from cubelake.model.quantities import quantity_of
+from cubelake.model.quantities import are_one_quantity, quantity_of
 
 
 def described_otherwise(view: View, variables: list[Variable]) -> Iterator[Variable]:
     for own in variables:
         number = view.numbers.get(own.identity)
-        if number is not None and quantity_of(view.variable(number)) != quantity_of(own):
+        if number is not None and not are_one_quantity(view.variable(number), own):
             yield own
 
 

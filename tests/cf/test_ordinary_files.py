@@ -6,9 +6,11 @@ import signal
 
 import numpy as np
 import pytest
+import xarray as xr
 
 import cubelake
-from tests.as_a_user import POINT, attempt, open_bug
+from cubelake.model.units import are_same
+from tests.as_a_user import POINT
 from tests.datasets import dataset, months, numbers, saved
 
 
@@ -31,20 +33,18 @@ def read(lake, model, **options):
     return list(numbers(lake.extract(request, feature=POINT, **options)))
 
 
-@open_bug(1602)
-def test_float32_hours_are_readable_or_refused_at_ingest(lake):
+def test_float32_hours_are_whole_hours(lake):
     hours = (4000 + np.arange(5000) / 24).astype(np.float32)
-    outcome = attempt(lambda: lake.ingest(saved(tas(hours)), set={"model": "single"}))
-    assert "float32" in str(outcome) or read(lake, "single") == [280] * 5000
+    lake.ingest(path := saved(tas(hours)), set={"model": "single"})
+    lake.ingest(xr.load_dataset(path), set={"model": "single"})
+    assert read(lake, "single") == [280] * 5000
 
 
-@open_bug(1602)
 def test_an_empty_time_axis_is_named(lake):
     with pytest.raises(cubelake.CubelakeError, match=r"\btimes?\b"):
         lake.ingest(saved(tas(np.arange(0.0))), set={"model": "empty"})
 
 
-@open_bug(1602)
 def test_a_full_scratch_folder_is_named(cluster, run_cli, tmp_path):
     def limit_files():
         signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
@@ -55,17 +55,33 @@ def test_a_full_scratch_folder_is_named(cluster, run_cli, tmp_path):
     env = os.environ | {"TMPDIR": str(tmp_path), "PYTHONDONTWRITEBYTECODE": "1"}
     command = "ingest", cluster, saved(data), "--set", "model=large", "--site", "kestrel"
     done = run_cli(*command, check=False, env=env, preexec_fn=limit_files)
-    assert done.returncode == 0 or str(tmp_path) in done.stderr, done.stderr
+    assert done.returncode == 1 and str(tmp_path) in done.stderr, done.stderr
 
 
-@open_bug(1111)
 def test_kelvin_may_follow_k(lake):
     lake.ingest(saved(tas([0.0, 1.0])), set={"model": "spelled"})
     lake.ingest(saved(tas([2.0, 3.0], "kelvin")), set={"model": "spelled"})
     assert read(lake, "spelled") == [280] * 4
 
 
-@open_bug(1114)
+def test_runs_that_spell_their_units_otherwise_are_joined_and_pooled(lake):
+    for at, units in enumerate(["W m-2", "W/m^2"]):
+        lake.ingest(tas([2.0 * at, 2.0 * at + 1], units), set={"model": "both", "experiment": at})
+        lake.ingest(tas([0.0], units), set={"model": f"m{at}"})
+    request = {"model": "both", "experiment": "0/1", "date": "all", "feature": POINT}
+    joined = lake.extract(request, join="experiment").to_xarray().tas
+    assert joined.values.ravel().tolist() == [280] * 4 and joined.units == "W m-2"
+    assert read(lake, "m0/m1", reduce="model-mean") == [280]
+
+
+@pytest.mark.parametrize(
+    "units",
+    [("kg/kg", "mol/mol"), ("kg kg-1", "1"), ("K", "degC"), ("m", "mm"), ("mm/s", "mm/day")],
+)
+def test_other_units_are_no_other_spelling(units):
+    assert not are_same(*units)
+
+
 def test_axes_in_km_may_have_a_false_origin_in_metres(lake):
     """A false origin of 4,321,000 km would lie far off the Earth."""
     data = tas([0.0]).rename(lat="y", lon="x")
@@ -81,7 +97,6 @@ def test_axes_in_km_may_have_a_false_origin_in_metres(lake):
     assert read(lake, "projected") == [290]
 
 
-@open_bug(1956)
 def test_a_time_reference_needs_no_hyphens(lake):
     data = tas([0.0, 1.0])
     data["time"].attrs["units"] = "days since 20000101"
@@ -89,7 +104,6 @@ def test_a_time_reference_needs_no_hyphens(lake):
     assert list(numbers(lake.extract("model=compact,date=20000102", feature=POINT))) == [280]
 
 
-@open_bug(1957)
 def test_months_that_end_at_their_last_sample_give_a_yearly_mean(lake):
     bounds = months(2000, 12) - [0, 0.25]
     means = np.full(12, 280.0)
@@ -97,3 +111,11 @@ def test_months_that_end_at_their_last_sample_give_a_yearly_mean(lake):
     lake.ingest(saved(data), set={"model": "cdo"})
     result = lake.extract("model=cdo,date=all,time=all", feature=POINT, reduce="yearly-mean")
     assert list(numbers(result)) == [pytest.approx(280)]
+
+
+def test_months_without_a_method_are_periods(lake):
+    bounds = months(2000, 24, "standard")
+    data = dataset("tas", np.arange(24.0), bounds.mean(1), bounds, "standard", units="K")
+    lake.ingest(saved(data), set={"model": "plain"})
+    assert read(lake, "plain") == list(range(24))
+    assert len(read(lake, "plain", reduce="yearly-mean")) == 2
