@@ -8,7 +8,7 @@
 
 **Cause.** The fixes of [2007](2007-sequence-moves-after-copy.md) and [2008](2008-cursor-lost-with-removed-site.md) added fields to three calls, and a process refuses a field that it does not know.
 
-**Fix.** Those fields are sent only in format 6.
+**Fix.** Those fields go only to sites whose gateways read format 6. Going by the catalog's format left them out in a new federation's first seconds.
 
 **Cost.** None.
 

@@ -86,11 +86,6 @@ class Lookout:
         return all(looked.format >= 5 for looked in self.looks.values())
 
     @property
-    def is_in_format_6(self) -> bool:
-        """Until then a gateway may be of the last release, which refuses calls with new fields."""
-        return self._catalog.view.format >= 6
-
-    @property
     def is_narrowed(self) -> bool:
         return any(looked.focus for looked in self.looks.values())
 
@@ -212,7 +207,7 @@ class Lookout:
     ) -> Looked | None:
         heard, mark = self._position.bookmarks.get(site, {}), self._position.marks.get(site)
         call = Look(self.followed, self.reader.sees, heard, mark or "", self.limit, self._in_full)
-        call.runs, call.counting = runs, counting and self.is_in_format_6
+        call.runs, call.counting = runs, counting and self.routes.all_read(site, 6)
         if cursor and mark is None:
             call.cursor = self.reader.subject, self.followed.cursor_name(cursor)
         return await self._ask(site, call, 0.0)
