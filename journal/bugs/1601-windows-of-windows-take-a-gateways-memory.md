@@ -1,6 +1,6 @@
 # 1601. A window of a window takes over a gigabyte at the gateway
 
-**Status.** Open. No answer was wrong, and no process died. A gateway with little memory could be killed by the system.
+**Status.** Fixed.
 
 **Found by.** A model that ran [random chains of indices](../breaking-native-reads.md) on real processes, and read each process's peak memory.
 
@@ -24,8 +24,11 @@ reduce = [
 
 Each was measured once. Over 200 random chains on 3,072 cells, asked one at a time, the gateway's peak was 2,898 MiB.
 
-**Cause.** The memory was not traced. The plan lists a field once for each window that holds it, and the limit allows 10 million such entries. The peaks above come to about 130 bytes an entry.
+**Cause.** The plan lists a field once for each window that holds it, and the limit allows 10 million such entries. Dividing it into batches made about eight more arrays of that length, and a request did that on two threads at once.
 
-**Fix.** None yet. A plan could give each window by its two ends, or a large plan could be made in the capped child process that large outlines use.
+**Fix.** Plans of over a million entries are made one at a time, in the queue for large work. Their numbers are kept in 32 bits, and the arrays are changed in place.
+We did not give each window by its two ends, since nodes of both formats must read the same jobs.
 
-**On one machine.** A reader's one point with two windows of 91 steps takes the gateway's peak from 108 to about 670 MiB, for four numbers. `test_two_long_windows_take_little_memory` in `tests/reductions/test_memory_of_a_request.py` is expected to fail.
+**Cost.** Large plans wait for each other. A running request at the limit still holds about 200 MB.
+
+**Tests.** `test_two_long_windows_take_bounded_memory` in `tests/reductions/test_memory_of_a_request.py`.

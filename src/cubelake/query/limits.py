@@ -13,6 +13,7 @@ MAX_MOMENTS = 5_000_000  # of one series; a century of hours is 876,600
 MAX_STAGES = 8  # of a reduction
 MAX_WINDOW = 1_000  # steps of a running window
 MAX_WINDOW_INPUTS = 10_000_000  # fields times the steps of the windows that they are in
+MAX_KEPT_VALUES = 1 << 26  # regions times the steps that one percentile is taken from
 MAX_STATISTICS = 64  # of all its stages, multiplied
 MAX_UNFINISHED = 2 << 30  # bytes of partial results that only the client can put together
 MAX_FIELDS = 1_000_000_000

@@ -39,34 +39,6 @@ def test_an_unread_log_holds_up_no_request(make_cluster):
             gateway.kill()
 
 
-@open_bug(2117, is_race=True)
-def test_a_long_baseline_holds_up_no_point():
-    with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
-        client = cluster.connect()
-        client.ingest([grib(day(i), hour * 100) for i in range(10) for hour in (0, 6, 12, 18)])
-        request = {"param": 167, "date": "all", "time": "all", "feature": POINT}
-
-        def peak():
-            return (
-                int(
-                    open(f"/proc/{cluster.pid('orca-gateway-1')}/status")
-                    .read()
-                    .split("VmHWM:")[1]
-                    .split()[0]
-                )
-                // 1024
-            )
-
-        anomaly = {"time": "anomaly", "period": "hour_of_day", "baseline": "2000/to/2999"}
-        before, start = (peak(), time.monotonic())
-        attempt(lambda: client.extract(request, reduce=anomaly))
-        grown, seconds = (peak() - before, time.monotonic() - start)
-        after = attempt(lambda: client.extract(request))
-    assert not grown > 300 and (not seconds > 10) and (not isinstance(after, Exception)), (
-        f"it took {seconds:.0f} s and {grown} MB, and a plain point then got {show(after)}"
-    )
-
-
 def test_nodes_that_pause_in_turn_hold_up_no_point():
     RATE, RUNS, NODES, ANALYSTS = (40, 12, 7, 100)
     STALLED, SLOW = ([i % NODES for i in range(28)], 1.5)

@@ -80,8 +80,9 @@ def assemble(
                 _check_size(sum(sizes.values()), most_values)
             ledger.announce(frame)
         elif isinstance(frame, Basis):
-            reducing = ReducedAssembly(frame, ledger.cells(), Budget(memory_limit))
+            reducing = ReducedAssembly(frame, ledger.cells(), Budget(memory_limit), most_values)
             _check_size(reducing.size, most_values)
+            reducing.check_inputs()
         elif isinstance(frame, Partials) and reducing:
             reducing.add(frame, reader.read(length))
             if progress:

@@ -1,7 +1,7 @@
 """Series of reduced values. The groups that span sites are finished here."""
 
 from dataclasses import dataclass, replace
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from math import prod
 
 import numpy as np
@@ -11,7 +11,7 @@ from cubelake.client.results.memory import Budget
 from cubelake.client.results.regions import Region, SentQuery
 from cubelake.client.results.series import Series, in_order, labels_of, places_in
 from cubelake.client.results.statistics import Reduced
-from cubelake.errors import Unavailable
+from cubelake.errors import TooLarge, Unavailable
 from cubelake.geometry.blending import Blender
 from cubelake.model.arrays import Buffer, Floats, Ints
 from cubelake.model.measures import measure_of
@@ -21,6 +21,7 @@ from cubelake.reductions import wire
 from cubelake.reductions.aggregator import COVER, VALUES
 from cubelake.reductions.cascade import Cascade, Ground, Partial
 from cubelake.reductions.planning import Flow, plan_reduction
+from cubelake.reductions.planning.portions import band_of
 from cubelake.reductions.planning.tracks import InputSeries
 
 CHUNK_VALUES = 1 << 21  # that go through a stage of the client's own at a time
@@ -73,7 +74,11 @@ class _Results:
 
 
 class ReducedAssembly:
-    def __init__(self, basis: Basis, cells: dict[str, Cells], budget: Budget) -> None:
+    def __init__(
+        self, basis: Basis, cells: dict[str, Cells], budget: Budget, most_values: int | None = None
+    ) -> None:
+        """`most_values` bounds what the stages that are left to this process begin with."""
+        self._most_values = most_values
         self.basis, self._cells, self._budget = basis, cells, budget
         self._plan = plan_reduction(basis)
         for own in cells.values():
@@ -86,16 +91,32 @@ class ReducedAssembly:
 
     @property
     def size(self) -> int:
-        """The values of the answer, once points are repeated as asked.
-
-        Fields that are interpolated before they are reduced count, since they all arrive here.
-        """
-        size = sum(
+        """The values of the answer, once points are repeated as asked."""
+        return sum(
             prod(len(stage.statistics) for stage in stages) * self._values_in(track)
             for track, stages in self._plan.results.items()
         )
-        arriving = (track for flow in self._plan.distributed for track in flow.outputs)
-        return max(size, sum(map(self._values_in, arriving))) if self._blends_here else size
+
+    def check_inputs(self) -> None:
+        """Fields that are interpolated here all arrive before they are reduced."""
+        if self._blends_here:
+            self._check_inputs(interpolated=not self._is_linear)
+
+    def _check_inputs(self, *, interpolated: bool) -> None:
+        tracks = [track for flow in self._plan.distributed for track in flow.outputs]
+        values = sum(len(track.times) * self._reach[track.grid][0].columns for track in tracks)
+        if interpolated:
+            values = max(values, sum(map(self._values_in, tracks)))
+        if self._most_values is not None and values > self._most_values:
+            raise TooLarge(
+                f"this statistic is taken from {values:,} values at the gateway, and the limit is"
+                f" {self._most_values:,}: ask for fewer places or dates, or use the Python client"
+            )
+
+    @property
+    def _is_linear(self) -> bool:
+        stages = [step.stage for flow in self._plan.local for step in flow.program.steps]
+        return self._blends_here and not self.basis.points and all(map(_is_linear, stages))
 
     @property
     def _blends_here(self) -> bool:
@@ -120,6 +141,8 @@ class ReducedAssembly:
         for number, flow in enumerate(self._plan.distributed):
             rows |= self._spread_out(flow, self._results_of(number).by_track())
         if not (interpolates_last := self._may_interpolate_last(rows)):
+            if self._blends_here:
+                self._check_inputs(interpolated=True)
             self._interpolate(rows)
         for flow in self._plan.local:
             rows |= self._spread_out(flow, self._run(flow, [rows.pop(t) for t in flow.inputs]))
@@ -171,8 +194,7 @@ class ReducedAssembly:
 
     def _may_interpolate_last(self, rows: dict[InputSeries, _Rows]) -> bool:
         """Whether that gives the same but for rounding, from fewer cells than there are places."""
-        stages = [step.stage for flow in self._plan.local for step in flow.program.steps]
-        if not (self._blends_here and not self.basis.points and all(map(_is_linear, stages))):
+        if not self._is_linear:
             return False
         for track, own in rows.items():
             cells, absent = self._cells.get(track.grid), np.isnan(own.values)
@@ -207,8 +229,10 @@ class ReducedAssembly:
         if flow.baseline:
             inputs = [*inputs, *self._run(flow.baseline, inputs).values()]
         (count, _, width), rows = inputs[0].values.shape, sum(o.values.shape[1] for o in inputs)
-        values = self._budget.matrix(count * rows, width).reshape(count, rows, width)
-        np.concatenate([own.values for own in inputs], axis=1, out=values)
+        values = inputs[0].values
+        if inputs[1:]:
+            values = self._budget.matrix(count * rows, width).reshape(count, rows, width)
+            np.concatenate([own.values for own in inputs], axis=1, out=values)
         cover = None
         if any(own.cover is not None for own in inputs):
             ones = np.ones(width)
@@ -220,13 +244,14 @@ class ReducedAssembly:
             )
         ground = self._grounds[flow.grid] if flow.over_area else None
         results = _Results(flow, len(ground.areas) if ground else width, self._budget, ground)
-        step = 1 + CHUNK_VALUES // (count * width)
-        for start in range(0, len(flow.leaves), step):
-            leaves = flow.leaves[start : start + step]
-            states = {VALUES: values[:, leaves].swapaxes(0, 1)[None]}
-            states |= {} if cover is None else {COVER: cover[None, leaves, None]}
-            results.cascade.feed(start + np.arange(len(leaves)), (0, width), states)
-            results.settle()
+        for first, stop in pairwise([*range(0, width, band_of(flow, width)), width]):
+            step = 1 + CHUNK_VALUES // (count * (stop - first))
+            for start in range(0, len(flow.leaves), step):
+                leaves = flow.leaves[start : start + step]
+                states = {VALUES: values[:, leaves, first:stop].swapaxes(0, 1)[None]}
+                states |= {} if cover is None else {COVER: cover[None, leaves, None, first:stop]}
+                results.cascade.feed(start + np.arange(len(leaves)), (first, stop), states)
+                results.settle()
         return results.by_track()
 
     def _labelled(self, track: InputSeries, rows: _Rows, region: Region | None) -> list[Series]:

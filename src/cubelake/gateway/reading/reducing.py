@@ -5,7 +5,7 @@ import math
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from functools import partial
-from itertools import pairwise
+from itertools import pairwise, takewhile
 
 import msgspec
 import numpy as np
@@ -16,6 +16,7 @@ from cubelake.errors import Unavailable
 from cubelake.flow.fair_queue import FairQueue
 from cubelake.flow.tasks import all_of, note_seen
 from cubelake.flow.threads import Threads
+from cubelake.flow.workshop import Workshop
 from cubelake.gateway.reading.batches import Batch, Batches, GridRead, check_work
 from cubelake.gateway.reading.calls import OpenResult, ReductionInputs
 from cubelake.gateway.reading.fetching.fanout import Fetched
@@ -26,7 +27,7 @@ from cubelake.gateway.reading.planning.plan import Plan
 from cubelake.geometry.blending import Blender
 from cubelake.geometry.regions.selection import in_columns, only_within
 from cubelake.kernel.layers import LAYER_ROWS
-from cubelake.model.arrays import Buffer, Ints, distinct
+from cubelake.model.arrays import Buffer, Ints, changes, distinct
 from cubelake.model.field import Variable
 from cubelake.model.ranges import as_ranges, count_cells, ranges_between
 from cubelake.model.slices import expand, picked, rows_of
@@ -36,7 +37,7 @@ from cubelake.protocol.job import PartialHead
 from cubelake.reductions import wire
 from cubelake.reductions.aggregator import VALUES, seconds_a_value
 from cubelake.reductions.cascade import DEEP_RUN_STEPS, RUN_STEPS, Cascade, Columns, Ground, Program
-from cubelake.reductions.planning.kept import agreed_plan, is_among
+from cubelake.reductions.planning.kept import agreed_plan, is_among, planning_size
 from cubelake.reductions.planning.portions import Portion, work_of
 
 PORTION_SECONDS = 0.1  # of work, after which other analysts get their turn
@@ -48,6 +49,7 @@ MOST_SEALED_CELLS = 1 << 19
 MOST_SEGMENTS = 40_000  # of regions, in one call. They take 1 MB, which the event loop encodes.
 MOST_BOX_SEGMENTS = 250_000  # More, since narrow bands would read too many cubes twice.
 MOST_BLENDED_CELLS = 1 << 17  # of a band. A layer of their values takes 32 MB.
+MOST_REGION_STEPS = 1 << 20  # in one stretch of a portion. Each has a few unfinished sums.
 MOST_UNSETTLED = 1 << 20  # numbers
 _decode_heads = msgspec.msgpack.Decoder(list[PartialHead]).decode
 
@@ -114,7 +116,7 @@ class Reducer:
         site_name: str,
         reader: FieldReader,
         settings: Settings,
-        threads: Threads,
+        threads: Workshop,
         plan: Plan,
         call: OpenResult,
         batches: Batches,
@@ -131,7 +133,10 @@ class Reducer:
 
     async def read(self, inputs: ReductionInputs, number: int) -> Batch:
         if self._planned is None or self._planned[0] != inputs:
-            self._planned = inputs, self._threads.run(self._work, inputs)
+            assert self._call.request.reduce
+            size = planning_size(self._call.request.reduce, [self._plan.site_result])
+            planning = self._threads.run_here(size, math.inf, self._work, inputs)
+            self._planned = inputs, asyncio.ensure_future(planning)
             self._planned[1].add_done_callback(note_seen)  # Its readers may all leave first.
         work, batch = await asyncio.shield(self._planned[1]), Batch()
         portions = work.batches[number] if number < len(work.batches) else []
@@ -198,11 +203,13 @@ class Reducer:
                 part = part._replace(band=min(part.band, widest))
             steps = RUN_STEPS if flow.program.ground else DEEP_RUN_STEPS
             run = 2 * steps * math.prod(own.stage.window or 1 for own in flow.program.steps)
-            return _smaller(part, flow.a_value(way), most, run if read.sealed > 0.5 else 1)
+            pace = flow.a_value(way), most, run if read.sealed > 0.5 else 1
+            return (own for one in _stretches(part, flow.program) for own in _smaller(one, *pace))
 
         async def reduce_portion(part: Portion, way: GridRead) -> Portion | None:
             seconds = flow.seconds(way, part)
             async with at_once:
+                part = part.widened()
                 async with self._turns.turn(self._call.analyst, seconds):
                     make = partial(self._read_of, flow, part, by_blocks=way is read.by_blocks)
                     is_slow = flow.widest < flow.columns
@@ -244,6 +251,23 @@ class Reducer:
         ranges = ranges_between(flow.ranges, *part.columns).tobytes()
         call = msgspec.structs.replace(self._reads[flow.grid].call, ranges=ranges, reduce=job)
         return call, picked(self._plan.slices[flow.grid], distinct(part.rows))
+
+
+def _stretches(portion: Portion, program: Program) -> Iterator[Portion]:
+    """Every region's sums for a step wait until all its cells are in, so few steps go at a time.
+
+    What a stage before the area joins stays together.
+    """
+    most = max(1, MOST_REGION_STEPS // len(program.ground.areas)) if program.ground else math.inf
+    if len(portion.inputs) <= most:
+        yield portion
+        return
+    edges, groups = np.arange(len(portion.inputs)), portion.inputs
+    for step in takewhile(lambda step: step.stage.over != "area", program.steps):
+        opens = changes(groups := step.groups_of(groups))
+        edges, groups = edges[opens], groups[opens]
+    for first, end in pairwise([*edges[:: int(most)].tolist(), len(portion.inputs)]):
+        yield portion._replace(inputs=portion.inputs[first:end], rows=portion.rows[first:end])
 
 
 def _smaller(portion: Portion, a_value: float, most: float, run: int) -> Iterator[Portion]:

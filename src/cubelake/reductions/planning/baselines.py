@@ -26,6 +26,9 @@ from cubelake.reductions.planning.wholeness import (
     seconds_in_months,
 )
 
+FAR_PERIODS = 100_000
+FAR_DAYS = 9 * 366  # Leap days are at most eight years apart.
+
 
 def baseline_rows(
     times: Times, baseline: tuple[int, int], unit: Unit | None, asked: Range
@@ -69,6 +72,7 @@ def _short_at(
     """A local time in each period that lacks a whole, selected step which begins between these."""
     begin = inside.begin + shift
     broken = ~inside.whole
+    start, stop = _near(begin, start, stop, inside.unit or unit)
     if inside.unit:
         absent = np.setdiff1d(starts_between(start, stop, inside.unit), begin)
         is_due = hold_selected_steps(inside, absent, start_of(absent, inside.unit, 1), asked)
@@ -82,6 +86,15 @@ def _short_at(
     pieces = pieces_of(Pieces.of(edges[:-1], edges[1:], begin), begin, asked.months)
     whole = are_whole(inside, pieces, are_filled(inside, pieces, shift), shift, asked.hours_due)
     return np.append(begin[broken], pieces.starts[~whole])
+
+
+def _near(begin: Ints, start: int, stop: int, unit: Unit | None) -> tuple[int, int]:
+    """Without what is so far from the rows that every kind of period has been lacking before."""
+    if not unit or unit.months:
+        return start, stop
+    days = max(FAR_PERIODS * unit.seconds // DAY, FAR_DAYS)
+    first, last = int(begin.min()) // DAY - days, int(begin.max()) // DAY + days
+    return max(start, first * DAY), min(stop, last * DAY)
 
 
 def _begin_before(stored: Times) -> int:

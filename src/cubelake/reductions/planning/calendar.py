@@ -8,6 +8,7 @@ from cubelake.model import calendars
 from cubelake.model.arrays import Floats, Ints
 from cubelake.model.moments import DAY, time_key
 from cubelake.model.reduction import Stage
+from cubelake.query.limits import MAX_MOMENTS, check_limit
 from cubelake.reductions.base_period import days_into_year
 
 
@@ -46,7 +47,9 @@ def kinds_of(seconds: Ints, unit: Unit | None) -> Ints:
 
 def starts_between(start: int, stop: int, unit: Unit) -> Ints:
     """Of all the periods that begin in [start, stop)."""
-    times = np.append(np.arange(start, stop, 28 * DAY if unit.months else unit.seconds), stop - 1)
+    step = 28 * DAY if unit.months else unit.seconds
+    check_limit((stop - start) // step, MAX_MOMENTS, "periods between its first and last time")
+    times = np.append(np.arange(start, stop, step), stop - 1)
     starts = np.unique(start_of(times, unit))
     return starts[starts >= start]
 

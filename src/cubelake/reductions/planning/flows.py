@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from cubelake.errors import BadRequest
 from cubelake.model.arrays import Floats, Ints, aranges
@@ -64,8 +65,8 @@ class SiteInputs(NamedTuple):
     inputs: Ints  # ascending
     rows: Ints  # of the site's matrix
     between: Ints  # the places among them at which another result begins, and their end
-    sent: Floats  # [cells or regions, input]: numbers for each cell, and for each region
-    unfinished: Floats  # [cells or regions]: of all those, which are not results yet
+    sent: NDArray[np.int32]  # [cells or regions, input]: numbers for each cell, and for each region
+    unfinished: Ints  # [cells or regions]: of all those, which are not results yet
 
 
 @dataclass(frozen=True, slots=True)

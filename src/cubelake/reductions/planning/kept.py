@@ -1,11 +1,14 @@
 """Plans that are used again. A plan follows from the fields and the stages, not from the place."""
 
+import math
 import threading
 
 import msgspec
 from cachetools import LRUCache, cached
 
 from cubelake.errors import Unavailable
+from cubelake.flow.effort import Size
+from cubelake.model.reduction import Reduction
 from cubelake.protocol.answer import (
     Basis,
     Format3Basis,
@@ -18,6 +21,7 @@ from cubelake.query.completeness.runs import untold
 from cubelake.reductions.planning.flows import ReductionPlan, make_plan
 
 KEPT_FIELDS = 500_000  # Each takes about 150 bytes.
+LARGE_PLAN = 1_000_000  # fields, counted once for each window
 A_SERIES, A_PLAN = 20, 1000  # take as much memory as so many fields
 _decode = msgspec.msgpack.Decoder(
     Basis | Format3Basis | Format4Basis | Format5Basis | Format6Basis
@@ -41,6 +45,13 @@ def agreed_plan(packed_basis: bytes) -> ReductionPlan:
                 f"this statistic needs format {number}: the gateway asked must be upgraded"
             )
     return plan
+
+
+def planning_size(reduction: Reduction, results: list[SiteResult]) -> Size:
+    """A plan lists a field once for each window that holds it. Large ones are made in turn."""
+    fields = sum(sum(result.rows.values()) for result in results)
+    copies = math.prod(stage.window or 1 for stage in reduction.stages)
+    return "large" if copies > 1 and fields * copies > LARGE_PLAN else "small"
 
 
 def pack_basis(basis: Basis) -> bytes:

@@ -1,12 +1,14 @@
 """Divides a site's part of a plan into batches, so that a result is rarely in two of them."""
 
 from itertools import pairwise
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import numpy as np
+from numpy.typing import NDArray
 
 from cubelake.model.arrays import Floats, Ints, changes
 from cubelake.protocol.answer import SiteResult
+from cubelake.query.limits import MAX_KEPT_VALUES, check_limit
 from cubelake.reductions.aggregator import RESULT, Aggregator
 from cubelake.reductions.cascade import Columns
 from cubelake.reductions.planning.flows import Flow, ReductionPlan, SiteInputs
@@ -29,6 +31,10 @@ class Portion(NamedTuple):
     columns: Columns
     band: int  # the most columns that are taken through all inputs at a time
 
+    def widened(self) -> "Portion":
+        """With 64-bit numbers, which a whole plan's portions do without."""
+        return self._replace(inputs=self.inputs.astype(np.int64), rows=self.rows.astype(np.int64))
+
 
 class Work(NamedTuple):
     batches: list[list[Portion]]
@@ -46,15 +52,22 @@ def work_of(plan: ReductionPlan, site_result: SiteResult) -> Work:
         if not len(inputs):
             continue
         reach, over_area = site_result.reach[flow.grid], flow.over_area and not plan.is_mapped
-        band = _band(flow, reach.columns)
+        if over_area:
+            _check_kept_values(flow, reach.regions)
+        band = band_of(flow, reach.columns)
         band, most = (
             (min(band, MAP_BAND), MAP_BATCH_BYTES) if plan.is_mapped else (band, BATCH_BYTES)
         )
         edges = [*range(0, reach.columns, reach.columns if over_area else band), reach.columns]
-        sent = 8.0 * reach.columns * numbers[0] + 8.0 * reach.regions * numbers[1]
-        answer_bytes += int(sent.sum())
+        load = 8.0 * reach.columns * numbers[0]  # Windows make it large, so it changes in place.
+        if flow.over_area:
+            load += 8.0 * reach.regions * numbers[1]
+        answer_bytes += int(load.sum())
         unfinished_bytes += 8 * int(reach.columns * unfinished[0] + reach.regions * unfinished[1])
-        load = np.maximum(sent / most, reach.seconds / BATCH_SECONDS) * edges[1] / edges[-1]
+        load /= most
+        np.maximum(load, reach.seconds / BATCH_SECONDS, out=load)
+        load *= edges[1]
+        load /= edges[-1]
         for start, stop in pairwise(_cuts(load, between)):
             for columns in pairwise(edges):
                 if room < (size := load[start:stop].sum()):
@@ -72,11 +85,30 @@ def _held_at(flow: Flow, site: str) -> SiteInputs:
     here = np.repeat(
         [part.site_result.site == site for part in parts], [len(p.rows) for p in parts]
     )
-    inputs = np.flatnonzero(here[flow.leaves])
-    return SiteInputs(inputs, rows[flow.leaves[inputs]], *_numbers_sent(flow, inputs))
+    is_here = here[flow.leaves]
+    inputs = np.flatnonzero(is_here)
+    sent = _numbers_sent(flow, inputs)
+    inputs = _narrow(inputs)
+    return SiteInputs(inputs, _narrow(rows)[flow.leaves][is_here], *sent)
 
 
-def _band(flow: Flow, columns: int) -> int:
+def _narrow(numbers: Ints) -> Ints:
+    """In half the memory, if they fit. See `Portion.widened`."""
+    return cast(Ints, numbers.astype(np.int32)) if numbers.max(initial=0) < 1 << 31 else numbers
+
+
+def _check_kept_values(flow: Flow, regions: int) -> None:
+    """Regions cannot be taken a few at a time, as cells are."""
+    branches, is_of_regions = 1, False
+    for step in flow.program.steps:
+        if is_of_regions and Aggregator((step.stage,), False).keeps_inputs:
+            kept = regions * branches * int(np.diff(step.starts).max())
+            check_limit(kept, MAX_KEPT_VALUES, "values of its regions in one period's percentiles")
+        is_of_regions |= step.stage.over == "area"
+        branches *= len(step.stage.statistics)
+
+
+def band_of(flow: Flow, columns: int) -> int:
     """Narrow enough that the inputs of a percentile fit in memory."""
     band = BAND
     for step in flow.program.steps:
@@ -89,11 +121,13 @@ def _band(flow: Flow, columns: int) -> int:
     return band
 
 
-def _numbers_sent(flow: Flow, inputs: Ints) -> tuple[Ints, Floats, Floats]:
-    sent, results = np.zeros((2, len(inputs))), inputs
-    finished, places, columns, branches = inputs, np.arange(len(inputs)), sent[0], 1
+def _numbers_sent(flow: Flow, inputs: Ints) -> tuple[Ints, NDArray[np.int32], Ints]:
+    sent, results, between = np.zeros((2, len(inputs)), np.int32), inputs, None
+    finished, columns, branches = inputs, sent[0], 1
+    places = _narrow(np.arange(len(inputs)))
     for step in flow.program.steps:
-        results = step.groups_of(results)
+        opens = changes(results := step.groups_of(results))
+        results, between = results[opens], opens if between is None else between[opens]
         if step.stage.over == "area":
             columns = sent[1]
         elif len(finished):
@@ -112,14 +146,15 @@ def _numbers_sent(flow: Flow, inputs: Ints) -> tuple[Ints, Floats, Floats]:
         branches *= len(step.stage.statistics)
     unfinished = sent.sum(axis=1)
     columns[places] += branches
-    return np.append(changes(results), len(inputs)), sent, unfinished
+    return np.append(changes(inputs) if between is None else between, len(inputs)), sent, unfinished
 
 
 def _cuts(load: Floats, between: Ints) -> list[int]:
     """Between results, after about a batch's load each time."""
     if load.sum() <= 1:
         return [0, len(load)]
-    before, cuts = np.append(0, load.cumsum()), [0]
+    before, cuts = np.zeros(len(load) + 1), [0]
+    load.cumsum(out=before[1:])
     while (start := cuts[-1]) < len(load):
         fits = between[between.searchsorted(before.searchsorted(before[start] + 1, "right")) - 1]
         stop = max(fits, between[between.searchsorted(start, "right")])
