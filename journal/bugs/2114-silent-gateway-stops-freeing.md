@@ -1,13 +1,15 @@
 # 2114. Silent gateway stops freeing
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model reproducing earlier suspicions.
 
 **How it showed.** An idle gateway is paused. A run that is saved afterwards still takes all its space 45 s after its expiry. This caution is deliberate, but the manual does not state it.
 
-**Cause.** By reading: `RunningRequests.have_passed` in `gateway/upkeep/readers.py` keeps a silent sibling's last horizon for `request_deadline`.
+**Cause.** A silent gateway's last horizon held back all freeing for `request_deadline`.
 
-**Fix.** None has been tried.
+**Fix.** It holds only what the site had when it fell silent. If it is only cut off from the janitor, its later requests for expiring steps keep snapshots in the catalog.
 
-**Tests.** `test_a_silent_gateway_holds_no_later_run` in `tests/cluster/failures/test_what_freeing_waits_for.py` is expected to fail.
+**Cost.** A request at a gateway that is cut off from the janitor can fail, if it reads a run that was saved during the cut and is then moved away or freed early.
+
+**Tests.** `a_silent_gateway_holds_only_earlier_runs` in `tests/simulation/freeing_scenes.py`.

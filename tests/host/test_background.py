@@ -2,6 +2,10 @@
 
 import asyncio
 
+import pytest
+
+from cubelake.errors import Unavailable
+from cubelake.host import process
 from cubelake.host.process import Background
 
 
@@ -21,3 +25,43 @@ def test_a_repeated_job_that_is_ended_no_longer_counts_as_failing():
         assert not background.failures.current()
 
     asyncio.run(main())
+
+
+async def find_nobody(mended):
+    raise Unavailable("nobody answers")
+
+
+async def hang(mended):
+    await mended.wait()
+
+
+async def wait_for_what_is_cancelled(mended):
+    cancelled = asyncio.get_running_loop().create_future()
+    cancelled.cancel()
+    await cancelled
+
+
+@pytest.mark.parametrize(
+    ("trouble", "words"),
+    [(find_nobody, "nobody"), (hang, "over an hour"), (wait_for_what_is_cancelled, "cancelled")],
+)
+def test_a_job_that_stops_or_keeps_failing_shows_until_it_succeeds(monkeypatch, trouble, words):
+    monkeypatch.setattr(process, "UNREACHED_FOR", 0.1)
+    monkeypatch.setattr(process, "LONGEST_ROUND", 5 if trouble is not hang else 0.1)
+
+    async def main():
+        async def job():
+            if not mended.is_set():
+                await trouble(mended)
+
+        background, mended = Background(), asyncio.Event()
+        repeated = background.repeat(job, 0.01)
+        while not (shown := background.failures.current()):
+            await asyncio.sleep(0.01)
+        assert words in str(shown)
+        mended.set()
+        while background.failures.current():
+            await asyncio.sleep(0.01)
+        assert not repeated.done()
+
+    asyncio.run(asyncio.wait_for(main(), 30))

@@ -88,3 +88,25 @@ def test_a_job_that_does_not_succeed_is_logged(monkeypatch, caplog, hangs):
     asyncio.run(main())
     assert caplog.messages[0].startswith("repair of volume 7 is unfinished")
     assert caplog.messages[0].endswith("it is running" if hangs else "no room")
+
+
+def test_a_job_that_waits_long_leaves_its_worker_to_others(monkeypatch):
+    monkeypatch.setattr(worklist, "ASIDE_AFTER", 0.01)
+    ended = []
+
+    async def main():
+        async def job(number):
+            if number == 1:
+                await work.wait_aside(number, second_has_run.wait())
+            ended.append(number)
+            second_has_run.set()
+            return True
+
+        work, second_has_run = Worklist(1, Background()), asyncio.Event()
+        work.run_with(job)
+        work.add([1, 2])
+        while len(work):
+            await asyncio.sleep(0.01)
+
+    asyncio.run(main())
+    assert ended == [2, 1]

@@ -585,6 +585,12 @@ class DropSnapshot(Record):
     ticket: str
 
 
+class EndSnapshots(Record):
+    """By name, the site's time at which each kept snapshot's request must be over."""
+
+    ends: dict[str, float]
+
+
 class Forget(Record):
     """Forget those of these streams that have wholly expired, and have no volume left."""
 
@@ -793,6 +799,7 @@ AnyRecord = (
     | FindOverdue
     | KeepSnapshot
     | DropSnapshot
+    | EndSnapshots
     | Forget
     | MoveCursor
     | DropCursor

@@ -24,6 +24,8 @@ STANDARD_ERROR = 2
 TICK = 0.5
 PAUSE_AFTER_FAILURE = 0.25  # or a job that repeats at once would spin, and flood the log
 ONE_OFF_SHOWN_FOR = 60.0  # nothing else would clear the failure of a job that is not run again
+UNREACHED_FOR = 600.0  # seconds for which a job may find nobody, before status shows that
+LONGEST_ROUND = 3600.0
 
 
 class JsonLines(logging.Formatter):
@@ -109,11 +111,21 @@ class Failures:
 
     def __init__(self) -> None:
         self._latest: dict[Hashable, tuple[str, str, float]] = {}
+        self._running: dict[Hashable, tuple[str, float]] = {}  # jobs, and when they are overdue
 
     def note(self, key: Hashable, job: str, error: Exception, shown_for: float = math.inf) -> None:
         log.error("%s failed", job, exc_info=error)
+        self.show(key, job, error, shown_for)
+
+    def show(self, key: Hashable, job: str, error: Exception, shown_for: float) -> None:
         text = f"{type(error).__name__}: {error}"[:300]
         self._latest[key] = job, text, runtime().monotonic() + shown_for
+
+    def expect_end(self, key: Hashable, job: str) -> None:
+        self._running[key] = job, runtime().monotonic() + LONGEST_ROUND
+
+    def note_end(self, key: Hashable) -> None:
+        self._running.pop(key, None)
 
     def clear(self, key: Hashable) -> None:
         self._latest.pop(key, None)
@@ -121,7 +133,9 @@ class Failures:
     def current(self) -> dict[str, str]:
         """The last error of each kind of job."""
         now = runtime().monotonic()
-        return {job: error for job, error, until in list(self._latest.values()) if until > now}
+        hung = [job for job, due in list(self._running.values()) if due < now]
+        failed = {job: error for job, error, until in list(self._latest.values()) if until > now}
+        return failed | dict.fromkeys(hung, "it has been running for over an hour")
 
 
 def until_tick(pause: float) -> float:
@@ -138,19 +152,40 @@ class Background:
         self._tasks: set[asyncio.Task[Any]] = set()
 
     def spawn(self, work: Coroutine[Any, Any, object]) -> asyncio.Task[Any]:
-        task = asyncio.create_task(self._watched(work, _name(work)))
+        task = asyncio.create_task(self._watched(work))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
         task.add_done_callback(lambda _: work.close())
         return task
 
-    def repeat(self, once: Callable[[], Awaitable[object]], pause: float) -> asyncio.Task[Any]:
+    def repeat(
+        self, once: Callable[[], Awaitable[object]], pause: float, *, may_last: bool = False
+    ) -> asyncio.Task[Any]:
+        """A round that hangs shows in status, unless it `may_last`, as any without a pause may."""
+
         async def loop() -> None:
+            failing_since = math.inf
             try:
                 while True:
-                    failed = await self._watched(once(), once, repeats=True)
-                    await asyncio.sleep(until_tick(max(pause, PAUSE_AFTER_FAILURE * failed)))
+                    work, began = once(), runtime().monotonic()
+                    if pause and not may_last:
+                        self.failures.expect_end(once, _name(work))
+                    error = await _error_of(work)
+                    now, is_fault = runtime().monotonic(), _is_fault(error)
+                    self.failures.note_end(once)
+                    is_news = now - began > UNREACHED_FOR  # It had worked for long.
+                    failing_since = now if is_news else min(failing_since, now)
+                    if error is None:
+                        failing_since = math.inf
+                        self.failures.clear(once)
+                    elif is_fault:
+                        self.failures.note(once, _name(work), error)
+                    elif now - failing_since > UNREACHED_FOR:
+                        self.failures.show(once, _name(work), error, pause + UNREACHED_FOR)
+                    del error  # Its frames may hold files.
+                    await asyncio.sleep(until_tick(max(pause, PAUSE_AFTER_FAILURE * is_fault)))
             finally:
+                self.failures.note_end(once)
                 self.failures.clear(once)
 
         return self.spawn(loop())
@@ -159,22 +194,30 @@ class Background:
         for task in self._tasks:
             task.cancel()
 
-    async def _watched(
-        self, work: Awaitable[object], key: Hashable, *, repeats: bool = False
-    ) -> bool:
-        """Whether it failed by a bug or a fault of this process."""
+    async def _watched(self, work: Awaitable[object]) -> None:
         try:
             await work
         except Exception as error:
-            if isinstance(error, PeerBug) or not isinstance(error, Unavailable):
-                self.failures.note(
-                    key, _name(work), error, math.inf if repeats else ONE_OFF_SHOWN_FOR
-                )
-                return True
-        else:
-            if repeats:
-                self.failures.clear(key)
-        return False
+            if _is_fault(error):
+                self.failures.note(_name(work), _name(work), error, ONE_OFF_SHOWN_FOR)
+
+
+async def _error_of(work: Awaitable[object]) -> Exception | None:
+    try:
+        await work
+    except Exception as error:
+        return error
+    except asyncio.CancelledError:
+        task = asyncio.current_task()
+        if not task or task.cancelling():
+            raise
+        return RuntimeError("what it waited for was cancelled")
+    return None
+
+
+def _is_fault(error: Exception | None) -> bool:
+    """Whether it is a bug or a fault of this process, and not something out of reach."""
+    return isinstance(error, PeerBug) or not isinstance(error, Unavailable | None)
 
 
 def _name(work: object) -> str:

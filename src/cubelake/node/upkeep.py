@@ -40,7 +40,7 @@ class DiskUpkeep:
 
     def start(self, background: Background) -> None:
         background.repeat(self.discard_drafts, self._settings.abandon_after)
-        background.repeat(self.scrub, self._settings.scrub_pause)
+        background.repeat(self.scrub, self._settings.scrub_pause, may_last=True)
         background.spawn(asyncio.to_thread(self._remover.clear_series_copy))
         background.spawn(self.open_shards())
         background.repeat(self.free_aside, min(ASIDE_PAUSE, self._settings.scrub_pause))

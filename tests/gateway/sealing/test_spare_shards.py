@@ -34,7 +34,8 @@ class Site(PaperSite):
             node.control = SimpleNamespace(ask=lambda call, *_, disk=disk: self.ask(disk, call))
         self.building = set()
         sealing = Mock(is_using=self.building.__contains__, is_building=self.building.__contains__)
-        scheduler = Mock(sealing=sealing)
+        jobs = Mock(wait_aside=lambda _, waiting: waiting)
+        scheduler = Mock(sealing=sealing, reclaims=jobs, strays=jobs)
         parts = self, self.nodes, Locator(self, self.nodes, None), AsyncMock(), scheduler
         self.strays = Strays(*parts, Caching(self, self.nodes, None, []))
         self.reclaimer = Reclaimer(*parts, self.strays)

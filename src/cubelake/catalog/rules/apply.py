@@ -142,6 +142,11 @@ def apply(state: State, record: r.AnyRecord) -> int:
         case r.DropSnapshot():
             if (kept := tables.kept_snapshots.get(record.name)) and kept[0] == record.ticket:
                 del tables.kept_snapshots[record.name]
+                tables.snapshot_ends.pop(record.name, None)
+        case r.EndSnapshots():
+            for name, end in record.ends.items():
+                if name in tables.kept_snapshots:
+                    tables.snapshot_ends.setdefault(name, end)
         case r.Forget():
             forget(state, record.streams)
         case r.Close():

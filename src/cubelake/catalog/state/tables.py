@@ -115,6 +115,7 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     removed: set[str] = set()  # those of `draining` that have left the config
     acquainted_with: frozenset[int] = frozenset()  # as `running` in the last EndNewness
     admins: frozenset[tuple[str, str]] = frozenset()  # who ever had such a token, and its site
+    snapshot_ends: dict[str, float] = {}  # as in EndSnapshots
 
     def snapshot(self) -> "Tables":
         """A copy that later entries leave alone."""

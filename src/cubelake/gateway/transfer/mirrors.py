@@ -241,7 +241,10 @@ class Mirrors:
                 await self._catalog.propose(EndMirror(name, row.changed))
             elif name not in self._running:
                 running = Running(self._means, row, self._sites(row))
-                self._running[name] = running, self._background.repeat(running.mirror, 1.0)
+                self._running[name] = (
+                    running,
+                    self._background.repeat(running.mirror, 1.0, may_last=True),
+                )
 
     async def keep_steps(self) -> None:
         """Extends the steps that were here when each order was given.

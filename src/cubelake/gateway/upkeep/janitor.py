@@ -58,6 +58,7 @@ class Janitor:
         self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
         self._locator, self._settings, self._background = locator, settings, background
         self.scheduler = scheduler = Scheduler(catalog, len(section.disks()), background)
+        self._requests = requests
         self._caching = Caching(catalog, nodes, reader.cached, settings.cache_rules(nodes.site))
         strays = Strays(catalog, nodes, locator, requests, scheduler, self._caching)
         self.sealer = Sealer(
@@ -103,7 +104,9 @@ class Janitor:
             await note_removals(self._catalog, self._nodes)
         await self._close_orphans(view)
         self.sealer.look()
-        if (now := self._nodes.clock.surely_passed()) is not None:
+        now = self._nodes.clock.surely_passed()
+        await self._requests.drop_lapsed_snapshots(now)
+        if now is not None:
             for record in decisions.expiry(view, now, self._settings.abandon_after):
                 if isinstance(record, Expire):
                     await before_expiry()

@@ -28,7 +28,7 @@ class Reclaimer:
         scheduler: Scheduler,
         strays: Strays,
     ) -> None:
-        self._sealing = scheduler.sealing
+        self._sealing, self._jobs = scheduler.sealing, scheduler.reclaims
         self._catalog, self._nodes, self._locator = catalog, nodes, locator
         self._requests = requests
         self._strays = strays
@@ -65,7 +65,7 @@ class Reclaimer:
             self._sealing.note_live(
                 number, int(self._catalog.view.contents(number)[0][:, COUNT].sum())
             )
-        await self._requests.outlast(plan.index)
+        await self._jobs.wait_aside(number, self._requests.outlast(plan.index, [number]))
         if plan.expired and self._sealing.is_using(number):
             return False
         if plan.record:
@@ -88,7 +88,8 @@ class Reclaimer:
             return True
         if self._sealing.is_building(number):
             return True
-        await self._requests.outlast(index)
+        if volume.stripe.shard_bytes:  # Nobody has read one that was never sealed.
+            await self._jobs.wait_aside(number, self._requests.outlast(index, [number], moved=True))
         disks = [*volume.disks, *self._strays.disks_with(number)]
         if self._sealing.is_using(number) or not await self._strays.can_do_without(number, disks):
             return False

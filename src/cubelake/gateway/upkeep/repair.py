@@ -139,7 +139,7 @@ class Repairer:
     ) -> None:
         """Gives new holders what a running request may still read, as far as it is left."""
         expired = self._catalog.view.contents(call.volume)[1]
-        if len(expired) and not self._requests.have_passed(self._catalog.view.index):
+        if len(expired) and not self._requests.have_passed(self._catalog.view.index, [call.volume]):
             own = Fill(call.volume, call.index, expired.tobytes(), [], closed=False)
             await asyncio.gather(*[self._ask(node, own, rest) for node, rest in takers])
             self._scheduler.reclaims.add([call.volume])
@@ -151,7 +151,8 @@ class Repairer:
         index = index if placed == record.before else view.index
         leaving = self._nodes.answering(disk for disk in layout.disks if disk not in record.disks)
         has_expired = number in view.volumes and len(view.contents(number)[1])
-        if waits := bool(leaving and has_expired) and not self._requests.have_passed(index):
+        waits = bool(leaving and has_expired) and not self._requests.have_passed(index, [number])
+        if waits:
             self._filled_at[number] = record.before, index
         return waits
 

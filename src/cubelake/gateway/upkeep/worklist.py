@@ -2,11 +2,12 @@
 
 import asyncio
 import logging
+import math
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Iterable
 
 from cubelake.errors import Unavailable
-from cubelake.host.process import Background
+from cubelake.host.process import UNREACHED_FOR, Background
 from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
@@ -17,6 +18,7 @@ STARTS, SWEEP_STARTS = 100, 20
 BURST = 8
 # Urgent jobs can come back for ever, and may wait for the very work that they would keep out.
 URGENT_IN_A_ROW = 7
+ASIDE_AFTER, MOST_ASIDE = 5.0, 2048  # seconds of a job's wait, and jobs that wait with no worker
 
 
 class Allowance:
@@ -45,6 +47,7 @@ class Worklist:
         self._waiting = (self._urgent, self._routine)
         self._sweep: list[int] = []
         self._running: set[int] = set()
+        self._aside: set[int] = set()  # of those: waiting, with no worker
         self._swept: set[int] = set()  # running for the sweep
         self._again: set[int] = set()
         self._resting: set[int] = set()
@@ -95,8 +98,29 @@ class Worklist:
         self._begun.clear()
         self._errors.clear()
 
+    async def wait_aside(self, number: int, waiting: Awaitable[None]) -> None:
+        """Within that volume's job. If the wait is long, other jobs get its worker meanwhile."""
+
+        def step_aside() -> None:
+            if number in self._running and len(self._aside) < MOST_ASIDE:
+                self._aside.add(number)
+                self._start()
+
+        timer = asyncio.get_running_loop().call_later(ASIDE_AFTER, step_aside)
+        try:
+            await waiting
+            while number in self._aside and self._working >= 2 * self._workers:
+                await asyncio.sleep(RETRY_PAUSE / 4)
+        finally:
+            timer.cancel()
+            self._aside.discard(number)
+
+    @property
+    def _working(self) -> int:
+        return len(self._running) - len(self._aside)
+
     def _start(self) -> None:
-        while len(self._running) < self._workers and (self._sweep or any(self._waiting)):
+        while self._working < self._workers and (self._sweep or any(self._waiting)):
             number = self._take()
             if number is None:
                 if self._timer is None:
@@ -142,6 +166,8 @@ class Worklist:
             self._swept.discard(number)
             if done:
                 self._begun.pop(number, None)
+                if not self._errors:
+                    self._background.failures.clear(self)
             if number in self._again:
                 self._again.remove(number)
                 self._routine[number] = None
@@ -166,3 +192,8 @@ class Worklist:
             state = "it is running" if number in self._running else "it will be tried again"
             text = "%s of volume %d is unfinished after %d s, with %d jobs waiting: %s"
             log.warning(text, self._name, number, age, len(self), self._errors.get(number, state))
+        for number, error in self._errors.items():
+            if runtime().monotonic() - self._begun.get(number, math.inf) > UNREACHED_FOR:
+                why = Unavailable(f"volume {number}: {error}")
+                self._background.failures.show(self, self._name, why, 1.5 * REMIND_EVERY)
+                break

@@ -70,8 +70,8 @@ async def run(
     info = await job.builder.control.ask(call)
     job.is_built = True
     # An older request may still read what the stripe leaves out.
-    if has_expired and not requests.have_passed(taken_at):
-        await requests.outlast(taken_at)
+    if has_expired and not requests.have_passed(taken_at, job.volumes):
+        await requests.outlast(taken_at, job.volumes)
         await _require_shards(nodes, job, info.mark)
     volumes = catalog.view.volumes
     replaced = {number: volumes[number].disks for number in info.volumes if number in volumes}
