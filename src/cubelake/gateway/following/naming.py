@@ -184,8 +184,10 @@ def _parts_by(name: str, keys: Keys) -> list[Keys]:
     by_value = defaultdict[str | None, Keys](dict)
     for code, key in keys.items():
         by_value[key.get(name)][code] = key
-    parts = defaultdict[object, Keys](dict)
+    if len(by_value) < 2:
+        return list(by_value.values())
+    parts, others = defaultdict[object, Keys](dict), set[str]().union(*keys.values()) - {name}
     for value, own in by_value.items():
-        rests = frozenset(frozenset((key | {name: ""}).items()) for key in own.values())
+        rests = frozenset(tuple(map(key.get, others)) for key in own.values())
         parts[value and rests] |= own
     return list(parts.values())
