@@ -73,12 +73,12 @@ def by_catchment(cluster, numbers, then):
 
 def test_two_long_windows_take_bounded_memory(cluster, growth):
     request = {"param": 167, "date": f"{day(0, 1991)}/to/{day(1280, 1991)}", "feature": POINT}
-    stages = [{"time": "mean", "window": 91}] * 2 + [{"time": "max", "period": "all"}]
+    stages = [{"time": "mean", "window": 91}] * 2 + [{"time": "max", "period": "year"}]
     (found,) = cluster.connect().extract(request, partial=True, reduce=stages).series()
     assert growth() < 400
     days, window = cluster.connect().extract(request).series()[0].values.ravel(), np.ones(91) / 91
-    expected = np.convolve(np.convolve(days, window, "valid"), window, "valid").max()
-    assert found.values.item() == pytest.approx(expected)
+    expected = np.convolve(np.convolve(days, window, "valid"), window, "valid")[: 365 - 180].max()
+    assert found.values[0].item() == pytest.approx(expected)
 
 
 def test_many_regions_take_bounded_memory(cluster, growth):

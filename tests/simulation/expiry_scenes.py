@@ -3,7 +3,7 @@
 import functools
 import time
 
-from tests.lake import PARAMS, Simulation, volume_files
+from tests.lake import PARAMS, Simulation
 from tests.simulation.scenes import scene_in
 from tests.simulation.site_scenes import start
 
@@ -31,7 +31,9 @@ def download_around(cluster, fault, pause=3, **shape):
 
 
 def stored(cluster):
-    return volume_files(cluster, *cluster.names("orca", "node"))
+    """Copies and shards. A request that resumes finds its fields in either."""
+    folder = cluster.data(*cluster.names("orca", "node"))
+    return [*folder.glob("v*/volumes/*.data"), *folder.glob("v*/volumes/*.shard")]
 
 
 @scene("restart", "other gateway", "long cut")

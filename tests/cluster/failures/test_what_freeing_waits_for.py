@@ -13,10 +13,9 @@ from pathlib import Path
 import numpy as np
 
 import cubelake
-from tests.as_a_user import attempt, day, grib, lake, open_bug
+from tests.as_a_user import attempt, day, grib, lake
 
 
-@open_bug(2115, is_race=True)
 def test_a_snapshot_is_dropped_after_a_stall_of_the_catalog():
     def large(expver):
         return [
@@ -72,7 +71,6 @@ def test_a_snapshot_is_dropped_after_a_stall_of_the_catalog():
     assert not kept > 10, f"the later run takes {kept} MB, {waited:.0f} s after its expiry"
 
 
-@open_bug(1603, is_race=True)
 def test_deleted_shards_are_closed():
     def deleted_and_open(c):
         found = {}

@@ -5,6 +5,7 @@ Where the same keys were asked before, the sites start on a guess at it while th
 """
 
 import contextlib
+import math
 from dataclasses import dataclass, replace
 
 import msgspec
@@ -37,7 +38,7 @@ from cubelake.query.completeness.runs import untold
 from cubelake.query.limits import MAX_UNFINISHED, check_limit
 from cubelake.reductions.planning.dates import for_days_wanted
 from cubelake.reductions.planning.flows import has_running_values
-from cubelake.reductions.planning.kept import pack_basis, plan_from
+from cubelake.reductions.planning.kept import pack_basis, plan_from, planning_size
 from cubelake.reductions.planning.portions import work_of
 from cubelake.reductions.planning.shortfalls import incomplete_results, uncovered_regions
 
@@ -148,7 +149,9 @@ class ReducedAnswer(Answer):
         if self._place and not (settled or ruling.missing or _mask_of(basis.reduction)):
             for stream in self._sites.in_order().values():
                 stream.start_early(ReductionInputs(packed))
-        self._round = await self._threads.run(_plan_round, request, basis, packed)
+        size = planning_size(basis.reduction, basis.site_results)
+        facts = request, basis, packed
+        self._round = await self._threads.run_here(size, math.inf, _plan_round, *facts)
         if isinstance(self._round.basis, Format6Basis):
             for result in basis.site_results:
                 if self._routes.reads_less_than(result.site, 6):

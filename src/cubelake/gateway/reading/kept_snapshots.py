@@ -6,10 +6,12 @@ Upkeep drops one that has outlived its call: see upkeep/readers.py.
 """
 
 import asyncio
+import contextlib
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import DropSnapshot, KeepSnapshot
 from cubelake.catalog.view import View
+from cubelake.errors import Unavailable
 from cubelake.gateway.reading.calls import Keeping
 from cubelake.gateway.reading.planning.plan import Plan
 from cubelake.host.process import Background
@@ -51,9 +53,13 @@ class KeptSnapshots:
             self._noting.spawn(self._drop(name, ticket, wait if keeping and keeping.call else 0))
 
     async def _drop(self, name: str, ticket: str, wait: float) -> None:
+        """It is tried until the catalog takes it, or the note would hold bytes for nobody."""
         await asyncio.sleep(wait)
-        if not wait or self._catalog.view.kept_snapshots.get(name, (ticket,))[0] == ticket:
-            await self._catalog.propose(DropSnapshot(name, ticket))
+        while not wait or self._catalog.view.kept_snapshots.get(name, (ticket,))[0] == ticket:
+            with contextlib.suppress(Unavailable):
+                await self._catalog.propose(DropSnapshot(name, ticket))
+                return
+            await asyncio.sleep(NEXT_TRY)
 
 
 def noted_for(view: View, keeping: Keeping | None) -> str:

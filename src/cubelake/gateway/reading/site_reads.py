@@ -282,6 +282,7 @@ class SiteReads:
         if snapshot := self._held.pop(ticket, None):
             self._kept.end(ticket, snapshot.call.keeping, may_resume=may_resume)
             snapshot.pin.close()
+            snapshot.reducer = None  # A cancelled call may keep the snapshot until a collection.
 
     async def _read_cells(self, call: ReadCells, body: memoryview) -> Reply[None]:
         held = (await self._snapshot(call.ticket)).batches.held_cells
