@@ -50,6 +50,7 @@ MOST_SEGMENTS = 40_000  # of regions, in one call. They take 1 MB, which the eve
 MOST_BOX_SEGMENTS = 250_000  # More, since narrow bands would read too many cubes twice.
 MOST_BLENDED_CELLS = 1 << 17  # of a band. A layer of their values takes 32 MB.
 MOST_REGION_STEPS = 1 << 20  # in one stretch of a portion. Each has a few unfinished sums.
+MOST_INPUTS = 1 << 18  # of one call. Each takes about 50 bytes, here and at its node.
 MOST_UNSETTLED = 1 << 20  # numbers
 _decode_heads = msgspec.msgpack.Decoder(list[PartialHead]).decode
 
@@ -278,9 +279,9 @@ def _smaller(portion: Portion, a_value: float, most: float, run: int) -> Iterato
     """
     (start, stop), count = portion.columns, len(portion.rows)
     values = most / a_value
-    band = max(1, min(portion.band, int(values / min(count, run))))
+    band = max(1, min(portion.band, int(values / min(count, run, MOST_INPUTS))))
     edges = np.linspace(start, stop, math.ceil((stop - start) / band) + 1).astype(int).tolist()
-    parts = math.ceil(count / max(1, values // (edges[1] - edges[0])))
+    parts = math.ceil(count / min(max(1, values // (edges[1] - edges[0])), MOST_INPUTS))
     for columns in pairwise(edges):
         for first, end in pairwise(np.linspace(0, count, parts + 1).astype(int).tolist()):
             inputs, rows = portion.inputs[first:end], portion.rows[first:end]
