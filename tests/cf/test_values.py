@@ -162,3 +162,11 @@ def test_blank_labels_keep_out_only_their_variable(blank):
     assert "parts of the Dataset: the labels along part are blank" in got.skipped
     with pytest.raises(BadRequest, match="the labels along part are blank"):
         read(data.drop_vars("pr"))
+
+
+def test_a_range_from_high_to_low_is_refused():
+    with pytest.raises(BadRequest, match="27 of the 27 values of v lie outside"):
+        read(saved(dataset("v", DAYS + 280, DAYS, valid_range=[350.0, 150])))
+    falling = {"scale_factor": -1.0, "valid_range": np.int16([0, 5])}
+    got = read(saved(dataset("v", np.int16([1, 9, 3]), DAYS, **falling))).first_cells()
+    np.testing.assert_array_equal(got, [-1, np.nan, -3])

@@ -1,6 +1,7 @@
 """Units as GRIB's tables and CF files write them: which are the same, and which are of rates."""
 
 import re
+from collections.abc import Hashable
 from fractions import Fraction
 from functools import lru_cache
 from typing import NamedTuple
@@ -73,17 +74,17 @@ def rate_of(units: str) -> Rate | None:
 
 def are_same(units: str, others: str) -> bool:
     """Whether they differ at most in their spelling."""
-    return units == others or _spelt_alike(units) == _spelt_alike(others)
+    return units == others or spelt_alike(units) == spelt_alike(others)
 
 
 @lru_cache(maxsize=1024)
-def _spelt_alike(units: str) -> object:
-    """What cancels counts too, since `kg/kg` is not `mol/mol`."""
+def spelt_alike(units: str) -> Hashable:
+    """Equal for the same units. What cancels counts too, since `kg/kg` is not `mol/mol`."""
     powers = _powers(units)
     cancelled = set(_WORD.findall(units)) - {*_WORD.findall(" ".join(powers)), "per"}
     if not powers or cancelled:
         return units
-    return sorted((_SYMBOLS.get(name, name), power) for name, power in powers.items())
+    return tuple(sorted((_SYMBOLS.get(name, name), power) for name, power in powers.items()))
 
 
 def _rate_in_words(units: str) -> Rate | None:

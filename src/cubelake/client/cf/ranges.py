@@ -28,7 +28,7 @@ class ValidRange:
             ends = np.array([low.max(initial=-np.inf), high.min(initial=np.inf)])
         if self._type.kind in "iu":
             ends += (-0.5, 0.5)  # Unpacking rounds.
-        self._ends = np.sort(self._unpacked(ends))
+        self._ends = self._unpacked(ends)[:: -1 if self._packing.get("scale_factor", 1) < 0 else 1]
         flags = np.ravel(about.get("flag_values", ()))
         # Whole flags of a float show that xarray has unpacked it, and forgotten how.
         is_unpacked = only_flags and flags.dtype.kind != "f" and self._type.kind == "f"
@@ -40,7 +40,8 @@ class ValidRange:
 
     @property
     def masks_all_flags(self) -> bool:
-        return bool(len(self._flags) and self._excludes(self._flags).all())
+        is_sound = self._ends[0] <= self._ends[1]
+        return bool(is_sound and len(self._flags) and self._excludes(self._flags).all())
 
     def mask(self, values: NDArray, absent: NDArray) -> NDArray | np.bool_:
         """Which values lie outside. `absent` are those that are missing in any case."""

@@ -183,7 +183,7 @@ class _Planner:
         self.needs_format_5 = basis.reduction.needs_format_5
         self.needs_format_6 = any(track.meaning.needs_format_6 for track in stored)
         self._asked = asked = _range_asked(basis, stored)
-        self._first_day = cache(lambda calendar: _first_day(basis.reduction, every, calendar))
+        self._first_days = cache(lambda calendar: _first_days(basis.reduction, every, calendar))
         self._by_period = cache(self._over_time)
         self._whole_rows = cache(lambda times: times[times.whole])
         self._baselines = cache(
@@ -283,9 +283,10 @@ class _Planner:
             return stage
         calendar = calendar_at(times.begin[0])
         if stage.origin is None:
-            return msgspec.structs.replace(stage, origin=self._first_day(calendar))
-        origin = calendar.nearest_days(*date_of(stage.origin))[0]
-        return msgspec.structs.replace(stage, origin=origin)
+            origin, in_format_5 = self._first_days(calendar)
+            self.needs_format_6 |= (origin - in_format_5) * DAY % stage.length != 0
+            return msgspec.structs.replace(stage, origin=origin)
+        return _in_calendar(stage, calendar)
 
     def _as_found(self, level: _Level, at: int, rising: bool) -> _Level:
         """Tells the stage what the planner has learnt of its inputs."""
@@ -433,19 +434,32 @@ def _range_asked(basis: Basis, stored: list[InputSeries]) -> Range:
     return Range(reduction.dates_given, basis.lacking, *selected, adds_up, multiplies)
 
 
-def _first_day(reduction: Reduction, stored: list[InputSeries], calendar: Calendar) -> int:
-    """The local day on which the answer begins, so that all its series have the same periods."""
-    assert reduction.first_period
-    shift, starts = reduction.first_period.utc_offset, []
+def _in_calendar(stage: Stage, calendar: Calendar) -> Stage:
+    if stage.origin is None:
+        return stage
+    return msgspec.structs.replace(stage, origin=calendar.nearest_days(*date_of(stage.origin))[0])
+
+
+def _first_days(reduction: Reduction, stored: list[InputSeries], calendar: Calendar) -> list[int]:
+    """The local day on which the answer begins, so that all its series have the same periods.
+
+    After it comes the day on which the stored fields begin, which format 5 takes for it.
+    """
+    stage = reduction.first_period
+    assert stage
+    is_anchored = not stage.length or stage.origin is not None or DAY % stage.length == 0
+    unit = unit_of(_in_calendar(stage, calendar)) if is_anchored else None
+    starts = []
     for track in {(track.times, track.meaning.statistic): track for track in stored}.values():
-        times = track.times
+        if calendar_at((times := track.times).begin.min()) != calendar:
+            continue
         if track.meaning.statistic in ("total", "mean"):
             with suppress(BadRequest):  # The stage's own periods decide what overlaps.
-                times = successive(track, None, shift, reduction.spans).times or times
-        starts.append(int(times.begin.min()))
-    first = min(start for start in starts if calendar_at(start) == calendar)
-    asked = (start for start, _ in reduction.spans if calendar_at(start) == calendar)
-    return (max(first, min(asked, default=first)) + shift) // DAY
+                times = successive(track, unit, stage.utc_offset, reduction.spans).times or times
+        starts.append((int(times.begin.min()), int(track.times.begin.min())))
+    asked = [start for start, _ in reduction.spans if calendar_at(start) == calendar]
+    firsts = map(min, zip(*starts, strict=True))
+    return [(max(own, min(asked, default=own)) + stage.utc_offset) // DAY for own in firsts]
 
 
 def _grain(reduction: Reduction) -> float | None:

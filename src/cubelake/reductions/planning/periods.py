@@ -6,10 +6,19 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake.model.arrays import Flags, Ints, aranges, changes, lengths_from
+from cubelake.model.calendars import calendar_at
 from cubelake.model.moments import DAY, Moments
 from cubelake.model.reduction import POOLED, SPELLS, Stage
+from cubelake.reductions.base_period import days_of
 from cubelake.reductions.planning.baselines import baseline_rows, has_base_period
-from cubelake.reductions.planning.calendar import Unit, kinds_of, start_of, starts_between, unit_of
+from cubelake.reductions.planning.calendar import (
+    SEASONS,
+    Unit,
+    kinds_of,
+    start_of,
+    starts_between,
+    unit_of,
+)
 from cubelake.reductions.planning.lengths import (
     BY_LENGTH,
     Lengths,
@@ -112,6 +121,9 @@ def by_period(times: Times, stage: Stage, asked: Range) -> Grouping:
     whole = whole & np.logical_and.reduceat(times.whole, first)
     if unit and (uneven := whole & _are_uneven(times, unit, periods, lengths, asked)).any():
         whole, cause = whole & ~uneven, cause or UNEVEN_STEPS
+    # Format 5 knows neither cause, and misses the periods of months that are not selected.
+    needs_format_6 |= cause in (SOME_HOURS, UNEVEN_STEPS)
+    needs_format_6 |= is_pooled and _pools_days(unit, asked) and not asked.dates_given
     if stage.base_period and not has_base_period(times, stage.base_period, shift, asked):
         whole, cause = np.zeros_like(whole), SHORT_BASE_PERIOD
     made = replace(
@@ -140,8 +152,17 @@ def baseline_means(times: Times, stage: Stage, asked: Range) -> tuple[Grouping, 
     )
     own = kinds_of(means.times.begin, unit)
     whole = ~np.isin(own, short) & (not times.changes_grid)
-    means = means._replace(times=replace(means.times, whole=whole), takes=rows[means.takes])
+    edges = np.array(days_of(stage.baseline, calendar_at(times.begin[0]))) * DAY
+    cuts_a_season = unit == SEASONS and (start_of(edges, SEASONS) != edges).any()
+    is_new = bool(means.times.needs_format_6 or cuts_a_season or _pools_days(unit, asked))
+    made = replace(means.times, whole=whole, needs_format_6=is_new)
+    means = means._replace(times=made, takes=rows[means.takes])
     return means, own.argsort()[np.sort(own).searchsorted(kinds_of(times.begin, unit))]
+
+
+def _pools_days(unit: Unit | None, asked: Range) -> bool:
+    """Whether days or hours are pooled from only some months."""
+    return bool(unit and not unit.months and asked.months)
 
 
 def _are_uneven(times: Times, unit: Unit, periods: Pieces, lengths: Lengths, asked: Range) -> Flags:
