@@ -14,4 +14,4 @@ Comparing the digest of volumes or the bytes in use would not do, since they may
 
 **Cost.** A few calls for each unsealed volume, before such a disk serves. If a moved disk missed writes and every gateway has restarted since, it waits until its old place answers or leaves the config.
 
-**Tests.** `test_a_copy_that_lacks_only_fields_does_not_displace_its_original` in `tests/cluster/failures/test_disks_that_are_away.py`, and the last two scenes of `tests/simulation/disk_scenes.py`.
+**Tests.** `test_a_copy_that_lacks_only_fields_does_not_displace_its_original` in `tests/cluster/failures/test_disks_that_are_away.py`, and the scenes of a dead node's disk in `tests/simulation/disk_scenes.py`.

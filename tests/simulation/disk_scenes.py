@@ -159,3 +159,18 @@ def a_dead_nodes_disk_serves_elsewhere_though_it_missed_writes(cluster):
     cluster.kill("orca-node-2")
     lake.ingest([run.steps([2]) for run in RUNS])
     assert all(is_whole(lake, run, [0, 1, 2]) for run in RUNS)
+
+
+@scene()
+def a_whole_copy_that_answers_a_moment_before_its_original_is_refused(cluster):
+    lake = start(cluster, nodes=3, copies=3)
+    lake.ingest([run.steps([0]) for run in RUNS])
+    cluster.configure(nodes=4).reload()
+    cluster.stop(ORIGINAL)
+    shutil.copytree(cluster.data(ORIGINAL), cluster.data(COPY), dirs_exist_ok=True)
+    time.sleep(5)
+    cluster.start(COPY, wait=False)
+    time.sleep(1.5)
+    cluster.start(ORIGINAL, wait=False)
+    time.sleep(10)
+    assert refused(lake) == [COPY]

@@ -27,6 +27,7 @@ SUSPECT_VOLUMES = 512  # of a disk with another journal: two lakes may have been
 SAMPLED_FIELDS = 256  # of each volume that is compared with its stripe
 HOLDS_FOR = 5.0  # evidence about a disk, and a refusal, before the nodes are asked again
 POLL = 0.02
+HEAD_START = 3.0  # of a silent original, since it and its copy may have come back together
 
 
 @dataclass(frozen=True, slots=True)
@@ -55,6 +56,7 @@ class Recogniser:
         self._alike: dict[str, tuple[int, bool]] = {}
         self._forked: dict[str, int] = {}
         self._stock: dict[str, Stocktaking] = {}
+        self._turned_up: dict[str, tuple[int, float]] = {}  # a moved disk's incarnation, and when
 
     async def refusal(self, node: NodeLink, vitals: Vitals) -> str | None:
         """Why its disk may not be used, if so."""
@@ -149,10 +151,17 @@ class Recogniser:
         self._stock.pop(node.name, None)
         clones = [name for name, one in self._answering().items() if one.serial == vitals.serial]
         has_rival = len(clones) > 1 and enrolled.node not in clones
-        if has_rival or self._may_have_an_original(node.name, vitals):
+        is_awaiting = self._may_have_an_original(node.name, vitals)
+        if self._has_waited(node.name, vitals) if is_awaiting else has_rival:
             found = await count_lacking(node, enrolled.name, self._register, helpers)
             grounds = vitals.incarnation, enrolled.since
             self._stock[node.name] = Stocktaking(grounds, found, helpers)
+
+    def _has_waited(self, node: str, vitals: Vitals) -> bool:
+        incarnation, since = self._turned_up.get(node, (None, 0.0))
+        if incarnation != vitals.incarnation:
+            self._turned_up[node] = vitals.incarnation, (since := runtime().monotonic())
+        return runtime().monotonic() >= since + HEAD_START
 
     def _helpers(self, node: NodeLink, vitals: Vitals) -> frozenset[NodeLink]:
         """The disks from which it may fetch the writes that it missed while it was away.
