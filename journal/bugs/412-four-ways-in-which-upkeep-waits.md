@@ -1,6 +1,6 @@
 # Four ways in which a site or its upkeep waits
 
-**Status.** Fixed, but for an etcd with two members on full disks.
+**Status.** Fixed.
 
 **Found by.** Models reviewing the code, and one run on 300 nodes.
 
@@ -16,7 +16,7 @@
 **Cost.** Disks are not evened out while a site is in an older format.
 
 **Since then.** A node opens its journal without a write, so a site on full disks serves reads. Two things needed room: SQLite's file for sharing, and setting `auto_vacuum` again. The stand-in test showed only the first, and three full tmpfs disks showed the second.
-A SQLite catalog keeps 1 MiB beside it, and gives up an eighth whenever it cannot open on a full disk. On a full tmpfs it had failed only after a clean stop, which deletes SQLite's side files. etcd cannot start without 64 MB for each of two members.
+A SQLite catalog keeps 1 MiB beside it, and gives up an eighth whenever it cannot open on a full disk. On a full tmpfs it had failed only after a clean stop, which deletes SQLite's side files. etcd cannot start without 64 MB for each of two members. So each member keeps 96 MB in reserve, and gives that up when it finds its disk full. With all three members on full tmpfs disks, a site then started four times in a row, after stops and kills, and took a step each time.
 The kernel ends a client's connection that takes no bytes for `request_deadline` and 30 s, which needs no layer of Python.
 
-**Tests.** `test_any_janitor_frees_a_moved_shard_without_counting_it_as_a_clean_up` in `tests/gateway/sealing/test_spare_shards.py`, the last two of `tests/cluster/failures/test_restores.py`, the last of `tests/catalog/test_replica.py`, and `test_a_close_without_tls_gives_up_on_a_peer_that_reads_nothing` in `tests/transport/test_encrypted.py`.
+**Tests.** `tests/catalog/stores/test_member_on_a_full_disk.py`, `test_any_janitor_frees_a_moved_shard_without_counting_it_as_a_clean_up` in `tests/gateway/sealing/test_spare_shards.py`, the last two of `tests/cluster/failures/test_restores.py`, the last of `tests/catalog/test_replica.py`, and `test_a_close_without_tls_gives_up_on_a_peer_that_reads_nothing` in `tests/transport/test_encrypted.py`.

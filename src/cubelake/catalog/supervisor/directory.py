@@ -12,6 +12,7 @@ from cubelake.host.files import write_whole
 ASIDE_KEPT = 2
 RAN_WITH = "ran-with"
 ROOM_NEEDED = 80 << 20  # etcd sets aside 64 MB for its next log segment as it starts
+RESERVE = ROOM_NEEDED + (16 << 20)  # so that it can start on a disk that has since filled up
 
 
 class DataDirectory:
@@ -19,18 +20,40 @@ class DataDirectory:
         self.folder = folder
         # Named for the member, so that a copy of another member's folder counts as empty.
         self.etcd = folder / f"{member_name}.etcd"
+        self._reserve = folder / "reserve"
 
     def prepare(self) -> None:
         self.folder.mkdir(parents=True, exist_ok=True, mode=0o700)
 
     def obstacle(self) -> str | None:
+        """Why etcd, which has stopped, cannot start. A full disk gets the reserve first."""
         try:
             self.prepare()
-            with tempfile.TemporaryFile(dir=self.folder) as probe:
-                os.posix_fallocate(probe.fileno(), 0, ROOM_NEEDED)
+            if not self._has_room(ROOM_NEEDED):
+                for path in *self.folder.glob("reserve*"), *self.etcd.glob("member/wal/*.tmp"):
+                    path.unlink(missing_ok=True)
+                self._probe(ROOM_NEEDED)
         except OSError as error:
             return f"cannot write {ROOM_NEEDED >> 20} MB in {self.folder}: {error.strerror}"
         return None
+
+    def keep_reserve(self) -> None:
+        """Only if that leaves a running etcd room for its next log segment."""
+        with contextlib.suppress(OSError):
+            if not self._reserve.exists() and shutil.disk_usage(self.folder).free > 2 * RESERVE:
+                with (draft := self._reserve.with_suffix(".new")).open("wb") as file:
+                    os.posix_fallocate(file.fileno(), 0, RESERVE)
+                draft.rename(self._reserve)
+
+    def _has_room(self, size: int) -> bool:
+        with contextlib.suppress(OSError):
+            self._probe(size)
+            return True
+        return False
+
+    def _probe(self, size: int) -> None:
+        with tempfile.TemporaryFile(dir=self.folder) as probe:
+            os.posix_fallocate(probe.fileno(), 0, size)
 
     def ran_with(self) -> str | None:
         """The etcd that last served from the directory."""

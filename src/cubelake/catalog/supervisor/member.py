@@ -233,6 +233,7 @@ class Member:
                     self._audited, self._on_trial, self._failed_starts = True, False, 0
                     self._hindrance, self._hindered_until = "", 0.0
                     await self._directory.prune()
+                    await asyncio.to_thread(self._directory.keep_reserve)
                     await asyncio.sleep(AUDIT_EVERY)
             await asyncio.sleep(AUDIT_AGAIN)
 
