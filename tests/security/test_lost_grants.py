@@ -66,3 +66,21 @@ def test_they_end_at_every_site_once_a_sign_in_shows_another_group(make_cluster,
 
         successor, _ = token_from(signed_in_with("ada", "admins"), "successor", "admin")
         assert works(successor) and not works(orca.with_token(deputy))
+
+
+def test_an_earlier_sign_in_ends_where_the_later_one_was_never_shown(make_cluster, tmp_path):
+    with Provider(tmp_path) as provider:
+        provider.serve(cluster := make_cluster(sites=["orca", "lynx"], nodes=1, copies=1))
+        orca, lynx = cluster.connect("orca"), cluster.connect("lynx")
+        earlier = lynx.with_token(provider.token("pia"))
+        for_views = earlier.read_only()
+        provider.admin("PUT", "user/pia", {"team": "analysts", "scope": ["openid", SCOPE]})
+        time.sleep(1)  # The provider dates its tokens by the second.
+        assert works(earlier) and works(for_views)
+        assert works(later := orca.with_token(provider.token("pia")))
+        eventually(lambda: not works(for_views))
+        cluster.stop(*cluster.names(role="gateway"))
+        cluster.up()
+        assert works(later) and not works(for_views)
+        with pytest.raises(cubelake.CubelakeError):
+            earlier.status()

@@ -33,6 +33,7 @@ from cubelake.transport.server import Handlers
 LAST_FOLDER_TOKEN = "folder-token"  # The revocations hold the highest revoked serial by this name.
 UNKNOWN_ISSUER = "?"  # in place of the id of the admin who issued a token before format 5
 GATEWAY_WAIT = 3.0
+INSIDE = "inside:"
 
 
 class MergeRevocations(Call[None]):
@@ -85,6 +86,11 @@ def outside_name(subject: str, mark: str) -> str:
     return f"outside:{mark}:{subject}"
 
 
+def inside_name(subject: str, mark: str) -> str:
+    """Under this name, they hold when a sign-in first showed it in that group, or back in it."""
+    return f"{INSIDE}{mark}:{subject}"
+
+
 class Access:
     def __init__(
         self,
@@ -102,6 +108,8 @@ class Access:
         self.provider: Provider | None = None
         self._fetching: asyncio.Task[None] | None = None
         self.signed_in: dict[str, Identity] = {}  # the token that each subject last showed here
+        # By subject and a grant's mark, the latest sign-in that a token shown here went back to.
+        self._inside: dict[tuple[str, str], float] = {}
         self.handlers: Handlers = {MergeRevocations: self._merge, NameFolderToken: self._name_token}
 
     def configure(self, config: LakeConfig, background: Background) -> None:
@@ -139,6 +147,8 @@ class Access:
                 raise Unavailable("too few nodes answer to tell whether the token has expired")
             tokens.require_unexpired(identity, now)
         self._require_unrevoked(identity)
+        for key in ((identity.origin.subject, mark) for mark in identity.earned):
+            self._inside[key] = max(self._inside.get(key, 0.0), identity.earned_at)
         return identity
 
     async def catch_up(self) -> None:
@@ -194,19 +204,30 @@ class Access:
         return {mark: when for mark, when in since.items() if when > identity.earned_at}
 
     async def record_left_groups(self) -> None:
-        """Tells every gateway what a sign-in has shown here, if a token or a mirror rests on it."""
-        if not (self._catalog.ready and self.provider and self.provider.outside):
+        """Tells every gateway when a sign-in has shown someone outside a group that they were in.
+
+        The earlier sign-in may have been shown to another gateway, so joining is recorded too.
+        """
+        if not (self._catalog.ready and self.provider):
             return
-        view = self._catalog.view
+        view, seen = self._catalog.view, self.provider.outside
         lasting = [*view.issued_tokens, *(row.order.owner for row in view.mirrors.values())]
-        left = {
-            outside_name(one.origin.subject, mark): when
-            for one in lasting
-            for mark, when in self._left_groups(one).items()
-            if view.revoked.get(outside_name(one.origin.subject, mark), 0.0) <= one.earned_at
-        }
-        if left:
-            await self._announce(left)
+        members = [(one.origin.subject, m, one.earned_at) for one in lasting for m in one.earned]
+        members += [(*key, when) for key, when in self._inside.items()]
+        for name in (name for name in view.revoked if name.startswith(INSIDE)):
+            _, mark, subject = name.split(":", 2)
+            members.append((subject, mark, view.revoked[name]))
+        news = dict[str, float]()
+        for subject, mark, since in members:
+            inside, outside = inside_name(subject, mark), outside_name(subject, mark)
+            if since < (left := view.revoked.get(outside, 0.0)):
+                continue
+            if seen.get((subject, mark), 0.0) > since:
+                news[outside] = seen[subject, mark]
+            elif view.revoked.get(inside, -1.0) < left:
+                news[inside] = since
+        if news:
+            await self._announce(news)
 
     def _has_ended(self, identity: Identity, was_deployed: Callable[[], bool]) -> bool:
         revoked, sign_in = self._catalog.view.revoked, self._gateways.config.sign_in
