@@ -9,6 +9,7 @@
 **Cause.** Only the site's own catalog says that it is closed.
 
 **Fix.** None for the short answer. The site's disks and links are then exactly those of a site that restarts behind a cut, which must take writes. The other site sees what it would see of a site that is switched off, for which it must answer `all`. A lease on the account fails the second, and waiting for the others at each start fails the first. Neither was built.
+A restore from files does leave a sign on the nodes, so the site could refuse writes until it has heard from the others, as it does after a rescue. That was not built either. A snapshot of a disk leaves no such sign, so the short answer would stay, and every site that is moved to new disks would stop its models during a cut.
 Once the link returns, the site now holds its steps and fetches the extensions and cursors of the period that it had lost.
 
 **Cost.** None known.

@@ -1,6 +1,6 @@
 # 1813. A hung disk stops its node's restart
 
-**Status.** Fixed.
+**Status.** Fixed for a node that is stopped. Open for one that gets SIGKILL.
 
 **Found by.** A model testing disks, placement and the catalog.
 
@@ -8,7 +8,7 @@
 
 **Cause.** A thread that waits for a hung disk keeps all its process's files open, and the node exited without closing any.
 
-**Fix.** It first closes its port, and lets go of each disk that answers within 2 s. A node that gets SIGKILL has no such chance.
+**Fix.** It first closes its port, and lets go of each disk that answers within 2 s. A node that gets SIGKILL has no such chance. Its successor could see that it is dying, and take over the disks' own locks. But the port and the journals' locks are among the same open files, which only the kernel can close. That needs a process for each disk, which is another design of the node. Until then, stop such a node with SIGTERM, as its unit does, or reboot its machine.
 
 **Cost.** A stop takes up to 2 s longer.
 

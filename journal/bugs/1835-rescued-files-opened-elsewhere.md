@@ -9,6 +9,7 @@
 **Cause.** Only [records](663-rescued-files-lose-their-project.md) told other sites of the found keys, and a site in maintenance turned even those down.
 
 **Fix.** The rescue adds those records whatever the site's state. It also writes a line of text before each field, unless the field's run is known to be open and the site knows no project. An upload that has such a line begins a run only with a project, or `-`. The line cannot name the project, which is just what was lost. A mark in the file's name was rejected, since it would not survive `cat`, an archive or curl.
+No fix is possible for the bare messages. They are the very bytes that the model wrote, and the site that gets them has heard of neither the run nor the rescue. So it sees just what it would see if a writer began an open run behind a cut, which it must take. A mark inside a message would change the bytes that the rescue exists to save.
 
 **Cost.** The files are no longer bare messages. `grib_copy` drops the lines.
 

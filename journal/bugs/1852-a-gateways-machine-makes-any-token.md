@@ -8,7 +8,7 @@
 
 **Cause.** Every site must issue and check tokens while it is cut off, and passes on its callers' rights to the others as a trusted peer.
 
-**Fix.** Not made. A key for each site would not do, since a gateway also tells other sites which projects its caller has. Every call between sites would have to carry the caller's token, and a mirror a delegated one. That is another design of trust, and no repair of this one.
+**Fix.** Not made. A key for each site would not do, since a gateway also tells other sites which projects its caller has. Every call between sites would have to carry the caller's token, and a mirror a delegated one. That is another design of trust, and no repair of this one. The rest needs features too: encrypting disks needs keys that are kept elsewhere, and revoking one certificate needs a list that reaches every etcd member, also behind a cut.
 
 **Cost.** None.
 
