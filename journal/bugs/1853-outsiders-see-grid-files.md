@@ -1,6 +1,6 @@
 # Every reader sees a project's grid files, and each site's disk use and traffic
 
-**Status.** Open.
+**Status.** Fixed for a grid that has runs. Open: a grid file with no run on its grid, and the sums of disk use and traffic, show to every reader.
 
 **Found by.** A model reproducing a known limit.
 
@@ -8,8 +8,10 @@
 
 **Cause.** A grid file is an open stream that serves the whole site. Disk use and traffic are sums over all projects.
 
-**Fix.** Not made. A stream has one owner for good, while a grid file's readers would have to follow the runs on its grid, at any snapshot. The sums name no run, and writers need them to see whether a site has room.
+**Fix.** A stream has one owner for good, and a grid file may serve several projects, so it got none. Instead a view hides the file if its grid has runs at the site and the reader sees none of them. Listings do the same from the sites' summaries.
+A writer in another project must still learn the file's newest version, or it would take a replaced file for the one in force. So `keys` lists the versions for whoever names the grid.
+Hiding a file that has no run would take it from the writer who has just given it ahead of its fields, and nothing says whose it is. The sums name no run, and writers need them to see whether a site has room.
 
-**Cost.** None.
+**Cost.** After a stream begins, the next outsider's request looks through the variables on grids that have a file.
 
-**Tests.** `test_an_outsider_does_not_see_a_grid_that_only_a_project_uses` in `tests/security/test_open_limits.py`, which is expected to fail.
+**Tests.** `tests/security/test_private_grids.py`.

@@ -222,7 +222,7 @@ def test_an_outsider_cannot_move_a_projects_cells(writers, tmp_path):
     (name,) = outsider.add_grid(grid, field(6))
     with pytest.raises(cubelake.Forbidden, match="other projects"):
         outsider.add_grid(other, field(6), replace=True)
-    with pytest.raises(cubelake.Forbidden):
+    with pytest.raises(cubelake.NotFound):
         outsider.withdraw(f"grid-{name}", reason="not mine")
     assert member.extract(request).series()[0].index.tolist() == INSIDE.tolist()
     member.add_grid(other, field(6), replace=True)

@@ -144,3 +144,17 @@ def test_older_tokens_end_with_an_admin_whose_own_token_has_expired(make_cluster
     assert works(older)
     lake.revoke(subject="eve")
     assert not works(older)
+
+
+def test_older_tokens_end_with_an_admin_who_is_known_only_as_an_issuer(make_cluster):
+    cluster = make_cluster(nodes=1, copies=1)
+    lake, secret = cluster.connect(), cluster.config.secret()
+    older, eve = (
+        lake.with_token(tokens.issue(secret, name, "admin", lifetime=600))
+        for name in ("spare", "eve")
+    )
+    issued = eve.issue_token("bo", "read", lifetime="1s")
+    eventually(lambda: issued["id"] not in str(lake.tokens()), 20)
+    assert works(older)
+    lake.revoke(subject="eve")
+    assert not works(older)

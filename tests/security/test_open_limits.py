@@ -1,8 +1,6 @@
 """Leaks that are known, and that the journal explains."""
 
-import numpy as np
 import pytest
-import xarray as xr
 
 from tests.security.test_federation import init
 from tests.security.test_issuers import token_from, works
@@ -26,11 +24,3 @@ def test_a_site_that_is_cut_off_refuses_a_revoked_token(make_cluster):
 def test_a_gateways_machine_cannot_make_a_token_for_another_site(tmp_path):
     bundles = init(tmp_path, hosts(kestrel=site(list("abc")), orca=site(list("def")))).bundles
     assert (bundles["a"] / "secret").read_bytes() != (bundles["d"] / "secret").read_bytes()
-
-
-@is_open("a grid file serves the whole site")
-def test_an_outsider_does_not_see_a_grid_that_only_a_project_uses(make_cluster):
-    lake, (y, x) = make_cluster(nodes=1, copies=1).connect(), np.mgrid[:5, :6].astype(float)
-    places = {"lat": (("y", "x"), 44 + y + x / 10), "lon": (("y", "x"), x + y / 10)}
-    lake.ingest(xr.Dataset({"tos": (("y", "x"), x)}, places, {"source_id": "ours"}), project="p1")
-    assert "grid-" not in str(token_from(lake, "ana", "read")[0].call("GET", "/v1/streams"))

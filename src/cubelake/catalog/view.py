@@ -24,6 +24,7 @@ from cubelake.catalog.views.fields import is_asked
 from cubelake.catalog.views.projects import ProjectView
 from cubelake.membership.editions import Edition
 from cubelake.model.calendars import BY_NAME, CALENDAR_KEY, GREGORIAN
+from cubelake.model.field import GRID_FILE_KEY, GRID_STREAM_PREFIX
 from cubelake.model.moments import Moments
 from cubelake.query import Request
 from cubelake.security import tokens
@@ -43,6 +44,14 @@ class View(ProjectView):
         vars(view).update(vars(self), _projects=member_of, as_of=as_of)
         return view
 
+    def for_listing(self, request: Request) -> "View":
+        """Whoever names a grid may list its file's versions, since a writer must number its own."""
+        if GRID_FILE_KEY not in request.keys or "gridspec" not in request.keys:
+            return self
+        view, named = self.narrowed(self._projects, self.as_of), request.keys["gridspec"].listed
+        view._named_files = frozenset(GRID_STREAM_PREFIX + grid for grid in named)
+        return view
+
     @property
     def revoked(self) -> Mapping[str, float]:
         return self._tables.revoked
@@ -53,7 +62,11 @@ class View(ProjectView):
 
     def admin_scopes(self, subject: str | None) -> set[str | None]:
         """The sites for which the subject has had an admin's token. None stands for all."""
-        return {site or None for name, site in self._tables.admins if name == subject}
+        listed = self.issued_tokens  # An expired one stays among them until the next is issued.
+        admins = [one.as_issuer() for one in listed if one.role == "admin"]
+        admins += [issuer for one in listed for issuer in one.issuers]
+        known = self._tables.admins | {(one.subject, one.site or "") for one in admins}
+        return {site or None for name, site in known if name == subject}
 
     @property
     def unread(self) -> Mapping[str, tuple[int, int]]:

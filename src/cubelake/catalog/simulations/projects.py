@@ -10,6 +10,7 @@ from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import NO_STREAMS
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Tables
+from cubelake.model.field import GRID_STREAM_PREFIX
 from cubelake.simulations.record import RunName, RunRecord
 
 SCOPES_KEPT = 256
@@ -101,12 +102,32 @@ def accept_grid_file(tables: Tables, record: AcceptGridFile) -> None:
 
 
 def variables_behind(state: State, closed: frozenset[str]) -> frozenset[int]:
-    """The variables that only unpublished simulations of these projects have."""
+    """The variables that only unpublished simulations of these projects have or need."""
     if closed not in state.scoped:
         if len(state.scoped) >= SCOPES_KEPT:
             state.scoped = {}
         names = {name for project in closed for name in state.unpublished[project]}
+        names |= grid_files_behind(state, closed)
         schemas = {s.schema for name in names for s in state.by_simulation[name].of_each_kind()}
         numbers = {number for schema in schemas for number in schema.variables.tolist()}
         state.scoped[closed] = frozenset(state.held_only_by(numbers, names.__contains__))
     return state.scoped[closed]
+
+
+def grid_files_behind(state: State, closed: frozenset[str]) -> frozenset[str]:
+    """The grid files on whose grids only unpublished simulations of these projects lie."""
+    if state.private_grids is None:
+        files = (GRID_STREAM_PREFIX + grid for grid in state.tables.grids)
+        users = {one: _private_users(state, one) for one in files if one in state.by_simulation}
+        state.private_grids = {file: projects for file, projects in users.items() if projects}
+    return frozenset(file for file, users in state.private_grids.items() if users <= closed)
+
+
+def _private_users(state: State, grid_file: str) -> frozenset[str]:
+    """The projects with simulations on that file's grid. None count if anyone may read one."""
+    on_it = state.searchable.having("gridspec", grid_file.removeprefix(GRID_STREAM_PREFIX))
+    groups = set(map(state.streams_of.__getitem__, on_it))
+    names = {name for streams in groups for name in streams.sources} - {grid_file}
+    users = [state.tables.simulations[name] for name in names]
+    is_private = all(one.project and not one.published for one in users)
+    return frozenset(one.project for one in users if is_private)

@@ -86,6 +86,9 @@ class State:
         self.projects_changed = 0
         self.lapsed_spans: tuple[list[RunName], Ints] | None = None  # see forgetting.py
         self.scoped: dict[frozenset[str], frozenset[int]] = {}  # see projects.variables_behind
+        self.private_grids: dict[str, frozenset[str]] | None = (
+            None  # see projects.grid_files_behind
+        )
         for simulation in tables.simulations.values():
             if simulation.project:
                 self._index_project(simulation.name, None, simulation)
@@ -205,7 +208,7 @@ class State:
     def _index_project(
         self, name: str, before: SimulationRow | None, now: SimulationRow | None
     ) -> None:
-        self.scoped, self.projects_changed = {}, self.index
+        self.scoped, self.private_grids, self.projects_changed = {}, None, self.index
         for index in self.by_project, self.unpublished:
             if before and before.project in index:
                 index[before.project].discard(name)
@@ -380,7 +383,7 @@ class State:
 
     def _regroup(self, variables: Iterable[int], change: Callable[[Streams], Streams]) -> None:
         """Changes the variables' streams. Those that shared one tuple go on sharing one."""
-        self.scoped = {}
+        self.scoped, self.private_grids = {}, None
         changed: dict[int, tuple[Streams, Streams]] = {}  # keeps the old alive, and so its id
         for variable in variables:
             before = self.streams_of[variable]

@@ -5,10 +5,12 @@ from collections.abc import Iterable
 import numpy as np
 
 from cubelake.catalog.eras import Mark
+from cubelake.catalog.simulations.projects import grid_files_behind
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import Streams
 from cubelake.catalog.state.stream import EXPIRED, Stream
 from cubelake.catalog.storage_view import StorageView
+from cubelake.model.field import GRID_STREAM_PREFIX
 from cubelake.security.tokens import Projects, is_member
 from cubelake.simulations.orders import OrderName
 
@@ -20,6 +22,7 @@ class StreamView(StorageView):
         self.later_orders: frozenset[OrderName] = frozenset()  # that count all the same
         self.is_kept = False  # whether steps that have expired since `as_of` can still be read
         self._projects: Projects = None
+        self._named_files: frozenset[str] = frozenset()  # grid files that show all the same
 
     def mark(self, index: int | None = None) -> Mark:
         return self._state.mark(self.as_of if index is None else index)
@@ -30,6 +33,8 @@ class StreamView(StorageView):
     def may_see(self, simulation: str) -> bool:
         if self._projects is None or not (known := self._tables.simulations.get(simulation)):
             return True
+        if simulation.startswith(GRID_STREAM_PREFIX) and simulation in self.hidden_grid_files:
+            return False
         return known.published or is_member(self._projects, known.project)
 
     def _visible(self, streams: Streams) -> Streams:
@@ -44,6 +49,13 @@ class StreamView(StorageView):
             one for one in self._state.unpublished if not is_member(self._projects, one)
         )
 
+    @property
+    def hidden_grid_files(self) -> frozenset[str]:
+        """Those that place only simulations which this reader may not see."""
+        if not (closed := self.closed):
+            return frozenset()
+        return grid_files_behind(self._state, closed) - self._named_files
+
     def stream(self, name: str) -> Stream | None:
         return self._tables.streams.get(name)
 
@@ -56,7 +68,11 @@ class StreamView(StorageView):
     def count_streams(self) -> int:
         """How many simulations the reader may see."""
         hidden = sum(len(self._state.unpublished[project]) for project in self.closed)
-        return len(self._tables.simulations or self._tables.streams) - hidden
+        return (
+            len(self._tables.simulations or self._tables.streams)
+            - hidden
+            - len(self.hidden_grid_files)
+        )
 
     def count_live_steps(self) -> int:
         streams = map(self._tables.streams.__getitem__, self._state.live_streams)

@@ -12,6 +12,7 @@ from cubelake.catalog.summaries.times import TimeExtent, unpack_members
 from cubelake.gateway.other_sites.summarizing import StreamReach, Summarize, Summary
 from cubelake.gateway.simulations.access import access_to
 from cubelake.model.arrays import Floats
+from cubelake.model.field import GRID_STREAM_PREFIX
 from cubelake.protocol.api import Access, StreamListing
 from cubelake.security.tokens import Projects, is_member
 
@@ -71,7 +72,18 @@ class Heard(msgspec.Struct):
     def hidden_from(self, projects: Projects) -> set[str]:
         """The names of the streams that a reader in these projects may not see."""
         closed = ((name, owner) for name, owner in self.projects.items() if not owner.published)
-        return {name for name, owner in closed if not is_member(projects, owner.project)}
+        hidden = {name for name, owner in closed if not is_member(projects, owner.project)}
+        return hidden | self._grid_files_behind(hidden) if hidden else hidden
+
+    def _grid_files_behind(self, hidden: set[str]) -> set[str]:
+        """The streams of the grid files that place only these streams."""
+        files = {name for name in self.streams if name.startswith(GRID_STREAM_PREFIX)}
+        private, shown = set[str](), set[str]()
+        for name, stream in self.streams.items() if files else ():
+            placing = {GRID_STREAM_PREFIX + grid for grid in stream.keys.get("gridspec", ())}
+            placing.discard(self.simulation_of.get(name, name))
+            (private if name in hidden else shown).update(placing)
+        return {name for name in files if self.simulation_of.get(name, name) in private - shown}
 
     def last_bases(self, numbers: list[int]) -> Floats:
         """The latest base that each variable may be live at, or minus infinity if there is none."""

@@ -101,6 +101,9 @@ class VariableIndex:
     def values_of(self, name: str) -> tuple[str, ...]:
         return tuple(self._postings.get(name, ()))
 
+    def having(self, name: str, value: str) -> Set[int]:
+        return self._postings.get(name, {}).get(fold(name, value), frozenset())
+
     def _add_alike(self, names: tuple[str, ...], ids: list[int], alike: list[Variable]) -> None:
         columns = zip(*(variable.key.values() for variable in alike), strict=True)
         stored = dict(zip(map(canonical_key, names), columns, strict=True))

@@ -45,12 +45,19 @@ class Plans:
 
     async def plan(self, view: View, request: Request, *, listing: bool = False) -> Plan:
         """The catalog must be pinned. The caller may replace the result's members only."""
+        view = view.for_listing(request) if listing else view
         refuse_passing_over(view, request)
         if view.whole is not self._view:
             self._view = view.whole
             self._kept.clear()
         keys, times = request.keys_only(), request.packed_times
-        reader = sorted(view.closed), view.as_of, sorted(view.later_orders), view.is_kept
+        reader = (
+            sorted(view.closed),
+            sorted(view.hidden_grid_files),
+            view.as_of,
+            sorted(view.later_orders),
+            view.is_kept,
+        )
         kept = self._kept.get(key := msgspec.msgpack.encode((keys, listing, reader)))
         prepared = self._prepare(view, keys, kept.prepared if kept else None, listing=listing)
         if kept and kept.prepared is prepared and kept.times == times:

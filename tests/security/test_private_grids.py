@@ -1,0 +1,70 @@
+"""A grid file shows to whoever sees a run on its grid."""
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import cubelake
+from tests.security.test_issuers import token_from
+
+FILES = {"gridfile": "coordinates", "param": "all", "step": "all"}
+
+
+def run_on_a_grid(name, north):
+    y, x = np.mgrid[:5, :6].astype(float)
+    places = {"lat": (("y", "x"), north + y + x / 10), "lon": (("y", "x"), x + y / 10)}
+    return xr.Dataset({"tos": (("y", "x"), x)}, places, {"source_id": name})
+
+
+def files_listed(lake):
+    return {
+        one["name"]
+        for site in lake.call("GET", "/v1/streams")["sites"]
+        for one in site["streams"]
+        if one["name"].startswith("grid-")
+    }
+
+
+def member(lake, role, project, site=None):
+    return lake.with_token(lake.issue_token(project, role, site, projects=[project])["token"])
+
+
+@pytest.fixture(scope="module")
+def cluster(make_module_cluster):
+    return make_module_cluster(sites=["kestrel", "orca"], nodes=1, copies=1)
+
+
+def test_an_outsider_sees_a_grid_file_only_once_a_run_on_it_is_published(cluster):
+    lake = cluster.connect("kestrel")
+    before = files_listed(lake)
+    lake.ingest(run_on_a_grid("ours", 44), project="p1", stream="ours")
+    [file] = files_listed(lake) - before
+    grid = FILES | {"gridspec": file.removeprefix("grid-")}
+    outsiders = [
+        token_from(cluster.connect(site), "ana", "read")[0] for site in ("kestrel", "orca")
+    ]
+    for ana in outsiders:
+        assert file not in files_listed(ana)
+        assert file not in str(ana.call("GET", "/v1/simulations"))
+        assert grid["gridspec"] not in str(list(ana.keys(FILES, partial=True)))
+        assert not ana.download(grid, partial=True).messages()
+        with pytest.raises(cubelake.CubelakeError) as refusal:
+            ana.download(FILES | {"gridspec": "another"})
+        assert grid["gridspec"] not in str(refusal.value)
+    assert len(member(lake, "read", "p1").download(grid).messages()) == 3
+
+    lake.publish("ours")
+    for ana in outsiders:
+        assert file in files_listed(ana) and len(ana.download(grid).messages()) == 3
+
+
+def test_a_writer_finds_the_version_of_a_hidden_file_for_a_grid_that_it_has(cluster):
+    lake = cluster.connect("kestrel")
+    before = files_listed(lake)
+    lake.ingest(run_on_a_grid("first", 10), project="p1")
+    [file] = files_listed(lake) - before
+    writer, grid = member(lake, "write", "p2", "kestrel"), {"gridspec": file.removeprefix("grid-")}
+    assert {key["step"] for key in writer.keys(FILES | grid)} == {"0"}
+    assert not writer.download(FILES | grid, partial=True).messages()
+    writer.ingest(run_on_a_grid("second", 10), project="p2")
+    assert len(writer.download(FILES | grid).messages()) == 3
