@@ -9,7 +9,8 @@
 **Cause.** A catalog that knows no project takes the lake to have none, since the first needs every site's consent. The backup lacks that consent, and nothing tells a whole site's restore from a power cut.
 
 **Fix.** A catalog that knows no project records which of its node processes ran when it last knew that no other site has one. It believes that only while one of those processes still runs, and otherwise hears from every site again. The first try did so after each gateway's start. Then one gateway's restart during another site's outage hid an admin's new run from every reader, in a lake that never had a project.
+The second waited for every other site, so one dead site hid new runs after any reboot, and their jobs got `Forbidden`. Since the first project needs every site's consent, the word of one site that is in service and is itself sure is now enough, and a job is told to wait. If no such site answers, a reboot and a restore cannot be told apart. The run then stays hidden, which ends by itself, while a leak does not.
 
-**Cost.** In a lake without projects, after all of a site's nodes have stopped, a run that an admin of every site begins there without a `project` is hidden from readers until each other site has been heard once. The project `-` or `never_restored` avoids that. Such a lake also logs one entry for each start of a node.
+**Cost.** In a lake without projects, after all of a site's nodes have stopped, a run that an admin of every site begins there without a `project` is hidden from readers until it has heard from one site that kept running, or from all. The project `-` or `never_restored` avoids that. Such a lake also logs one entry for each start of a node.
 
 **Tests.** `tests/security/test_restored_sites.py`.

@@ -49,6 +49,7 @@ class Presence(msgspec.Struct):
     edition: Edition | None = None  # of its config
     trouble: str | None = None  # why it cannot serve users
     knows_no_project: bool = False
+    is_sure_of_no_project: bool = False  # None can have begun without its site's knowledge.
     overdue: Overdue | None = None  # told only within its site
     site_reads_format: int = OLDEST_FORMAT  # the newest that every process of its site does
 

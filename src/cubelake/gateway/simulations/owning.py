@@ -5,6 +5,7 @@ meanwhile. So keys that are reserved as open pass to a project only once every s
 that. All keys count as reserved as open until every site has heard that the lake has projects.
 A site that is added later has not heard so, and knows nothing until it has reached all the others.
 Neither does one whose nodes have all stopped, since it may be restored from before it heard so.
+For that one, the word of any site that does know is enough.
 """
 
 import asyncio
@@ -154,14 +155,22 @@ class Registry:
             self._catalog.view.acquainted_with
         )
 
+    def is_sure_of_no_project(self) -> bool:
+        """A site in maintenance is not, since others may consent to one in its place."""
+        view = self._catalog.view
+        is_told = self._catalog.ready and view.maintenance.serves
+        return is_told and not view.projects_known and self._is_acquainted()
+
     def _is_acquainted(self) -> bool:
         """Once it is, no project can begin without this site's knowledge."""
         if not (self._catalog.view.is_new or self._may_be_restored()):
             return True
         for site in self._asker.others:
-            heard = (link.presence for link in self._gateways.by_site[site])
-            if any(presence and presence.knows_no_project for presence in heard):
+            heard = [link.presence for link in self._gateways.by_site[site] if link.presence]
+            if any(presence.knows_no_project for presence in heard):
                 self._without_projects.add(site)
+            if not self._catalog.view.is_new and any(one.is_sure_of_no_project for one in heard):
+                self._without_projects.update(self._asker.others)
         return self._without_projects.issuperset(self._asker.others)
 
     async def announce_projects(self) -> None:

@@ -29,6 +29,10 @@ NOT_OPEN = (
     f"that name or those keys are a project's, or may be, so {NO_PROJECT!r} cannot open them. Name"
     " that project, or choose others. Upload open runs apart from private ones"
 )
+AWAITS_OTHER_SITES = (
+    "that name or those keys may be a project's at a site that has not been heard since this one"
+    " started. Nothing was saved: send it again once that site answers"
+)
 MAY_BE_LOST = "may be a project's run that a rescue has lost"
 UNSURE = (
     "is open here, but a site that cannot be asked may have these keys for one of your projects."
@@ -170,6 +174,9 @@ def refuse_an_outsider(
     names = {simulation_name(one) for one in variables if GRID_FILE_KEY not in one.key}
     taken = {view.project_by_keys(name) or "" for name in names}
     taken.update((view.owner_by_name(name) or OPEN).project for name in streams)
+    unknown = doubt.stand_in(None)
+    if unknown in taken and view.projects_known == [unknown]:
+        raise Unavailable(AWAITS_OTHER_SITES)
     _require_member(taken, terms)
 
 
