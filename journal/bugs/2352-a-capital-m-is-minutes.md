@@ -1,6 +1,6 @@
 # A capital M is read as minutes
 
-**Status.** Open for the `by` of `valid`, whose `stride_of` does not check yet. Fixed elsewhere.
+**Status.** Fixed.
 
 **Found by.** A model testing the writers' clients.
 

@@ -148,3 +148,12 @@ def test_other_units_are_no_rate(units):
 )
 def test_a_rate_is_read_as_people_write_it(units, total):
     assert rate_of(units) == (1, total)
+
+
+def test_a_period_stamped_at_its_end_is_kept_beside_the_next_stamped_at_its_start(lake):
+    about = {"units": "mm", "cell_methods": "time: sum"}
+    for starts, offset in (np.arange(3.0), 1), (np.arange(3.0, 6), 0):
+        data = dataset("rain", starts + 1, starts + offset, np.c_[starts, starts + 1], **about)
+        lake.ingest(saved(data), set={"model": "restamped"})
+    result = lake.extract({"model": "restamped", "date": "all", "feature": POINT})
+    assert result.to_xarray()["rain"].sum() == 21

@@ -31,7 +31,6 @@ def test_other_capitals_are_read(text):
     assert parse_expiry(text, 0) == parse_expiry(text.lower(), 0)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/2352-a-capital-m-is-minutes.md")
 def test_a_capital_m_is_refused_between_valid_times():
     with pytest.raises(BadRequest, match="capital M"):
         stride_of(Term("20200101", "20200102", "6M"))

@@ -348,6 +348,7 @@ class Correction(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fi
     fields: tuple[FieldSelection, ...]
     sites: tuple[str, ...]  # that held any of their runs
     expires: float  # that the writer asked for, or 0
+    of_attempts: bool = False  # whether it must also outlast what higher attempts have hidden
 
 
 class ConfirmCorrection(Record):

@@ -51,6 +51,7 @@ from cubelake.gateway.simulations.outlasting import Confirmer, Outlaster
 from cubelake.gateway.simulations.owning import Registry
 from cubelake.gateway.simulations.publishing import Publisher
 from cubelake.gateway.simulations.reconciling import Reconciler
+from cubelake.gateway.simulations.relearning import Relearner
 from cubelake.gateway.simulations.restarting import Restarter
 from cubelake.gateway.simulations.schedules import Declarer
 from cubelake.gateway.simulations.spreading import Spreader
@@ -152,6 +153,7 @@ class Gateway:
         self._asker = asker = Asker(routes, settings)
         learner = Learner(catalog, asker, reader, background, self._compare_noted)
         self.spreader = spreader = Spreader(catalog, nodes, gateways, asker, learner.learn)
+        self._relearner = Relearner(catalog, gateways, asker, learner.learn)
         comparer = Comparer(catalog, gateways, asker, spreader, reader)
         self.registry = registry = Registry(catalog, nodes, gateways, asker, spreader)
         self.amender, gatherer = Amender(catalog, routes), Gatherer(routes, threads)
@@ -243,6 +245,7 @@ class Gateway:
             comparer,
             self.amender,
             self._reconciler,
+            self._relearner,
             self._mixed_steps,
             registry,
             self.restarter,
@@ -327,6 +330,7 @@ class Gateway:
         repeat(self.access.record_left_groups, beat)
         repeat(self.registry.settle_doubts, 2 * beat)
         repeat(self.spreader.send_changes, 2 * beat)
+        repeat(self._relearner.compare_records, 2 * beat)
         repeat(self._cursors.pass_on, 2 * beat)
         repeat(self._reconciler.look_for_rivals, 2 * beat)
         repeat(self._reconciler.check_new_rivals, beat)
@@ -448,6 +452,7 @@ class Gateway:
             ready=catalog.ready and not (is_broken or self.gateways.editions.is_outdated),
             edition=self.gateways.editions.own,
             knows_no_project=catalog.ready and not catalog.view.projects_known,
+            is_sure_of_no_project=self.registry.is_sure_of_no_project(),
             trouble=self._trouble(),
             oldest_pin=catalog.oldest_pin(),
             revocations=self.access.fingerprint(),

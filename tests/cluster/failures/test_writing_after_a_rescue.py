@@ -4,10 +4,13 @@ import time
 
 import pytest
 
+from tests import as_a_user
+from tests.as_a_user import grib
 from tests.cluster.failures.test_after_a_rescue import DAY, lose_entries
 from tests.cluster.failures.test_rescue import GATEWAY, settled_index
 from tests.lake import PARAMS, Simulation
 
+DATE = as_a_user.day(0)
 GOES_ON, IN_PARTS = Simulation("0001"), Simulation("0002")
 
 
@@ -18,6 +21,8 @@ def rescued(make_module_cluster, run_cli, tmp_path_factory):
     lake = cluster.connect()
     name = lake.ingest(GOES_ON.steps(range(2)), expires="1h").steps[0].stream
     lake.ingest(IN_PARTS.steps([0]), attempt=1, expires="1h")
+    lake.ingest(grib(DATE, expver="0003"), stream="ctl")
+    lake.ingest([grib(DATE, expver="0004", param=one) for one in (165, 167)])
     lake.maintenance("kestrel")
     index = settled_index(lake)
     lake.maintenance("kestrel", end=True)
@@ -55,3 +60,18 @@ def test_a_part_waits_for_the_rest_of_its_step(rescued, day):
     assert send(rest, 1) == "saved"
     assert send(first, 0) == "replayed"
     IN_PARTS.check_readable(lake, [day])
+
+
+def test_an_extension_by_name_reaches_a_correction_since_the_rescue(rescued):
+    lake, _ = rescued
+    lake.ingest(new := grib(DATE, expver="0003", seed=1), replace=True, project="-")
+    extended = lake.extend("ctl", "1y")
+    assert lake.ingest(new, project="-").steps[0].expires == extended.expires
+
+
+def test_a_step_that_was_corrected_since_the_rescue_has_one_expiry(rescued):
+    lake, _ = rescued
+    lake.ingest(grib(DATE, expver="0004", seed=1), replace=True, project="-")
+    extended = lake.extend({"expver": "0004", "param": 167}, "1y")
+    (other,) = lake.ingest(grib(DATE, expver="0004", param=165), project="-").steps
+    assert other.expires == extended.expires

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.as_a_user import day, grib, lake
+from tests.lake import eventually
 
 
 @pytest.fixture(scope="module")
@@ -49,3 +50,34 @@ def test_a_takeover_stays_under_the_name_of_its_step(cluster, expver, site, part
         assert again.status == "replayed"
     extended = orca.extend(name, expires="10y")
     assert [step.expires for step in there.ingest(new).steps] == [extended.expires]
+
+
+def test_a_takeover_of_a_held_step_gets_the_extension_that_its_site_had_missed():
+    with lake(sites=["orca", "lynx"], nodes=1, copies=1, gateways=1) as own:
+        orca, lynx, new = own.connect("orca"), own.connect("lynx"), grib(day(0), seed=1)
+        orca.ingest(grib(day(0)), attempt=1)
+        orca.maintenance("orca")
+        own.stop(*own.names("orca"))
+        extended = lynx.extend({"expver": "0001"}, "1y")
+        own.stop(*own.names("lynx"))
+        own.start(*own.names("orca"))
+        orca.maintenance("orca", end=True, stopped=["lynx"])
+        orca.ingest(new, attempt=2)
+        own.start(*own.names("lynx"))
+        eventually(lambda: orca.ingest(new).steps[0].expires == extended.expires)
+
+
+def test_a_members_step_has_one_expiry_under_two_names(cluster):
+    orca = cluster.connect("orca")
+
+    def expiry(stream, expires, **keys):
+        field = grib(day(0), expver="d001", **keys)
+        return orca.ingest(field, stream=stream, expires=expires).steps[0].expires
+
+    short = expiry("other-member", "1h", number=2)
+    expiry("wind", "1h", number=1, param=165)
+    long = expiry("heat", "1y", number=1)
+    assert expiry("wind", "1m", number=1, param=165) == long
+    extended = orca.extend("wind", "2y")
+    assert expiry("heat", "1m", number=1) == extended.expires
+    assert expiry("other-member", "1m", number=2) == short

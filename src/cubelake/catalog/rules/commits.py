@@ -25,6 +25,7 @@ from cubelake.catalog.simulations import (
     versioning,
 )
 from cubelake.catalog.simulations.field_states import variables_in
+from cubelake.catalog.simulations.step_expiry import share_expiry
 from cubelake.catalog.simulations.twins import twins_of
 from cubelake.catalog.state.extents import FIRST, IN_VOLUME, LENGTH, SPACING
 from cubelake.catalog.state.hiding_codes import sequences_in
@@ -52,7 +53,7 @@ def lengthen(state: State, *records: r.Lengthen) -> bool:
         stream.lengthen(sequences, expires)
         state.note_change(stream)
         if state.tables.format >= 2:
-            numbering.share_expiry(state, stream, sequences)
+            share_expiry(state, stream, sequences)
     return bool(ranges)
 
 
@@ -220,7 +221,7 @@ def _log_steps(state: State, record: r.Commit) -> None:
         stream.savings += np.array((append.after + 1, state.index), SAVING).tobytes()
         numbered = enumerate(moments.pairs(), append.after + 1)
         steps[stream.simulation] += [(moment, stream, sequence) for sequence, moment in numbered]
-        numbering.share_expiry(state, stream, np.arange(append.after + 1, stream.last + 1))
+        share_expiry(state, stream, np.arange(append.after + 1, stream.last + 1))
     epoch = recording.epoch_of(state.tables, [run for run, _ in record.records_seen])
     for name, own in steps.items():
         before = state.tables.simulations[name].last

@@ -8,7 +8,7 @@ import numpy as np
 
 from cubelake.catalog.simulations.field_states import steps_in
 from cubelake.catalog.simulations.hiding import by_stream
-from cubelake.catalog.simulations.numbering import share_expiry
+from cubelake.catalog.simulations.step_expiry import share_expiry
 from cubelake.catalog.state.indexed import State
 
 RESPITE = 30.0  # seconds for which a step that is due is kept, again and again

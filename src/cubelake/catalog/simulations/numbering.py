@@ -188,25 +188,6 @@ def latest_step(streams: Streams, first: Bound, last: Bound) -> Moment | None:
     return latest
 
 
-def share_expiry(state: State, stream: Stream, sequences: Ints) -> None:
-    """Every stream's part of these steps gets the latest of their expiries."""
-    streams = streams_of(state, stream.simulation)
-    if len(streams) < 2 or not len(sequences := stream.readable(None, sequences)):
-        return
-    ends = stream.moment(int(sequences[0])), stream.moment(int(sequences[-1]))
-    moments, latest, parts = stream.moments(sequences).sortable(), np.zeros(len(sequences)), []
-    for other in streams.reaching(*ends, HIDDEN):
-        own = other.readable(None, other.steps_between(*ends))
-        _, at, among = np.intersect1d(moments, other.moments(own).sortable(), True, True)
-        expiries = other.expiry_array()[own[among] - other.first_kept]
-        latest[at] = np.maximum(latest[at], expiries)
-        parts.append((other, own[among], at, expiries))
-    for other, own, at, expiries in parts:
-        if (expiries < latest[at]).any():
-            other.lengthen(own, latest[at])
-            state.note_change(other)
-
-
 def log_rows(simulation: SimulationRow, first: int, last: int) -> list[list[int]]:
     """The rows of the log, cut to the changes `first` to `last`."""
     rows = np.frombuffer(simulation.log, LOG_ROW)

@@ -55,7 +55,8 @@ def obey(state: State, before: RunRecord, news: RunRecord, epoch: complex) -> li
     if not (new := given_between(news.orders, before.seen, news.seen)):
         return []
     tables, run = state.tables, news.run
-    stamps = applied(tables, run, state.index) | {site: own[-1].stamp for site, own in new.items()}
+    stamps = applied(tables, run, state.index)
+    stamps = stamps | {site: max(own[-1].stamp, stamps.get(site, 0.0)) for site, own in new.items()}
     tables.orders_applied[run] = (*tables.orders_applied.get(run, ()), (state.index, stamps))
     due = sorted((order for own in new.values() for order in own), key=attrgetter("name"))
     records = (tables.runs[run.name] | {run.project: before}).values()

@@ -32,7 +32,7 @@ from cubelake.catalog.simulations import (
 from cubelake.catalog.simulations.overtaking import Comparison
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.tables import Tables
-from cubelake.simulations import attempts, doubt
+from cubelake.simulations import attempts, doubt, holes
 from cubelake.simulations.attempts import Claims, claims_in
 from cubelake.simulations.record import (
     FieldSelection,
@@ -121,7 +121,7 @@ def _as_it_stands(state: State, news: RunRecord) -> tuple[RunRecord, dict[str, C
 
     Fields in doubt count if they may be of the run, since nothing is compared when a doubt ends.
     """
-    before = record_of(state.tables, news.run)
+    before = holes.as_before(record_of(state.tables, news.run), news, state.tables.format)
     if doubtful := _may_become(state, news.run):
         before = replace(record_of(state.tables, doubtful), seen=before.seen)
     known, seen = claims_in(before.claims), before.seen
@@ -190,9 +190,10 @@ def _learn(
     `found` has the site's findings, which only format 5 stated.
     """
     tables, run = state.tables, news.run
-    if not is_news(before := record_of(tables, run), news, tables.format):
+    before = holes.as_before(stored := record_of(tables, run), news, tables.format)
+    if not is_news(before, news, tables.format):
         return
-    after = merge(before, news, tables.format)
+    after = merge(stored, news, tables.format)
     if found.claims:
         found = stamped(after, found, tables.site, now, urgent=True)
         after = merge(after, found, tables.format)

@@ -14,7 +14,7 @@ NO_SPANS = np.zeros((0, 2), complex)
 
 
 class OrderSpans:
-    """The first and last moments of each site's orders, of which a record only gains later ones."""
+    """The first and last moments of each site's orders, of which most new ones are the latest."""
 
     def __init__(self) -> None:
         self._known = LRUCache[tuple[RunName, str], tuple[float, np.ndarray]](RECORDS_KEPT)
@@ -23,7 +23,7 @@ class OrderSpans:
         for site, orders in record.orders.items():
             stamp, spans = self._known.get((record.run, site), (0.0, NO_SPANS))
             if [one.stamp for one in orders[len(spans) - 1 : len(spans)]] != [stamp]:
-                spans = NO_SPANS  # The record has been forgotten since.
+                spans = NO_SPANS  # The record has been forgotten since, or a hole filled.
             new = [[complex(*end) for end in one.ends] for one in orders[len(spans) :]]
             if new:
                 spans = np.concatenate([spans, new])

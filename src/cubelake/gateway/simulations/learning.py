@@ -13,6 +13,7 @@ from cubelake.gateway.other_sites.asking import Asker
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations import older_news, sparing
 from cubelake.host.process import Background
+from cubelake.simulations import holes
 from cubelake.simulations.record import RunName, RunRecord, in_turns
 from cubelake.transport.server import Handlers
 
@@ -42,10 +43,15 @@ class Learner:
         view = self._catalog.view
         is_returning, streams = not view.maintenance.serves, view.streams_of_run(news.run.name)
         keeps_order = streams and (is_returning or _has_restart(news))
-        for piece in in_turns(news, view.record(news.run).seen) if keeps_order else [news]:
+        seen = holes.as_before(view.record(news.run), news, view.format).seen
+        for piece in in_turns(news, seen) if keeps_order else [news]:
             await self._learn(piece)
-            if self._catalog.view.record(news.run).lacks(piece.seen):
+            if self._lacks(piece):
                 return
+
+    def _lacks(self, news: RunRecord) -> bool:
+        view = self._catalog.view
+        return holes.as_before(view.record(news.run), news, view.format).lacks(news.seen)
 
     async def _learn(self, news: RunRecord) -> None:
         while earlier := self._comparing.get(news.run):
@@ -65,7 +71,7 @@ class Learner:
             for _ in range(ROUNDS):
                 with contextlib.suppress(Unavailable), self._catalog.pinned():
                     await self._catalog.propose(await self._judged(news))
-                if not self._catalog.view.record(news.run).lacks(news.seen):
+                if not self._lacks(news):
                     return
         finally:
             del self._comparing[news.run]

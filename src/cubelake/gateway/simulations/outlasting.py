@@ -1,5 +1,6 @@
 """Makes a saved correction last as long as the fields that it hid, at whatever site.
 
+A takeover that gives no expiry counts as a correction here.
 Those may have been extended or copied while it was being saved, so each site is asked afterwards.
 Until all have answered, the catalog keeps the correction: see catalog/rules/corrections.py.
 An extension that comes later still finds the correction: see `Amender.extend`.
@@ -31,7 +32,7 @@ from cubelake.model.run_names import simulation_name
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 
-REPLACED = "replaced by a correction"
+REPLACED, BY_ATTEMPT = "replaced by a correction", "replaced by attempt"
 
 
 class Keys(NamedTuple):
@@ -49,6 +50,7 @@ class MatchExpiries(Call[list[list[float]]]):
 
     keys: list[Keys]
     expires: float
+    of_attempts: bool = False  # as in Correction
 
 
 class Outlaster:
@@ -57,13 +59,13 @@ class Outlaster:
         self.handlers: Handlers = {MatchExpiries: self._match}
 
     async def outlast(
-        self, keys: list[Keys], expires: float, others: list[str]
+        self, keys: list[Keys], expires: float, others: list[str], *, of_attempts: bool = False
     ) -> tuple[list[str], bool]:
         """Lengthens this site's steps with these keys. Returns the sites that did not answer.
 
         It also returns whether any old field is held. `expires` is what the writer asked for, or 0.
         """
-        told, silent = await self._ask(MatchExpiries(keys, 0.0), others)
+        told, silent = await self._ask(MatchExpiries(keys, 0.0, of_attempts), others)
         view, records, corrected = self._catalog.view, [], []
         is_held = any(math.inf in own for one in told for own in one)
         for place, own in enumerate(keys):
@@ -93,7 +95,7 @@ class Outlaster:
             moments = Moments.unpack(keys.moments)
             latest = np.zeros(len(moments))
             for number, stream in _streams_with(view, keys):
-                if len(steps := _corrected(stream, number, moments)):
+                if len(steps := _corrected(stream, number, moments, call.of_attempts)):
                     places = _places(stream, steps, moments)
                     until = np.where(stream.are_held(steps), math.inf, _expiries(stream, steps))
                     latest[places] = np.maximum(latest[places], until)
@@ -142,7 +144,9 @@ class Confirmer:
         silent = asked.intersection(await self._spreader.spread(records) if records else ())
         if silent:
             return silent
-        unheard, is_held = await self._outlaster.outlast(keys, correction.expires, sorted(asked))
+        unheard, is_held = await self._outlaster.outlast(
+            keys, correction.expires, sorted(asked), of_attempts=correction.of_attempts
+        )
         if unheard or is_held:
             return set(unheard)
         if removed_writers(view, runs, others):
@@ -215,12 +219,13 @@ def _streams_with(view: View, keys: Keys) -> Iterator[tuple[int, Stream]]:
                 yield number, stream
 
 
-def _corrected(stream: Stream, variable: int, moments: Moments) -> Ints:
+def _corrected(stream: Stream, variable: int, moments: Moments, of_attempts: bool) -> Ints:
     """Returns the live steps in which a correction took the variable's field out of answers."""
     steps = stream.in_state(SUPERSEDED, variable, stream.steps_at(moments))
     hidings, places = stream.hidings_of(variable, steps := steps[stream.are_live(steps)])
-    are_corrections = np.array([one.reason == REPLACED and not one.again for one in hidings], bool)
-    return steps[are_corrections[places]]
+    reasons = (REPLACED, BY_ATTEMPT) if of_attempts else (REPLACED,)
+    are_meant = [one.reason.startswith(reasons) and not one.again for one in hidings]
+    return steps[np.array(are_meant, bool)[places]]
 
 
 def _sources(view: View, keys: Keys) -> list[str]:

@@ -186,7 +186,9 @@ def _count_moments(steps: Iterable[tuple[Stream, Ints]]) -> int:
 
 def _by_name(view: View, name: str) -> list[Chosen]:
     """The fields that were saved under the name, or that have it as their default name."""
-    named = {stream.name: stream for stream in view.streams_in(name)}
+    named = {
+        stream.name: stream for own in view.continuations(name) for stream in view.streams_in(own)
+    }
     chosen = [Chosen(stream, None, stream.all_steps()) for stream in named.values()]
     for stream in view.streams_by_default_name(name):
         if stream.name not in named:

@@ -59,11 +59,11 @@ def encode_record(record: RunRecord) -> msgspec.Raw:
 
 async def relay(ask: Ask, runs: Sequence[RunName], source: str, target: str) -> None:
     """Gives one site what another knows of these records."""
-    if await _offer(ask, runs, source, target):
+    if await offer(ask, runs, source, target):
         raise Unavailable(f"{target} cannot compare its fields with a higher attempt's yet")
 
 
-async def _offer(ask: Ask, runs: Sequence[RunName], source: str, target: str) -> set[RunName]:
+async def offer(ask: Ask, runs: Sequence[RunName], source: str, target: str) -> set[RunName]:
     """Returns the runs whose news the target cannot take yet. They hold up no others."""
     seen = await ask(target, TakeNews([encode_record(RunRecord(run)) for run in runs]))
     copies, untaken = list(zip(runs, seen, strict=True)), set[RunName]()
@@ -154,7 +154,7 @@ class Spreader:
             for _ in range(CALLS_A_ROUND):
                 untried = (run for run in reversed(unsent) if run not in untaken)
                 if runs := list(itertools.islice(untried, RECORDS_A_CALL)):
-                    untaken |= await _offer(self._asker.ask, runs, self._nodes.site, site)
+                    untaken |= await offer(self._asker.ask, runs, self._nodes.site, site)
                 for run in set(runs) - untaken:
                     del unsent[run]
 

@@ -8,7 +8,13 @@ from cubelake.model.calendars import GREGORIAN, Calendar
 from cubelake.model.moments import EPOCH
 from cubelake.query.limits import MAX_VALUES, check_limit
 from cubelake.query.parse.lists import Term, read_terms
-from cubelake.query.parse.spelling import DAY, bad_value, parse_days, parse_duration
+from cubelake.query.parse.spelling import (
+    DAY,
+    bad_value,
+    parse_days,
+    parse_duration,
+    refuse_capital_m,
+)
 from cubelake.query.selection import joined_spans
 from cubelake.query.window import OPEN, Window
 
@@ -59,6 +65,7 @@ def _spans(key: str, term: Term, today: date | None, calendar: Calendar) -> list
 
 def stride_of(term: Term) -> int:
     """In seconds; 0 if there is none that can be read."""
+    refuse_capital_m("by", term.by or "")
     by = (term.by or "").lower()
     return parse_duration(by if by[-1:].isalpha() else by + "d") or 0
 

@@ -154,6 +154,11 @@ class Decision:
     began: float  # when it began to ask
     mirrored: set[Key]  # whose bytes another site serves, and goes on serving
 
+    @property
+    def outlasts_attempts(self) -> bool:
+        """A field that is still unconfirmed elsewhere may be a takeover's."""
+        return bool(self.replacement.outlasted or self.others.unconfirmed)
+
 
 class Committer:
     def __init__(
@@ -424,7 +429,7 @@ class Committer:
         # Other sites may be copying or reinstating the versions that the commit has superseded.
         news += [run for run in given if run not in news and self._orders_given(run) != given[run]]
         untold = await self._spreader.spread(news) if news else []
-        if order.terms.replace:
+        if order.terms.replace or decision.replacement.outlasted:
             is_held = await self._outlast(order, decision, untold)
             if record.correction and not is_held:
                 await self._catalog.propose(ConfirmCorrection(record.correction.id))
@@ -442,23 +447,30 @@ class Committer:
         return True
 
     async def _outlast(self, order: Order, decision: Decision, untold: list[str]) -> bool:
-        """Returns whether the expiry of any old field is unknown: held, or at a removed site."""
+        """Returns whether the expiry of any old field is unknown: held, or at an absent site."""
         view = self._catalog.view
         runs = order.owners.by_run(view, order.fields)
         asked = sorted(
             {*known_writers(view, runs, self._comparer.others), *decision.others.holders}
         )
         retried = correcting.corrected_before(view, runs, dict(decision.sorting.replayed))
-        keys = correcting.keys_of(view, runs, {*decision.replacement.expiries, *retried})
-        silent, is_held = await self._outlaster.outlast(keys, order.asked_expiry, asked)
-        if unconfirmed := sorted({*silent, *untold}.intersection(asked)):
+        hiding = {*decision.replacement.expiries, *decision.replacement.outlasted, *retried}
+        silent, is_held = await self._outlaster.outlast(
+            correcting.keys_of(view, runs, hiding),
+            order.asked_expiry,
+            asked,
+            of_attempts=decision.outlasts_attempts,
+        )
+        unconfirmed = sorted({*silent, *untold}.intersection(asked))
+        if unconfirmed and order.terms.replace:
             raise correcting.unconfirmed(unconfirmed)
-        return is_held or bool(removed_writers(view, runs, self._comparer.others))
+        return is_held or bool(unconfirmed or removed_writers(view, runs, self._comparer.others))
 
     def _unconfirmed(self, order: Order, decision: Decision) -> set[Key]:
         """Returns the keys that it corrects, or whose originals wait for a removed site."""
         view, waiting = self._catalog.view, decision.others.unconfirmed
         keys = set(decision.replacement.expiries if order.terms.replace else ())
+        keys.update(decision.replacement.outlasted)
         copies = [one for one in decision.sorting.new if one.key in waiting]
         if copies and removed_writers(
             view, order.owners.by_run(view, copies), self._comparer.others
@@ -511,7 +523,12 @@ class Committer:
             inheriting.add_mirrors_expiries(record, steps, order.owners, view, self._mirrors)
         if view.format >= 6 and (keys := self._unconfirmed(order, decision)):
             record.correction = correcting.correction_of(
-                keys, steps, decision.sorting.replayed, decision.others.holders, order.asked_expiry
+                keys,
+                steps,
+                decision.sorting.replayed,
+                decision.others.holders,
+                order.asked_expiry,
+                decision.outlasts_attempts,
             )
         add_checksums_and_sizes(record.appends, steps)
         add_parts(record.appends, steps, order.parts_in(view))

@@ -46,12 +46,14 @@ def correction_of(
     replayed: list[tuple[UploadedField, Saved]],
     holders: set[str],
     expires: float,
+    of_attempts: bool,
 ) -> Correction:
     """A repeated field is part of it if it has replaced a rival."""
     places = {one.key: step for step, own in steps.items() for one in own}
     places |= {one.key: (saved.stream.name, saved.sequence) for one, saved in replayed}
     fields = selections_of(Place(*places[key], key[0]) for key in corrected if key in places)
-    return Correction(runtime().random.getrandbits(63), fields, tuple(sorted(holders)), expires)
+    name = runtime().random.getrandbits(63)
+    return Correction(name, fields, tuple(sorted(holders)), expires, of_attempts)
 
 
 def corrected_before(

@@ -14,7 +14,7 @@ from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.simulations.answering import known_writers
 from cubelake.gateway.simulations.calls import Key, Place, Run
 from cubelake.gateway.simulations.comparing import Elsewhere
-from cubelake.gateway.simulations.outlasting import REPLACED
+from cubelake.gateway.simulations.outlasting import BY_ATTEMPT, REPLACED
 from cubelake.gateway.simulations.selecting import selections_of
 from cubelake.gateway.writing.committing.claiming import Likeness, RunUpload
 from cubelake.gateway.writing.committing.correcting import by_moments
@@ -152,7 +152,7 @@ class Replacer:
         found.uncompared += self._uncompared(upload) if others.silent else []
         found.first_of_attempt |= upload.first_of_attempt
         corrected = self._corrected(upload) if terms.replace else set()
-        by_attempt = f"replaced by attempt {upload.attempt.number} at {self._site}"
+        by_attempt = f"{BY_ATTEMPT} {upload.attempt.number} at {self._site}"
         orders = tuple(
             Order("superseded", self._named(versions), reason)
             for versions, reason in ((replaced, by_attempt), (corrected, REPLACED))

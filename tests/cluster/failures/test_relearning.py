@@ -1,0 +1,28 @@
+"""A site that goes back to a backup regains what it had told the others."""
+
+from tests.as_a_user import day, grib
+from tests.cluster.failures.test_restores import copy_aside, restore
+from tests.lake import eventually
+
+
+def test_a_restored_site_relearns_its_own_orders_though_it_has_stated_later_facts(make_cluster):
+    cluster = make_cluster(sites=["kestrel", "orca", "lynx"], nodes=1, copies=1, gateways=1)
+    kestrel, data, run = cluster.connect("kestrel"), cluster.folder / "data", {"expver": "0001"}
+    kestrel.ingest([grib(day(at)) for at in range(6)], attempt=1)
+    for site in "orca", "lynx":
+        kestrel.copy(run, to=site)
+    copy_aside(cluster)
+    cluster.up()
+    kestrel.withdraw(run | {"date": day(1)}, "wrong forcing")
+    kestrel.restart(run | {"date": f"{day(4)}/to/.."}, 2)
+    restore(cluster, *(path.name for path in data.glob("[kl]*")))
+    cluster.start(*cluster.names("kestrel"), *cluster.names("lynx"))
+    kestrel.ingest(grib(day(6)), attempt=2)
+    cluster.start(*cluster.names("orca"))
+
+    def served(site):
+        request = run | {"param": 167, "date": f"{day(0)}/to/{day(5)}", "site": site}
+        return kestrel.download(request, partial=True).messages()
+
+    left = [grib(day(at)) for at in (0, 2, 3)]
+    eventually(lambda: served("kestrel") == served("lynx") == left)
