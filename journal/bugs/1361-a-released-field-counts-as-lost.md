@@ -1,6 +1,6 @@
 # 1361. A released field counts as lost
 
-**Status:** fixed. A volume that holds only released fields, and has lost one, still keeps its copies until those steps go. Open: such a volume cannot be sealed.
+**Status:** fixed. A volume that holds only released fields, and has lost one, still keeps its copies until those steps go. Sealing passes it over after two failures, and `seal` does not wait for it.
 
 **Found by** a scene in which a mirror's target is wiped.
 
@@ -11,4 +11,4 @@
 **Fix.** Losses are counted among the fields that are still needed. A volume whose sealing has failed twice is sealed without its released fields, once older requests have ended. They are not always left out, since only whole layers can be merged by copying. We did not treat released fields as expired, since that would change a rule of the log that older gateways apply too.
 
 **Tests.** `test_a_released_field_is_no_loss` and `test_a_volume_that_has_lost_a_released_field_is_sealed_and_merged` in `tests/cluster/failures/test_loss.py`.
-`a_volume_of_released_fields_that_has_lost_one_holds_up_no_sealing` in `tests/simulation/open_upkeep_scenes.py` is expected to fail.
+`a_volume_of_released_fields_that_has_lost_one_holds_up_no_sealing` in `tests/simulation/freeing_scenes.py`.

@@ -6,8 +6,6 @@ from tests.as_a_user import open_bug
 from tests.simulation.scenes import failures_of
 
 PAGES = {
-    "a_volume_of_released_fields_that_has_lost_one_holds_up_no_sealing": 1361,
-    "an_emptied_cached_copy_leaves_no_table": 1961,
     "the_withdrawals_of_forgotten_forecasts_are_forgotten": 411,
 }
 

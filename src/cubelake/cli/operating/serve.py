@@ -58,8 +58,10 @@ def _require_fit_folder(lake: LakeConfig, name: str) -> None:
 def _serving(role: str, config: Path, name: str) -> Coroutine[None, None, None]:
     """A process loads only the code of its own role."""
     if role == "node":
+        from cubelake.host.deleted_files import keep_collecting
         from cubelake.node import server as node
 
+        keep_collecting()
         return node.serve(config, name, strict=_is_strict())
     if role == "catalog":
         from cubelake.catalog import supervisor

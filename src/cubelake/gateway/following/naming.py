@@ -30,6 +30,13 @@ class VariableSet:
     """What subscribers are told of some variables."""
 
     variables: list[Variable]
+    is_prepared: bool = False
+
+    def prepare(self) -> None:
+        """Works out all that takes long. Any thread may."""
+        _ = self.name, self.packed_keys, self.shared, self.listed, self.varying, self.listing
+        _ = self.axes, self.is_mixed
+        self.is_prepared = True
 
     @cached_property
     def keys(self) -> list[Key]:

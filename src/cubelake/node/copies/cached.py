@@ -108,7 +108,17 @@ class CachedCopies:
             if (own := entries[:, OFFSET] == entry[OFFSET]).any():
                 log.warning("a cached field of volume %d is damaged, and is dropped", number)
                 self._counters["cached_damaged_fields"] += 1
-                self._free(number, entries[own], is_all=bool(own.all()))
+                self._free(
+                    number, entries[own], is_all=bool(own.all()) or self._is_cut(number, entry)
+                )
+
+    def _is_cut(self, number: int, entry: Ints) -> bool:
+        """Whether its file ends before that field does, and so lacks others too."""
+        try:
+            size = volume_files(self._folder, number)[0].stat().st_size
+        except OSError:
+            return True
+        return bool(size < entry[OFFSET] + entry[LENGTH])
 
     def _free(self, number: int, entries: Ints, *, is_all: bool) -> None:
         with contextlib.suppress(OSError):

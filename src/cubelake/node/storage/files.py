@@ -11,6 +11,7 @@ from typing import IO
 
 from cubelake.errors import BadRequest
 from cubelake.flow.disk_queue import pace_sync, read_in_turns
+from cubelake.host.deleted_files import note_open
 from cubelake.kernel.tasks import close_file
 from cubelake.model.arrays import Buffer
 from cubelake.runtime import runtime
@@ -111,4 +112,5 @@ def open_shared(path: Path, flags: int = 0) -> io.FileIO:
         os.close(fd)
         raise
     weakref.finalize(file, close_file, fd).atexit = False
+    note_open(file)
     return file

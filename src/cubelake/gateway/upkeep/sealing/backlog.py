@@ -5,6 +5,7 @@ All of it only saves time, so any gateway can take over at any moment.
 
 import itertools
 from collections import OrderedDict
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from cubelake.catalog.log.replica import Replica
@@ -74,8 +75,8 @@ class Setbacks:
         self._by_volume.pop(number, None)
         self._status.clear(("sealing", number))
 
-    def clear_status(self) -> None:
-        for number in self._by_volume:
+    def clear_status(self, volumes: Iterable[int] | None = None) -> None:
+        for number in self._by_volume if volumes is None else volumes:
             self._status.clear(("sealing", number))
 
 

@@ -81,7 +81,9 @@ class Sealer:
         self._hurried_until = runtime().monotonic() + HURRY_LASTS
         site = self.look()
         stuck = backlog.setbacks.stuck(before)
-        unfinished = set(view.unsealed) - view.staging()
+        spared = set(filter(self._stays_unsealed, view.unsealed))
+        stuck = {number: why for number, why in stuck.items() if number not in spared}
+        unfinished = set(view.unsealed) - view.staging() - spared
         unfinished.update(site.waiting if site else (), (job.volumes[0] for job in backlog.jobs))
         waiting = sum(number < before and number not in stuck for number in unfinished)
         waiting += sum(not backlog.is_using(number) for number in view.empty_stripes())
@@ -169,6 +171,7 @@ class Sealer:
             if not (volume := view.volumes[number]).writer
             and number not in staging
             and backlog.is_free(number)
+            and not self._stays_unsealed(number)
             and volume.fields  # Its `live_fields` may be those of parts that have gone since.
             and backlog.live_fields.get(number, volume.fields)
         )
@@ -176,6 +179,13 @@ class Sealer:
             if number not in backlog.families:
                 backlog.families[number] = view.first_variable(number)
             yield backlog.families[number], backlog.unit(number, (number,))
+
+    def _stays_unsealed(self, number: int) -> bool:
+        """Nobody reads or repairs released fields, so a volume of only those may fail for good."""
+        view, failures = self._catalog.view, self._backlog.setbacks.failures(number)
+        return (
+            failures >= ALONE_FROM and number in view.unsealed and not len(view.needed_in(number))
+        )
 
     def _assign_family(self, site: Round, family: int, units: list[Unit]) -> None:
         """A family's small volumes wait for its last such job, and so gather."""
@@ -221,6 +231,7 @@ class Sealer:
     def _note_failure(self, job: SealJob, error: CubelakeError) -> None:
         log.warning("%s could not seal volume %d: %s", job.builder.name, job.volumes[0], error)
         self._backlog.setbacks.note(job.volumes, error, 2 * self._settings.heartbeat)
+        self._backlog.setbacks.clear_status(filter(self._stays_unsealed, job.volumes))
         self._scheduler.repairs.add(job.volumes)
 
     def _note_sealed(self, job: SealJob, replaced: dict[int, tuple[str, ...]]) -> None:
