@@ -249,6 +249,17 @@ def a_reinstated_field_lasts_as_long_as_a_step_that_was(cluster, how):
     assert days_left(orca.ingest(RUN.field(0, "msl"), expires="1h")) == [300]
 
 
+@scene()
+def a_field_that_is_reinstated_during_a_copy_lasts_as_long_as_its_step(cluster):
+    orca, lynx = start(cluster, TWO)
+    orca.ingest(RUN.steps([0]), expires="30s")
+    orca.withdraw(RUN.request([0], ["msl"]), "in doubt")
+    before_the_next_commit(lambda: orca.reinstate(WHOLE))
+    assert lynx.copy(WHOLE, "lynx", expires="300d").fields == 2
+    time.sleep(50)
+    assert set(lynx.download(RUN.request([0])).messages()) == fields(RUN, [0])
+
+
 @scene("moved", "saved elsewhere")
 def freeing_spares_another_withdrawn_field_if_the_rest_was(cluster, how):
     orca, lynx = start(cluster, TWO, settings={"keep_aside": 3})

@@ -61,7 +61,6 @@ def test_a_subscriber_hears_of_a_rival_that_is_gone(history):
     assert_agree(f"every-event; {history}")
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/1882-a-closed-sites-rival-is-passed-over.md")
 def test_a_closed_mirrors_copy_is_a_rival_though_its_original_has_expired():
     assert_agree(
         f"mirror site=orca; ingest {STEP} site=lynx attempt=1 expires=1; wait; cut site=kestrel;"

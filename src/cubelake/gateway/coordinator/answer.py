@@ -233,10 +233,7 @@ class Answer:
             return None
         if ruling.duplicates and self._order.want in ("values", "messages"):
             rivals = Rivals(self._shared, sites, is_fixed=bool(evidence.request.as_of))
-            absent = sites.in_maintenance().keys()  # Their known rivals are among the missing.
-            await rivals.refuse(
-                [one for one in ruling.duplicates if absent.isdisjoint((one.site_a, one.site_b))]
-            )
+            await rivals.refuse(ruling.duplicates)
         return ruling
 
     async def _with_lone_steps(self, evidence: Evidence) -> Evidence:

@@ -133,13 +133,17 @@ def saved_by(chosen: list[Chosen], mark: Mark) -> list[Chosen]:
     return [one for one in then if len(one.steps)]
 
 
+def reinstated(one: Chosen, entry: int = -1) -> Chosen:
+    """Keeps the steps in which an entry after that one has reinstated a field."""
+    later = one.stream.hidings[one.stream.count_hidings_by(entry) :]
+    again = tuple(ends for hiding in later if hiding.kind == "reinstated" for ends in hiding.steps)
+    return one._replace(steps=one.steps[np.isin(one.steps, sequences_in(again))])
+
+
 def shown_since(one: Chosen, entry: int) -> Chosen:
     """Keeps the steps that later entries have saved or reinstated."""
-    stream, steps = one.stream, one.steps
-    later = stream.hidings[stream.count_hidings_by(entry) :]
-    again = tuple(ends for hiding in later if hiding.kind == "reinstated" for ends in hiding.steps)
-    are_new = (steps > stream.last_at(entry)) | np.isin(steps, sequences_in(again))
-    return one._replace(steps=steps[are_new])
+    saved = one.steps[one.steps > one.stream.last_at(entry)]
+    return one._replace(steps=np.union1d(saved, reinstated(one, entry).steps))
 
 
 def selections_of(places: Iterable[Place]) -> tuple[FieldSelection, ...]:

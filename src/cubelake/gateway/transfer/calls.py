@@ -71,9 +71,10 @@ class ListSteps(Call[Listed]):
     since: str | None = None  # a mark. Steps that were there by then may be passed over.
     is_mirror: bool = False  # It is offered what can be copied, where a copy would be refused.
     again: dict[str, Moment] = {}  # By default name: from that step on, none is passed over.
+    reinstated: bool = False  # whether it wants only the steps that have had a field brought back
 
     def needs_format(self) -> int:
-        return 5
+        return 6 if self.reinstated else 5
 
 
 class ReadMessages(Call[list[int]]):

@@ -29,12 +29,30 @@ class Copier:
         self._drawer.expiry(expires)
         await self._catalog.require_format(5, "to take a copy, the site")
         await self._drawer.run(CopyPass(self._routes, steps, expires, analyst, done))
+        if self._catalog.format >= 6:
+            await self._copy_reinstated(steps, expires, analyst, done)
         # Steps that were written here come with no offer, and are to be kept as long.
         done.expires = await self._drawer.keep(steps, expires)
         done.left, done.finished = 0, True
 
+    async def _copy_reinstated(
+        self, steps: StepQuery, expires: str | None, analyst: str, done: Copied
+    ) -> None:
+        """A field that came back after its step was listed must not expire before this copy.
+
+        One that comes back after the last look is lengthened by its own call.
+        """
+        while True:
+            more = Copied(done.site, list(done.simulations), list(done.sources))
+            await self._drawer.run(ReinstatedPass(self._routes, steps, expires, analyst, more))
+            if not more.fields:
+                return
+            done.fields, done.bytes = done.fields + more.fields, done.bytes + more.bytes
+
 
 class CopyPass(Pass):
+    only_reinstated = False
+
     def __init__(
         self, routes: Routes, steps: StepQuery, expires: str | None, analyst: str, done: Copied
     ) -> None:
@@ -47,7 +65,7 @@ class CopyPass(Pass):
         sites = sources_of(self._routes, steps, done.after.sites if done.after else ())
         answers = await all_of([self._offer_of(site) for site in sites])
         offers = {site: offer for site, offer in zip(sites, answers, strict=True) if offer}
-        if not (offers or done.after):
+        if not (offers or done.after or self.only_reinstated):
             raise NotFound(f"no site but {self._routes.here} has any live {described(steps)}")
         check_one_is_meant(steps, (offer.counts.keys for offer in offers.values()))
         done.sources = sorted({*done.sources, *offers})
@@ -60,9 +78,11 @@ class CopyPass(Pass):
 
     async def _offer_of(self, site: str) -> Offer | None:
         try:
-            call = ListSteps(self._steps, self.position)
+            call = ListSteps(self._steps, self.position, reinstated=self.only_reinstated)
             return (await self._routes.ask(site, call, expected=2.0)).offer
         except Unavailable as error:
+            if self.only_reinstated and site not in self.done.sources:
+                return None
             raise Unavailable(
                 f"{site} may hold steps to copy, but {error}. Try again later, or name the other"
                 " sites in the selector's `site`"
@@ -73,3 +93,7 @@ class CopyPass(Pass):
         if failures > len(PAUSES) or not isinstance(error, Conflict | OriginalGone):
             raise error
         await asyncio.sleep(PAUSES[failures - 1])
+
+
+class ReinstatedPass(CopyPass):
+    only_reinstated = True

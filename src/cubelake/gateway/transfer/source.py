@@ -204,6 +204,8 @@ def _first_offer(
 
 def _chosen(view: View, call: ListSteps) -> Iterable[list[Chosen]]:
     """Only the first offer of a mirror's pass counts all simulations, since there may be many."""
+    if call.reinstated:
+        return [[*map(selecting.reinstated, selecting.select(view, call.steps))]]
     if not call.is_mirror:
         return [selecting.select(view, call.steps)]
     in_turn = _not_passed(view, call)
