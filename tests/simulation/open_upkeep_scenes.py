@@ -9,6 +9,7 @@ from cubelake.catalog.rules import forgetting
 from cubelake.gateway import assembly
 from cubelake.gateway.upkeep.catalog.spent_claims import SpentClaims
 from tests.simulation.forgetting_scenes import forecast
+from tests.simulation.freeing_scenes import DAYS, RUN, check_that_a_later_run_is_freed
 from tests.simulation.scenes import scene_in
 from tests.simulation.site_scenes import start
 
@@ -35,3 +36,16 @@ def the_withdrawals_of_forgotten_forecasts_are_forgotten(cluster):
     view = catalogs[0].view
     assert len(lake.ls().sites[0].streams) < 4
     assert b"slip 1" not in msgspec.msgpack.encode(view.record(*view.records_changed_since(-1)))
+
+
+@scene()
+def a_slow_download_holds_no_later_run(cluster):
+    (orca,) = start(cluster, ["orca"], settings={"sealing": False})
+    orca.ingest(RUN.steps(DAYS))
+    checks = [check_that_a_later_run_is_freed]
+
+    def stall(done, total):
+        if done and checks:
+            checks.pop()(cluster, orca)
+
+    orca.download(RUN.request(DAYS), progress=stall)
