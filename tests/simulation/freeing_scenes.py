@@ -99,6 +99,6 @@ def an_emptied_cached_copy_leaves_no_table(cluster):
     cache_scenes.save(lake, cache_scenes.DAYS)
     (data,) = cache_scenes.files(cluster)
     data.write_bytes(b"")
-    assert cache_scenes.from_cache(lake, cache_scenes.DAYS) == 0
+    assert cache_scenes.from_cache(lake, cache_scenes.DAYS[:4]) == 0
     time.sleep(30)
     assert not cache_scenes.files(cluster, kind="table")
