@@ -1,20 +1,22 @@
-"""Sequences and cursors that the release of format 5 gave out keep their meaning."""
+"""Sequences, cursors and notes keep their meaning through an upgrade or the loss of a site."""
 
 import pytest
 
-from cubelake.catalog.records import Upgrade
+from cubelake.catalog.records import BeginEra, Upgrade
 from cubelake.catalog.simulations.bookmarks import Bookmark
+from cubelake.catalog.simulations.same_bytes import Notes
 from cubelake.errors import BadRequest
 from cubelake.gateway.following.calls import Followed
 from cubelake.gateway.following.counting import Count
 from cubelake.gateway.following.merging import Silence, merge
+from cubelake.gateway.following.naming import hash_of
 from cubelake.gateway.following.position import Position
 from cubelake.gateway.following.site_log import Log
 from cubelake.gateway.following.sources import SourceReader
 from cubelake.query import parse_request
 from cubelake.query.events import split_selector
 from tests.gateway.holders import Holder, agree
-from tests.simulations.paper import NAME
+from tests.simulations.paper import NAME, VARIABLES
 
 FIRST_MEMBER = Followed(None, parse_request({"expver": NAME, "number": "1"}))
 
@@ -69,6 +71,20 @@ def test_a_sequence_from_before_the_selector_fitted_a_log_is_refused():
         heard_at_kestrel(sites, 3)
     assert sequences(sites)[-1] == 5
     assert heard_at_kestrel(sites, 5) == 4
+
+
+def test_a_note_of_equal_bytes_does_not_hold_for_a_site_that_was_created_again():
+    lost, lynx, orca = Holder("orca"), Holder("lynx"), Holder("orca")
+    lost.save(1, 10)
+    lynx.save(1, 11)
+    lynx.find_equal(lost, 1)
+    orca.apply(BeginEra(2))
+    orca.save(1, 20)
+    agree([lynx, orca])
+    assert sequences([lynx, orca]) == [1, 2]
+    known, field = lynx.view.simulation(NAME).same_bytes, hash_of(VARIABLES[0])
+    assert Notes().are_equal(known, field, lynx.version(1, 0), lost.version(1, 0))
+    assert not Notes().are_equal(known, field, lynx.version(1, 0), orca.version(1, 0))
 
 
 def test_a_cursor_whose_selector_has_a_grid_keeps_its_name():

@@ -54,8 +54,13 @@ def test_an_extension_outlasts_a_maintenance_that_ends_without_its_keepers():
 @pytest.mark.xfail(strict=True, reason="journal/bugs/1880-a-gone-rival-is-never-announced.md")
 @pytest.mark.parametrize(
     "history",
-    [f"{RIVALS}; restart {STEP} site=orca attempt=2; heal", f"{RIVALS} expires=1; heal; wait"],
-    ids=["hidden", "expired"],
+    [
+        f"{RIVALS}; restart {STEP} site=orca attempt=2; heal",
+        f"{RIVALS} expires=1; heal; wait",
+        f"ingest {STEP} site=orca expires=1; wait; cut site=orca; ingest {STEP} site=lynx;"
+        f"ingest {STEP} site=orca; heal; ingest {STEP} site=orca attempt=5 partly",
+    ],
+    ids=["hidden", "expired", "partly replaced"],
 )
 def test_a_subscriber_hears_of_a_rival_that_is_gone(history):
     assert_agree(f"every-event; {history}")

@@ -394,6 +394,7 @@ class Commit(Record):
     correction: Correction | None = None
     senders: tuple[SentFields, ...] = ()  # of its copies. See simulations/field_attempts.py.
     uncompared: tuple[NoteRivals, ...] = ()  # steps in which silent sites hold its keys
+    unasked: tuple[str, ...] = ()  # the sites that were silent
 
 
 class Withdraw(Record):
@@ -491,8 +492,9 @@ class SameBytes(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
     """Versions from two logs that have the same bytes for some variables."""
 
     variables: frozenset[int]  # by their hashes
-    own: tuple[str, str]  # the site and log that saved the versions which this site has
-    other: tuple[str, str]
+    # The site and log that saved the versions which this site has, and from format 6 on the era.
+    own: tuple[str | int, ...]
+    other: tuple[str | int, ...]
     numbers: bytes  # each version's in both logs, packed like the base and lead of a moment
 
 

@@ -158,7 +158,7 @@ class Gateway:
         self.registry = registry = Registry(catalog, nodes, gateways, asker, spreader)
         self.amender, gatherer = Amender(catalog, routes), Gatherer(routes, threads)
         self.withdrawer = Withdrawer(catalog, nodes, gatherer, spreader, threads, settings)
-        self.releaser = Releaser(nodes, gatherer, spreader)
+        self.releaser = Releaser(catalog, nodes, gatherer, spreader)
         self.publisher = Publisher(catalog, routes, spreader)
         self.restarter = Restarter(catalog, nodes, asker, spreader, reader)
         self._mixed_steps = MixedSteps(catalog, gateways, asker)

@@ -97,6 +97,8 @@ def commit(state: State, record: r.Commit) -> bool:
         tables.streams[append.stream].note_mirrored(append.mirrored)
     for append in record.appends if record.unchecked else ():
         tables.streams[append.stream].note_unchecked(append.after + 1, record.at)
+    for append in record.appends if record.unasked else ():
+        tables.streams[append.stream].note_unasked(append.after + 1, record.unasked)
     if record.correction:
         tables.corrections[record.correction.id] = record.correction
     if record.mirror and tables.format < 6:

@@ -25,13 +25,21 @@ def hash_for(code: int) -> int:
     return int.from_bytes(code.to_bytes(8, "big"), "little")
 
 
-def grouped(pairs: Iterable[Pair]) -> tuple[SameBytes, ...]:
+def is_named(origin: tuple[str | int, ...], noted: tuple[str | int, ...]) -> bool:
+    """Whether a note names that origin. One of format 5 names its log in every era."""
+    return origin[: len(noted)] == noted
+
+
+def grouped(pairs: Iterable[Pair], catalog_format: int) -> tuple[SameBytes, ...]:
+    end = 3 if catalog_format >= 6 else 2
     steps = defaultdict[tuple[Version, Version], set[int]](set)
     for variable, own, other in pairs:
         if own != other and not (own.origin.untraced or other.origin.untraced):
             steps[own, other].add(variable)
     return joined(
-        SameBytes(frozenset(variables), own[:2], other[:2], Moments.of([(number, theirs)]).pack())
+        SameBytes(
+            frozenset(variables), own[:end], other[:end], Moments.of([(number, theirs)]).pack()
+        )
         for ((own, number), (other, theirs)), variables in steps.items()
     )
 
@@ -58,7 +66,7 @@ class Notes:
             (own.number, other.number) in self._pairs(one.numbers)
             for one in known
             for own, other in (versions, versions[::-1])
-            if (one.own, one.other) == (own.origin[:2], other.origin[:2])
+            if is_named(own.origin, one.own) and is_named(other.origin, one.other)
             if variable in one.variables
         )
 
@@ -78,6 +86,6 @@ def _unhidden(state: State, name: str, found: SameBytes) -> list[SameBytes]:
             noted = [one for one, code in codes.items() if hash_for(code) in found.variables]
             for alike in stream.alike(noted) if noted else ():
                 for origin, _, numbers in stream.versions_of(alike[0], sequences_in(hiding.steps)):
-                    hidden.update(numbers.tolist() if origin[:2] == found.own else ())
+                    hidden.update(numbers.tolist() if is_named(origin, found.own) else ())
     pairs = [pair for pair in Moments.unpack(found.numbers).pairs() if pair[0] not in hidden]
     return [replace(found, numbers=Moments.of(pairs).pack())] if pairs else []

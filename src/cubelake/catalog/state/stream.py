@@ -114,6 +114,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
     repeats: Repeats = NO_REPEATS
     senders: tuple[SentFields, ...] = ()  # from format 6 on: see simulations/field_attempts.py
     held: Ranges = ()  # steps that do not expire for now. See rules/returning.py.
+    unasked: dict[str, Ranges] = {}  # by site: the steps that were saved while it was silent
 
     @property
     def source(self) -> str:
@@ -395,6 +396,15 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         if earlier and earlier[-1][1] + 1 == first:
             first, earlier = earlier[-1][0], earlier[:-1]
         self.unchecked = (*earlier, (first, self.last, at))
+
+    def note_unasked(self, first: int, sites: Sequence[str]) -> None:
+        """These sites were silent when the steps from that sequence on were saved."""
+        own = {site: _lengthened(self.unasked.get(site, ()), first, self.last) for site in sites}
+        self.unasked = self.unasked | own
+
+    def unasked_for(self, sequence: int) -> list[str]:
+        ranges = ((site, one) for site, own in self.unasked.items() for one in own)
+        return [site for site, (first, last) in ranges if first <= sequence <= last]
 
     def note_mirrored(self, fields: list[tuple[int, Variables]]) -> None:
         """Subscribers take them for copies."""

@@ -118,10 +118,8 @@ class Subscription(Iterator[StepEvent]):
                         return event
                     continue
             except (Unavailable, Overloaded) as error:
-                time.sleep(max(0.0, min(error.retry_after or PAUSE, deadline - time.monotonic())))
                 # Ending quietly here would say that there is nothing new, which nobody knows.
-                if time.monotonic() >= deadline:
-                    raise
+                _pause_or_raise(error, deadline)
                 continue
             if time.monotonic() >= deadline:
                 if self._notice and self._followed.selector:
@@ -139,7 +137,13 @@ class Subscription(Iterator[StepEvent]):
             move.position, move.since = position, since
         else:
             move.sequence, move.site = sequence, followed.site or site or self._gateways.entry
-        self._gateways.json(object, "PUT", "/v1/cursors", move)
+        deadline = time.monotonic() + self._timeout
+        while True:
+            try:
+                self._gateways.json(object, "PUT", "/v1/cursors", move)
+                break
+            except (Unavailable, Overloaded) as error:
+                _pause_or_raise(error, deadline)
         if sequence >= reached:
             self._acknowledged = sequence, move.position and position
 
@@ -214,3 +218,9 @@ class Subscription(Iterator[StepEvent]):
         self._fetched = batch.position or last + len(fresh)
         self._sites, self._began, self._links = batch.sites, start, ()
         self._waiting.extend(fresh)
+
+
+def _pause_or_raise(error: Unavailable | Overloaded, deadline: float) -> None:
+    time.sleep(max(0.0, min(error.retry_after or PAUSE, deadline - time.monotonic())))
+    if time.monotonic() >= deadline:
+        raise error

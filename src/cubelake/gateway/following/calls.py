@@ -97,6 +97,13 @@ class Acts(msgspec.Struct, array_like=True):
     era: int = 0  # in which their versions were first saved, if that is known
 
 
+class Checksum(msgspec.Struct, array_like=True):
+    """Of the step that a change saved."""
+
+    value: int  # 0 if it is no longer known
+    unasked: list[str]  # the sites that were silent then
+
+
 class SiteSource(msgspec.Struct):
     """What one site has saved under one name."""
 
@@ -129,6 +136,7 @@ class SiteSource(msgspec.Struct):
     since_rescue: int = 0  # of its last changes, which may have the numbers of lost ones
     first_of_format_6: int = 0  # of its changes, if it has any
     fitted_by: float = 0.0  # in full: when the selector came to fit it, unless it did at once
+    checksums: dict[int, Checksum] = {}  # by number, of the saves at `Look.saved_twice`
 
 
 class Focus(msgspec.Struct):
@@ -167,6 +175,7 @@ class Look(Call[Looked]):
     cursor: tuple[str, str] | None = None  # a subject and a name, to start from as well
     runs: set[str] | None = None  # The site may leave out others. If empty, it chooses them.
     counting: bool = False  # whether the subscriber resumes from a sequence
+    saved_twice: bytes = b""  # in full: moments at which several logs have saved one field
 
     def needs_format(self) -> int:
         has_only = self.followed.request and self.followed.request.only
@@ -198,7 +207,19 @@ class CompareSteps(Call[None]):
     moments: bytes
 
 
-class SaveCursor(Call[Cursor]):
+class KeepCursors(Call[None]):
+    """Has a site keep another's parts of cursors, in case that one leaves the lake."""
+
+    site: str
+    parts: list[Passed]
+    mark: str = ""  # of that site's catalog, which has them all
+
+
+class Moved(Cursor, omit_defaults=True):
+    owed: dict[str, KeepCursors] = {}  # from format 6 on: to the run's sites that did not answer
+
+
+class SaveCursor(Call[Moved]):
     cursor: Cursor
     subject: str
     projects: Projects = ()
@@ -206,14 +227,6 @@ class SaveCursor(Call[Cursor]):
     events: int = 0
     begun: Begun = ()
     holders: list[str] = []  # of the run, as the position shows. The site may not know them yet.
-
-
-class KeepCursors(Call[None]):
-    """Has a site keep another's parts of cursors, in case that one leaves the lake."""
-
-    site: str
-    parts: list[Passed]
-    mark: str = ""  # of that site's catalog, which has them all
 
 
 class ForgetCursor(Call[None]):

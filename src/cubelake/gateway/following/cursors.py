@@ -13,15 +13,14 @@ from cubelake.catalog.simulations.bookmarks import Bookmark
 from cubelake.catalog.view import View
 from cubelake.errors import BadRequest, NotFound, TooLarge, Unavailable
 from cubelake.flow.tasks import all_of
-from cubelake.gateway.following.calls import ForgetCursor, KeepCursors, Passed, SaveCursor
+from cubelake.gateway.following.calls import ForgetCursor, KeepCursors, Moved, Passed, SaveCursor
 from cubelake.gateway.following.sources import runs_in
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.membership.gateways import Gateways
-from cubelake.protocol.api import Cursor
 from cubelake.transport.server import Handlers
 
 PARTS_A_CALL = 256
-KEEPING_WAIT = 3.0  # seconds. A site that takes longer gets the move later.
+KEEPING_WAIT = 3.0  # seconds. Then the subscriber's gateway tries.
 
 
 class Cursors:
@@ -82,7 +81,7 @@ class Cursors:
         )
         await asyncio.gather(*map(self._catalog.propose, moves))
 
-    async def _save(self, call: SaveCursor, body: memoryview) -> Cursor:
+    async def _save(self, call: SaveCursor, body: memoryview) -> Moved:
         cursor, catalog = call.cursor, self._catalog
         view = (await catalog.sync()).narrowed(call.projects)
         if not (last := view.last_change(cursor.stream)):
@@ -102,9 +101,10 @@ class Cursors:
         mark = self._mark(catalog.view)
         keep = KeepCursors(view.site, [(move.subject, move.stream, move.name, part)], mark)
         keepers = self._keepers(view, move.stream, call.holders)
-        await all_of([self._give(site, keep) for site in keepers])
-        cursor.sequence = part.sequence
-        return cursor
+        given = await all_of([self._give(site, keep) for site in keepers])
+        silent = (site for site, has_it in zip(keepers, given, strict=True) if not has_it)
+        owed = dict.fromkeys(silent, keep) if view.format >= 6 else {}
+        return Moved(cursor.site, cursor.stream, cursor.name, part.sequence, owed)
 
     async def _forget(self, call: ForgetCursor, body: memoryview) -> None:
         catalog = self._catalog

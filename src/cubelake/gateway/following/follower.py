@@ -112,7 +112,9 @@ class Follower:
         call = SaveCursor(cursor, reader.subject, reader.sees, heard.ahead, to.sequence, begun)
         if routes.all_read(cursor.site, 6):  # An older gateway refuses a field that it lacks.
             call.holders = [site for site, own in to.bookmarks.items() if cursor.stream in own]
-        return (await routes.ask(cursor.site, call, 1.0)).sequence
+        moved = await routes.ask(cursor.site, call, 1.0)
+        await all_of([self.lookout.hand_over(*owed) for owed in moved.owed.items()])
+        return moved.sequence
 
     async def _read_on(
         self, position: Position, cursor: str | None, most: int, asked: list[str]

@@ -17,8 +17,9 @@ from cubelake.flow.turnstile import Turnstile
 from cubelake.gateway.following.calls import AwaitChange, ListRuns, Look, Looked
 from cubelake.gateway.following.choosing import Choice
 from cubelake.gateway.following.heads import Heads
-from cubelake.gateway.following.sources import SourceReader, names_of, runs_in
+from cubelake.gateway.following.sources import SourceReader, checksums_at, names_of, runs_in
 from cubelake.host.process import Pacer, until_tick
+from cubelake.model.moments import Moments
 from cubelake.runtime import runtime
 from cubelake.transport.server import Handlers
 
@@ -100,6 +101,8 @@ class Logs:
             _kept_for_others(view, call),
             choice.focus,
         )
+        for source in looked.sources if call.saved_twice else ():
+            source.checksums = checksums_at(view, source.name, Moments.unpack(call.saved_twice))
         if call.counting:
             _add_eras(view, looked)
         return looked

@@ -20,6 +20,7 @@ from cubelake.gateway.following.calls import (
     AwaitChange,
     CompareSteps,
     Followed,
+    KeepCursors,
     ListRuns,
     Look,
     Looked,
@@ -31,7 +32,7 @@ from cubelake.gateway.following.sources import merged_as
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.simulations.spreading import relay
-from cubelake.model.moments import Moments
+from cubelake.model.moments import Moment, Moments
 from cubelake.security.tokens import Identity
 from cubelake.transport import Call
 
@@ -64,7 +65,7 @@ class Lookout:
         self.silence = Silence()
         self.limit = 1  # of the changes that each site sends
         self._in_full = False
-        self._runs = set[str]()  # as in Look
+        self._runs, self._saved_twice = set[str](), set[Moment]()  # as in Look
         self._position = Position()  # of the last look
         self._compared = defaultdict[tuple[str, str], set[int]](set)  # as in each Log
         # By site: how far all logs were known to go when it was last asked.
@@ -119,7 +120,7 @@ class Lookout:
         self._refuse_if_forgotten(position)
         simulations = self._group()
         lacks_logs = not self._in_full and self._needs_whole_logs(simulations, position)
-        if self._refocus(simulations) or lacks_logs:
+        if self._refocus(simulations) or lacks_logs or self._lacks_checksums(simulations):
             self._in_full |= lacks_logs
             return await self.look(position, cursor, every=every)
         await self._refuse_if_moves_lost()
@@ -134,6 +135,14 @@ class Lookout:
         sources = (log.source for logs in unread for log in logs)
         self._runs = {run for one in sources for run in merged_as(one.name, one.default_names)}
         return any(self._runs - one.runs if self._runs else one.has_more for one in focuses)
+
+    def _lacks_checksums(self, simulations: Simulations) -> bool:
+        """Has the next look bring those of the steps that may have equal bytes at two sites."""
+        pairs = (pair for logs in simulations for pair in itertools.permutations(logs, 2))
+        twice = {moment for own, other in pairs for moment in own.saved_too(other)}
+        if lacks := self._catalog.view.format >= 6 and not twice <= self._saved_twice:
+            self._saved_twice |= twice
+        return lacks
 
     def look_further(self, logs: list[Log]) -> bool:
         """Has the next look bring more changes, if one that must go first has not been sent."""
@@ -183,6 +192,19 @@ class Lookout:
         finally:
             abandon(tasks)
 
+    async def hand_over(self, site: str, call: KeepCursors) -> None:
+        """Gives a cursor's move to a followed site, whose copies would otherwise come again."""
+        if site not in self.sites or await self.routes.answering_for(site):
+            return
+        try:
+            async with asyncio.timeout(self._settings.site_deadline):
+                await self.routes.ask(site, call, 1.0)
+        except (Unavailable, TimeoutError):
+            raise Unavailable(
+                f"{site} holds the run and cannot be reached, so the cursor's move would be lost"
+                f" with {call.site}: try again"
+            ) from None
+
     async def may_hold(self, site: str) -> bool:
         """Whether a silent site is known to have had any of what is followed."""
         followed, projects = self.followed, self.reader.sees
@@ -208,6 +230,7 @@ class Lookout:
         heard, mark = self._position.bookmarks.get(site, {}), self._position.marks.get(site)
         call = Look(self.followed, self.reader.sees, heard, mark or "", self.limit, self._in_full)
         call.runs, call.counting = runs, counting and self.routes.all_read(site, 6)
+        call.saved_twice = Moments.of(sorted(self._saved_twice)).pack()
         if cursor and mark is None:
             call.cursor = self.reader.subject, self.followed.cursor_name(cursor)
         return await self._ask(site, call, 0.0)

@@ -294,7 +294,7 @@ def _first_for(
         if (other, entry) in path:
             circle = path[path.index((other, entry)) :]
             if not by_clocks:  # Jobs side by side can each replace fields of the other.
-                return max(circle, key=lambda change: _haste(change[1]))
+                return max(circle, key=lambda change: _haste(told, *change))
             # The clocks may contradict what the logs prove.
             return _expired_first(told, circle) or _first_for(told, log, barred, by_clocks=False)
         path.append((other, entry))
@@ -313,10 +313,13 @@ def _expired_first(told: Told, circle: list[tuple[Log, Entry]]) -> tuple[Log, En
     return (log, entry) if is_first or told.waits_only_for_expired(log, entry) else None
 
 
-def _haste(entry: Entry) -> tuple[bool, ...]:
-    """Of changes that wait for each other, originals go first, and those that do not last."""
-    is_gone = entry.is_undone or entry.expired
-    return entry.kind == "withdrawn", not entry.copied, is_gone, bool(entry.shown)
+def _haste(told: Told, log: Log, entry: Entry) -> tuple[bool, ...]:
+    """Of changes that wait for each other, originals go first, and those that do not last.
+
+    An order never goes before a version that it hid.
+    """
+    is_due, is_gone = not told.hides_unknown(log, entry), entry.is_undone or entry.expired
+    return is_due, entry.kind == "withdrawn", not entry.copied, is_gone, bool(entry.shown)
 
 
 def _next_of(unread: list[Log]) -> Log:

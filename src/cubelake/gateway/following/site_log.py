@@ -1,5 +1,6 @@
 """One site's log of a simulation, as far as a subscriber has heard it. No I/O."""
 
+import functools
 import itertools
 from collections import defaultdict, deque
 from collections.abc import Collection, Container, Iterator
@@ -7,6 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from cubelake.catalog.simulations.same_bytes import is_named
 from cubelake.catalog.simulations.stamps import Stamps
 from cubelake.catalog.simulations.whole_log import CAUSE, Act
 from cubelake.gateway.following.calls import Acts, Entry, SiteSource
@@ -117,6 +119,20 @@ class Log:
     def _is_cut_short(self) -> bool:
         return len(self.source.entries) < len(self.source.heard.unheard(self.source.last))
 
+    def saved_too(self, other: "Log") -> set[Moment]:
+        """Returns the moments of its entries at which both logs have saved some variable."""
+        found, wanted = set[Moment](), {entry.moment for entry in self.entries if entry.moment}
+        for own, theirs in itertools.product(self._saves, other._saves):
+            if not self.variables[own.variables].isdisjoint(other.variables[theirs.variables]):
+                times = [_times([own.moments]), _times([theirs.moments])]
+                both = functools.reduce(np.intersect1d, times, Moments.of(wanted).sortable())
+                found.update((int(time.real), int(time.imag)) for time in both)
+        return found
+
+    @property
+    def _saves(self) -> list[Acts]:
+        return [acts for acts in self.source.history or () if acts.act == Act.SAVE]
+
     def reinstates_before(self, entry: Entry) -> bool:
         """Whether the call that reinstated another log's step has an earlier one unheard here."""
         if entry.kind == "withdrawn" or not (entry.ordered_at and entry.moment):
@@ -206,11 +222,13 @@ class Log:
         yield from (effect.variables for effect in self.effects.get(moment, ()))
         yield from (one.variables for one in self.source.same_bytes)
 
-    def equal_to(self, version: VersionName, field: int) -> Iterator[tuple[str, str, int]]:
-        """Yields the versions that the site has found to have the same bytes for that field."""
+    def equal_to(
+        self, version: VersionName, field: int, among: Collection[VersionName]
+    ) -> Iterator[list[VersionName]]:
+        """Yields those that each note of the site may mean to have that version's bytes."""
         for one, numbers in zip(self.source.same_bytes, self._equal_numbers, strict=True):
-            if one.own == version[:2] and field in one.variables and version[2] in numbers:
-                yield *one.other, numbers[version[2]]
+            if _is_of(version, one.own) and field in one.variables and version[2] in numbers:
+                yield [k for k in among if k[2] == numbers[version[2]] and _is_of(k, one.other)]
 
     @cached_property
     def _equal_numbers(self) -> list[dict[int, int]]:
@@ -241,3 +259,8 @@ def _numbers(acts: Acts) -> np.ndarray:
 
 def _times(packed: Collection[bytes]) -> np.ndarray:
     return Moments.unpack(b"".join(packed)).sortable()
+
+
+def _is_of(version: VersionName, noted: tuple[str | int, ...]) -> bool:
+    site, log, _, era = version
+    return is_named((site, log, era), noted if era else noted[:2])

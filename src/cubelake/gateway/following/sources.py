@@ -15,7 +15,7 @@ from cubelake.catalog.simulations.whole_log import Act, WholeLog
 from cubelake.catalog.state.simulation_rows import SimulationRow
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
-from cubelake.gateway.following.calls import Acts, Entry, Followed, SiteSource, epoch_of
+from cubelake.gateway.following.calls import Acts, Checksum, Entry, Followed, SiteSource, epoch_of
 from cubelake.gateway.following.naming import Key, narrowed, variable_set
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.moments import TIME_AXES, Moments, time_key
@@ -51,6 +51,19 @@ def merged_as(name: str, defaults: list[str]) -> list[str]:
     if forecast_start(name, defaults) is not None:
         return [continued_by(name)]
     return defaults or [name]
+
+
+def checksums_at(view: View, name: str, moments: Moments) -> dict[int, Checksum]:
+    """Returns those of the steps which the log saved at these moments."""
+    log, _ = view.whole_log(name)
+    numbers = np.flatnonzero((log["act"] == Act.SAVE) & np.isin(log["time"], moments.sortable()))
+    return {
+        one.number: Checksum(
+            one.stream.checksum(one.sequence), one.stream.unasked_for(one.sequence)
+        )
+        for one in (view.changes(name, numbers) if len(numbers) else ())
+        if one.stream
+    }
 
 
 class Selection:

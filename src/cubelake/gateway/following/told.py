@@ -80,6 +80,9 @@ class Told:
         readers = (one.versions.readers(one.turn) for one in self._parts(log, entry))
         return entry.undone_by > 0 or ((entry.hidden or entry.expired) and not any(readers))
 
+    def hides_unknown(self, log: Log, entry: Entry) -> bool:
+        return any(one.versions.hides_unknown(one.turn) for one in self._parts(log, entry))
+
     def is_known_copy(self, log: Log, entry: Entry) -> bool:
         """Whether it only copies versions that the subscriber has."""
         parts = self._parts(log, entry)
@@ -110,8 +113,7 @@ class Told:
 
     def take(self, log: Log, entry: Entry, moment: Moment) -> list[News]:
         """Returns what the subscriber must be told of the log's next change."""
-        every = list(self._parts(log, entry))
-        parts = [part for part in every if part.versions.is_news(part.turn)]
+        parts = [part for part in self._parts(log, entry) if part.versions.is_news(part.turn)]
         if entry.kind == "withdrawn":
             # The subscriber drops the field, so a version that stays has to come again.
             rivals = ((one, one.versions.rival_of(one.turn)) for one in parts)
@@ -120,9 +122,9 @@ class Told:
             news = [News("withdrawn", _variables(parts), {}, holder), _arrival("backfill", staying)]
         else:
             outdated = [part for part in parts if part.versions.is_outdated(part.turn)]
-            outdated += [part for part in every if part.versions.goes_with_held(part.turn)]
             passed = _pass_over(log, outdated)
             parts = [part for part in parts if part not in passed]
+            parts = [one._replace(turn=one.versions.standing_for(one.turn)) for one in parts]
             news = [_arrival("step" if parts and self._leads(moment) else "backfill", parts)]
             bisect.insort(self._steps, moment)
         return [one for one in news if one.variables]

@@ -1,10 +1,12 @@
 """The versions of one field at all sites, and which of them a subscriber has. No I/O."""
 
+import itertools
 import math
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from cubelake.catalog.simulations.whole_log import Act
+from cubelake.gateway.following.calls import Checksum
 from cubelake.gateway.following.position import Position
 from cubelake.gateway.following.site_log import AT_ONCE, Effect, Log, VersionName
 from cubelake.model.moments import Moment
@@ -27,6 +29,11 @@ class Turn:
     @property
     def is_heard(self) -> bool:
         return self.log.heard.has(self.effect.number)
+
+    @property
+    def checksum(self) -> Checksum | None:
+        """Of the step that it saves, if another log has saved the field too."""
+        return self.log.source.checksums.get(self.effect.number)
 
     @property
     def is_to_come(self) -> bool:
@@ -89,8 +96,21 @@ class Versions:
         return None
 
     def is_news(self, turn: Turn) -> bool:
-        """Whether hearing it gives the subscriber its version, or takes that away."""
-        return self._has(turn.alike, None) == turn.effect.hides != self._has(turn.alike, turn)
+        """Whether hearing it gives the subscriber its version, or takes that away.
+
+        Each version comes by itself, but those that it has and that go together share one event.
+        """
+        had = self._has(turn.alike, None)
+        if turn.effect.hides and self._goes_with_held(turn):
+            return False
+        if had and turn.effect.version:
+            return self._is_unknown(turn)
+        return had == turn.effect.hides != self._has(turn.alike, turn)
+
+    def hides_unknown(self, turn: Turn) -> bool:
+        """Whether its order also hid a version of which the subscriber has yet to hear."""
+        alike = (one for one in self._turns if one.alike == turn.alike and one.effect.version)
+        return turn.effect.hides and any(map(self._is_unknown, alike))
 
     def rival_of(self, turn: Turn) -> Turn | None:
         """Returns another version that the subscriber has, and that had not expired by then.
@@ -126,32 +146,41 @@ class Versions:
 
     def first_holder(self, turn: Turn) -> Log:
         saves = [one for one in self._turns if one.alike == turn.alike and one.is_heard]
-        if not turn.effect.is_ordered:  # Others may have been passed over: see `goes_with_held`.
+        if not turn.effect.is_ordered:
             saves = [one for one in saves if self._bytes[one] == self._bytes[turn]]
         return min(saves, key=lambda one: (one.effect.act, one.effect.at), default=turn).log
 
     def is_outdated(self, turn: Turn) -> bool:
-        """Whether it brings a version that is gone, to one who has heard what came of the field."""
-        if self.readers(turn):
-            return False
-        is_late_copy = turn.effect.act == Act.COPY and turn.then is not None
-        ended = (one.effect.hides for one in self._heard(turn.alike, None))
-        return bool(self.rival_of(turn)) or (is_late_copy and any(ended))
+        """Whether it brings a hidden version to one who has heard what came of that.
 
-    def goes_with_held(self, turn: Turn) -> bool:
-        """Whether one attempt hid both its version and other bytes that the subscriber has."""
-        own = turn.then.effect.round if turn.then else 0j
-        ends = (one.then for one in self._held(None) if self._bytes[one] != self._bytes[turn])
-        return own.real < 0 and any(end and end.effect.round == own for end in ends)
+        That is its withdrawal, or the higher attempt's version, which would have to come again.
+        """
+        if self.readers(turn) or not turn.then:
+            return False
+        rival = self.rival_of(turn) if turn.then.effect.act == Act.SUPERSEDE else None
+        if rival and not (rival.withdrawal and rival.withdrawal.round == turn.then.effect.round):
+            return True
+        ended = (one.effect.hides for one in self._heard(turn.alike, None))
+        return turn.effect.act == Act.COPY and any(ended)
+
+    def standing_for(self, turn: Turn) -> Turn:
+        """No withdrawal follows an expired rival, so its event leads to the version that stays."""
+        if self.readers(turn) or turn.last.effect.hides:
+            return turn
+        return next((one for one in self._readable if self._has(one.alike, None)), turn)
 
     def is_contested(self) -> bool:
         return len({turn.alike for turn in self._readable}) > 1
 
     def were_side_by_side(self) -> bool:
-        """Whether a site saved a version while another site had one that then stayed in use."""
+        """Whether a site saved a version while another site had one that then stayed in use.
+
+        Two that have expired count too, since the checksums that tell them apart do not last.
+        """
         saves = [turn for turn in self._turns if turn.effect.act == Act.SAVE]
         return any(
             first.effect.at <= second.effect.at < self._used_until(first) - AT_ONCE
+            or self._expired_unseen(first, second)
             for first in saves
             for second in saves
             if first.log is not second.log and not self._are_equal(first, second)
@@ -163,12 +192,25 @@ class Versions:
     def _has(self, alike: VersionName, also: Turn | None) -> bool:
         """Whether the subscriber has that version, once it has `also` heard one more change."""
         if not (heard := self._heard(alike, also)):
-            names = (turn.version for turn in self._turns if turn.alike == alike)
-            return any(
-                self._position.has(*name[:3]) for name in names if name[:2] not in self._places
-            )
+            return self._was_heard_elsewhere(turn for turn in self._turns if turn.alike == alike)
         last = max(heard, key=lambda turn: turn.stage)
         return not last.effect.hides or any(one.alike == alike for one in self._held(also))
+
+    def _is_unknown(self, turn: Turn) -> bool:
+        same = [one for one in self._turns if self._bytes[one] == self._bytes[turn]]
+        return not (any(one.is_heard for one in same) or self._was_heard_elsewhere(same))
+
+    def _goes_with_held(self, turn: Turn) -> bool:
+        """Whether the attempt that hid its version also hid another that the subscriber has."""
+        staying = {one.alike for one in self._readable}
+        ends = (one.then for one in self._held(turn) if one.alike not in (turn.alike, *staying))
+        own = turn.effect.round
+        return own.real < 0 and any(end and end.effect.round == own for end in ends)
+
+    def _was_heard_elsewhere(self, turns: Iterable[Turn]) -> bool:
+        """Whether any of their originals was heard in a log that is no longer followed."""
+        names = (turn.version for turn in turns if turn.version[:2] not in self._places)
+        return any(self._position.has(*name[:3]) for name in names)
 
     def _heard(self, alike: VersionName, also: Turn | None) -> list[Turn]:
         return [one for one in self._turns if one.alike == alike and (one is also or one.is_heard)]
@@ -244,27 +286,46 @@ class Versions:
         return frozenset((one.version, other.version)) in self._equal
 
     def _join_equal_versions(self, logs: list[Log], field: int) -> None:
-        """Those have the same bytes, or were hidden together, so that they go with one event."""
+        """Those have the same bytes, or were hidden by one order, so they go with one event."""
         names = {turn.version for turn in self._turns}
         self._equal = {
             frozenset((name, other))
             for name in names
             for log in logs
-            for noted in log.equal_to(name, field)
-            for other in _meant_by(noted, names, self._turns)
+            for fitting in log.equal_to(name, field, names)
+            for other in _meant_among(set(fitting), self._turns)
         }
         for pair in self._equal:
             self._join(pair)
         for copy in filter(_is_untraced, self._turns):
             self._join({copy.version, self._original_of(copy).version})
+        for pair in filter(self._went_uncompared, itertools.permutations(self._turns, 2)):
+            self._join({turn.version for turn in pair})
         self._bytes = {turn: turn.alike for turn in self._turns}
         by_round: dict[complex, set[VersionName]] = {}
         staying = {self._bytes[turn] for turn in self._readable}  # These stand for no other bytes.
-        for turn in (one for one in self._turns if one.effect.hides and one.effect.round):
+        for turn in (one for one in self._turns if one.effect.hides and one.effect.round.real > 0):
             if self._bytes[turn] not in staying:
                 by_round.setdefault(turn.effect.round, set()).add(turn.version)
         for group in by_round.values():
             self._join(group)
+
+    def _went_uncompared(self, pair: tuple[Turn, ...]) -> bool:
+        """Whether two saves have the same bytes, and were gone before their sites could compare.
+
+        Either one call hid both, or both expired and one site had not been able to ask the other.
+        """
+        own, other = (turn.checksum for turn in pair)
+        if not (own and other and 0 != own.value == other.value) or pair[0].log is pair[1].log:
+            return False
+        first, second = (turn.last.effect for turn in pair)
+        together = first.hides and second.hides and first.round == second.round != 0
+        return together or self._expired_unseen(*pair)
+
+    def _expired_unseen(self, one: Turn, other: Turn) -> bool:
+        """Whether both have expired, and the first was saved while the other's site was silent."""
+        is_unseen = one.checksum is not None and other.log.site in one.checksum.unasked
+        return is_unseen and not any(k.last.effect.hides or self.readers(k) for k in (one, other))
 
     def _join(self, versions: Iterable[VersionName]) -> None:
         names = {turn.alike for turn in self._turns if turn.version in versions}
@@ -306,11 +367,8 @@ def _turns_in(log: Log, moment: Moment, field: int) -> list[Turn]:
     return turns
 
 
-def _meant_by(
-    noted: tuple[str, str, int], names: set[VersionName], turns: list[Turn]
-) -> set[VersionName]:
-    """A note has no era. If a site has used a number again, it is not taken for the new version."""
-    fitting = {name for name in names if name[:3] == noted}
+def _meant_among(fitting: set[VersionName], turns: list[Turn]) -> set[VersionName]:
+    """A note of format 5 has no era. If a number was used again, it means the older version."""
     saved = {turn.version for turn in turns if turn.effect.act == Act.SAVE}
     return fitting - saved or fitting
 

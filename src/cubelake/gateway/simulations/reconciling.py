@@ -222,7 +222,7 @@ class Reconciler:
                 own = stream.version(variable, sequence)
                 pairs[stream.source].append((hash_of(view.variable(variable)), own, theirs))
         for name, some in pairs.items():
-            found, row = same_bytes.grouped(some), view.simulation(name)
+            found, row = same_bytes.grouped(some, view.format), view.simulation(name)
             if row and same_bytes.joined(row.same_bytes, found) != row.same_bytes:
                 await self._catalog.propose(NoteSameBytes(name, found))
 

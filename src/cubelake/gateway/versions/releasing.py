@@ -9,6 +9,7 @@ import itertools
 from collections import defaultdict
 from operator import attrgetter
 
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Correction, Keep, NoteSameBytes, Release
 from cubelake.catalog.simulations import same_bytes
 from cubelake.errors import BadRequest, Conflict, Forbidden, NotFound, Unavailable
@@ -35,7 +36,10 @@ Pair = tuple[Copy, Copy]  # one that is released, and the one that is kept in it
 
 
 class Releaser:
-    def __init__(self, nodes: Nodes, gatherer: Gatherer, spreader: Spreader) -> None:
+    def __init__(
+        self, catalog: Replica, nodes: Nodes, gatherer: Gatherer, spreader: Spreader
+    ) -> None:
+        self._catalog = catalog
         self._nodes, self._gatherer, self._spreader = nodes, gatherer, spreader
 
     async def release(
@@ -75,7 +79,8 @@ class Releaser:
             )
             keep.correction = _unconfirmed(found, [one for one in pairs if one[1].site == keeper])
             calls.append(self._gatherer.ask(keeper, LogMove(keep)))
-        calls += (self._gatherer.ask(keeper, LogMove(note)) for keeper, note in _notes(pairs))
+        notes = _notes(pairs, self._catalog.format)
+        calls += (self._gatherer.ask(keeper, LogMove(note)) for keeper, note in notes)
         if not all(await all_of(calls)):
             return False
         for keeper in by_keeper:  # Its readers must go on hearing of a rival that is silent.
@@ -169,7 +174,7 @@ def _unconfirmed(found: Gathered, pairs: list[Pair]) -> Correction | None:
     return Correction(runtime().random.getrandbits(63), selections_of(places), (), 0.0)
 
 
-def _notes(pairs: list[Pair]) -> list[tuple[str, NoteSameBytes]]:
+def _notes(pairs: list[Pair], catalog_format: int) -> list[tuple[str, NoteSameBytes]]:
     """Tells keepers of other versions that the bytes are equal, which none can find out later."""
     equal = defaultdict[tuple[str, str], list[same_bytes.Pair]](list)
     for own, kept in pairs:
@@ -177,7 +182,8 @@ def _notes(pairs: list[Pair]) -> list[tuple[str, NoteSameBytes]]:
             pair = same_bytes.hash_for(code), kept.version, own.version
             equal[kept.site, kept.holding.source].append(pair)
     return [
-        (site, NoteSameBytes(name, same_bytes.grouped(own))) for (site, name), own in equal.items()
+        (site, NoteSameBytes(name, same_bytes.grouped(own, catalog_format)))
+        for (site, name), own in equal.items()
     ]
 
 

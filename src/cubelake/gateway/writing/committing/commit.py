@@ -548,6 +548,7 @@ class Committer:
         if order.completes and view.format >= 5:
             record.unneeded = [one.address for one, _ in decision.sorting.replayed if one.address]
         record.senders = decision.replacement.senders_in(steps)
+        record.unasked = tuple(sorted(decision.others.silent)) if view.format >= 6 else ()
         record.uncompared = tuple(decision.replacement.uncompared)
         lost = decision.replacement.given_up.items()
         record.given_up = selections_of(Place(s.stream.name, s.sequence, n) for (n, _), s in lost)

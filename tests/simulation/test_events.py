@@ -1,0 +1,9 @@
+"""What subscribers hear after a cut."""
+
+from tests.simulation.scenes import failures_of
+
+
+def test_each_scene():
+    failures = failures_of("tests.simulation.event_scenes")
+    assert failures
+    assert not {name: why for name, why in failures.items() if why}
