@@ -6,6 +6,7 @@ import time
 import pytest
 
 from cubelake.errors import Unavailable
+from tests.simulation.backlog_scenes import stop
 from tests.simulation.cut_scenes import NEW, OLD, cut, heal
 from tests.simulation.scenes import scene_in
 from tests.simulation.site_scenes import start
@@ -91,3 +92,15 @@ def a_cursor_moves_only_with_the_followed_sites_that_hold_the_run(cluster):
     heal(cluster, "lynx")
     second.ack()
     assert not list(kestrel.subscribe(RUN, cursor="all", timeout=2))
+
+
+@scene()
+def a_cursor_moves_while_a_site_with_copies_is_in_maintenance(cluster):
+    _, orca, _ = start(cluster)
+    orca.ingest(OLD.steps([0, 1]))
+    orca.copy(RUN, to="lynx")
+    orca.maintenance("lynx")
+    stop(cluster, "lynx")
+    for event in orca.subscribe(RUN, cursor="all", timeout=2):
+        event.ack()
+    assert not list(orca.subscribe(RUN, cursor="all", timeout=2))

@@ -194,7 +194,7 @@ class Lookout:
 
     async def hand_over(self, site: str, call: KeepCursors) -> None:
         """Gives a cursor's move to a followed site, whose copies would otherwise come again."""
-        if site not in self.sites or await self.routes.answering_for(site):
+        if site not in self.sites:
             return
         try:
             async with asyncio.timeout(self._settings.site_deadline):
