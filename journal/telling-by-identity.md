@@ -22,7 +22,7 @@ Behind a cut, two sites can save one field, with equal or different bytes.
 Versions that one order or restart hid count as one, since they may have gone before anyone compared them.
 Their one withdrawal first named the site that had saved first by its clock. In 9 of 400 histories of jobs side by side, that was not the site of the step that was told.
 A position does not say which of two heard saves was the news. So the second is now passed over together with its withdrawal, which leaves the first one's.
-Telling each by itself would also name the right site, but would repeat equal bytes.
+Telling each by itself would also name the right site, but would repeat equal bytes. [It is now done](bugs/1880-a-gone-rival-is-never-announced.md), with checksums to tell which are equal.
 
 A release may rely on the other site's version before the sites have compared the two. It has compared them itself, so it leaves the note.
 

@@ -51,7 +51,6 @@ def test_an_extension_outlasts_a_maintenance_that_ends_without_its_keepers():
     )
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/1880-a-gone-rival-is-never-announced.md")
 @pytest.mark.parametrize(
     "history",
     [

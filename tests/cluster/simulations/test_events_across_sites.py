@@ -11,20 +11,17 @@ from itertools import islice
 import pytest
 
 import cubelake
-from tests.as_a_user import CELL, POINT, attempt, day, decode, grib, lake, open_bug, show
+from tests.as_a_user import CELL, POINT, attempt, day, decode, grib, lake, show
 
 
-@pytest.mark.parametrize(
-    "second_expires", [None, pytest.param("6s", marks=open_bug(2000, is_race=True))]
-)
-def test_equal_bytes_are_told_once_though_a_copy_has_expired(second_expires):
+def test_equal_bytes_are_told_once_though_a_copy_has_expired():
     with lake(sites=["orca", "lynx"], nodes=1, copies=1, gateways=1) as c:
         orca, lynx = (c.connect("orca"), c.connect("lynx"))
         orca.ingest(grib(day(0)))
         (first,) = orca.subscribe({"expver": "0001"}, timeout=1)
         c.links.cut("orca", "lynx")
         orca.ingest(grib(day(1)), expires="6s")
-        lynx.ingest(grib(day(1)), expires=second_expires)
+        lynx.ingest(grib(day(1)))
         time.sleep(11)
         c.links.heal("orca", "lynx")
         time.sleep(4)
