@@ -17,6 +17,7 @@ from cubelake.flow.turnstile import Turnstile
 from cubelake.gateway.following.calls import AwaitChange, ListRuns, Look, Looked
 from cubelake.gateway.following.choosing import Choice
 from cubelake.gateway.following.heads import Heads
+from cubelake.gateway.following.preparing import Preparer
 from cubelake.gateway.following.sources import SourceReader, checksums_at, names_of, runs_in
 from cubelake.host.process import Pacer, until_tick
 from cubelake.model.moments import Moments
@@ -55,7 +56,7 @@ class Logs:
         self._site_name, self._catalog, self._settings = site_name, catalog, settings
         self._waiting = 0
         self._heads = Heads()
-        self._turnstile = Turnstile()
+        self._turnstile, self._preparer = Turnstile(), Preparer()
         self._awaited = asyncio.Event()
         self.handlers: Handlers = {
             Look: self._look,
@@ -82,6 +83,9 @@ class Logs:
             for name in choice.sent:
                 while not view.whole_log(name)[1]:  # The first look at a long log takes turns.
                     await pacer.rest()
+            heads = self._heads.of(current, call.followed, call.projects)
+            choice = Choice(view, call, heads)
+        if await self._preparer.prepare(view, call.followed, choice.sent):
             heads = self._heads.of(current, call.followed, call.projects)
             choice = Choice(view, call, heads)
         self._check_position(view, call, choice.differing)

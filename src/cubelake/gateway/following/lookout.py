@@ -140,7 +140,7 @@ class Lookout:
         """Has the next look bring those of the steps that may have equal bytes at two sites."""
         pairs = (pair for logs in simulations for pair in itertools.permutations(logs, 2))
         twice = {moment for own, other in pairs for moment in own.saved_too(other)}
-        if lacks := self._catalog.view.format >= 6 and not twice <= self._saved_twice:
+        if lacks := not twice <= self._saved_twice and self._catalog.view.format >= 6:
             self._saved_twice |= twice
         return lacks
 

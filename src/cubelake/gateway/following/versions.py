@@ -299,8 +299,8 @@ class Versions:
             self._join(pair)
         for copy in filter(_is_untraced, self._turns):
             self._join({copy.version, self._original_of(copy).version})
-        for pair in filter(self._went_uncompared, itertools.permutations(self._turns, 2)):
-            self._join({turn.version for turn in pair})
+        for saves in filter(self._went_uncompared, itertools.permutations(self._turns, 2)):
+            self._join({turn.version for turn in saves})
         self._bytes = {turn: turn.alike for turn in self._turns}
         by_round: dict[complex, set[VersionName]] = {}
         staying = {self._bytes[turn] for turn in self._readable}  # These stand for no other bytes.
