@@ -8,6 +8,6 @@
 
 **Cause.** By reading: `refuse_two_calendars` in `query/joins.py` and `_refuse_two_calendars` in `reductions/planning/members.py` compare only the calendars.
 
-**Fix.** None has been tried.
+**Fix.** None has been built. The two calendars count in different stretches of the integers, so sites, the judge and clients would all have to shift one. `--set calendar=proleptic_gregorian` at ingest avoids it.
 
-**Tests.** `test_runs_in_both_gregorian_calendars_combine` in `tests/cf/test_times_of_real_files.py` is expected to fail.
+**Tests.** `test_runs_in_both_gregorian_calendars_are_joined` in `tests/cf/test_ordinary_files.py` is expected to fail without that option.

@@ -1,6 +1,6 @@
 # 2071. Constant refused in model calendar
 
-**Status.** Open.
+**Status.** Fixed for one call. Open: constants that are sent by themselves need `--set calendar=`, as the error says.
 
 **Found by.** A model testing the rules across sites.
 
@@ -8,6 +8,8 @@
 
 **Cause.** By reading: `gateway/writing/committing/calendars.py`, `by_calendar`, takes a constant for a Gregorian step.
 
-**Fix.** None has been tried.
+**Fix.** A file of constants is read after the call's other files, and takes the calendar of its run. Leaving constants out of the gateway's check was not built, since a stream's steps would then lie in two calendars.
 
-**Tests.** `test_a_constant_is_saved_beside_any_calendar` in `tests/cf/test_times_of_real_files.py` is expected to fail.
+**Cost.** Constants that were saved first without a calendar must be withdrawn before the run can follow.
+
+**Tests.** `test_a_constant_takes_the_calendar_of_its_run` in `tests/cf/test_ordinary_files.py`. `test_a_constant_may_follow_its_run_by_itself` there is expected to fail.

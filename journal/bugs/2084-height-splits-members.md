@@ -12,4 +12,4 @@
 
 **Cost.** Such a request needs upgraded gateways and clients.
 
-**Tests.** `test_a_scalar_height_splits_no_ensemble` in `tests/cf/test_statistics_of_files.py`.
+**Tests.** `test_a_scalar_height_splits_no_ensemble` in `tests/cf/test_statistics_of_files.py`, and `test_named_members_are_pooled_though_one_lacks_the_height` in `tests/cf/test_ordinary_files.py`.

@@ -1,6 +1,6 @@
 # 2085. Height splits model mean
 
-**Status.** Fixed.
+**Status.** Fixed for statistics. Open: a join of runs of which only some state the height is refused as ambiguous, unless they were ingested with `--set levtype=hl --set levelist=2`.
 
 **Found by.** A model trying public reports and files.
 
@@ -12,4 +12,4 @@
 
 **Cost.** Such a request needs upgraded gateways and clients.
 
-**Tests.** `test_a_scalar_height_splits_no_ensemble` in `tests/cf/test_statistics_of_files.py`.
+**Tests.** `test_a_scalar_height_splits_no_ensemble` in `tests/cf/test_statistics_of_files.py`. `test_runs_with_and_without_a_scalar_height_are_joined` in `tests/cf/test_ordinary_files.py` is expected to fail without those options.

@@ -10,7 +10,7 @@ import xarray as xr
 
 import cubelake
 from cubelake.model.units import are_same
-from tests.as_a_user import POINT
+from tests.as_a_user import POINT, open_bug
 from tests.datasets import dataset, months, numbers, saved
 
 
@@ -119,3 +119,59 @@ def test_months_without_a_method_are_periods(lake):
     lake.ingest(saved(data), set={"model": "plain"})
     assert read(lake, "plain") == list(range(24))
     assert len(read(lake, "plain", reduce="yearly-mean")) == 2
+
+
+@pytest.mark.parametrize("name", ["constant", "static"], ids=["first", "last"])
+def test_a_constant_takes_the_calendar_of_its_run(lake, tmp_path, name):
+    tas([0.0, 1.0]).to_netcdf(tmp_path / "daily.nc")
+    orography = tas([0.0]).rename(tas="orog").isel(time=0, drop=True)
+    orography.to_netcdf(tmp_path / f"{name}.nc")
+    assert lake.ingest(tmp_path, set={"model": name}).fields == 3
+    assert read(lake, name) == [280] * 2
+    assert list(numbers(lake.extract({"model": name, "param": "orog"}, feature=POINT))) == [280]
+    keys = {"model": f"{name}-set", "calendar": "noleap"}
+    for source in orography, tmp_path:  # It has the same bytes in both.
+        lake.ingest(source, set=keys)
+    assert len(list(lake.keys(keys))) == 3
+
+
+def at_two_metres(data):
+    return data.assign_coords(height=((), 2.0, {"units": "m", "positive": "up"}))
+
+
+def test_named_members_are_pooled_though_one_lacks_the_height(lake):
+    for number, data in enumerate([tas([0.0]), at_two_metres(tas([0.0]))], 1):
+        lake.ingest(data, set={"model": "members", "realization": number})
+    request = {"model": "members", "realization": "1/2", "date": "all", "feature": POINT}
+    assert list(numbers(lake.extract(request, reduce="realization-mean"))) == [280]
+
+
+def joined(lake, model, runs, **keys):
+    for at, data in enumerate(runs):
+        lake.ingest(data, set={"model": model, "experiment": at} | keys)
+    request = {"model": model, "experiment": "0/1", "date": "all", "feature": POINT}
+    [series] = lake.extract(request, join="experiment").series()
+    return series.values[:, 0].tolist()
+
+
+@pytest.mark.parametrize(
+    "keys", [pytest.param({}, marks=open_bug(2068)), {"calendar": "proleptic_gregorian"}]
+)
+def test_runs_in_both_gregorian_calendars_are_joined(lake, keys):
+    runs = tas([0.0, 1.0], calendar="standard"), tas([2.0, 3.0], calendar="proleptic_gregorian")
+    assert joined(lake, f"gregorian{len(keys)}", runs, **keys) == [280] * 4
+
+
+@pytest.mark.parametrize(
+    "keys", [pytest.param({}, marks=open_bug(2085)), {"levtype": "hl", "levelist": 2}]
+)
+def test_runs_with_and_without_a_scalar_height_are_joined(lake, keys):
+    runs = tas([0.0, 1.0]), at_two_metres(tas([2.0, 3.0]))
+    assert joined(lake, f"height{len(keys)}", runs, **keys) == [280] * 4
+
+
+@open_bug(2071)
+def test_a_constant_may_follow_its_run_by_itself(lake):
+    lake.ingest(tas([0.0]), set={"model": "later"})
+    orography = tas([0.0]).rename(tas="orog").isel(time=0, drop=True)
+    assert lake.ingest(orography, set={"model": "later"}).fields == 1

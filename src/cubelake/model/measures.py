@@ -22,7 +22,7 @@ from cubelake.model.meaning import (
 from cubelake.model.moments import DAY
 from cubelake.model.reduction import COUNTS, EXCESSES, Branch, Period, Stage, joins_steps
 from cubelake.model.standard_names import standard_name_of
-from cubelake.model.units import rate_of
+from cubelake.model.units import rate_of, spelt_alike
 
 ADJECTIVES: dict[Period, str] = {
     "day": "daily",
@@ -83,7 +83,7 @@ def shared_units(variables: Iterable[Variable]) -> str:
         measure_of(one, meaning_of(one)).units if may_change_units(one) else one.units
         for one in variables
     }
-    return units.pop() if len(units) == 1 else ""
+    return min(units) if len(set(map(spelt_alike, units))) == 1 else ""
 
 
 def may_change_units(variable: Variable) -> bool:

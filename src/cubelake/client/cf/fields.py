@@ -17,7 +17,7 @@ from cubelake.errors import BadRequest
 from cubelake.grib.naming.overrides import REQUEST_WORDS, Overrides
 from cubelake.grib.writer import FieldWriter
 from cubelake.model.arrays import Floats
-from cubelake.model.calendars import CALENDAR_KEY
+from cubelake.model.calendars import CALENDAR_KEY, Calendar
 from cubelake.model.run_names import SIMULATION_KEYS
 from cubelake.query.parse.spelling import canonical_key
 
@@ -37,17 +37,28 @@ class Reader:
         self._listed: dict[object, Grid] = {}  # by their uuid
         self.areas: dict[tuple[object, Run], Floats] = {}  # as each run's own files have them
         self._has_placed = False  # whether the grid file has given some cells their coordinates
+        self._calendars: dict[Run, Calendar] = {}  # of the runs' fields that have times
+        self.waiting: list[Path] = []  # files of constants, whose run's calendar may yet show
         self.skipped: list[str] = []  # each variable that is not saved, and why
 
-    def fields(self, given: Any) -> Iterator[bytes]:
+    def fields(self, given: Any, *, may_wait: bool = False) -> Iterator[bytes]:
+        """A constant takes the calendar of its run, if that has been read before."""
         with opened(given) as source:
             keys = run_keys(source.attributes)
             found, reasons = self._fields_in(source)
             if "model" not in keys and self._overrides.keys().isdisjoint(SIMULATION_KEYS):
                 raise BadRequest("no attribute names its model: name the run by `--set model=NAME`")
+            if may_wait and all(times.is_constant for _, times in found.values()):
+                self.waiting.append(given)
+                return
             named = (keys | self._overrides).items()
-            run = frozenset(own for own in named if own[0] in SIMULATION_KEYS.keys() - {"stream"})
+            simulation = frozenset(own for own in named if own[0] in SIMULATION_KEYS)
+            run = frozenset(own for own in simulation if own[0] != "stream")
             for name, (grid, times) in found.items():
+                if times.is_constant:
+                    times = times._replace(calendar=self._calendars.get(simulation, times.calendar))
+                elif CALENDAR_KEY not in self._overrides:  # which holds for constants too
+                    self._calendars[simulation] = times.calendar
                 self._note(source, name, grid)
                 if len(grid.columns) == 3:
                     self.areas.setdefault((grid.keys["uuidOfHGrid"], run), grid.columns[2])

@@ -35,7 +35,12 @@ class Arrays:
 
     def as_grib(self, sources: Iterable[Any]) -> Iterator[Path | Buffer]:
         for source in sources:
-            yield from self.fields_of(source) if holds_arrays(source) else [source]
+            if holds_arrays(source):
+                yield from self.fields_of(source, may_wait=isinstance(source, Path))
+            else:
+                yield source
+        for path in self._reader.waiting if self._reader else ():
+            yield from self.fields_of(path)
 
     def save_grid_files(self, *, replace: bool = False, dry_run: bool = False) -> None:
         """The site keeps one that it has, unless a file was named. Then it raises Conflict."""
@@ -53,13 +58,13 @@ class Arrays:
                 save_columns(self._lake, self._site, grid.keys, grid.columns, how, dry_run)
                 self._saved_grids.update([] if dry_run else [uuid])
 
-    def fields_of(self, source: Any) -> Iterator[bytes]:
+    def fields_of(self, source: Any, *, may_wait: bool = False) -> Iterator[bytes]:
         with naming_extras("grib,xarray"):
             from cubelake.client.cf.fields import Reader
 
             self._reader = self._reader or Reader(self._overrides, self._grid_file)
             piece, size = [], 0
-            for field in self._reader.fields(source):
+            for field in self._reader.fields(source, may_wait=may_wait):
                 piece.append(field)
                 if (size := size + len(field)) >= PIECE_BYTES:
                     yield b"".join(piece)

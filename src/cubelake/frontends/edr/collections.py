@@ -21,6 +21,7 @@ from cubelake.model.field import SOFT_KEYS, UNDATED_KEY, Variable
 from cubelake.model.meaning import meaning_of
 from cubelake.model.measures import may_change_units, measure_of
 from cubelake.model.run_names import simulation_name
+from cubelake.model.units import are_same
 from cubelake.protocol.snapshot import NOT_HEARD, snapshot_text
 from cubelake.security.tokens import Projects
 
@@ -42,7 +43,8 @@ class Collection:
 
     def add(self, variable: Variable) -> None:
         """A parameter whose fields differ in their units is listed with none."""
-        if self.parameters.get(param := variable.key["param"], variable).units != variable.units:
+        known = self.parameters.get(param := variable.key["param"], variable)
+        if not are_same(known.units, variable.units):
             variable = replace(variable, units="", standard_name="")
         self.parameters[param] = variable
 
