@@ -37,5 +37,3 @@ These are the new allowances in `checks/histories`, as their author lists them. 
 - Three open outcomes: a writer that is known only through a third site, a restart that races a comparison at a heal, and the order of events across two stream names.
 - No copy from a closed site is drawn during a cut.
 - A history ends at a heal that shows a rival in a step that a mirror lacks.
-
-A scene of drains also gained a rest: `deploy` in `tests/simulation/drain_scenes.py` waits 2 s between starting processes and reloading them. That is weaker, and has not been replaced.

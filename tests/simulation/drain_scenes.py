@@ -15,9 +15,8 @@ scene = functools.partial(scene_in, SCENES)
 
 def deploy(cluster, config):
     save_config(config, cluster.config_path)
-    cluster.start(*cluster.names(), wait=False)
-    time.sleep(2)
     cluster.reload()
+    cluster.start(*cluster.names(), wait=False)
     time.sleep(8)
 
 

@@ -313,7 +313,7 @@ def a_copied_correction_waits_for_a_removed_site(cluster, how):
         lynx.ingest(RIVAL.steps([0]), expires="60s")
     else:
         getattr(kestrel, how)(WHOLE, "lynx", expires="60s")
-    time.sleep(10)
+    eventually(lambda: held(lynx) == fields(RIVAL, [0]))
     cluster.stop(*cluster.names("kestrel"))
     del config.sites["kestrel"]
     deploy(cluster, config)
