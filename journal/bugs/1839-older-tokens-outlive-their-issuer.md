@@ -13,4 +13,4 @@ An admin also counts if their expired token is still stored, or a stored token n
 
 **Cost.** Jobs with such tokens need new ones, unless the admin is revoked with `--keep-issued`. Nothing is stored about an admin whose last token expired before format 6, so revoke `admin` or each token for such a one.
 
-**Tests.** The tests of tokens of unknown issuer in `tests/security/test_issuers.py`.
+**Tests.** The tests of tokens of unknown issuer in `tests/security/test_issuers.py`. What remains is a test in `tests/security/test_open_limits.py`, which is expected to fail.

@@ -14,4 +14,4 @@ Hiding a file that has no run would take it from the writer who has just given i
 
 **Cost.** After a stream begins, the next outsider's request looks through the variables on grids that have a file.
 
-**Tests.** `tests/security/test_private_grids.py`.
+**Tests.** `tests/security/test_private_grids.py`. What remains is a test in `tests/security/test_open_limits.py`, which is expected to fail.

@@ -1,6 +1,6 @@
 # A site restored from before the first project opens a private run's step
 
-**Status.** Fixed.
+**Status.** Fixed. Open: the cost below, while no other site answers.
 
 **Found by.** A model testing the operator's tools.
 
@@ -13,4 +13,4 @@ The second waited for every other site, so one dead site hid new runs after any 
 
 **Cost.** In a lake without projects, after all of a site's nodes have stopped, a run that an admin of every site begins there without a `project` is hidden from readers until it has heard from one site that kept running, or from all. The project `-` or `never_restored` avoids that. Such a lake also logs one entry for each start of a node.
 
-**Tests.** `tests/security/test_restored_sites.py`.
+**Tests.** `tests/security/test_restored_sites.py`. What remains is a test in `tests/security/test_open_limits.py`, which is expected to fail.

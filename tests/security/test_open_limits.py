@@ -2,6 +2,9 @@
 
 import pytest
 
+from cubelake.security import tokens
+from tests.client.test_grid_files import csv_file, field
+from tests.lake import Simulation
 from tests.security.test_federation import init
 from tests.security.test_issuers import token_from, works
 from tests.security.test_redeploying import hosts, site
@@ -24,3 +27,30 @@ def test_a_site_that_is_cut_off_refuses_a_revoked_token(make_cluster):
 def test_a_gateways_machine_cannot_make_a_token_for_another_site(tmp_path):
     bundles = init(tmp_path, hosts(kestrel=site(list("abc")), orca=site(list("def")))).bundles
     assert (bundles["a"] / "secret").read_bytes() != (bundles["d"] / "secret").read_bytes()
+
+
+@is_open("nothing says whose a grid file is while no run lies on its grid")
+def test_an_outsider_does_not_see_a_grid_file_that_came_before_its_run(make_cluster, tmp_path):
+    lake = make_cluster(nodes=1, copies=1).connect()
+    job = lake.with_token(lake.issue_token("job", "write", "kestrel", projects=["p1"])["token"])
+    job.add_grid(csv_file(tmp_path), field(6))
+    assert "grid-" not in str(token_from(lake, "ana", "read")[0].call("GET", "/v1/streams"))
+
+
+@is_open("the lake cannot tell that the subject was an admin")
+def test_older_tokens_end_with_an_admin_who_left_no_trace(make_cluster):
+    cluster = make_cluster(nodes=1, copies=1)
+    lake = cluster.connect()
+    older = lake.with_token(tokens.issue(cluster.config.secret(), "spare", "admin", lifetime=600))
+    lake.revoke(subject="eve")
+    assert not works(older)
+
+
+@is_open("a site that hears no other cannot tell a reboot from a restore")
+def test_a_new_run_is_open_after_a_reboot_while_the_only_other_site_is_down(make_cluster):
+    cluster, run = make_cluster(sites=["kestrel", "orca"], nodes=1, copies=1), Simulation()
+    ana, _ = token_from(lake := cluster.connect("kestrel"), "ana", "read")
+    cluster.stop(*cluster.names())
+    cluster.start(*cluster.names("kestrel"))
+    lake.ingest(run.steps([0]))
+    assert ana.download(run.request([0]), partial=True)

@@ -2,6 +2,9 @@
 
 import shutil
 
+import pytest
+
+import cubelake
 from tests.lake import Simulation, eventually
 from tests.security.test_issuers import token_from
 
@@ -34,3 +37,30 @@ def test_a_new_run_is_open_after_a_gateways_restart_while_another_site_is_down(m
     cluster.start("kestrel-gateway-1")
     lake.ingest(run.steps([0]))
     assert ana.download(run.request([0]), partial=True)
+
+
+def test_one_sites_word_shows_a_restarted_one_that_the_lake_has_no_project(make_cluster):
+    cluster = make_cluster(sites=["kestrel", "orca", "lynx"], nodes=1, copies=1)
+    lake, run = cluster.connect("kestrel"), Simulation()
+    ana, _ = token_from(lake, "ana", "read")
+    eventually(lambda: all(link["up"] for link in cluster.connect("lynx").status()["links"]))
+    cluster.stop(*cluster.names("orca"), *cluster.names("kestrel"))
+    cluster.start(*cluster.names("kestrel"))
+    eventually(lambda: any(link["up"] for link in lake.status()["links"]))
+    lake.ingest(run.steps([0]))
+    assert ana.download(run.request([0]), partial=True)
+
+
+def test_a_job_is_told_to_wait_for_a_run_that_a_restarted_site_cannot_yet_open(make_cluster):
+    cluster, run = make_cluster(sites=["kestrel", "orca"], nodes=1, copies=1), Simulation()
+    lake = cluster.connect("kestrel")
+    token = lake.issue_token("job", "write", "kestrel")["token"]
+    hasty = cluster.connect("kestrel", timeouts=cubelake.Timeouts(retry=0)).with_token(token)
+    cluster.stop(*cluster.names())
+    cluster.start(*cluster.names("kestrel"))
+    lake.ingest(run.steps([0]))
+    with pytest.raises(cubelake.Unavailable, match="once that site answers"):
+        hasty.ingest(run.steps([1]))
+    cluster.start(*cluster.names("orca"))
+    lake.with_token(token).ingest(run.steps([1]))
+    run.check_readable(hasty, [0, 1])
