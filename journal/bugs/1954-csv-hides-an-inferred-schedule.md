@@ -1,6 +1,6 @@
 # 1954. CSV does not say that it rests on an inferred schedule
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model that compared the manual with the promises.
 
@@ -8,8 +8,8 @@
 
 **Cause.** The CSV has no place for it.
 
-**Fix.** None has been tried.
+**Fix.** A CSV that rests on one has the column `inferred`. It comes after the others, but in a wide CSV before the places, which stay last. GRIB keeps its bytes, so it still has only the header and the command line's message.
 
-**Cost.** None so far.
+**Cost.** One more column in most CSVs of runs that declare nothing.
 
-**Tests.** `test_csv_says_that_it_rests_on_an_inferred_schedule` in `tests/client/test_open_bugs_of_one_site.py` is expected to fail.
+**Tests.** `test_every_interface_names_the_inferred_keys_until_they_are_declared` in `tests/cluster/reading/test_inferred_mark.py`.

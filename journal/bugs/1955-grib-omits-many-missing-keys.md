@@ -8,7 +8,7 @@
 
 **Cause.** The header is limited to 4,000 bytes, and GRIB has no other place for the keys.
 
-**Fix.** None has been tried.
+**Fix.** None is built. More header bytes would break at proxies, and text after the last message would make the file other than its messages. The manual now says that `/v1/cost` with the answer's snapshot lists the keys, but for those that a node failed to read.
 
 **Cost.** None so far.
 

@@ -46,16 +46,6 @@ def test_follow_saves_no_step_with_fewer_fields_than_it_was_told(cluster, lake, 
     assert (dates.count(day(0)), dates.count(day(1))) == (2, 0)
 
 
-@open_bug(1954)
-def test_csv_says_that_it_rests_on_an_inferred_schedule(cluster, lake):
-    lake.ingest([grib(day(n), expver="i001") for n in (0, 2, 4)])
-    request = {"expver": "i001", "date": "all", "feature": POINT}
-    with Http(cluster) as http:
-        answer = http.post("/v1/extract?format=csv", json={"request": request})
-    assert "date" in answer.headers["X-Inferred"]
-    assert "inferred" in answer.text
-
-
 @open_bug(1955)
 def test_a_partial_grib_answer_names_many_missing_keys(cluster, lake):
     held = np.random.default_rng(0).random((40, 12)) < 0.5

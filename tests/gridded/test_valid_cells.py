@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from cubelake import BadRequest, CubelakeError, grib
+from cubelake.client.lake import Lake
 from cubelake.geometry.sphere import to_vectors
 from tests.frontends.conftest import http  # noqa: F401
 from tests.gridded.holdings import centres, field, smooth
@@ -107,16 +108,16 @@ def test_slips_are_refused_with_their_cause(lake, monkeypatch):
         lake.extract(asked, interpolation="linear")
     with pytest.raises(BadRequest, match="any or valid, not 'sea'"):
         lake.extract(asked | {"feature": asked["feature"] | {"nearest": "sea"}})
-    sent = lake.with_valid_cells
+    sent = Lake.with_valid_cells
 
-    def as_to_an_older_site(query):
-        own, moved = sent(query)
+    def as_to_an_older_site(self, query):
+        own, moved = sent(self, query)
         return own if moved is None else query.replace(b'"valid"', b'"any"'), moved
 
-    monkeypatch.setattr(lake, "with_valid_cells", as_to_an_older_site)
+    monkeypatch.setattr(Lake, "with_valid_cells", as_to_an_older_site)
     with pytest.raises(CubelakeError, match="must be upgraded"):
         lake.extract(asked)
-    monkeypatch.setattr(lake, "with_valid_cells", lambda query: (query, None))
+    monkeypatch.setattr(Lake, "with_valid_cells", lambda _, query: (query, None))
     with pytest.raises(BadRequest, match="needs a newer client"):
         lake.extract(asked)
 
@@ -149,14 +150,14 @@ def test_a_series_that_was_not_searched_is_not_in_a_whole_answer(lake, monkeypat
         field("regular", p, 0, of, expver="late") for p, of in ((AIR, smooth), (SST, sea))
     )
     lake.ingest(air)
-    listing = lake.keys
+    listing = Lake.keys
 
-    def then_the_sea_arrives(selector):
-        listed = listing(selector)
+    def then_the_sea_arrives(self, selector):
+        listed = listing(self, selector)
         lake.ingest(water, stream="late-sea")
         return listed
 
-    monkeypatch.setattr(lake, "keys", then_the_sea_arrives)
+    monkeypatch.setattr(Lake, "keys", then_the_sea_arrives)
     request = asking([], EUROPE, [AIR, SST], expver="late", step=0)
     first = lake.extract(request, partial=True)
     assert first.partial and [series.name for series in first.series()] == ["2t"]

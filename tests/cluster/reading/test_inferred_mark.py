@@ -1,5 +1,6 @@
 """An answer that rests on an undeclared schedule says so, through every interface."""
 
+import csv
 import json
 
 import pyarrow.parquet
@@ -22,6 +23,11 @@ def test_every_interface_names_the_inferred_keys_until_they_are_declared(
         assert answer.ok, answer.text
         return answer.headers.get("X-Inferred", "")
 
+    def column(result, **terms):
+        with result.save(tmp_path / "a.csv", **terms).open() as file:
+            (text,) = {row.get("inferred", "") for row in csv.DictReader(file)}
+        return text
+
     def marks():
         result = lake.extract(request, feature=BOX)
         lists = [
@@ -37,6 +43,8 @@ def test_every_interface_names_the_inferred_keys_until_they_are_declared(
         return [
             *map(",".join, lists),
             xr.load_dataset(result.save(tmp_path / "a.nc")).attrs.get("inferred", ""),
+            column(result),
+            column(lake.extract(request, feature=BOX, reduce="area-mean"), wide=True),
             table.metadata.get(b"inferred", b"").decode(),
             lake.open_dataset(request).attrs.get("inferred", ""),
             header("/v1/download?format=grib"),
@@ -44,7 +52,7 @@ def test_every_interface_names_the_inferred_keys_until_they_are_declared(
             printed.partition("no schedule declares it: ")[2].partition("\n")[0],
         ]
 
-    assert marks() == ["date"] * 12
+    assert marks() == ["date"] * 14
     assert lake.download("expver=mark, param=2t, date=19900101/19900102").inferred == []
     lake.declare({"expver": "mark"}, "1d")
-    assert marks() == [""] * 12
+    assert marks() == [""] * 14

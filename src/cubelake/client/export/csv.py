@@ -26,13 +26,13 @@ ROWS_AT_ONCE, VALUES_AT_ONCE = 1024, 8192  # whose text stays in the processor's
 
 
 def write_csv(result: Extraction, path: Path, progress: Progress | None) -> None:
-    table = RowTable(result, ALWAYS)
+    table, inferred = RowTable(result, ALWAYS), _inferred(result)
 
     def rows(end: str) -> Iterator[str]:
         for block in table.blocks(progress):
-            yield from _rows(block, table.columns, end)
+            yield from _rows(block, table.columns, ",".join(["", *inferred.values()]) + end)
 
-    _write(result, path, list(table.columns), rows)
+    _write(result, path, [*table.columns, *inferred], rows)
 
 
 def write_wide_csv(result: Extraction, path: Path, progress: Progress | None) -> None:
@@ -40,14 +40,16 @@ def write_wide_csv(result: Extraction, path: Path, progress: Progress | None) ->
     table = RowTable(result, ALWAYS)
     of_places = {*OF_VALUES, *place_labels(result)}
     columns = {name: kind for name, kind in table.columns.items() if name not in of_places}
-    titles = [*columns, *_place_titles(result)]
+    inferred = _inferred(result)
+    titles = [*columns, *inferred, *_place_titles(result)]
+    between = ",".join(["", *inferred.values(), ""])  # the labels and the values
     if repeated := [name for name, count in Counter([*titles, *MARKS]).items() if count > 1]:
         raise BadRequest(f"two columns would be named {repeated[0]!r}: rename that place")
 
     def rows(end: str) -> Iterator[str]:
         for block in table.blocks(progress):
             values = block.by_value["value"]
-            labels = _cells(block._replace(by_value={"value": values[:, :1]}), columns, ",")
+            labels = _cells(block._replace(by_value={"value": values[:, :1]}), columns, between)
             at_once = max(1, VALUES_AT_ONCE // values.shape[1])
             for start in range(0, len(values), at_once):
                 some = values[start : start + at_once]
@@ -56,6 +58,11 @@ def write_wide_csv(result: Extraction, path: Path, progress: Progress | None) ->
                     yield "".join(label) + ",".join(own) + end
 
     _write(result, path, titles, rows)
+
+
+def _inferred(result: Extraction) -> dict[str, str]:
+    """The column, if any, of the keys that were checked only against an inferred schedule."""
+    return {"inferred": _quoted(",".join(result.inferred))} if result.inferred else {}
 
 
 def _place_titles(result: Extraction) -> list[str]:
