@@ -8,7 +8,7 @@
 
 **Cause.** `catalog/views/fields.py`, `_narrow_group` gives a snapshot today's schedule if the run "only went on", and `query/completeness/valid_times.py`, `without_stand_ins` judges by its `last`.
 
-**Fix.** A snapshot gets the schedule that its own steps show. Where the record counts steps that the site lacks, or the run has over 10,000, today's record is cut at the snapshot's last step.
+**Fix.** A snapshot gets the schedule that its own steps show. Where the record counts steps that the site lacks, or the run has over 10,000 or lies in over eight streams, today's record is cut at the snapshot's last step.
 
 **Cost.** A request with `as_of` goes through up to 10,000 step numbers of a run that has gone on, or all of them if any was hidden.
 

@@ -65,7 +65,7 @@ def test_only_lists_what_was_never_saved(run):
 
 def test_only_lists_an_expired_variable(run):
     run.save(range(4), stream="long")
-    run.save(range(4), {"param": 165}, stream="brief", expires="3s")
+    run.save(range(4), {"param": 165}, site="lynx", stream="brief", expires="3s")
     eventually(lambda: not len(run.extract({"param": 165, "date": "all"}, partial=True)))
     for dates in day(1), f"{day(0)}/to/{day(3)}", "all":
         run.refuses({"only": "param:167|param:165", "date": dates})

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from cubelake.catalog.frozen import scheduling as frozen
 from cubelake.catalog.frozen.old_schedule import OldSchedule
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.spans import ALL_TIME, SUPERSEDED, Streams
+from cubelake.catalog.state.spans import ALL_TIME, FEW, SUPERSEDED, Streams
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Tables
 from cubelake.catalog.state.variable_rows import Known, Redeclared, Rescheduled
@@ -266,7 +266,7 @@ def as_it_was(
 
 
 def before_going_on(
-    recorded: dict[int, bytes], streams: Streams, spaced: Container[int]
+    recorded: dict[int, bytes], streams: Streams, spaced: Container[int], *, is_amended: bool
 ) -> dict[int, bytes]:
     """These records as they were when their runs had only those streams, and the same spacings.
 
@@ -283,8 +283,9 @@ def before_going_on(
             return now.until(shown.last).pack()
         return replace(shown, declared=now.declared).pack()
 
-    if sum(one.last for one in streams) > LONG_RUN and not any(one.hidings for one in streams):
-        last = max(one.ends[0] for one in streams)
+    is_long = len(streams) > FEW or sum(one.last for one in streams) > LONG_RUN
+    if is_long and not is_amended:
+        last = streams.last_base
         cut = functools.cache(lambda packed: Schedule.unpack(packed).until(last).pack())
         return {number: cut(packed) for number, packed in recorded.items()}
     shown = from_steps(recorded, streams)

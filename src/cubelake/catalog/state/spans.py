@@ -162,6 +162,13 @@ class Streams(Sequence[Stream]):
         return int(self._spans.changed[self._slots].max())
 
     @property
+    def last_base(self) -> int:
+        """The latest that any of them reaches, even with a hidden step."""
+        if self._spans is None or len(self) <= FEW:
+            return max(stream.ends[0] for stream in self._streams)
+        return int(self._spans.ends[self._slots].real.max())
+
+    @property
     def live_bytes(self) -> int:
         if self._spans is None or len(self) <= FEW:
             return sum(stream.live_bytes for stream in self._streams)

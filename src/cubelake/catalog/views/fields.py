@@ -178,7 +178,9 @@ class FieldView(StreamView):
         if not sees_all:
             return _held_by(streams, group)
         alike = {n: known.cadence for n, known, _ in group if known.rescheduled <= self.as_of}
-        cadences = scheduling.before_going_on(alike, streams, self._tables.spaced) if alike else {}
+        cadences = alike and scheduling.before_going_on(
+            alike, streams, self._tables.spaced, is_amended=group[0].streams.any_amended
+        )
         went_on = [
             Match(number, replace(known, cadence=cadences[number]), streams)
             for number, known, _ in group
