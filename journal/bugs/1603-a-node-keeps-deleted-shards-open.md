@@ -12,7 +12,7 @@ Two of the three runs that idled for 70 s had deleted files open. None of three 
 **Cause.** A hedged call (`_Race` in `flow/hedging.py`) kept the `Unavailable` of a failed attempt, whose traceback holds the race. That cycle held the callers' frames, and so their shards, and an idle node makes no full collection.
 
 **Fix.** A race lets go of its errors and attempts as it ends. That alone still left a file open in one of the first five runs, by a cycle that we did not trace.
-So a node also looks every 5 s for open files that are deleted, and makes a collection if one stays (`host/deleted_files.py`).
+So a node also looks every 5 s for open files that are deleted, and makes a collection if one stays (`host/deleted_files.py`). Ten runs of ten then left none open.
 
 **Cost.** A full collection now and then, while a deleted file is being read.
 

@@ -17,5 +17,12 @@ A busy machine still answers some calls, so overload is rationed as before. We f
 On one machine, none of 2,549 points was then refused or waited over 1.5 s. Only the 39 VMs could confirm that their spells had no other cause.
 
 **Cost.** Rebuilding a silent machine's shards is no longer limited to a tenth of the load.
+We ran `benchmarks/overload.py` once each, with three sites of six nodes, on a machine that was busy with other work. So it shows only that overload still collapses nothing.
+
+| Requests a second | Answered a second, at 00f00b94 and after | Points' p99, in seconds |
+| --- | --- | --- |
+| 40 | 43, 43 | 0.18, 0.14 |
+| 640 | 255, 333 | 6.1, 1.7 |
+| 80, with a node killed for 8 s | 85, 83 | 0.20, 0.43 |
 
 **Tests.** `test_nodes_that_pause_in_turn_hold_up_no_point` in `tests/cluster/failures/test_nobody_is_held_up.py`, and `tests/flow/test_silence.py`.

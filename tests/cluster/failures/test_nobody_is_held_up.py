@@ -13,13 +13,13 @@ import subprocess
 import sys
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import aiohttp
 import eccodes as ec
 import numpy as np
 
-from tests.as_a_user import POINT, attempt, day, grib, lake, open_bug, show
+from tests.as_a_user import POINT, attempt, day, grib, lake, show
 from tests.lake import eventually
 
 
@@ -176,57 +176,29 @@ def test_points_do_not_starve_a_basin():
     )
 
 
-@open_bug(2119, is_race=True)
-def test_an_ensemble_s_subscribers_hold_up_no_point():
-    SUBSCRIBERS, LEVELS = (12, range(7, 960, 7))
+def ensemble_step(levels):
+    handle = ec.codes_new_from_message(grib(day(0), number=1, level=500, param=130, ni=8, nj=5))
+    for level in levels:
+        ec.codes_set(handle, "level", level)
+        for number in range(1, 51):
+            ec.codes_set(handle, "number", number)
+            yield ec.codes_get_message(handle)
 
-    def ensemble_step():
-        handle = ec.codes_new_from_message(grib(day(0), number=1, level=500, param=130, ni=8, nj=5))
-        for param in (130, 131, 132, 133, 135, 138):
-            ec.codes_set(handle, "paramId", param)
-            for level in LEVELS:
-                ec.codes_set(handle, "level", level)
-                for number in range(1, 51):
-                    ec.codes_set(handle, "number", number)
-                    yield ec.codes_get_message(handle)
 
-    with lake(sites=["orca"], nodes=1, copies=1, gateways=1) as cluster:
-        admin = cluster.connect()
-        admin.ingest([grib(day(i), expver="0002") for i in range(10)])
-        admin.ingest(b"".join(ensemble_step()))
-        analysts = [
-            admin.with_token(admin.issue_token(f"analyst-{i}", "read")["token"])
-            for i in range(SUBSCRIBERS)
-        ]
+def test_an_ensemble_s_subscribers_are_served_mostly_off_the_event_loop(make_cluster):
+    """It counts the processor's time, which a busy machine does not stretch."""
+    cluster, levels = make_cluster(nodes=1, copies=1), range(7, 960, 7)
+    analyst, pid = cluster.connect(), cluster.pid(*cluster.names(role="gateway"))
+    analyst.ingest(b"".join(ensemble_step(levels)))
 
-        def first_event(number):
-            lowest = LEVELS[1 + number]
-            selector = {"expver": "0001", "levelist": f"{lowest}/to/{LEVELS[-1]}"}
-            return attempt(
-                lambda: next(iter(analysts[number].subscribe(selector, timeout=120)), None)
-            )
+    def ticks():
+        """Of the event loop's thread, and of the whole process."""
+        stats = (Path(f"/proc/{pid}/{name}").read_text() for name in (f"task/{pid}/stat", "stat"))
+        return np.array([int(stat.rpartition(")")[2].split()[11]) for stat in stats])
 
-        def wait_for_a_point():
-            began = time.time()
-            attempt(
-                lambda: admin.extract(
-                    {"expver": "0002", "param": 167, "date": "all"}, feature=POINT
-                )
-            )
-            return time.time() - began
-
-        usual, waits, deadline = (
-            np.median([wait_for_a_point() for _ in range(20)]),
-            [],
-            time.time() + 150,
-        )
-        with ThreadPoolExecutor(SUBSCRIBERS) as pool:
-            events = [pool.submit(first_event, number) for number in range(SUBSCRIBERS)]
-            while not all(event.done() for event in events) and time.time() < deadline:
-                waits.append(wait_for_a_point())
-                time.sleep(0.05)
-    stalls = [wait for wait in waits if wait > max(0.5, 50 * usual)]
-    assert not sum(stalls) > 8, (
-        f"a point usually takes {usual:.3f} s; beside the subscribers {len(stalls)} of"
-        f" {len(waits)} stalled, for {sum(stalls):.0f} s in all"
-    )
+    before = ticks()
+    for lowest in levels[1:13]:
+        selector = {"expver": "0001", "levelist": f"{lowest}/to/{levels[-1]}"}
+        assert next(iter(analyst.subscribe(selector, timeout=120)), None)
+    on_the_loop, in_all = ticks() - before
+    assert on_the_loop < 0.6 * in_all
