@@ -3,6 +3,7 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 import requests
 
 from tests.as_a_user import POINT, day, grib, lake
@@ -54,7 +55,8 @@ def test_a_resumed_download_of_a_snapshot_keeps_its_steps():
         assert download.result().messages() == fields
 
 
-def test_a_step_that_moves_during_a_request_is_delivered():
+@pytest.mark.parametrize("is_busy", [True, False])
+def test_a_step_that_moves_during_a_request_is_delivered(is_busy):
     run = {"expver": "0001"}
     request = run | {"param": 167, "date": "all", "feature": POINT}
     other = {"expver": "0002", "param": 167, "date": day(0), "site": "a", "feature": POINT}
@@ -71,7 +73,7 @@ def test_a_step_that_moves_during_a_request_is_delivered():
         a.copy(run | {"date": day(0)}, "c")
         a.release(run | {"date": day(0)}, "a")
         a.withdraw(run | {"param": 165, "date": day(4)}, reason="wrong")
-        while not asking.done():  # Its gateway so hears of the release.
+        while is_busy and not asking.done():  # Its gateway so hears of the release.
             d.extract(other)
             time.sleep(0.05)
         assert len(asking.result()) == 6
