@@ -1,6 +1,6 @@
 # 1942. A card counts only one variable's steps
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model that used the web page in Chromium.
 
@@ -8,8 +8,8 @@
 
 **Cause.** `count_steps` in `gateway/listing/steps.py` counts the series that has most.
 
-**Fix.** None has been tried.
+**Fix.** It counts the distinct pairs of start and valid time over all variables.
 
-**Cost.** None so far.
+**Cost.** None.
 
-**Tests.** `test_a_card_counts_the_steps_of_all_variables` in `tests/frontends/test_page_open_bugs.py` is expected to fail.
+**Tests.** `test_a_card_counts_the_steps_of_all_variables` in `tests/frontends/test_page_is_true_to_the_lake.py`.

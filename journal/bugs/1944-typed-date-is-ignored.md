@@ -1,6 +1,6 @@
 # 1944. A date in another form is ignored
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model that used the web page in Chromium.
 
@@ -8,8 +8,8 @@
 
 **Cause.** Such calendars get a text box, and `dates.js` passes over whatever is not `YYYY-MM-DD`.
 
-**Fix.** None has been tried.
+**Fix.** A date that begins with its year is read in any usual spelling. Other text stays in its box, and a message replaces the plot.
 
-**Cost.** None so far.
+**Cost.** None.
 
-**Tests.** `test_a_typed_date_is_used_or_refused` in `tests/frontends/test_page_open_bugs.py` is expected to fail.
+**Tests.** `test_a_typed_date_is_used_or_refused` in `tests/frontends/test_page_is_true_to_the_lake.py`.

@@ -1,6 +1,6 @@
 # 1945. Three cities make a triangle
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model that used the web page in Chromium.
 
@@ -8,8 +8,8 @@
 
 **Cause.** The page takes three or more places for corners.
 
-**Fix.** None has been tried.
+**Fix.** Places between semicolons are points. They make a polygon only if the last repeats the first.
 
-**Cost.** None so far.
+**Cost.** A typed polygon must now be closed. Links keep their polygons.
 
-**Tests.** `test_three_cities_are_three_points` in `tests/frontends/test_page_open_bugs.py` is expected to fail.
+**Tests.** `test_three_cities_are_three_points` in `tests/frontends/test_page_is_true_to_the_lake.py`.

@@ -1,6 +1,6 @@
 # 1946. The copied code fails for two calendars
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model that used the web page in Chromium.
 
@@ -8,8 +8,8 @@
 
 **Cause.** `snippets.js` always asks for xarray or NetCDF, whose one time axis cannot hold both.
 
-**Fix.** None has been tried.
+**Fix.** An answer of several calendars is copied with `to_pandas()` or `-o series.csv`, and has no NetCDF button.
 
-**Cost.** None so far.
+**Cost.** None.
 
-**Tests.** `test_the_copied_code_for_two_calendars_runs` in `tests/frontends/test_page_open_bugs.py` is expected to fail.
+**Tests.** `test_the_copied_code_for_two_calendars_runs` in `tests/frontends/test_page_is_true_to_the_lake.py`.

@@ -1,6 +1,6 @@
 # 1947. A plot stays refused after a maintenance
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model that used the web page in Chromium.
 
@@ -8,8 +8,8 @@
 
 **Cause.** `PASSING` in `answer.js` lacks the reason `maintenance`, so the page does not ask again.
 
-**Fix.** None has been tried.
+**Fix.** That reason is in the list, so the page asks again every few seconds.
 
-**Cost.** None so far.
+**Cost.** None.
 
-**Tests.** `test_a_plot_returns_with_its_site` in `tests/frontends/test_page_open_bugs.py` is expected to fail.
+**Tests.** `test_a_plot_returns_with_its_site` in `tests/frontends/test_page_is_true_to_the_lake.py`.

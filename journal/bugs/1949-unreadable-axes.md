@@ -1,6 +1,6 @@
 # 1949. The plot's axes and readout fail in three cases
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model that used the web page in Chromium.
 
@@ -8,8 +8,8 @@
 
 **Cause.** By reading: `chart.js` leaves Gregorian ticks and the range of values to uPlot. The readout matches points by their period's middle, which differs between calendars.
 
-**Fix.** None has been tried.
+**Fix.** Years before 200 get the page's own ticks, with room for the last. A period lies halfway between its two ends on the axis's calendar. A constant gets a margin of 1%.
 
-**Cost.** None so far.
+**Cost.** None.
 
-**Tests.** `test_the_first_years_have_ticks`, `test_a_year_of_two_calendars_is_read_out_together` and `test_the_axis_of_one_value_stays_near_it` in `tests/frontends/test_page_open_bugs.py` are expected to fail.
+**Tests.** `test_the_first_years_have_ticks`, `test_a_year_of_two_calendars_is_read_out_together` and `test_the_axis_of_one_value_stays_near_it` in `tests/frontends/test_page_is_true_to_the_lake.py`.

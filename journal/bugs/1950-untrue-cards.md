@@ -1,6 +1,6 @@
 # 1950. Four kinds of card are untrue
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model that used the web page in Chromium.
 
@@ -8,8 +8,8 @@
 
 **Cause.** By reading: `cards.js` ends each site's bar at its last time, and shows `first_expiry` and valid times. `catalog.js` takes any later end for growth.
 
-**Fix.** None has been tried.
+**Fix.** A bar reaches the next site's if that has the next step. The card shows the first and last expiry. The listing has `by_month` for seasonal means, and `last_saved`, which a reinstated end does not pass.
 
-**Cost.** None so far.
+**Cost.** An operational forecast's reinstated end still counts as growth on a page that never saw it.
 
-**Tests.** `test_the_bar_is_unbroken_where_a_run_goes_on_at_another_site`, `test_a_reinstated_end_is_no_growth_to_a_page_that_never_saw_it`, `test_a_card_has_both_expiries` and `test_a_seasonal_card_has_the_dates_of_its_plot` in `tests/frontends/test_page_open_bugs.py` are expected to fail.
+**Tests.** `test_the_bar_is_unbroken_where_a_run_goes_on_at_another_site`, `test_a_reinstated_end_is_no_growth_to_a_page_that_never_saw_it`, `test_a_card_has_both_expiries` and `test_a_seasonal_card_has_the_dates_of_its_plot` in `tests/frontends/test_page_is_true_to_the_lake.py`.

@@ -219,7 +219,7 @@ def test_each_statistic_is_plotted(page, cluster):
 
 
 def test_the_keyboard_alone_makes_a_polygon(page):
-    type_place(page, "Paris; Moscow; 30N 20E")
+    type_place(page, "Paris; Moscow; 30N 20E; Paris")
     expect(page.locator("#title")).to_contain_text("mean over the polygon")
     assert feature(page)["coordinates"][0][2] == [20, 30]
     page.get_by_role("button", name="Polygon").press("Enter")

@@ -137,7 +137,7 @@ def test_an_area_has_one_mean_a_name_and_a_note_of_what_has_no_values(page, lake
         drop(page, f"{name}.geojson", json.dumps(basins[name]))
         expect(page.locator("#title")).to_contain_text(name)
         assert values(page) == [mean]
-    type_place(page, across := "10, 170; 10, 190; 30, 190")
+    type_place(page, across := "10, 170; 10, 190; 30, 190; 10, 170")
     expect(page.locator("#title")).to_contain_text("the polygon")
     expect(page.get_by_label("Place:")).to_have_value(across)
 

@@ -17,7 +17,7 @@ class Holding(msgspec.Struct):
     streams: list[str]
     first: int
     last: int
-    steps: int  # of the variable that has most
+    steps: int  # at which any variable has a field
     fields: int
     gaps: list[tuple[int, int]] = []  # the times around each stretch without steps
     bytes: int = 0  # A gateway of release 0.2 gives these three only for all sites together.
@@ -68,6 +68,8 @@ class Simulation(msgspec.Struct, omit_defaults=True):
     version: str = ""  # changes with its fields, as after a correction. Only with `parameters`
     calendar: str = ""  # unless it is Gregorian
     dates: tuple[str, str] | None = None  # with a `calendar`: `first` and `last` as ISO 8601
+    by_month: bool = False  # each field is a seasonal forecast's month, and is valid at its end
+    last_saved: int | None = None  # if later steps than `last` were saved, such as withdrawn ones
 
 
 class SiteState(msgspec.Struct):

@@ -10,7 +10,7 @@ from cubelake.catalog.summaries.times import TimeExtent
 from cubelake.gateway.other_sites.summaries import PackedVariables, StreamSummary, unpack_variables
 from cubelake.model.calendars import GREGORIAN, Calendar
 from cubelake.model.dating import Dating, dating_of
-from cubelake.model.field import GRID_FILE_KEY, SOFT_KEYS, Variable
+from cubelake.model.field import GRID_FILE_KEY, Variable
 from cubelake.model.moments import Moment, Moments, time_key
 from cubelake.model.run_names import (
     is_operational_forecast,
@@ -54,10 +54,11 @@ class VariableGroup:
         return {variable.key["param"]: variable for variable in self.variables}
 
     @functools.cached_property
-    def series(self) -> list[frozenset[tuple[str, str]]]:
-        """The variables without their soft keys, which may change along a series."""
-        keys = (variable.key.items() for variable in self.variables)
-        return list({frozenset(pair for pair in key if pair[0] not in SOFT_KEYS) for key in keys})
+    def last_saved(self) -> int:
+        """A valid time that it has reached, even if those steps have since been withdrawn."""
+        own = self.schedule
+        lead = own.lead_bounds[int(own.first == own.last)]
+        return int(self.dating.valid_times(Moments.of([(own.last, int(lead))]))[0])
 
     @functools.cached_property
     def pairs(self) -> frozenset[tuple[str, str]]:

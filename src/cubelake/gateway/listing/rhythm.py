@@ -17,14 +17,18 @@ from cubelake.query.selection import Axis, column
 _PERIODS = {"day": DAY, "month": SHORTEST_MONTH, "season": 90 * DAY, "year": 365 * DAY}
 
 
+def timetable_of(parts: list[GroupSteps], axes: tuple[str, ...]) -> Timetable:
+    records = {record for part in parts for record in part.group.cadences}
+    stocks = [Stock("", b"", b"", record) for record in records]
+    return Timetable(axes, parts[0].group.dating, stocks, Timelines())
+
+
 def time_keys(parts: list[GroupSteps], axes: tuple[str, ...], steps: float) -> dict[str, str]:
     """Lists of values that spell out the stored times, or nothing if those are irregular.
 
     A summary's schedule may be out of date, so it must also account for the number of `steps`.
     """
-    records = {record for part in parts for record in part.group.cadences}
-    stocks = [Stock("", b"", b"", record) for record in records]
-    series = Timetable(axes, parts[0].group.dating, stocks, Timelines())
+    series = timetable_of(parts, axes)
     bases, leads = zip(*(corner for part in parts for corner in part.corners), strict=True)
     asked = Axis(spans=((min(leads), max(leads)),))
     due = series.named(days_between(min(bases), max(bases)), ANY, asked)

@@ -2,10 +2,12 @@
 
 import functools
 import re
-from collections.abc import Iterable
+from collections.abc import Collection
 
 from cubelake.gateway.listing.parts import GroupSteps, VariableGroup
+from cubelake.model.calendars import BY_NAME, CALENDAR_KEY
 from cubelake.model.field import Variable
+from cubelake.model.moments import iso_time
 from cubelake.query.parse.spelling import canonical_key
 
 Term = tuple[str, str]  # a key, which a plain word lacks, and the text
@@ -56,7 +58,15 @@ def _about_variables(parts: list[GroupSteps], search: str) -> tuple[Term, ...]:
     """The terms that the simulation's run, sites and names do not meet."""
     own = {("name", parts[0].simulation), *parts[0].run.items()}
     own |= {pair for part in parts for pair in (("site", part.site), ("source", part.stream))}
-    return tuple(term for term in terms_of(search) if not _has(own, *term))
+    unmet = (term for term in terms_of(search) if not _has(own, *term))
+    return tuple(term for term in unmet if not _spans(parts, *term))
+
+
+def _spans(parts: list[GroupSteps], key: str, text: str) -> bool:
+    """Whether the word is a month or day within its times. A forecast goes by its start alone."""
+    if key or parts[0].run or not re.fullmatch(r"\d{4}(-\d\d){1,2}", text):
+        return False
+    return any(iso_time(one.first)[: len(text)] <= text <= iso_time(one.last) for one in parts)
 
 
 @functools.lru_cache(4096)
@@ -79,7 +89,10 @@ def _meeting(group: VariableGroup, terms: tuple[Term, ...]) -> list[Variable]:
     ]
 
 
-def _has(pairs: Iterable[tuple[str, str]], key: str, text: str) -> bool:
+def _has(pairs: Collection[tuple[str, str]], key: str, text: str) -> bool:
+    calendar = BY_NAME.get(text) if key in ("", CALENDAR_KEY) else None
+    if calendar and (CALENDAR_KEY, calendar.name) in pairs:
+        return True
     undashed = text.replace("-", "") if re.fullmatch(r"\d{4}(-\d\d)+", text) else text  # a date
     if key:
         wanted = canonical_key(key)

@@ -68,6 +68,7 @@ def summarize(
     holdings = [_holding(own, sites) for own in grouped(parts, lambda part: part.site).values()]
     first, last = min(part.first for part in parts), max(part.last for part in parts)
     calendar = key_for(calendar_at(last)).get(CALENDAR_KEY, "")
+    saved = [own.last_saved for own in groups if not (own.by_run or own.schedule.empty)]
     return Simulation(
         name=parts[0].simulation,
         keys={name: "/".join(own) for name, own in values.items()} | parts[0].run,
@@ -87,6 +88,8 @@ def summarize(
         version=_version(parts) if in_detail else "",
         calendar=calendar,
         dates=(iso_time(first), iso_time(last)) if calendar else None,
+        by_month=all(group.dating.calendar_month for group in groups),
+        last_saved=max((time for time in saved if time > last), default=None),
     )
 
 
@@ -104,7 +107,7 @@ def _holding(parts: list[GroupSteps], sites: list[SiteState]) -> Holding:
         streams=sorted({part.stream for part in parts}),
         first=min(part.first for part in parts),
         last=max(part.last for part in parts),
-        steps=count_steps(grouped(parts, lambda part: part.group)),
+        steps=count_steps(parts),
         fields=sum(part.fields for part in parts),
         gaps=find_gaps(parts),
         bytes=sum(part.bytes for part in parts),

@@ -10,7 +10,7 @@ import { state } from "./state.js";
 
 const RETRY_AFTER = 4000;
 const STEPS_BEYOND = [2, 32, 512, 8192, 131_072];
-const PASSING = ["unavailable", "overloaded", "internal", "unreachable", "lost"]; // errors and reasons that may end by themselves
+const PASSING = ["unavailable", "overloaded", "internal", "unreachable", "maintenance", "lost"]; // errors and reasons that may end by themselves
 
 let last = {}; // the latest job, what was chosen and stored then, and when to try again
 let asking = null;

@@ -33,6 +33,8 @@ async function call(path, options = {}) {
 export const simulations = async (options) =>
   (await call(`v1/simulations?${new URLSearchParams(options)}`, { signal: AbortSignal.timeout(LISTING_PATIENCE) })).json();
 
+export const sites = async () => (await call("v1/sites", { signal: AbortSignal.timeout(LISTING_PATIENCE) })).json();
+
 export const place = async (feature) => (await call("v1/place", { method: "POST", body: JSON.stringify({ feature }) })).json();
 
 export const stations = async (table) => (await call("v1/stations", { method: "POST", body: JSON.stringify(table) })).json();

@@ -65,9 +65,9 @@ export function show(listing) {
   const { simulations, details, search } = listing;
   const [isFirst, isNewSearch, note] = [!ticked.size, search !== searched, noteOn(listing)];
   [ticked, searched, cards] = [details, search, new Map(simulations.map((each) => [each.name, each]))];
-  for (const { name, last } of simulations) {
+  for (const { name, last, last_saved = last } of simulations) {
     const before = growth.get(name);
-    growth.set(name, { last: Math.max(last, before?.last ?? last), at: last > before?.last ? Date.now() : before?.at });
+    growth.set(name, { last: Math.max(last_saved, before?.last ?? last), at: last > before?.last ? Date.now() : before?.at });
   }
   const unlisted = current().chosen.filter(({ name }) => !cards.has(name)).map(title).join(", ");
   $("unlisted").textContent = unlisted ? `Ticked, but not in this list: ${unlisted}. Ticking another replaces it.` : unticked;

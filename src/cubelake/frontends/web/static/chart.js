@@ -1,7 +1,6 @@
 // The plot, by uPlot, with a legend that reads out the values under the pointer or the keyboard.
 
 import { GREGORIAN } from "./calendars.js";
-import { followsGap } from "./curves.js";
 import { $, element, onTheme, swatch, themed } from "./dom.js";
 import { changes } from "./state.js";
 import { uPlot } from "./vendor/libraries.js";
@@ -16,6 +15,7 @@ const TIME_LABELS = [
   [1, "{HH}:{mm}", "\n{YYYY}-{MM}-{DD}", null, "\n{D} {MMM}", null, null, null, 1],
 ];
 const TICK_PIXELS = 120;
+const FIRST_FOR_UPLOT = GREGORIAN.day("0200-01-01"); // It takes the years up to 99, which a margin may reach, for 1900 to 1999.
 
 let plot = null;
 let shown = [];
@@ -36,7 +36,7 @@ function dotsOf(u, series, isSparse) {
 /** A curve is its line, its running mean, and the periods that lack steps. */
 function layersOf({ points, means, along }, stroke, curve) {
   const table = (pick) => {
-    const rows = points.flatMap((point, n) => [...(followsGap(points, n) ? [[along(point) - 1, null]] : []), [along(point), pick(point, n)]]);
+    const rows = points.flatMap((point, n) => [...(point.followsGap ? [[along(point) - 1, null]] : []), [along(point), pick(point, n)]]);
     return [rows.map(([x]) => x), rows.map(([, y]) => y)];
   };
   const dots = { fill: stroke, size: 5, space: 6, filter: dotsOf };
@@ -67,7 +67,7 @@ function widthOf(u, labels) {
   return 22 + Math.max(...(labels ?? [""]).map((label) => u.ctx.measureText(label).width)) / devicePixelRatio;
 }
 
-/** uPlot's ticks are Gregorian. These are the hours, days or months of another calendar. */
+/** uPlot's ticks are Gregorian. These are the hours, days or months of any calendar. */
 function ticksIn(calendar) {
   const every = (step, first, last) => Array.from({ length: Math.floor(last / step) - Math.ceil(first / step) + 1 }, (_, n) => step * (Math.ceil(first / step) + n));
   const splits = (u, _, low, high) => {
@@ -84,11 +84,22 @@ function ticksIn(calendar) {
   return { splits, values };
 }
 
+/** Where a point lies on an axis of another calendar. Equal months, seasons and years share their middles. */
+function placeOf({ x, start, end }, own, calendar) {
+  return x < end ? (own.toward(calendar, start) + own.toward(calendar, end)) / 2 : own.toward(calendar, x);
+}
+
+/** uPlot would give a constant an axis from 0 to twice its value. */
+function rangeOfValues(_, low, high) {
+  const margin = low === high && low !== null ? Math.abs(low) / 100 || 1 : 0;
+  return low === null ? [null, null] : uPlot.rangeNum(low - margin, high + margin, 0.1, true);
+}
+
 /** The axis has the first curve's calendar. Curves of others are fitted to it month by month. */
 export function show(given) {
   shown = given;
   const calendar = given[0]?.calendar;
-  const curves = given.map((curve) => ({ ...curve, along: ({ x }) => curve.calendar.toward(calendar, x) }));
+  const curves = given.map((curve) => ({ ...curve, along: (point) => placeOf(point, curve.calendar, calendar) }));
   plot?.destroy();
   plot = null;
   const colours = curves.map((_, n) => colourOf(n, curves.length));
@@ -107,19 +118,20 @@ export function show(given) {
   const margin = (span) => Math.max(period / 2, span / 80) || words.DAY / 2;
   const padded = (u) => [u.data[0][0], u.data[0].at(-1)].map((time, n, [low, high]) => time + (n ? 1 : -1) * margin(high - low));
   const space = (_, __, low, high, pixels) => Math.max(48, (0.85 * pixels * period) / (high - low));
+  const hasOwnTicks = calendar !== GREGORIAN || curves.some(({ points, along }) => along(points[0]) < FIRST_FOR_UPLOT);
   const wasRead = readAt;
   plot = new uPlot({
     ...size(),
     ms: 1,
     pxAlign: false,
-    padding: [8, 18, 0, 0],
+    padding: [8, hasOwnTicks ? TICK_PIXELS / 2 : 18, 0, 0],
     tzDate: (ms) => uPlot.tzDate(new Date(ms), "Etc/UTC"),
     legend: { show: false },
     focus: { alpha: 0.15 },
     cursor: { y: false, drag: { x: false }, bind: { mouseleave: (_, __, leave) => (event) => isTouched || leave(event) } },
-    scales: { x: { range: padded } },
+    scales: { x: { range: padded }, y: { range: rangeOfValues } },
     axes: [
-      { ...axis, values: TIME_LABELS, space, size: 50, ...(calendar !== GREGORIAN && ticksIn(calendar)) },
+      { ...axis, values: TIME_LABELS, space, size: 50, ...(hasOwnTicks && ticksIn(calendar)) },
       { ...axis, size: widthOf, values: (_, ticks) => ticks.map((tick) => words.value(tick, 8)) },
     ],
     series: [{}, ...layers.map(({ style }) => style)],

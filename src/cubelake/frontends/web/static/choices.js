@@ -85,12 +85,13 @@ export function follow(simulations, place) {
   const { keys, differing } = chooseSimulations(simulations);
   const parameters = chooseParameter(simulations);
   const asked = chooseKeys(parameters, keys);
-  const { valid, wholeDays, holds, span, beyond, isBackwards, isStored } = chooseDates(parameters);
+  const { valid, wholeDays, holds, span, beyond, isBackwards, isStored, problem } = chooseDates(parameters);
   const [{ dated }] = simulations;
   $("dates").hidden = !dated;
   // The lake takes several runs of a forecast for one series, so their statistics would be pooled.
   const areRuns = differing.includes("date") || differing.includes("time");
   const { show, unfit } = chooseStatistic(dated && !areRuns ? offered(parameters, !state.partial && span) : []);
+  if (dated && problem) return { problem };
   if (dated && isBackwards) return { problem: "From is later than To." };
   if (!place) return {};
   const param = unique(parameters.map(({ name }) => name)).length > 1 ? parameters[0].param : parameters[0].name;

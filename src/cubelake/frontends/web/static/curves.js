@@ -1,4 +1,4 @@
-// An answer's series as curves to draw. A point is { x, value, start, end, whole }, in ms of its curve's calendar.
+// An answer's series as curves to draw. A point is { x, value, start, end, whole, followsGap }, in ms of its curve's calendar.
 
 import * as calendars from "./calendars.js";
 import * as words from "./words.js";
@@ -35,13 +35,16 @@ function split(points, areRuns) {
   return [...Map.groupBy(points, way)].flatMap(([label, own]) => split(own).map(([more, some]) => [[label, ...more], some]));
 }
 
-/** Whether steps are missing before the point. Steps may thin out, as a forecast's do. */
-export function followsGap(points, n) {
-  const distance = (at) => points[at]?.x - points[at - 1]?.x || 0;
-  const [before, point] = [points[n - 1], points[n]];
-  if (before && point?.isStatistic) return point.start > before.end;
-  const around = Math.max(distance(n - 1), distance(n + 1));
-  return around > 0 && distance(n) > 1.5 * around;
+/** Marks each point before which steps are missing. Steps may thin out, as a forecast's do, so a spacing is usual if one side has it `repeats` times. */
+function markGaps(points, repeats) {
+  const leaps = points.slice(1).map((point, n) => point.x - points[n].x);
+  leaps.forEach((leap, n) => {
+    const sides = [leaps.slice(Math.max(0, n - repeats), n), leaps.slice(n + 1, n + 1 + repeats)];
+    const full = sides.filter((side) => side.length === repeats);
+    const usual = full.length ? Math.max(...full.map((side) => Math.min(...side))) : Math.min(...sides.flat());
+    const [before, point] = [points[n], points[n + 1]];
+    point.followsGap = point.isStatistic ? point.start > before.end : usual > 0 && leap > 1.5 * usual;
+  });
 }
 
 /** Over exactly one year around each point, with each value weighed by the time that it stands for. */
@@ -52,7 +55,7 @@ function runningMean(points, calendar) {
   const [sums, holes] = [[0], [0]];
   points.forEach(({ value, whole }, n) => {
     sums.push(sums[n] + value * (edges[n + 1] - edges[n]));
-    holes.push(holes[n] + (value === null || !whole || followsGap(points, n) || followsGap(points, n + 1)));
+    holes.push(holes[n] + (value === null || !whole || Boolean(points[n].followsGap || points[n + 1]?.followsGap)));
   });
   let [low, high] = [0, 0];
   const sumUntil = (time, n) => sums[n] + points[n].value * (time - edges[n]);
@@ -71,7 +74,7 @@ function hasSeasons(points) {
 }
 
 /** At most `most` curves. With `areRuns`, each run of a forecast is a curve of its own. */
-export function curvesOf({ series, stations }, isPoints, most, areRuns) {
+export function curvesOf({ series, stations, partial }, isPoints, most, areRuns) {
   const names = [...new Set(series.flatMap(({ key }) => Object.keys(key)))].filter((name) => !ALONG_TIME.includes(name));
   const telling = names.filter((name) => distinct(series, ({ key }) => key[name]) > 1);
   const named = telling.filter((name) => name !== "gridspec" || telling.length === 1 && !isPoints);
@@ -88,6 +91,7 @@ export function curvesOf({ series, stations }, isPoints, most, areRuns) {
       const keys = named.map((name) => first.key[name] && words.key(name, first.key));
       for (const [more, points] of curves.length < most ? split(alike.flatMap((each) => pointsOf(each, cell, areRuns)), areRuns) : [[]]) {
         const label = [...keys, ...more ?? [], where, hasMixedUnits && words.units(first.units)].filter(Boolean).join(" · ") || first.key.model || first.short_name;
+        if (points) markGaps(points, partial ? 3 : 1); // Where steps are known to be missing, one hole must not excuse the next.
         if (curves.length < most) curves.push({ label, points, calendar, means: hasSeasons(points) && runningMean(points, calendar) });
         else left++;
       }

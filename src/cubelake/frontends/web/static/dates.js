@@ -7,8 +7,16 @@ import * as words from "./words.js";
 
 const TYPING_PAUSE = 500;
 const MINUTE = 60_000;
+const LABELS = { from: "From", to: "To" };
 
-const isDate = (text) => /^\d{4}-\d\d-\d\d$/.test(text) && Date.parse(text) < Infinity;
+const isDate = (text) => /^(?!0000)\d{4}-(0[1-9]|1[0-2])-(0[1-9]|[12]\d|3[01])$/.test(text);
+const lacks = (calendar, day) => calendar.day(day) === calendar.day(day, 1);
+
+/** A date that begins with its year is spelled as YYYY-MM-DD. Other text stays as it is. */
+function tidied(text) {
+  const [, year, ...rest] = /^(\d{4})[-/.](\d\d?)[-/.](\d\d?)$/.exec(text) ?? /^(\d{4})(\d\d)(\d\d)$/.exec(text) ?? [];
+  return year ? [year, ...rest.map((part) => part.padStart(2, "0"))].join("-") : text;
+}
 
 /** The first and last stored time, in the calendar that the parameters share, or else as Gregorian dates. */
 function storedTimes(parameters) {
@@ -19,11 +27,13 @@ function storedTimes(parameters) {
     const [start, next] = [0, 1].map((later) => calendar.day(isoOf(seconds), later));
     return start < next ? calendar.parse(isoOf(seconds)) : start;
   };
-  return { calendar, first: Math.min(...parameters.map(({ first }) => time(first))), last: Math.max(...parameters.map(({ last }) => time(last))) };
+  return { calendar, calendars: [...calendars], first: Math.min(...parameters.map(({ first }) => time(first))), last: Math.max(...parameters.map(({ last }) => time(last))) };
 }
 
+/** What is typed and is no date stays in its box. */
 function display(id, day, time) {
-  if (document.activeElement !== $(id) && $(id).value !== day) $(id).value = day;
+  const text = state[id] && !isDate(state[id]) ? state[id] : day;
+  if (document.activeElement !== $(id) && $(id).value !== text) $(id).value = text;
   $(`${id}-time`).textContent = time;
 }
 
@@ -33,8 +43,38 @@ function endsOfDays({ calendar, first, last }, byEnd) {
   const isTyped = isDate(state.to) && state.to !== words.day(last, calendar);
   const to = isTyped ? calendar.day(state.to, 1) - !byEnd * MINUTE : last;
   display("from", words.day(from, calendar), calendar.iso(from).slice(11, 16));
-  display("to", isTyped ? state.to : words.day(to, calendar), `${isTyped && byEnd ? "24:00" : calendar.iso(to).slice(11, 16)} UTC`);
+  display("to", words.day(to - (isTyped && byEnd), calendar), `${isTyped && byEnd ? "24:00" : calendar.iso(to).slice(11, 16)} UTC`);
   return { from, to };
+}
+
+/** The end of a day, in words that mean it in each calendar, if there are any. A minute's offset from UTC reaches across midnight. */
+function endOfDay(day, calendars, byEnd) {
+  const [next, ...others] = new Set(calendars.map((each) => words.day(each.day(day, 1), each)));
+  const lacking = calendars.filter((each) => lacks(each, day));
+  if (!byEnd && !lacking.includes(GREGORIAN)) return `${day}T23:59:00Z`;
+  if (!others.length) return `${next}T00:00${byEnd ? ":00Z" : "+00:01"}`;
+  return lacking.length ? null : `${day}T23:59-00:01`;
+}
+
+/** The lake reads a date in each run's own calendar, but refuses one that a Gregorian run lacks. So several calendars share their ends as text. */
+function sharedEnds(parameters, calendars, byEnd) {
+  const stored = parameters.flatMap(({ first, last }) => [isoOf(first), isoOf(last)]).sort();
+  const [first, last] = [stored[0], stored.at(-1)];
+  const isRefused = (time) => calendars.includes(GREGORIAN) && lacks(GREGORIAN, time);
+  const typed = (id, end) => isDate(state[id]) && !end.startsWith(state[id]) && state[id];
+  const [from, to] = [typed("from", first), typed("to", last)];
+  const opening = from ? `${from}T00:0${Number(byEnd)}:00Z` : first;
+  display("from", opening.slice(0, 10), opening.slice(11, 16));
+  display("to", to || last.slice(0, 10), `${to ? (byEnd ? "24:00" : "23:59") : last.slice(11, 16)} UTC`);
+  const start = !isRefused(opening) ? opening : !from && "..";
+  const end = to ? endOfDay(to, calendars, byEnd) : isRefused(last) ? ".." : last;
+  const unshared = !start ? from : !end && to;
+  return {
+    valid: `${start}/to/${end}`,
+    wholeDays: byEnd && from && !(to && isRefused(to)) && `${from}/to/${to || ".."}`,
+    isBackwards: opening.slice(0, 10) > (to || last),
+    problem: unshared && `Not every ticked simulation's calendar has ${unshared}. Choose another date.`,
+  };
 }
 
 /** A seasonal mean is valid at its month's end, but is plotted and chosen as that month. */
@@ -57,10 +97,10 @@ function asWholeDays(from, to, calendar) {
  */
 export function chooseDates(parameters) {
   const stored = storedTimes(parameters);
-  const { calendar } = stored;
+  const { calendar, calendars } = stored;
   const between = (from, to) => `${calendar.iso(from)}/to/${calendar.iso(to)}`;
   // A browser's own field refuses the days that only these have.
-  const type = ["360_day", "all_leap", "julian"].includes(calendar.name) ? "text" : "date";
+  const type = calendars.some(({ name }) => ["360_day", "all_leap", "julian"].includes(name)) ? "text" : "date";
   for (const id of ["from", "to"]) if ($(id).type !== type) $(id).type = type;
   const isSeasonal = parameters.every(({ axes, keys }) => !axes.includes("step") && keys.every(({ fcmonth }) => fcmonth));
   const byEnd = parameters.every(({ dated_by_end }) => dated_by_end);
@@ -68,6 +108,7 @@ export function chooseDates(parameters) {
   const spacing = 1000 * Math.max(...parameters.map((each) => each.spacing));
   const reach = Math.max(spacing, words.DAY);
   $("all-dates").hidden = !state.from && !state.to;
+  const unread = Object.keys(LABELS).find((id) => state[id] && !isDate(state[id]));
   return {
     valid: between(from, to),
     span: { calendar, start: from - spacing + !byEnd, end: to + !byEnd * spacing },
@@ -76,6 +117,8 @@ export function chooseDates(parameters) {
     beyond: [!state.from && ((steps) => between(from - steps * reach, from - MINUTE)), !state.to && ((steps) => between(to + MINUTE, to + steps * reach))].filter(Boolean),
     isBackwards: from > to,
     isStored: from >= stored.first && to <= stored.last,
+    ...(calendars.length > 1 && !isSeasonal && sharedEnds(parameters, calendars, byEnd)),
+    ...(unread && { problem: `${LABELS[unread]} is not a date: ${state[unread]}. Write its year, month and day, as in 2001-01-30.` }),
   };
 }
 
@@ -85,11 +128,11 @@ for (const id of ["from", "to"]) {
   let timer;
   $(id).addEventListener("change", ({ target }) => {
     clearTimeout(timer);
-    const { value } = target;
-    if (isDate(value)) timer = setTimeout(() => choose({ [id]: value }), document.activeElement === target ? TYPING_PAUSE : 0);
+    const value = tidied(target.value.trim());
+    if (value) timer = setTimeout(() => choose({ [id]: value }), document.activeElement === target ? TYPING_PAUSE : 0);
   });
   $(id).addEventListener("blur", ({ target }) => {
-    if (target.value ? timer : true) choose({ [id]: isDate(target.value) ? target.value : "" });
+    if (target.value ? timer : true) choose({ [id]: tidied(target.value.trim()) });
     timer = clearTimeout(timer);
   });
 }

@@ -32,7 +32,7 @@ async function download(button) {
 }
 
 async function copy(button) {
-  const text = snippet(button.dataset.kind, shown.query, shown.place);
+  const text = snippet(button.dataset.kind, shown);
   const copied = await navigator.clipboard?.writeText(text).then(() => true, () => false);
   const lack = button.dataset.kind === "link" && !isLinkable(state.place) ? ". It lacks the place, which is too large for a link" : "";
   $("code-title").textContent = `${button.textContent}${copied ? ", copied to the clipboard" : ""}${lack}`;

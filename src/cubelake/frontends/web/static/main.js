@@ -19,6 +19,9 @@ let timer;
 let polls = 0;
 let isTokenNew = false; // It was just typed or fetched, and nothing has been seen with it.
 
+const isShown = () => !document.querySelector("main").hidden;
+const isClosed = ({ message }) => message.includes("maintenance");
+
 function update() {
   const { chosen, lost } = catalog.current();
   if (lost || chosen.length) $("choices").hidden = Boolean(lost);
@@ -69,7 +72,7 @@ async function poll() {
   const [began, own] = [performance.now(), ++polls];
   clearTimeout(timer);
   try {
-    if (document.hidden && !$("sign-out").hidden) return;
+    if (document.hidden && isShown()) return;
     const listing = await catalog.read();
     if (own !== polls || !session.token()) return;
     isTokenNew = false;
@@ -81,7 +84,8 @@ async function poll() {
   } catch (error) {
     if (own !== polls) return;
     if (["unauthorized", "forbidden"].includes(error.code)) return (isTokenNew ? showSignIn : signOut)(`Not signed in: ${error.message}.`);
-    sites.showUnknown(error.message);
+    $("sign-out").hidden = false; // The token stays in the tab, though nothing can be shown with it.
+    sites.showUnknown(error.message, isClosed(error) ? await api.sites().catch(() => ({})) : {});
     if (!(error instanceof api.Refusal)) reportError(error);
   } finally { // A large listing is asked for less often.
     if (own === polls && session.token()) timer = setTimeout(poll, POLL_EVERY + 2 * (performance.now() - began));
@@ -91,7 +95,7 @@ async function poll() {
 changes.addEventListener("outline", update);
 changes.addEventListener("change", ({ detail }) => {
   if (detail.simulations) poll();
-  if (!$("sign-out").hidden) update();
+  if (isShown()) update();
 });
 $("filter").addEventListener("input", () => {
   clearTimeout(timer);

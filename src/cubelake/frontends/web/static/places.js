@@ -61,7 +61,7 @@ function use(tool) {
   $("hint").textContent = HINTS[tool];
 }
 
-/** Semicolons separate places. Two are two points, and more are a polygon. */
+/** Semicolons separate places. They are points, or a polygon's corners if the last repeats the first. */
 async function readTyped(text) {
   const parts = text.split(";").map((part) => part.trim()).filter(Boolean);
   if (parts.length === 2 && parts.every((part) => /^-?\d+,\d+$/.test(part))) {
@@ -70,9 +70,10 @@ async function readTyped(text) {
   }
   const found = await Promise.all((parts.length ? parts : [text]).map(locate));
   const points = found.map(pointOf);
-  const place = found.length > 2 ? polygonOf([...found, found[0]].map(({ at }) => at)) : found.length > 1 ? stationsOf(points) : points[0];
+  const isRing = found.length > 3 && `${found[0].at}` === `${found.at(-1).at}`;
+  const place = isRing ? polygonOf(found.map(({ at }) => at)) : found.length > 1 ? stationsOf(points) : points[0];
   // A polygon's corners keep their distances, so 170 and 190 stay as they are.
-  const corners = found.length > 2 && place.feature.coordinates[0].slice(0, -1).map(([x, y], n) => found[n].name ?? `${y}, ${x}`);
+  const corners = isRing && place.feature.coordinates[0].map(([x, y], n) => found[n].name ?? `${y}, ${x}`);
   choosePlace({ ...place, text: (corners || points.map((each) => each.text)).join("; ") }, { framed: true });
 }
 

@@ -50,11 +50,16 @@ function notesOn({ series, inferred }, curves, left, { place, simulations, unfit
   ].filter(Boolean).join(" ");
 }
 
+/** From its reform on, `standard` is Gregorian. */
+const calendarOf = ({ key: { calendar }, times }) => (calendar === "standard" && times[0] >= "1582-10-15" ? undefined : calendar);
+
 export function show(answer, job) {
   const byRun = new Set(job.simulations.map(({ keys }) => `${keys.date} ${keys.time}`)).size > 1;
   const { curves, left, cell } = curvesOf(answer, job.place.isPoints, MOST_CURVES, byRun);
   const { title, file } = describe(answer, job, cell);
-  shown = { ...job, snapshot: answer.snapshot, fields: answer.fields, name: file.filter(Boolean).join("_").replace(/[^\p{L}\p{N}._-]+/gu, "-").slice(0, 180) };
+  const hasOneCalendar = new Set(answer.series.map(calendarOf)).size === 1;
+  $("downloads").querySelector("[data-format=netcdf]").hidden = !hasOneCalendar;
+  shown = { ...job, hasOneCalendar, snapshot: answer.snapshot, fields: answer.fields, name: file.filter(Boolean).join("_").replace(/[^\p{L}\p{N}._-]+/gu, "-").slice(0, 180) };
   $("title").textContent = (answer.partial || job.lacking.length ? "Partial: " : "") + title.filter(Boolean).join(", ");
   $("notes").textContent = notesOn(answer, curves, left, job);
   const saving = Math.round(answer.whole / answer.moved);

@@ -9,10 +9,10 @@ let sites = [];
 export const colour = (name) => COLOURS[sites.findIndex(({ site }) => site === name) % COLOURS.length];
 export const silent = () => sites.filter(({ reachable }) => !reachable).map(({ site }) => site);
 
-function draw(stateOf, outage) {
+function draw(stateOf, outage, links = []) {
   $("sites").replaceChildren(...sites.map((each) =>
     element("li", { className: stateOf(each) }, swatch(colour(each.site)), each.site, element("small", {}, stateOf(each)))));
-  render($("outage"), outage, () => [outage]);
+  render($("outage"), [outage, links], () => [outage, ...links.flatMap(([site, href]) => [" ", element("a", { href }, `Go to ${site}.`)])]);
   $("outage").hidden = !outage;
 }
 
@@ -25,4 +25,9 @@ export function show(listed) {
   draw(stateOf, down && `${down} Data held there cannot be read, and may be missing from this list.`);
 }
 
-export const showUnknown = (reason) => draw(() => "unknown", `The list cannot be read: ${reason}. What you see may be out of date.`);
+/** A gateway whose site is closed still tells where the others are. */
+export function showUnknown(reason, { site, sites: gateways = {}, in_maintenance: closed = [] } = {}) {
+  const others = closed.includes(site) ? Object.entries(gateways).filter(([name, [url]]) => name !== site && /^https?:/.test(url)) : [];
+  const links = others.map(([name, [url]]) => [name, `${url}/${location.hash}`]);
+  draw(() => "unknown", `The list cannot be read: ${reason}. What you see may be out of date.`, links);
+}

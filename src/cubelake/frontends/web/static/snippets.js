@@ -5,8 +5,8 @@ const forShell = (text) => `'${text.replaceAll("'", "'\\''")}'`;
 // A JSON string, number, list or object without true, false and null is also Python.
 const forPython = (value) => JSON.stringify(value).replace(/("(?:[^"\\]|\\.)*")|([,:])/g, (_, string, mark) => string ?? `${mark} `);
 
-/** A dropped file is named instead of being spelled out. */
-export function snippet(kind, { request, partial }, { fileName, columns }) {
+/** A dropped file is named instead of being spelled out. Only a table holds times of several calendars. */
+export function snippet(kind, { query: { request, partial }, place: { fileName, columns }, hasOneCalendar }) {
   if (kind === "link") return location.href;
   const { feature, ...keys } = request;
   const spelled = fileName ? keys : request;
@@ -14,7 +14,7 @@ export function snippet(kind, { request, partial }, { fileName, columns }) {
   const named = ["latitude", "longitude", "name"].filter((key) => columns?.[key]).map((key) => [key, String(columns[key])]);
   const url = new URL(".", location).href.replace(/\/$/, "");
   if (kind === "shell") {
-    const options = [file && `--feature ${forShell(file)}`, ...named.map(([key, title]) => `--${key}=${forShell(title)}`), partial && "--partial", "-o series.nc"];
+    const options = [file && `--feature ${forShell(file)}`, ...named.map(([key, title]) => `--${key}=${forShell(title)}`), partial && "--partial", `-o series.${hasOneCalendar ? "nc" : "csv"}`];
     return [
       "# after cubelake login, or with your token in CUBELAKE_TOKEN",
       `cubelake extract ${forShell(url)} ${options.filter(Boolean).join(" ")} \\`,
@@ -31,6 +31,6 @@ export function snippet(kind, { request, partial }, { fileName, columns }) {
     ...Object.entries(spelled).map(([name, value]) => `    ${forPython(name)}: ${forPython(value)},`),
     "}",
     `result = lake.extract(${options.filter(Boolean).join(", ")})`,
-    "print(result.to_xarray())",
+    `print(result.${hasOneCalendar ? "to_xarray" : "to_pandas"}())`,
   ].join("\n");
 }

@@ -1,4 +1,4 @@
-"""What the page should show of runs with holes, of two calendars, and of a closed site."""
+"""The page's plots and cards of runs with holes, of two calendars, and of a closed site."""
 
 import os
 import re
@@ -8,14 +8,14 @@ import sys
 import pytest
 from playwright.sync_api import expect
 
-from tests.as_a_user import day, grib, open_bug
+from tests import gribs
+from tests.as_a_user import day, grib
 from tests.calendars.runs import drawn, fields
 from tests.frontends.browser import (
     browser,  # noqa: F401
     card,
     choose_only,
     copied,
-    request_of,
     settled,
     sign_in,
     type_place,
@@ -93,7 +93,6 @@ def fresh_card(page, name):
     return card(page, name).inner_text().replace("\xa0", " ")
 
 
-@open_bug(1940, is_race=True)
 def test_a_second_calendar_takes_no_days_from_the_first(page, lake):
     for model, calendar in ("kace", "360_day"), ("cnrm", "proleptic_gregorian"):
         lake.ingest(fields(drawn(calendar, "2001-01-01", 90), model=model))
@@ -102,19 +101,33 @@ def test_a_second_calendar_takes_no_days_from_the_first(page, lake):
     type_end(page, "2001-02-30")
     expect(page.locator("#fields")).to_have_text("60")
     plot_both(page, "kace", "cnrm")
-    settled(page)
-    count = page.locator("#fields").inner_text()
-    assert page.locator("#notice").is_visible() or count == "119", count
+    expect(page.locator("#fields")).to_have_text("119")
+    expect(page.locator("#to")).to_have_value("2001-02-30")
+    type_end(page, "2001-02-28")
+    expect(page.locator("#fields")).to_have_text("117")
+    type_end(page, "2001-02-29")  # No one range ends there in both.
+    expect(page.locator("#notice")).to_contain_text("calendar has 2001-02-29")
 
 
-@open_bug(1940, is_race=True)
+def test_totals_of_two_calendars_end_with_the_typed_day_in_each(page, lake):
+    for expver, calendar in ("p015", "360_day"), ("p016", "noleap"):
+        days = [20010226, 20010227, 20010228, *[20010229] * (calendar == "360_day")]
+        keys = {"expver": expver, "paramId": 228, "stepType": "accum", "stepRange": "0-24"}
+        totals = [gribs.message(keys | {"dataDate": own}, grid="global_ll") for own in days]
+        lake.ingest(totals, set={"calendar": calendar})
+    plot_both(page, "p015", "p016")
+    expect(page.locator("#fields")).to_have_text("7")
+    type_end(page, "2001-02-28")
+    expect(page.locator("#fields")).to_have_text("6")
+
+
 def test_whole_months_of_two_calendars_are_not_partial(page):
     plot_both(page)
     show(page, "monthly means")
     assert page.locator("#notice").is_hidden(), page.locator("#notice").inner_text()
+    expect(page.locator("#fields")).to_have_text("119")
 
 
-@open_bug(1941)
 def test_a_copy_s_card_has_a_gap_of_under_a_day(page, lake):
     lake.ingest(hourly("p001", range(72)))
     lake.withdraw({"expver": "p001", "date": day(1), "time": "0100/to/2300/by/0100"}, "a slip")
@@ -122,19 +135,22 @@ def test_a_copy_s_card_has_a_gap_of_under_a_day(page, lake):
     assert fresh_card(page, "p001").count("a gap") == 2
 
 
-@open_bug(1941)
 def test_a_card_has_the_holes_in_a_declared_schedule(page, lake):
     lake.ingest(hourly("p002", [*range(6), *range(24, 30)]), schedule="1h")
     assert "a gap" in fresh_card(page, "p002")
 
 
-@open_bug(1942)
+def test_a_declared_pause_is_no_gap(lake):
+    hours = [0, 1, 2, 24, 25, 26]
+    lake.ingest(hourly("p004", hours), schedule="every=1d, time=0000/0100/0200")
+    assert lake.simulations("p004").simulations[0].sites[0].gaps == []
+
+
 def test_a_card_counts_the_steps_of_all_variables(page, lake):
     lake.ingest(daily("p003", range(31)) + daily("p003", range(31, 60), param=151))
     assert "60 steps" in fresh_card(page, "p003")
 
 
-@open_bug(1943)
 def test_no_line_reaches_a_month_between_two_holes(page, lake):
     run = drawn("noleap", "2002-01-01", 10, "MS")[[0, 1, 4, 7, 8, 9]]
     lake.ingest(fields(run, model="holed"))
@@ -144,27 +160,25 @@ def test_no_line_reaches_a_month_between_two_holes(page, lake):
     assert chart(page, "data[1].filter((value) => value === null).length") == 2
 
 
-@open_bug(1944, is_race=True)
-@pytest.mark.parametrize("typed", ["2001-1-30", "30/01/2001", "20010130"])
-def test_a_typed_date_is_used_or_refused(page, typed):
+def test_a_typed_date_is_used_or_refused(page):
     choose_only(page, "hadgem")
-    expect(page.locator("#fields")).to_have_text("60")
-    type_end(page, typed)
-    settled(page)
-    assert page.locator("#notice").is_visible() or "/to/2001-01-30" in request_of(page)["valid"]
+    for typed, count in ("2001-2-3", "33"), ("20010229", "59"):
+        type_end(page, typed)
+        expect(page.locator("#fields")).to_have_text(count)
+    for typed in "30/01/2001", "2001-13-01":
+        type_end(page, typed)
+        expect(page.locator("#notice")).to_contain_text(f"To is not a date: {typed}")
+        expect(page.locator("#to")).to_have_value(typed)
+        expect(page.locator("#chart canvas")).to_have_count(0)
 
 
-@open_bug(1945)
 def test_three_cities_are_three_points(page, lake):
     lake.ingest(daily("p006", range(2)))
     choose_only(page, "p006")
-    before = request_of(page)["feature"]
     type_place(page, "Paris; Cairo; Moscow")
-    eventually(lambda: request_of(page)["feature"] != before)
-    assert page.locator("#legend li").count() == 3, page.locator("#title").inner_text()
+    expect(page.locator("#legend li")).to_have_text(["Paris, FR", "Cairo, EG", "Moscow, RU"])
 
 
-@open_bug(1946)
 @pytest.mark.parametrize(
     ("label", "program"), [("Python", sys.executable), ("Command line", "sh")], ids=["python", "sh"]
 )
@@ -176,9 +190,13 @@ def test_the_copied_code_for_two_calendars_runs(page, cluster, tmp_path, label, 
     command = [program, "-c", copied(page, label)]
     done = subprocess.run(command, env=env, cwd=tmp_path, capture_output=True, text=True)
     assert done.returncode == 0, done.stderr[-300:]
+    if label == "Python":
+        assert "[119 rows" in done.stdout
+    else:
+        assert "2001-02-30" in (tmp_path / "series.csv").read_text()
+    expect(page.get_by_role("button", name="NetCDF")).to_be_hidden()
 
 
-@open_bug(1949, is_race=True)
 def test_the_first_years_have_ticks(page, lake):
     lake.ingest(fields(drawn("proleptic_gregorian", "0001-01-01", 36, "MS"), model="early"))
     choose_only(page, "early")
@@ -187,7 +205,6 @@ def test_the_first_years_have_ticks(page, lake):
     assert [tick for tick in chart(page, "axes[0]._splits") if low <= tick <= high]
 
 
-@open_bug(1949, is_race=True)
 def test_a_year_of_two_calendars_is_read_out_together(page, lake):
     for model, calendar in ("ukesm", "360_day"), ("access", "proleptic_gregorian"):
         lake.ingest(fields(drawn(calendar, "2001-01-01", 24, "MS"), model=model))
@@ -197,7 +214,6 @@ def test_a_year_of_two_calendars_is_read_out_together(page, lake):
     assert all(page.locator("#legend output").all_text_contents())
 
 
-@open_bug(1949, is_race=True)
 def test_the_axis_of_one_value_stays_near_it(page, lake):
     lake.ingest(daily("p011", [0]))
     choose_only(page, "p011")
@@ -205,7 +221,6 @@ def test_the_axis_of_one_value_stays_near_it(page, lake):
     assert chart(page, "scales.y.max") - chart(page, "scales.y.min") < 100
 
 
-@open_bug(1950)
 def test_the_bar_is_unbroken_where_a_run_goes_on_at_another_site(page, lake):
     lake.ingest(daily("p012", range(3)))
     lake.ingest(daily("p012", range(3, 6)), site="orca")
@@ -216,7 +231,6 @@ def test_the_bar_is_unbroken_where_a_run_goes_on_at_another_site(page, lake):
     assert start - end <= 1
 
 
-@open_bug(1950, is_race=True)
 def test_a_reinstated_end_is_no_growth_to_a_page_that_never_saw_it(page, lake):
     lake.ingest(daily("p013", range(4)))
     lake.withdraw(end := {"expver": "p013", "date": day(3)}, "a slip")
@@ -226,7 +240,6 @@ def test_a_reinstated_end_is_no_growth_to_a_page_that_never_saw_it(page, lake):
     assert "growing" not in card(page, "p013").inner_text()
 
 
-@open_bug(1950)
 def test_a_card_has_both_expiries(page, lake):
     lake.ingest(daily("p014", [0]), expires="2d")
     lake.ingest(daily("p014", [1]), expires="400d")
@@ -234,15 +247,13 @@ def test_a_card_has_both_expiries(page, lake):
     assert len(set(re.findall(r"\d{4}-\d\d-\d\d", expiries))) == 2
 
 
-@open_bug(1950)
 def test_a_seasonal_card_has_the_dates_of_its_plot(page, lake):
     lake.ingest(SEASONAL)
     choose_only(page, "msmm")
     expect(page.get_by_label("From")).to_have_value("2020-01-01")
-    assert "2020-01-01" in card(page, "msmm").locator(".holding").inner_text()
+    assert "2020-01-01 to 2020-03-31" in card(page, "msmm").locator(".holding").inner_text()
 
 
-@open_bug(1951)
 @pytest.mark.parametrize("typed", ["2019-03", "365_day"])
 def test_the_filter_finds_a_month_and_a_calendar_s_other_name(page, lake, typed):
     lake.ingest(fields(drawn("365_day", "2019-03-01", 3), model="cesm"))
@@ -260,7 +271,6 @@ def closed_orca(lake):
     lake.maintenance("orca", end=True)
 
 
-@open_bug(1947, is_race=True)
 def test_a_plot_returns_with_its_site(closed_orca, page, lake):
     choose_only(page, "p009")
     expect(page.locator("#notice")).to_contain_text("maintenance")
@@ -269,7 +279,6 @@ def test_a_plot_returns_with_its_site(closed_orca, page, lake):
     expect(page.locator("#notice")).to_be_hidden(timeout=10_000)
 
 
-@open_bug(1948)
 def test_a_closed_site_s_page_lets_its_user_sign_out(browser, cluster, lake):  # noqa: F811
     with visiting(browser, cluster.url("orca")) as page:
         sign_in(page, cluster.token)
@@ -280,5 +289,7 @@ def test_a_closed_site_s_page_lets_its_user_sign_out(browser, cluster, lake):  #
             expect(page.locator("#outage")).to_contain_text("maintenance")
             assert page.locator("#sign-out").is_visible()
             assert page.locator(f"a[href^='{cluster.url('kestrel')}']").count()
+            page.locator("#sign-out").click()
+            expect(page.get_by_label("Token")).to_be_visible()
         finally:
             lake.maintenance("orca", end=True)
