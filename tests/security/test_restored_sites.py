@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 import cubelake
+from tests.cluster.failures.test_rescue import settled_index
 from tests.lake import Simulation, eventually
 from tests.security.test_issuers import token_from
 
@@ -43,7 +44,9 @@ def test_one_sites_word_shows_a_restarted_one_that_the_lake_has_no_project(make_
     cluster = make_cluster(sites=["kestrel", "orca", "lynx"], nodes=1, copies=1)
     lake, run = cluster.connect("kestrel"), Simulation()
     ana, _ = token_from(lake, "ana", "read")
-    eventually(lambda: all(link["up"] for link in cluster.connect("lynx").status()["links"]))
+    for one in lake, cluster.connect("lynx"):  # Until each has heard all, it counts as new.
+        eventually(lambda one=one: all(link["up"] for link in one.status()["links"]))
+        settled_index(one)
     cluster.stop(*cluster.names("orca"), *cluster.names("kestrel"))
     cluster.start(*cluster.names("kestrel"))
     eventually(lambda: any(link["up"] for link in lake.status()["links"]))

@@ -7,6 +7,7 @@ import time
 
 import pytest
 
+from cubelake.catalog.log.creating import CreationOrder
 from cubelake.config import save_config
 from cubelake.errors import Conflict, Unavailable
 from tests.lake import PARAMS
@@ -322,3 +323,27 @@ def a_hold_ends_when_the_stopped_site_is_removed(cluster):
     remove(cluster, "orca")
     time.sleep(10)
     assert readable(kestrel) == [] and not own_status(kestrel)["awaited"]
+
+
+@scene("restored", "created again")
+def all_has_the_first_steps_of_a_site_that_has_forgotten_its_maintenance(cluster, how):
+    kestrel, orca = start(cluster, ["kestrel", "orca"])
+    kestrel.ingest(RUN.steps(DAYS))
+    orca.copy(SELECTOR, "orca")
+    folders = [*cluster.folder.glob("data/kestrel-*")]
+    stop(cluster, "kestrel")
+    for folder in folders:
+        shutil.copytree(folder, f"{folder}.backup")
+    resume(cluster, "kestrel")
+    orca.maintenance("kestrel")
+    stop(cluster, "kestrel")
+    for folder in folders:
+        shutil.rmtree(folder)
+        if how == "restored":
+            shutil.copytree(f"{folder}.backup", folder)
+    if how == "created again":
+        CreationOrder(cluster.config, "kestrel-gateway-1").give()
+    time.sleep(20)
+    cluster.start(*cluster.names("kestrel"))
+    kestrel.ingest(RUN.steps([4]), "kestrel")
+    RUN.check(everything(orca), [*DAYS, 4])

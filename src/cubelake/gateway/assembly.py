@@ -226,6 +226,7 @@ class Gateway:
         self.accounts = Accounts(catalog, gateways, routes, asker, self._answering_for)
         routes.answering_for = self.accounts.answering_for
         routes.account_arrives = self.accounts.arrives
+        routes.check_account = self.accounts.check_on
         routes.accounts_in_doubt = self.accounts.in_doubt
         reads.accounts = self.accounts.views
 

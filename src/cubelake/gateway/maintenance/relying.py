@@ -145,6 +145,11 @@ class Accounts:
         self._sure[site] = period
         await self._open_if_sure(site, period)
 
+    async def check_on(self, site: str) -> None:
+        """For a site that is about to save a step. It may have forgotten its maintenance."""
+        if (period := self._catalog.view.sites_in_maintenance.get(site)) is not None:
+            await self._ask_around(site, period, has_called=True)
+
     async def check(self) -> None:
         """Opens accounts before requests need them, and drops those that have ended."""
         periods = self._catalog.view.sites_in_maintenance
@@ -177,8 +182,11 @@ class Accounts:
         )
         return StandIn(site, catalog, self._handlers_for(site, catalog), self._routes)
 
-    async def _ask_around(self, site: str, period: int) -> bool:
-        """Returns whether any gateway knows that the period has ended, and notes any other word."""
+    async def _ask_around(self, site: str, period: int, *, has_called: bool = False) -> bool:
+        """Returns whether any gateway knows that the period has ended, and notes any other word.
+
+        If the site `has_called`, its gateways are asked even before a heartbeat has found them.
+        """
         links = [link for own in self._gateways.by_site.values() for link in own]
         if self._sure.get(site) != period:
             await asyncio.gather(*map(self._routes.is_up, self._routes.sites))
@@ -190,7 +198,10 @@ class Accounts:
             except TimeoutError:
                 raise Unavailable(f"{link.name} did not answer in time") from None
 
-        told = (await answers_from([link for link in links if link.serving], ask)).values()
+        asked = (
+            self._gateways.by_site[site] if has_called else [one for one in links if one.serving]
+        )
+        told = (await answers_from(asked, ask)).values()
         if any((one.period, one.has_ended) > (period, False) for one in told):
             await self._catalog.propose(EndAccount(site, period))
             return True

@@ -22,6 +22,10 @@ class Asker:
     def others(self) -> list[str]:
         return [name for name in self._routes.sites if name != self._routes.here]
 
+    async def note_writing(self, site: str) -> None:
+        """That site is about to save a step, so no account may go on answering for it."""
+        await self._routes.check_account(site)
+
     async def ask(self, name: str, call: Call[R], work: float = 0.0) -> R:
         """Calls a site. `work` is the seconds that it may take beyond those of any call.
 

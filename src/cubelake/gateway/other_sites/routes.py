@@ -55,6 +55,7 @@ class Routes:
         self.answering_for: Callable[[str], Awaitable[Handlers]] = _nobody  # as in Route
         self.account_arrives: Callable[[str], Awaitable[Handlers]] = _nobody  # if it is on its way
         self.accounts_in_doubt: Callable[[], list[str]] = list  # by site
+        self.check_account: Callable[[str], Awaitable[object]] = _nobody  # of a site that writes
         self._gateways = gateways
 
     @property

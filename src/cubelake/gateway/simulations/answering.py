@@ -58,6 +58,8 @@ class Answerer:
 
     async def _survey(self, call: Survey, body: memoryview) -> Surveyed:
         view, names = await self._catalog.current(), sorted({span.run.name for span in call.spans})
+        if call.caller in view.sites_in_maintenance:
+            await self._asker.note_writing(call.caller)
         unheard = [name for name in names if not view.is_written_at(name, call.caller)]
         notes = [NoteWriter(name, call.caller) for name in unheard if not call.rehearsing]
         _, is_noted = await asyncio.gather(self._propose(notes), self._note_inquiry(call))
