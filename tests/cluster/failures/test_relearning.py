@@ -26,3 +26,21 @@ def test_a_restored_site_relearns_its_own_orders_though_it_has_stated_later_fact
 
     left = [grib(day(at)) for at in (0, 2, 3)]
     eventually(lambda: served("kestrel") == served("lynx") == left)
+
+
+def test_an_order_that_is_relearnt_spares_what_a_takeover_has_sent_again(make_cluster):
+    cluster = make_cluster(sites=["kestrel", "orca"], nodes=1, copies=1, gateways=1)
+    kestrel, data = cluster.connect("kestrel"), cluster.folder / "data"
+    days = {"expver": "0001", "param": 167, "date": f"{day(0)}/to/{day(2)}"}
+    kestrel.ingest([grib(day(at)) for at in range(3)], attempt=1)
+    copy_aside(cluster)
+    cluster.up()
+    for at in range(30):
+        kestrel.ingest(grib(day(at), expver="0002"))
+    kestrel.ingest(grib(day(0), seed=1), attempt=2)
+    kestrel.withdraw(days | {"date": [day(1), day(2)]}, "wrong forcing")
+    restore(cluster, *(path.name for path in data.glob("kestrel*")))
+    cluster.start(*cluster.names("kestrel"))
+    kestrel.ingest(sent := [grib(day(0)), grib(day(1))], attempt=3)
+    cluster.start(*cluster.names("orca"))
+    eventually(lambda: kestrel.download(days, partial=True).messages() == sent)

@@ -15,6 +15,7 @@ from cubelake.catalog.simulations import (
     elsewhere,
     epochs,
     hiding,
+    lost_orders,
     numbering,
     obeying,
     overlaps,
@@ -25,7 +26,7 @@ from cubelake.catalog.simulations import (
     versioning,
 )
 from cubelake.catalog.simulations.field_states import variables_in
-from cubelake.catalog.simulations.step_expiry import share_expiry
+from cubelake.catalog.simulations.step_expiry import share_expiry, share_within_name
 from cubelake.catalog.simulations.twins import twins_of
 from cubelake.catalog.state.extents import FIRST, IN_VOLUME, LENGTH, SPACING
 from cubelake.catalog.state.hiding_codes import sequences_in
@@ -50,9 +51,12 @@ def lengthen(state: State, *records: r.Lengthen) -> bool:
             ranges[stream.name, record.expires].append((first, max(last, first - 1)))
     for (name, expires), own in ranges.items():
         stream, sequences = state.tables.streams[name], distinct(sequences_in(tuple(own)))
+        before = stream.expiries
         stream.lengthen(sequences, expires)
         state.note_change(stream)
-        if state.tables.format >= 2:
+        if stream.expiries == before and state.tables.format >= 6:
+            share_within_name(state, stream, sequences)  # An earlier name may have done the rest.
+        elif state.tables.format >= 2:
             share_expiry(state, stream, sequences)
     return bool(ranges)
 
@@ -164,6 +168,8 @@ def _add_to_simulations(
     uploads = [*dict.fromkeys([record.upload, *(part.upload for part in parts)])]
     _remember_uploads(tables, uploads, record)
     _note_repeats(state, uploads, record.repeated, state.index)
+    if record.repeated and tables.format >= 6:
+        lost_orders.note_repeat(state, record.at)
     _note_repeats(state, uploads, _merely_replayed(tables, record), 0)
     for name, variables in newcomers.items():
         owner = (record.ownership or r.Ownership()).of_stream(name)

@@ -10,7 +10,7 @@ from collections.abc import Iterable, Iterator
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog.simulations import hiding, obeying
+from cubelake.catalog.simulations import hiding, lost_orders, obeying
 from cubelake.catalog.state.indexed import State
 from cubelake.simulations.orders import Fields, Order, apart_from
 from cubelake.simulations.record import RunName, RunRecord
@@ -45,7 +45,8 @@ def _due(state: State, run: RunName, order: Order, known: list[Order]) -> list[F
 
 
 def _mark_of(state: State, order: Order) -> int:
-    return dict(order.as_of).get(state.tables.site, state.index)
+    seen = dict(order.as_of).get(state.tables.site, state.index)
+    return min(seen, lost_orders.last_known_to(state, order))
 
 
 def _repeated(

@@ -8,7 +8,7 @@ from operator import attrgetter, itemgetter
 import numpy as np
 
 from cubelake.catalog.records import Append
-from cubelake.catalog.simulations import hiding
+from cubelake.catalog.simulations import hiding, lost_orders, overtaking
 from cubelake.catalog.state.hiding_codes import Hiding, ranges_of
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import NO_STREAMS, Streams
@@ -65,6 +65,9 @@ def obey(state: State, before: RunRecord, news: RunRecord, epoch: complex) -> li
         later = (one for one in known if one.kind == _UNDONE_BY.get(order.kind))
         undone = (fields for one in later if one.name > order.name for fields in one.fields)
         selections = held_of(state, run.name, orders.apart_from(order.fields, undone))
+        if order.kind == "superseded":  # A withdrawal is answered: see late_withdrawals.py.
+            spared = [*lost_orders.repeated_since(state, order, selections)]
+            selections = overtaking.apart_from(selections, spared) if spared else selections
         blank = Hiding(
             (), None, state.index, order.kind, order.reason, (), order.stamp, order=order.name
         )

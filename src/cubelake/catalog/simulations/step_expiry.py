@@ -1,4 +1,5 @@
 from collections import defaultdict
+from collections.abc import Iterable
 
 import numpy as np
 
@@ -6,21 +7,24 @@ from cubelake.catalog.simulations import numbering
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import HIDDEN
 from cubelake.catalog.state.stream import Stream
-from cubelake.model.arrays import Ints, distinct
+from cubelake.model.arrays import Floats, Ints, distinct
 from cubelake.model.field import GRID_FILE_KEY
 from cubelake.model.run_names import simulation_name
 from cubelake.simulations.attempts import member_of
 
+Member = tuple[int, str]  # on one grid
+Tie = Member | str  # or a name
+
 
 def share_expiry(state: State, stream: Stream, sequences: Ints) -> None:
     """Every stream's part of these steps gets the latest of their expiries."""
-    _share_within_name(state, stream, sequences)
+    share_within_name(state, stream, sequences)
     for name in stream.default_names if state.tables.format >= 6 else ():
         if len(state.by_default_name[name].sources) > 1:
             _share_between_names(state, stream, sequences, name)
 
 
-def _share_within_name(state: State, stream: Stream, sequences: Ints) -> None:
+def share_within_name(state: State, stream: Stream, sequences: Ints) -> None:
     streams = numbering.streams_of(state, stream.simulation)
     if len(streams) < 2 or not len(sequences := stream.readable(None, sequences)):
         return
@@ -39,35 +43,63 @@ def _share_within_name(state: State, stream: Stream, sequences: Ints) -> None:
 
 
 def _share_between_names(state: State, stream: Stream, sequences: Ints, name: str) -> None:
-    """A member's step is one, whatever names its variables have. Other members' are apart."""
+    """A member's step is one, whatever names its variables have. Another grid's is apart."""
     if not len(sequences := stream.readable(None, sequences)):
         return
     ends = stream.moment(int(sequences[0])), stream.moment(int(sequences[-1]))
-    members = _members_in(state, stream, name)
-    for other in state.by_default_name[name].reaching(*ends, HIDDEN):
-        theirs = _members_in(state, other, name) if other.source != stream.source else {}
-        for member in sorted(members.keys() & theirs.keys()):
-            own = _readable(stream, members[member], sequences)
-            near = _readable(other, theirs[member], other.steps_between(*ends))
-            times = stream.moments(own).sortable(), other.moments(near).sortable()
-            _, at, among = np.intersect1d(*times, True, True)
-            pair = (stream, own[at]), (other, near[among])
-            expiries = [one.expiry_array()[steps - one.first_kept] for one, steps in pair]
-            latest = np.maximum(*expiries)
-            for (one, steps), until in zip(pair, expiries, strict=True):
-                if (are_short := until < latest).any():
-                    one.lengthen(steps[are_short], latest[are_short])
-                    state.note_change(one)
-                    share_expiry(state, one, steps[are_short])
+    linked = _linked(state, stream, state.by_default_name[name].reaching(*ends, HIDDEN), name)
+    if all(one.source == stream.source for one in linked):
+        return
+    moments = stream.moments(sequences).sortable()
+    latest = defaultdict[Tie, Floats](lambda: np.zeros(len(moments)))  # by member and name
+    parts = []
+    for one in linked:
+        for member, numbers in _members_in(state, one, name).items():
+            own = _readable(one, numbers, one.steps_between(*ends))
+            _, at, among = np.intersect1d(moments, one.moments(own).sortable(), True, True)
+            expiries = one.expiry_array()[own[among] - one.first_kept]
+            latest[member][at] = np.maximum(latest[member][at], expiries)
+            parts.append((one, own[among], at, expiries, latest[member], latest[one.source]))
+    is_settled = False
+    while not is_settled:  # A name may join two members, and a member two names.
+        is_settled = True
+        for *_, at, _, of_member, of_name in parts:
+            if (of_member[at] != of_name[at]).any():
+                of_member[at] = of_name[at] = np.maximum(of_member[at], of_name[at])
+                is_settled = False
+    for one, own, at, expiries, of_member, _ in parts:
+        if (expiries < of_member[at]).any():
+            one.lengthen(own, of_member[at])
+            state.note_change(one)
+            share_within_name(state, one, own)
 
 
-def _members_in(state: State, stream: Stream, name: str) -> dict[int, list[int]]:
-    """Returns the stream's variables of that run, by ensemble member."""
-    members, is_alone = defaultdict(list), len(stream.default_names) == 1
-    for number in stream.schema.variables.tolist():
-        variable = state.tables.variables[number].variable
-        if GRID_FILE_KEY not in variable.key and (is_alone or simulation_name(variable) == name):
-            members[member_of(variable)].append(number)
+def _linked(state: State, stream: Stream, near: Iterable[Stream], name: str) -> list[Stream]:
+    """Returns the streams that a chain of common members and names leads to."""
+    having, ties = defaultdict[Tie, list[Stream]](list), dict[str, list[Tie]]()
+    for one in near:
+        ties[one.name] = [one.source, *_members_in(state, one, name)]
+        for tie in ties[one.name]:
+            having[tie].append(one)
+    found, untried = dict[str, Stream](), list[Tie]([stream.source])
+    while untried:
+        for one in having.pop(untried.pop(), ()):
+            if one.name not in found:
+                found[one.name] = one
+                untried += ties[one.name]
+    return list(found.values())
+
+
+def _members_in(state: State, stream: Stream, name: str) -> dict[Member, list[int]]:
+    """Returns the stream's variables of that run, by ensemble member and grid."""
+    if (members := state.members.get((stream.schema, name))) is None:
+        members = state.members[stream.schema, name] = {}
+        for number in stream.schema.variables.tolist():
+            variable = state.tables.variables[number].variable
+            if GRID_FILE_KEY not in variable.key and simulation_name(variable) == name:
+                members.setdefault((member_of(variable), variable.key["gridspec"]), []).append(
+                    number
+                )
     return members
 
 

@@ -116,6 +116,8 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     acquainted_with: frozenset[int] = frozenset()  # as `running` in the last EndNewness
     admins: frozenset[tuple[str, str]] = frozenset()  # who ever had such a token, and its site
     snapshot_ends: dict[str, float] = {}  # as in EndSnapshots
+    # The time and entry of each era's first upload that repeated fields: see lost_orders.py.
+    first_repeats: tuple[tuple[float, int], ...] = ()
 
     def snapshot(self) -> "Tables":
         """A copy that later entries leave alone."""

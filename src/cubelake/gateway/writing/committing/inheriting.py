@@ -65,7 +65,9 @@ def under_old_names(
             here, elsewhere = withdrawn_in(view, *one.key), withdrawn[one.key]
         if names := [*filter(None, [here]), *elsewhere]:
             name = next((own for own in names if own != one.stream), one.stream)
-            named[one.key] = name if name == one.stream else view.continuations(name)[-1]
+            named[one.key] = (
+                name if name == one.stream else view.continuations(without_side(name))[-1]
+            )
             of_step.setdefault((one.stream, member(one.variable), one.moment), named[one.key])
             if name not in (here, one.stream):
                 _refuse_to_join(view, one, name, runs_here(name), elsewhere[name], others)
