@@ -102,6 +102,10 @@ class View(ProjectView):
         return self._tables.kept_snapshots
 
     @property
+    def snapshot_ends(self) -> Mapping[str, float]:
+        return self._tables.snapshot_ends
+
+    @property
     def editions(self) -> Mapping[str, Edition]:
         return self._tables.editions
 

@@ -67,7 +67,7 @@ class RunningRequests:
         time for expiry, if that is known.
         """
         view, deadline = self._note_readers(), self._settings.request_deadline
-        ends = self._catalog.state.tables.snapshot_ends
+        ends = view.snapshot_ends
         ages = {name: runtime().monotonic() - reach.noticed for name, reach in self._kept.items()}
         for name, (ticket, _) in list(view.kept_snapshots.items()):
             if ages[name] > deadline or (now is not None and ends.get(name, now) < now):
