@@ -8,6 +8,7 @@ import pytest
 from cubelake.catalog.records import Open
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.simulations.comparing import Comparer
+from cubelake.gateway.simulations.outlasting import Outlaster
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.writing.committing.commit import Committer, Order
 from cubelake.gateway.writing.committing.owners import Owners
@@ -35,8 +36,9 @@ class Gateway:
         links = SimpleNamespace(site=site.name, by_site={other: []})
         spreader = Spreader(catalog, nodes, links, asker)
         comparer = Comparer(catalog, links, asker, spreader, reader)
-        self.handlers = comparer.handlers | spreader.handlers
-        self._committer = Committer(catalog, nodes, reader, comparer, spreader, None, None)
+        outlaster = Outlaster(catalog, asker)
+        self.handlers = comparer.handlers | spreader.handlers | outlaster.handlers
+        self._committer = Committer(catalog, nodes, reader, comparer, spreader, None, outlaster)
 
     async def _ask(self, site, call, expected=0.0):
         return await self._gateways[site].handlers[type(call)](call, memoryview(b""))
