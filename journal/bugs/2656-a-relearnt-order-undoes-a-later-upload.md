@@ -10,6 +10,6 @@
 
 **Fix.** The catalog notes the time of each era's first repeat. One of the site's own orders spares all that was repeated from the first such time after it. Refusing takeovers after every restart, until all sites have answered, would have stopped jobs for a fault that is nearly never there.
 
-**Cost.** A row for each era. An order that another site took still goes by its entry, since that site's clock may differ. So by reading, such a withdrawal can still hide a field that was repeated after a restore, until it is reinstated.
+**Cost.** A row for each era. An order that another site took still goes by its entry, since that site's clock may differ: see [2657](2657-another-sites-lost-withdrawal.md).
 
 **Tests.** `test_an_order_that_is_relearnt_spares_what_a_takeover_has_sent_again` in `tests/cluster/failures/test_relearning.py`.

@@ -86,6 +86,7 @@ class Order(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=
     site: str = ""
     as_of: tuple[tuple[str, int], ...] = ()  # each site's last entry when a withdrawal was called
     answers: OrderName | None = None  # if a site gave it unasked. See late_withdrawals.py.
+    eras: tuple[int, ...] = ()  # of the entries in `as_of`, from format 6 on
 
     @property
     def name(self) -> OrderName:

@@ -1,6 +1,6 @@
 """A site that goes back to a backup regains what it had told the others."""
 
-from tests.as_a_user import day, grib
+from tests.as_a_user import day, grib, open_bug
 from tests.cluster.failures.test_restores import copy_aside, restore
 from tests.lake import eventually
 
@@ -44,3 +44,37 @@ def test_an_order_that_is_relearnt_spares_what_a_takeover_has_sent_again(make_cl
     kestrel.ingest(sent := [grib(day(0)), grib(day(1))], attempt=3)
     cluster.start(*cluster.names("orca"))
     eventually(lambda: kestrel.download(days, partial=True).messages() == sent)
+
+
+def test_another_sites_withdrawal_spares_what_a_takeover_has_sent_again(make_cluster):
+    cluster = make_cluster(sites=["kestrel", "orca"], nodes=1, copies=1, gateways=1)
+    kestrel, data = cluster.connect("kestrel"), cluster.folder / "data"
+    days = {"expver": "0001", "param": 167, "date": [day(0), day(1)]}
+    kestrel.ingest([grib(day(0)), grib(day(1))], attempt=1)
+    copy_aside(cluster)
+    cluster.up()
+    for at in range(30):
+        kestrel.ingest(grib(day(at), expver="0002"))
+    cluster.connect("orca").withdraw(days, "wrong forcing")
+    restore(cluster, *(path.name for path in data.glob("kestrel*")))
+    cluster.start(*cluster.names("kestrel"))
+    kestrel.ingest(grib(day(0)), attempt=2)
+    cluster.start(*cluster.names("orca"))
+    eventually(lambda: len(kestrel.download(days, partial=True).messages()) < 2)
+    assert kestrel.download(days, partial=True).messages() == [grib(day(0))]
+
+
+@open_bug(2657)
+def test_another_sites_takeover_spares_what_a_later_one_has_sent_again(make_cluster):
+    cluster = make_cluster(sites=["kestrel", "orca"], nodes=1, copies=1, gateways=1)
+    kestrel, data = cluster.connect("kestrel"), cluster.folder / "data"
+    days = {"expver": "0001", "param": 167, "date": [day(0), day(1)], "site": "kestrel"}
+    kestrel.ingest([grib(day(0)), grib(day(1))], attempt=1)
+    copy_aside(cluster)
+    cluster.up().connect("orca").ingest([grib(day(at), seed=1) for at in (0, 1)], attempt=2)
+    restore(cluster, *(path.name for path in data.glob("kestrel*")))
+    cluster.start(*cluster.names("kestrel"))
+    kestrel.ingest(grib(day(0)), attempt=3)
+    cluster.start(*cluster.names("orca"))
+    eventually(lambda: len(kestrel.download(days, partial=True).messages()) < 2)
+    assert kestrel.download(days, partial=True).messages() == [grib(day(0))]

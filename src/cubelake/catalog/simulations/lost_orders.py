@@ -1,12 +1,12 @@
 """An order that a site lost in a restore, and has regained, spares what was sent again since.
 
-Its entry numbers are of another history, so the site goes by its own clock. An upload after a
+Its entry numbers are of another history, so the site goes by the time. An upload after a
 restore is in an era that began after the order was given.
 """
 
 from collections.abc import Iterator
 
-from cubelake.catalog.eras import ERAS_KEPT
+from cubelake.catalog.eras import ERAS_KEPT, Mark
 from cubelake.catalog.state.hiding_codes import ranges_of
 from cubelake.catalog.state.indexed import State
 from cubelake.simulations.orders import Order
@@ -22,8 +22,15 @@ def note_repeat(state: State, now: float) -> None:
 
 def last_known_to(state: State, order: Order) -> int:
     """Returns an entry after which no repeat came before the order."""
-    rows = state.tables.first_repeats if order.site == state.tables.site else ()
+    rows = state.tables.first_repeats if _may_be_lost(state, order) else ()
     return next((entry - 1 for at, entry in rows if at > order.stamp), state.index)
+
+
+def _may_be_lost(state: State, order: Order) -> bool:
+    """Another site's clock is trusted only if its order is surely of a lost history."""
+    site, marks = state.tables.site, zip(order.as_of, order.eras, strict=False)
+    own = (Mark(entry, era) for (name, entry), era in marks if name == site)
+    return order.site == site or not all(map(state.has_passed, own))
 
 
 def repeated_since(

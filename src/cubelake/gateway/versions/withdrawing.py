@@ -77,6 +77,8 @@ class Withdrawer:
         if not asked.dry_run and (done.hidden or asked.free):
             as_of = tuple((site, Mark.parse(mark).entry) for site, mark in marks.items())
             order = Order("withdrawn", (), reason, done.free_at or 0.0, rank, as_of=as_of)
+            if self._catalog.format >= 6:
+                order = replace(order, eras=tuple(Mark.parse(one).era for one in marks.values()))
             rest = await whole_steps.rest_of(self._gatherer, copies)
             kept = {one.step for one in copies if rest.forbids_freeing(one)}
             freed, spared = await self._threads.run(_apart, named, kept)
