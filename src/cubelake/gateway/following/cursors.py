@@ -54,8 +54,10 @@ class Cursors:
 
     def _keepers(self, view: View, stream: str, known: Collection[str] = ()) -> list[str]:
         """Returns the run's other sites, whose copies would be news if this one left."""
-        holders = {site for run in runs_in(view, stream) for site in view.record(run).sites}
-        return sorted(holders.union(known).intersection(self._routes.sites) - {view.site})
+        runs, sites = runs_in(view, stream), self._routes.sites
+        holders = {site for run in runs for site in view.record(run).sites}
+        holders.update(site for site in sites for run in runs if view.is_written_at(run.name, site))
+        return sorted(holders.union(known).intersection(sites) - {view.site})
 
     async def _give(self, site: str, call: KeepCursors) -> bool:
         with contextlib.suppress(Unavailable, TimeoutError):
