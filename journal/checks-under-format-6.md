@@ -1,6 +1,6 @@
 # The checks under format 6
 
-A reader who wrote none of them judged five changes to fault checks against [the rules for attempts](../docs/attempts.md). Other changes were not reviewed, and nor were the reference model's new allowances.
+A reader who wrote none of them judged five changes to fault checks against [the rules for attempts](../docs/attempts.md). [Later changes](#later-changes) and [the reference model](#the-reference-model) have their own sections.
 A new excuse, rest or longer limit counts as weaker, however good its reason. By that rule all five were weaker. One is restored in full, and four in part.
 
 | Commit | What it let pass | What replaced it | Now |
@@ -29,9 +29,35 @@ The restart trial kept its promises in 25 seeds. With the journals deleted befor
 The narrower judge found nothing in five seeds of the whole workload under cuts. Nor did it in four seeds of jobs alone, two of which had 22 reads with a conflict between them. It has not been run on real processes.
 `tests/promises/test_judge_jobs.py` has records that it now rejects.
 
-## The reference model: not reviewed
+## Later changes
 
-These are the new allowances in `checks/histories`, as their author lists them. We did not read the code. Each is a rest, an excuse or a case left out, so each counts as **weaker**.
+These were read, and not run, by a reader who wrote none of them.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 5cde3f7c, the judge of answers | A whole answer that goes without a site must give every key, where it could fill some in | Stricter. Its changes to scenes were not read |
+| b68c237d, a planted bug | The plant also turns off the new check of time order, which had repaired it | As strict. The judge is unchanged |
+| b3fa2e19, the scenes of disks | Two scenes that were expected to fail must now pass, and two are new | Stricter |
+
+Other changes to scenes and cluster tests were not reviewed. Among them are those of freeing, of snapshots within one call, and of the gateway's load.
+
+## The reference model
+
+Someone who wrote none of the lake's changes brought the model up to the manual, and added no rest, excuse or open outcome.
+
+| Rule | Before | Now |
+| --- | --- | --- |
+| A rival that is gone is announced | A subscriber could miss any rival that was hidden or had expired | It may miss one only if a higher attempt hid it, and it already has a version that this call did not hide |
+| A member's step shares its expiry at a site, under any names | Only a step that expired by halves was caught | Each readable field must last until the latest promise |
+| A takeover keeps its step's name, and a withdrawn field's name counts | Only a correction of a readable field kept it | All do. The model sees a name only by its effect on parts and events |
+| Equal bytes belong to the higher attempt | Not if that was attempt 0 | Always ([1886](bugs/1886-a-variable-is-refused-beside-a-repeated-field.md)) |
+
+With the first three, 198 of the wide seeds 1 to 200 agree. The lake is wrong in the other two ([2400](bugs/2400-records-that-were-not-traced.md)).
+
+The manual says that a subscriber hears nothing of such a rival. The model also accepts that it hears of it, since it does not track when the subscriber reached it.
+Its uploads always give `expires`, so it does not judge what a takeover inherits.
+
+These allowances still stand. Each is a rest, an excuse or a case left out, so each counts as **weaker**.
 
 - A rest of 3 s after a mark must go, or while exactly one link is cut.
 - Three open outcomes: a writer that is known only through a third site, a restart that races a comparison at a heal, and the order of events across two stream names.

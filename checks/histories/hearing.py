@@ -16,6 +16,7 @@ class News(NamedTuple):
     withdrawn: bool
     edition: int
     is_named: bool = False  # An upload may save one stream's steps before another's.
+    by_attempt: bool = False  # Of a withdrawal: whether a restart or a takeover made it.
 
     @property
     def change(self) -> tuple[int, bool, bool]:
@@ -42,7 +43,9 @@ class Chronicle:
     rivals: set[tuple[Key, int, int]] = field(default_factory=set)  # two editions
     unheard_at: dict[tuple[Key, News], set[str]] = field(default_factory=dict)  # during this cut
     unordered: set[tuple[Key, News, News]] = field(default_factory=set)
-    may_skip: bool = True  # a rival that was gone before the subscriber reached it
+    may_skip: bool = (
+        True  # a rival that a higher attempt has hidden, by "Two versions of one field"
+    )
     run: Run = field(default_factory=Run)
     may_wait: bool = False  # for news of a version that only a closed site has
     delayed: set[tuple[Key, News]] = field(default_factory=set)  # until that site's return
@@ -72,7 +75,9 @@ class Chronicle:
                 news.remove(last)  # A higher attempt has kept its copy behind the cut.
             elif hidden and not last.withdrawn and (run.is_cut or edition not in new):
                 restart = max(one.restarted_by for one in held if one.edition == edition)
-                news.append(News(restart or run.calls, True, edition))
+                is_taken = any(one.is_taken_over for one in held if one.edition == edition)
+                by_attempt = bool(restart) or is_taken
+                news.append(News(restart or run.calls, True, edition, by_attempt=by_attempt))
                 self.unheard_at[key, news[-1]] = set(SITES).difference(*map(run.side_of, hidden))
                 self.may_wait |= old[edition].issubset(before.closed)
 
@@ -96,23 +101,30 @@ class Chronicle:
     def readings(self, key: Key, heard: tuple[bool, ...]) -> set[Progress]:
         """An event does not say which version it means, so there may be several."""
         readings = {Progress()}
-        for pair in self._gone_rivals(key) if self.may_skip else ():
-            readings |= {Progress(each.told | pair) for each in readings}
         for withdrawn in heard:
             readings = {new for old in readings for new in self._advance(key, old, withdrawn)}
+            for pair in self._outdone_rivals(key) if self.may_skip else ():
+                spared = (each for each in readings if self._has_another(key, each, *pair))
+                readings |= {Progress(each.told.union(pair), each.owed) for each in spared}
         return readings
 
-    def _gone_rivals(self, key: Key) -> Iterator[set[News]]:
-        """Each one's saving, with its withdrawal unless it has expired."""
+    def _outdone_rivals(self, key: Key) -> Iterator[tuple[News, News]]:
+        """The saving and the withdrawal of each that a higher attempt has hidden."""
         saves: dict[int, News] = {}
-        for news in self.news[key] if key in self.contested else ():
+        for news in self.news[key]:
             if not news.withdrawn:
                 saves[news.edition] = news
-            elif any((key, news.edition) == each[:2] for each in self.rivals):
-                yield {saves.pop(news.edition), news}
-        for edition in saves.keys() - _editions(self.run, key).keys():
-            if any((key, edition) == each[:2] for each in self.rivals):
-                yield {saves[edition]}
+            elif news.by_attempt and any((key, news.edition) == each[:2] for each in self.rivals):
+                yield saves.pop(news.edition), news
+
+    def _has_another(self, key: Key, at: Progress, saved: News, hidden: News) -> bool:
+        """Whether the subscriber lacks this version, and has one that was not hidden with it."""
+        together = {e.edition for e in self.news[key] if e.withdrawn and e.call == hidden.call}
+        return saved not in at.told and bool(self._standing(key, at) - together)
+
+    def _standing(self, key: Key, at: Progress) -> set[int]:
+        last = {each.edition: each for each in self.news[key] if each in at.told}
+        return {edition for edition, each in last.items() if not each.withdrawn}
 
     def _advance(self, key: Key, at: Progress, withdrawn: bool) -> Iterator[Progress]:
         news = self.news[key]
@@ -125,8 +137,7 @@ class Chronicle:
             ):
                 continue
             # One call's withdrawal of a key is one event, however many versions it hides.
-            last = {each.edition: each for each in news if each in at.told}
-            standing = {edition for edition, each in last.items() if not each.withdrawn}
+            standing = self._standing(key, at)
             alike = (each for each in untold if withdrawn and each.change == due.change)
             told = {due, *(each for each in alike if each.edition in standing)}
             again = {

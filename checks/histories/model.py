@@ -56,6 +56,7 @@ class Held:
     is_saved_again: bool = False  # behind a cut, since it was withdrawn
     withdrawn_by: int = 0  # the call
     restarted_by: int = 0  # the call
+    is_taken_over: bool = False  # whether a higher attempt's upload has hidden it
     owed: int = 0  # After a release, this copy or another must last until then.
     was: str = ""  # its state when it expired
     ran_out: bool = False  # whether it could be read until it expired
@@ -276,6 +277,14 @@ class Run:
         longest = max(until, *(max((other.most, *(other.before_free or ()))) for other in step))
         for other in step:
             other.most = longest
+
+    def share_expiry(self) -> None:
+        """At a site, the readable fields of a member's step do, whatever their stream names."""
+        sure = [one for one in self.live() if one.least > self.now and not one.doubtful]
+        for one in sure:
+            step = (o for o in sure if (o.site, o.key.step) == (one.site, one.key.step))
+            one.least = max(other.least for other in step)
+            one.most = max(one.most, one.least)
 
     def with_versions(self, seen: Shown) -> Shown:
         return seen | {at: one for at, one in self.shown().items() if seen.get(at) == UNREAD}

@@ -72,7 +72,7 @@ class Player(ExitStack):
         try:
             if call.expires <= before.now:
                 raise Unspecified("an expiry in the past")
-            rule = partial(_obey, call=call, versions=versions)
+            rule = partial(obey, call=call, versions=versions)
             self.runs = [outcome for run in self.runs for outcome in run.outcomes(rule)]
         except Unspecified as reason:
             self.verdict.counts[f"calls left out: {reason}"] += 1
@@ -277,7 +277,7 @@ class Player(ExitStack):
         return step.receipt
 
 
-def _obey(run: Run, call: Call, versions: dict[Key, int]) -> None:
+def obey(run: Run, call: Call, versions: dict[Key, int]) -> None:
     closing.admit(run, call)
     closed = [(one.state, one.rank) for one in run.held if one.site in run.closed]
     if call.kind in UPLOADS:

@@ -197,7 +197,7 @@ class Reader:
         if side != SITES:  # A silent site may have it too.
             shut_in = {key for key in shut_in if answer.missing.get(key) != "unreachable"}
         if answer.shut_in != shut_in:
-            detail = f"{request}: {sorted(answer.shut_in)}, not {sorted(shut_in)}"
+            detail = f"{request}: {answer.missing}, not {sorted(shut_in)}"
             raise Disagreement("other fields are put down to maintenance", detail)
         fields = {key: readable[key] for key in asked if key in readable.keys() - shut_in}
         if answer.fields.items() - fields.items() or (answer.fields != fields and not run.is_cut):

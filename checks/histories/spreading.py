@@ -59,6 +59,7 @@ def spread(run: Run) -> None:
             one.state = "superseded"
     _compare(run)
     _mark(run)
+    run.share_expiry()
 
 
 def obey(run: Run, claim: Claim, sites: Sites) -> None:
@@ -98,7 +99,8 @@ def _has_its_checksum(run: Run, site: str, gone: Held) -> bool:
 
 
 def _join(run: Run, one: Held, other: Held) -> None:
-    if one.rank < other.rank:
+    """Both belong to the higher attempt. An unnumbered field ranks below attempt 0 too."""
+    if (one.rank, one.is_numbered) < (other.rank, other.is_numbered):
         one.rank, one.is_numbered = other.rank, other.is_numbered
     editions = one.edition, other.edition
     for each in run.held if len(set(editions)) > 1 else ():

@@ -126,17 +126,18 @@ class _Step:
     def _place(self, key: Key, version: int) -> Held:
         run, site = self.run, str(self.call.site)
         same = [one for one in self.live if (one.key, one.version) == (key, version)]
+        withdrawn = [one for one in self.there if one.state == "withdrawn" and key in self.new]
+        replaced = self.changed + withdrawn if self.call.replace or self.is_taken else []
         for one in self.changed + (run.held if key in self.new else []):
             if one.key == key and (one.state == "withdrawn" or one in self.changed):
-                one.is_saved_again = True
+                one.is_saved_again, one.is_taken_over = True, self.is_taken
                 one.state = "superseded" if one.site in self.side else one.state
         mine = next((one for one in same if one.site == site), None)
         if not mine:
             mine = Held(site, key, version, 0, 0, 0, run.calls, edition=run.calls)
             mine.first = self.number or 0
             run.held.append(mine := same[-1].copy_to(site, run.calls) if same else mine)
-            replaced = (one for one in self.changed if one.key == key and self.call.replace)
-            mine.is_named = self.call.named or any(one.is_named for one in replaced)
+            mine.is_named = self.call.named or any(o.is_named for o in replaced if o.key == key)
         if self.number is not None and (self.is_taken or not same):
             run.claims.append(Claim(key, self.number, "numbered", self.side, {version}))
             for one in (mine, *same):

@@ -13,7 +13,16 @@
 | 3079, wide | With two sites closed, `all` does not put their fields down to `maintenance` |
 | 4089 | Expired bytes that were first saved unnumbered come again from attempt 2 on both sides of a cut. Attempt 0's field of the step is called `mixed` |
 
-**Cause.** Not traced in the source. The fault may be the lake's or the model's. They shrink to these arguments of `python -m checks.histories`:
+**Cause.** Not traced in the source. Judged by the manual, the lake is wrong in all four, so the model stays as it is.
+
+| Seed | What the manual says |
+| --- | --- |
+| 1025 | [Subscribers](../../docs/subscriptions.md#which-events-you-get) get no event for a `release`. Here they get two, and the first calls a readable field expired |
+| 1335 | The field that is delivered belongs to attempt 3, as does the rest of its step, so it is not [`mixed`](../../docs/attempts.md#when-fields-are-mixed). This is the least clear of the four, since a site keeps its marks while it is in maintenance. But that site's copy is not the one that is delivered |
+| 3079 | The site in service has both accounts, so the reason is [`maintenance`](../../docs/maintenance.md#while-it-lasts). The lake says `unreachable`, also for a member that was never saved |
+| 4089 | Bytes that were first saved unnumbered make nothing `mixed`, and an expired field is compared by its step's checksum |
+
+They shrink to these arguments of `python -m checks.histories`:
 
 ```text
 --seeds 1025:1026 --calls 'ingest members=2 params=166 days=3 site=orca; mirror members=2 params=166 days=3 site=lynx; cut site=orca; restart members=2 days=3 site=lynx attempt=3; ingest members=2 params=166 days=3 site=orca attempt=4 again; heal; release members=2 params=166 days=3 site=orca'
@@ -26,4 +35,4 @@
 
 **Cost.** None.
 
-**Tests.** `test_a_history_that_has_not_been_traced_agrees` in `tests/simulations/test_histories_with_faults.py` is expected to fail.
+**Tests.** `test_a_history_with_a_cut_or_two_maintenances_agrees` in `tests/simulations/test_histories_with_faults.py` is expected to fail.

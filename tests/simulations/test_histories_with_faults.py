@@ -1,12 +1,16 @@
 """Written and drawn histories with several faults agree with the model of the manual."""
 
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
 
-from checks.histories.calls import Call, Key
+from checks.histories.calls import Call, Key, parse
 from checks.histories.findings import Disagreement
+from checks.histories.hearing import Chronicle
 from checks.histories.keeping import Ledger
+from checks.histories.model import Run
+from checks.histories.playing import obey
 from tests.simulations.test_model_histories import assert_agree, python
 
 STEP = "members=1 days=1"
@@ -81,6 +85,28 @@ def test_a_view_loads_though_a_closed_site_has_missed_an_attempt():
     )
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/1883-a-new-view-is-refused-in-maintenance.md")
+def test_a_read_works_though_a_site_closed_before_it_heard_of_a_higher_attempt():
+    assert_agree(
+        "cut site=orca; ingest members=1 params=166 days=4 site=kestrel attempt=2;"
+        "close site=kestrel; ingest members=1 params=167 days=4 site=orca attempt=3;"
+        "ingest members=1 params=166 days=2 site=orca;"
+        "ingest members=2 params=166 days=4 site=lynx; heal",
+        seed=45,
+    )
+
+
+@pytest.mark.xfail(
+    strict=True, reason="journal/bugs/2700-a-closed-site-must-confirm-a-correction.md"
+)
+def test_a_correction_succeeds_beside_a_closed_writer_and_a_silent_bystander():
+    assert_agree(
+        f"ingest {STEP} params=167 site=lynx expires=1; close site=lynx; cut site=kestrel;"
+        f"ingest {STEP} params=166 site=orca; ingest {STEP} params=166 site=orca replace",
+        seed=129,
+    )
+
+
 def test_a_part_can_only_repeat_a_step_that_has_another_stream_name():
     saved = f"ingest {STEP} site=orca attempt=1 named"
     assert_agree(f"{saved}; part {STEP} site=orca attempt=1 part=0")
@@ -90,9 +116,34 @@ def test_a_part_can_only_repeat_a_step_that_has_another_stream_name():
 @pytest.mark.parametrize(
     "options", ["1025:1026 --wide", "1335:1336 --wide", "3079:3080 --wide", "4089:4090"]
 )
-def test_a_history_that_has_not_been_traced_agrees(options):
+def test_a_history_with_a_cut_or_two_maintenances_agrees(options):
     done = python("-m", "checks.histories", "--shrink=0", "--seeds", *options.split())
     assert done.stdout.endswith("\n0 of 1 histories disagree\n"), done.stdout + done.stderr
+
+
+@pytest.mark.parametrize(
+    ("ending", "may_be_skipped"),
+    [
+        ("restart site=orca attempt=2", True),
+        ("restart site=orca attempt=3", False),
+        ("withdraw site=orca", False),
+        ("wait", False),
+    ],
+)
+def test_a_rival_may_be_skipped_only_if_an_attempt_hid_it_alone(ending, may_be_skipped):
+    key, field = Key(1, 165, 1), f"{STEP} params=165"
+    history = (
+        f"cut site=orca; ingest {field} site=orca attempt=1 expires=1;"
+        f"ingest {field} site=lynx attempt=2; heal; {ending} {STEP * (ending != 'wait')}"
+    )
+    run, chronicle = Run(), Chronicle()
+    for version, call in enumerate(parse(history), 1):
+        run = next(run.outcomes(partial(obey, call=call, versions={key: version})))
+        assert not run.error
+        chronicle.add(run)
+    heard = (False,) if run.live() else (False, True)  # as if there had been one version
+    told = (len(reading.told) for reading in chronicle.readings(key, heard))
+    assert (len(chronicle.news[key]) in told) == may_be_skipped
 
 
 def test_the_ledger_misses_a_field_unless_it_was_named_or_has_expired():

@@ -1,6 +1,5 @@
 """What a higher attempt has replaced stays hidden, wherever it lay and whatever comes later."""
 
-from tests.as_a_user import open_bug
 from tests.simulation.scenes import failures_of
 from tests.simulations.test_model_histories import assert_agree
 
@@ -62,8 +61,7 @@ def test_a_key_belongs_to_attempt_0_at_both_sites_if_its_rival_has_no_number():
     assert_agree(*(beside_attempt_0(*case) for case in cases), seed=220404)
 
 
-@open_bug(1886)
-def test_a_variable_joins_an_unnumbered_field_that_attempt_0_repeated_behind_a_cut():
+def test_an_unnumbered_field_belongs_to_attempt_0_if_that_repeated_it_behind_a_cut():
     assert_agree(beside_attempt_0("again", "cut site=orca;"), seed=220404)
 
 
