@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.as_a_user import day, grib, lake
+from tests.as_a_user import day, grib, lake, open_bug
 from tests.lake import eventually
 
 
@@ -67,17 +67,10 @@ def test_a_takeover_of_a_held_step_gets_the_extension_that_its_site_had_missed()
         eventually(lambda: orca.ingest(new).steps[0].expires == extended.expires)
 
 
-def test_a_members_step_has_one_expiry_under_two_names(cluster):
-    orca = cluster.connect("orca")
-
-    def expiry(stream, expires, **keys):
-        field = grib(day(0), expver="d001", **keys)
-        return orca.ingest(field, stream=stream, expires=expires).steps[0].expires
-
-    short = expiry("other-member", "1h", number=2)
-    expiry("wind", "1h", number=1, param=165)
-    long = expiry("heat", "1y", number=1)
-    assert expiry("wind", "1m", number=1, param=165) == long
-    extended = orca.extend("wind", "2y")
-    assert expiry("heat", "1m", number=1) == extended.expires
-    assert expiry("other-member", "1m", number=2) == short
+@open_bug(2653)
+def test_a_step_under_two_names_is_not_called_whole_once_a_part_has_expired(cluster):
+    orca, step = cluster.connect("orca"), {"expver": "d001", "date": day(0)}
+    orca.ingest(grib(day(0), expver="d001"), stream="heat")
+    orca.ingest(grib(day(0), expver="d001", param=165), stream="wind", expires="2s")
+    eventually(lambda: orca.download(step | {"param": 165}, partial=True).missing)
+    assert orca.download(step | {"param": "all"}, partial=True).missing

@@ -26,7 +26,7 @@ from cubelake.catalog.simulations import (
     versioning,
 )
 from cubelake.catalog.simulations.field_states import variables_in
-from cubelake.catalog.simulations.step_expiry import share_expiry, share_within_name
+from cubelake.catalog.simulations.step_expiry import share_expiry
 from cubelake.catalog.simulations.twins import twins_of
 from cubelake.catalog.state.extents import FIRST, IN_VOLUME, LENGTH, SPACING
 from cubelake.catalog.state.hiding_codes import sequences_in
@@ -51,12 +51,9 @@ def lengthen(state: State, *records: r.Lengthen) -> bool:
             ranges[stream.name, record.expires].append((first, max(last, first - 1)))
     for (name, expires), own in ranges.items():
         stream, sequences = state.tables.streams[name], distinct(sequences_in(tuple(own)))
-        before = stream.expiries
         stream.lengthen(sequences, expires)
         state.note_change(stream)
-        if stream.expiries == before and state.tables.format >= 6:
-            share_within_name(state, stream, sequences)  # An earlier name may have done the rest.
-        elif state.tables.format >= 2:
+        if state.tables.format >= 2:
             share_expiry(state, stream, sequences)
     return bool(ranges)
 

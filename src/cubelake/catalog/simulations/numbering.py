@@ -8,7 +8,7 @@ one stream. A run that was written in order has one row.
 import itertools
 import re
 import struct
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from enum import IntEnum
 from sys import intern
 from typing import NamedTuple
@@ -58,6 +58,14 @@ def continued_by(simulation: str) -> str:
 
 def side_stream_name(simulation: str, number: int) -> str:
     return f"{simulation}.side{number}"
+
+
+def continuations(streams_in: Callable[[str], Streams], name: str) -> list[str]:
+    """Returns the name, and that under which its run went on after each rescue."""
+    names = [name]
+    while streams_in(names[-1]).any_terminated:
+        names.append(side_stream_name(name, len(names)))
+    return names
 
 
 def without_side(stream: str) -> str:

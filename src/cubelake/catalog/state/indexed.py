@@ -5,7 +5,6 @@ from collections.abc import Callable, Container, Iterable
 from dataclasses import dataclass
 
 import numpy as np
-from cachetools import LRUCache
 from msgspec.structs import replace
 
 from cubelake.catalog.eras import Mark, contradicts, mark_at
@@ -34,7 +33,6 @@ from cubelake.simulations.orders import OrderName
 from cubelake.simulations.record import RunName, RunRecord
 
 REMEMBERED_MOMENTS = 1000
-SCHEMAS_KEPT = 10_000
 Choice = Callable[[Stream, Ints, Ints], Flags]  # among fields, by their variables and sequences
 
 
@@ -67,8 +65,6 @@ class State:
         for known in tables.variables:
             self.index_variable(known.variable)
         self.searchable.add_all({n: k.variable for n, k in enumerate(tables.variables) if k.latest})
-        # A run's variables in a schema, by ensemble member and grid: see step_expiry.py.
-        self.members = LRUCache[tuple[Schema, str], dict[tuple[int, str], list[int]]](SCHEMAS_KEPT)
         self.spans, self.order_spans = Spans(), OrderSpans()
         for _, name in self.by_change.above(-1):
             if (stream := tables.streams[name]).hidings and not stream.hiding_codes:

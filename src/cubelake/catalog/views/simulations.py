@@ -173,11 +173,7 @@ class SimulationView(FieldView):
         return self.streams_in(name).any_terminated
 
     def continuations(self, name: str) -> list[str]:
-        """Returns the name, and that under which its run went on after each rescue."""
-        names = [name]
-        while self.is_terminated(names[-1]):
-            names.append(numbering.side_stream_name(name, len(names)))
-        return names
+        return numbering.continuations(self.streams_in, name)
 
     def last_before_rescue(self, name: str) -> int:
         """Later changes of an ended simulation may have the numbers of lost ones."""
