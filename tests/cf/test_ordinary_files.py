@@ -175,3 +175,16 @@ def test_a_constant_may_follow_its_run_by_itself(lake):
     lake.ingest(tas([0.0]), set={"model": "later"})
     orography = tas([0.0]).rename(tas="orog").isel(time=0, drop=True)
     assert lake.ingest(orography, set={"model": "later"}).fields == 1
+
+
+def test_times_that_float32_holds_exactly_stay(lake):
+    minutes = 8766 * 1440 + 721 + 5 * np.arange(4)
+    data = tas(minutes.astype(np.float32))
+    data.time.attrs["units"] = "minutes since 2000-01-01"
+    lake.ingest(saved(data), set={"model": "scans"})
+    assert sorted(key["time"] for key in lake.keys({"model": "scans"})) == [
+        "1201",
+        "1206",
+        "1211",
+        "1216",
+    ]

@@ -197,3 +197,18 @@ def test_coordinates_may_repeat_along_time_but_not_move():
     assert read(two_days(LATITUDE)).fields[:1] == read(curvilinear()).fields
     with pytest.raises(BadRequest, match="lat changes with time"):
         read(two_days(LATITUDE + 1))
+
+
+def test_a_runs_own_areas_go_before_its_bounds(lake):
+    edges, east = np.array([-90.0, -30, -10, 10, 40, 90]), np.arange(7.0, 360, 90)
+    data = dataset("tas", np.ones(1), [0.0], lat=[-70.0, -25, 0, 35, 70], lon=east)
+    data["south_north"] = ("lat", "ends"), np.c_[edges[:-1], edges[1:]]
+    data["west_east"] = ("lon", "ends"), np.c_[east - 45, east + 45]
+    data.lat.attrs["bounds"], data.lon.attrs["bounds"] = "south_north", "west_east"
+    areas = data.drop_dims("time")
+    areas["areacella"] = (
+        ("lat", "lon"),
+        np.full((5, 4), 1e13),
+        {"units": "m2", "standard_name": "cell_area"},
+    )
+    assert lake.ingest([data, areas], set={"model": "own-areas"}).fields == 2

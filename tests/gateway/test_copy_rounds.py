@@ -21,7 +21,9 @@ def test_only_other_bytes_that_stay_end_a_copy(monkeypatch, conflicts):
     monkeypatch.setattr(copying.CopyPass, "next_offers", AsyncMock(side_effect=[*offers, {}]))
     drawer._round = AsyncMock(side_effect=[*[Conflict("other bytes")] * conflicts, None])
     drawer._prepare = drawer._learn = drawer._declare = drawer._copy_spacing = AsyncMock()
-    work = copying.Copier(AsyncMock(), None, drawer).copy(StepQuery("run"), None, "ana", done)
+    work = copying.Copier(AsyncMock(format=5), None, drawer).copy(
+        StepQuery("run"), None, "ana", done
+    )
     if conflicts == 2:
         asyncio.run(work)
     else:

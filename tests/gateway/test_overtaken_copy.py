@@ -49,5 +49,5 @@ def test_a_step_that_is_hidden_under_a_copy_does_not_fail_the_call(monkeypatch, 
     drawer._round = AsyncMock(side_effect=[failure(), None])
     drawer._learn = drawer._declare = drawer._copy_spacing = AsyncMock()
     done = SimpleNamespace(simulations=["run"], finished=False, after=None)
-    asyncio.run(copying.Copier(AsyncMock(), None, drawer).copy(None, None, "ana", done))
+    asyncio.run(copying.Copier(AsyncMock(format=5), None, drawer).copy(None, None, "ana", done))
     assert done.finished and drawer._round.await_args.args[0] == one_left

@@ -61,7 +61,9 @@ class Reader:
                     self._calendars[simulation] = times.calendar
                 self._note(source, name, grid)
                 if len(grid.columns) == 3:
-                    self.areas.setdefault((grid.keys["uuidOfHGrid"], run), grid.columns[2])
+                    own = grid.keys["uuidOfHGrid"], run
+                    if own not in self.areas or _is_areas(source, name):
+                        self.areas[own] = grid.columns[2]
                 yield from _fields_of(source, name, grid, times, keys)
                 if times.begins_empty:
                     why = "its period has no length"
@@ -91,8 +93,7 @@ class Reader:
         """A variable of areas gives better ones than bounds do."""
         if uuid := grid.keys.get("uuidOfHGrid"):
             known = self._listed.setdefault(uuid, grid)
-            is_areas = source.text(name, "standard_name") == "cell_area"
-            if is_areas or len(grid.columns) > len(known.columns):
+            if _is_areas(source, name) or len(grid.columns) > len(known.columns):
                 self._listed[uuid] = grid
 
     def _fields_in(self, source: Source) -> tuple[dict[str, tuple[Grid, Times]], dict[str, str]]:
@@ -112,9 +113,8 @@ class Reader:
         self._has_placed |= grids.has_used_file
         constants = [name for name, (_, times) in found.items() if times.is_constant]
         for name in constants:
-            is_areas = source.text(name, "standard_name") == "cell_area"
             if len(constants) < len(found.keys() | constants) or (
-                name in source.used and not is_areas
+                name in source.used and not _is_areas(source, name)
             ):
                 reasons[name] = "it has no time, so it is in no step. Ingest it by itself"
                 del found[name]
@@ -195,3 +195,7 @@ def _names_of(source: Source, name: str) -> dict[str, str]:
     if has_flags and not source.range_of(name).masks_all_flags:
         names["units"] = "flag table"  # as in GRIB, so that no mean is taken of the codes
     return names
+
+
+def _is_areas(source: Source, name: str) -> bool:
+    return source.text(name, "standard_name") == "cell_area"

@@ -370,6 +370,7 @@ def _as_meant(seconds: Floats, units: str, calendar: Calendar) -> Floats:
     if (np.abs(stored.astype(np.float64) * (one - zero) + zero - seconds) < 1).all():
         for step in _ROUND_TIMES:
             meant: Floats = np.rint(seconds / step) * step
-            if ((np.abs(meant - seconds) <= error) & (2 * error < step)).all():
+            is_stored = ((meant - zero) / (one - zero)).astype(np.float32) == stored
+            if (is_stored & (2 * error < step)).all():
                 return meant
     return seconds
