@@ -23,11 +23,31 @@ cubelake bench once b --runs 20 --seed 1 --class point --class full --lead-in 30
 | The lake's CPU for it, ms | 110, 99, 86 | 104, 115, 94 | 1.04 |
 
 Every new median lies within the old range. But a point took 2 to 4 ms more CPU in each pair, which may be a real cost.
-The archive had two years, not the main job's 30. Later commits, uploads that replace fields, mirrors and maintenance were not timed.
+
+The same was run again after the fixes of requests, subscribers and load.
+
+| Each run | 00f00b94 | 3351e69c | Ratio of the medians |
+| --- | --- | --- | --- |
+| Fields ingested a second | 322, 379, 325 | 329, 387, 302 | 1.01 |
+| A step's acknowledgement, p50 in ms | 21.1, 18.0, 21.8 | 21.3, 17.7, 22.2 | 1.01 |
+| The same, p99 | 66, 68, 68 | 62, 61, 100 | 0.92 |
+| The lake's CPU for a field, ms | 5.5, 4.1, 4.4 | 4.5, 4.2, 4.5 | 1.02 |
+| A cold point, ms | 13.3, 15.6, 15.9 | 17.2, 14.6, 16.7 | 1.07 |
+| The lake's CPU for it, ms | 30.7, 30.1, 32.6 | 39.0, 34.9, 39.6 | 1.27 |
+| A cold basin, ms | 30.9, 32.6, 31.3 | 30.5, 28.4, 28.7 | 0.92 |
+| The lake's CPU for it, ms | 98, 105, 103 | 97, 90, 100 | 0.95 |
+
+A point now costs about 8 ms more CPU, outside the old range in every run. We have not traced which fix that is due to.
+The archive had two years, not the main job's 30. Later commits, uploads that replace fields, subscribers, mirrors and maintenance were not timed.
 
 ## Availability and space
 
 - While one of a run's sites is silent, an upload that would replace a field or join another attempt's step is refused. A job that moves must call `restart`.
+- One silent site makes every request that leaves out a key incomplete, and such a request waits for the slowest site.
+- A cursor's `ack` waits for every site that holds the run. A forecast that is held back holds up the later ones.
+- Points get up to an eighth less of a busy disk. With a node killed, their p99 was 0.43 s against 0.20 s, in [one run each](bugs/1640-a-sites-reads-stall-together.md).
+- A disk that has moved and missed writes waits for its old place, if every gateway has restarted since.
+- Each etcd member keeps 96 MB. Pint takes the plain install to 145 MiB, which is past the 150 MB that its check used to allow.
 - After a power cut, a site waits for every disk, unless `never_restored` is set.
 - A site of three nodes refuses ingest when one is full.
 - Any silent source stops a mirror's `caught_up`.

@@ -83,7 +83,8 @@ class Lake:
             for k, v in one.handlers.items()
         }
         withdrawer = Withdrawer(catalog, nodes, gatherer, spreader, threads, Settings())
-        return SimpleNamespace(withdrawer=withdrawer, releaser=Releaser(nodes, gatherer, spreader))
+        releaser = Releaser(catalog, nodes, gatherer, spreader)
+        return SimpleNamespace(withdrawer=withdrawer, releaser=releaser)
 
     def _content(self, site, address):
         return self.contents.get((site.name, address), f"{site.name} {address}".encode())

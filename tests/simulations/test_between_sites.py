@@ -95,7 +95,9 @@ def follow(sites, most):
     """Returns all events, from one call after another that does not wait."""
     position, events, reader = Position(), [], SimpleNamespace(subject="ana", sees=None)
     while True:
-        lookout = Lookout(None, Routes(sites), Settings(), None, Followed(NAME), reader, None)
+        lookout = Lookout(
+            Catalog(sites[0]), Routes(sites), Settings(), None, Followed(NAME), reader, None
+        )
         batch = asyncio.run(Follower(lookout).poll(position, None, 0.0, most))
         if not batch.events:
             return [(one.kind, one.key["date"], one.site) for one in events]
