@@ -62,6 +62,19 @@ def bytes_that_were_known_to_have_expired_are_told_again(cluster):
     assert of_day_1(orca) == [("step", True), ("backfill", True)]
 
 
+@scene(None, "5s")
+def bytes_that_are_saved_behind_a_cut_after_their_expiry_are_told_again(cluster, how):
+    _, orca, lynx = start(cluster)
+    orca.ingest(OLD.field(0))
+    orca.ingest(OLD.field(1), attempt=1, expires="5s")
+    time.sleep(20)
+    cut(cluster, "lynx")
+    lynx.ingest(OLD.field(1), attempt=1, expires=how)
+    time.sleep(20)
+    heal(cluster, "lynx")
+    assert of_day_1(orca) == [("step", True), ("backfill", bool(how))]
+
+
 @scene()
 def the_event_of_an_expired_rival_leads_to_the_version_that_stays(cluster):
     _, orca, lynx = start(cluster)

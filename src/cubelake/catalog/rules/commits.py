@@ -68,6 +68,8 @@ def expire(state: State, now: float) -> None:
         stream = state.tables.streams[name]
         if state.tables.format >= 5:
             stream.note_lifetimes(now, state.index, kept_since)
+        if state.tables.format >= 6:
+            stream.note_endings(now)
         state.note_shrunk(stream.expire(now))
         if state.tables.format >= 2:
             stream.expired_at = state.index

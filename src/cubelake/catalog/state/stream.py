@@ -51,6 +51,7 @@ SHORT_TRACK = 16 * EXTENT.size  # quicker to take whole than to search
 
 SAVING = np.dtype([("first", "<i8"), ("entry", "<i8")])  # the first sequence that an entry saved
 UPLOAD = np.dtype([("first", "<i4"), ("last", "<i4"), ("upload", "<u8")])  # the steps that it saved
+ENDING = np.dtype([("first", "<i4"), ("last", "<i4"), ("at", "<f8")])  # steps that expired then
 
 PART = np.dtype([("sequence", "<i4"), ("checksum", "<u4")])  # as in Append
 
@@ -115,6 +116,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
     senders: tuple[SentFields, ...] = ()  # from format 6 on: see simulations/field_attempts.py
     held: Ranges = ()  # steps that do not expire for now. See rules/returning.py.
     unasked: dict[str, Ranges] = {}  # by site: the steps that were saved while it was silent
+    endings: bytes = b""  # ENDING rows, for its latest expiries
 
     @property
     def source(self) -> str:
@@ -498,6 +500,18 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         saved = np.append(0, savings["entry"])[np.searchsorted(savings["first"], due, "right")]
         known = self.lifetimes or Lifetimes(earlier=self.expired_at)
         self.lifetimes = known.plus(due, saved, entry, kept_since)
+
+    def note_endings(self, now: float) -> None:
+        """Call it before the steps that are due expire."""
+        due = np.flatnonzero(self._may_expire() & (self.expiry_array() <= now)) + self.first_kept
+        rows = np.array([(*one, now) for one in hiding_codes.ranges_of(due)], ENDING)
+        self.endings = (self.endings + rows.tobytes())[-EXPIRED_CHECKSUMS * ENDING.itemsize :]
+
+    def ended_at(self, sequence: int) -> float:
+        """When the step expired, or 0 if it has not or that is not known."""
+        rows = np.frombuffer(self.endings, ENDING)
+        own = (rows["first"] <= sequence) & (sequence <= rows["last"])
+        return float(rows["at"][own].max(initial=0.0))
 
     def has_lost_since(self, entry: int, expired: Ints) -> bool:
         """Whether any of these expired steps may have been live after that entry."""

@@ -102,6 +102,8 @@ class Checksum(msgspec.Struct, array_like=True):
 
     value: int  # 0 if it is no longer known
     unasked: list[str]  # the sites that were silent then
+    saved_by: float
+    ended_at: float  # 0 unless it is known to have expired
 
 
 class SiteSource(msgspec.Struct):

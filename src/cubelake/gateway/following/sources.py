@@ -57,11 +57,15 @@ def checksums_at(view: View, name: str, moments: Moments) -> dict[int, Checksum]
     """Returns those of the steps which the log saved at these moments."""
     log, _ = view.whole_log(name)
     numbers = np.flatnonzero((log["act"] == Act.SAVE) & np.isin(log["time"], moments.sortable()))
+    changes, stamps = view.changes(name, numbers) if len(numbers) else (), view.stamps(name)
     return {
         one.number: Checksum(
-            one.stream.checksum(one.sequence), one.stream.unasked_for(one.sequence)
+            one.stream.checksum(one.sequence),
+            one.stream.unasked_for(one.sequence),
+            stamps.by(one.number) or math.inf,
+            one.stream.ended_at(one.sequence),
         )
-        for one in (view.changes(name, numbers) if len(numbers) else ())
+        for one in changes
         if one.stream
     }
 

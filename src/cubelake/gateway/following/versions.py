@@ -323,9 +323,12 @@ class Versions:
         return together or self._expired_unseen(*pair)
 
     def _expired_unseen(self, one: Turn, other: Turn) -> bool:
-        """Whether both have expired, and the first was saved while the other's site was silent."""
-        is_unseen = one.checksum is not None and other.log.site in one.checksum.unasked
-        return is_unseen and not any(k.last.effect.hides or self.readers(k) for k in (one, other))
+        """Whether both lived at once and have expired, and the other's site was silent at first."""
+        own, theirs = one.checksum, other.checksum
+        if not (own and theirs and other.log.site in own.unasked):
+            return False
+        overlap = max(own.saved_by, theirs.saved_by) < min(own.ended_at, theirs.ended_at)
+        return overlap and not any(k.last.effect.hides or self.readers(k) for k in (one, other))
 
     def _join(self, versions: Iterable[VersionName]) -> None:
         names = {turn.alike for turn in self._turns if turn.version in versions}

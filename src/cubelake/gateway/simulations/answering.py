@@ -127,12 +127,17 @@ class Answerer:
 
     async def _compare_expired(
         self, call: CompareExpired, body: memoryview
-    ) -> list[tuple[CodedKey, Senders, Version]]:
+    ) -> list[tuple[CodedKey, Senders, Version, float]]:
         view, name = await self._catalog.current(), call.run.name
         equal = [*equal_to(view, name, dict(call.digests))] if has_run(view, call.run) else []
         senders = senders_of(view, name, (place for _, place in equal))
         return [
-            (key, senders[place], stream.version(place.variable, place.sequence))
+            (
+                key,
+                senders[place],
+                stream.version(place.variable, place.sequence),
+                stream.ended_at(place.sequence),
+            )
             for key, place in equal
             if place in senders and (stream := view.stream(place.stream))
         ]

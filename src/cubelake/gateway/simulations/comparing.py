@@ -131,7 +131,7 @@ class Comparer:
         call = CompareExpired(run, [(coded, digests[key]) for coded, key in keys.items()])
         sites = [site for site in (self._here, *self.others) if site not in silent]
         told = await answers_from(sites, lambda site: self._asker.ask(site, call))
-        return [(keys[coded], senders) for own in told.values() for coded, senders, _ in own]
+        return [(keys[coded], senders) for own in told.values() for coded, senders, *_ in own]
 
     async def survey(
         self,

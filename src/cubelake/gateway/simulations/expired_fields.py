@@ -13,8 +13,8 @@ from cubelake.transport import Call
 CodedKey = tuple[int, Moment]  # a variable's code, as orders have it
 
 
-class CompareExpired(Call[list[tuple[CodedKey, Senders, Version]]]):
-    """Asks for the attempts and versions of the site's expired fields that had these digests."""
+class CompareExpired(Call[list[tuple[CodedKey, Senders, Version, float]]]):
+    """Asks for the attempts, versions and expiries of the site's fields that had these digests."""
 
     run: Run
     digests: list[tuple[CodedKey, bytes]]

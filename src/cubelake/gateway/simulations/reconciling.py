@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 from collections import defaultdict
 from collections.abc import Collection, Iterator
 
@@ -152,8 +153,16 @@ class Reconciler:
                 digests = await self._reader.digests([one.address for one, _ in own.values()])
             if sound := [(key, one) for key, one in zip(own, digests, strict=True) if one]:
                 told = await self._routes.ask(name, CompareExpired(run, sound), 1.0)
-                await self._share_senders(run.name, [(_place(*own[k]), by) for k, by, _ in told])
-                await self._note_same_bytes([(_place(*own[k]), one) for k, _, one in told])
+                await self._share_senders(run.name, [(_place(*own[k]), by) for k, by, *_ in told])
+                # What was saved only after the other had expired is a new version.
+                same = [(own[k], one) for k, _, one, end in told if self._saved_by(*own[k]) < end]
+                await self._note_same_bytes([(_place(*field), one) for field, one in same])
+
+    def _saved_by(self, saved: Saved, variable: int) -> float:
+        """A copy's original is compared by its own site."""
+        origin, number = saved.stream.version(variable, saved.sequence)
+        is_own = origin[:2] == (self._routes.here, saved.stream.source)
+        return (is_own and self._catalog.view.stamps(origin.log).by(number)) or math.inf
 
     async def _differing(
         self, name: str, span: Span, stream: Stream, steps: Ints, *, or_lost: bool = False
