@@ -13,4 +13,4 @@ Telling a lower attempt's version after the higher one's was tried too. The subs
 
 **Cost.** One more round trip for a poll that meets a field which two sites have saved.
 
-**Tests.** `test_a_subscriber_hears_of_a_rival_that_is_gone` in `tests/simulations/test_histories_with_faults.py`, and `tests/simulation/event_scenes.py`.
+**Tests.** `test_a_subscriber_hears_of_a_rival_that_is_gone` in `tests/simulations/test_histories_with_faults.py`, and `tests/simulation/event_scenes.py`. `test_a_lower_attempt_is_told_to_one_who_has_the_higher` in `tests/gateway/test_merging.py` is expected to fail.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** Random histories that were drawn with more cuts: 4 of 470.
+**Found by.** Random histories that were drawn with more cuts: 3 of 470.
 
 **How it showed.** A step expired at Orca. Lynx was then cut off, and saved the same bytes. A subscriber that had been told of the expiry never heard that the step could be read again.
 

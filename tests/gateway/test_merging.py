@@ -262,6 +262,17 @@ def test_of_jobs_side_by_side_each_step_is_told_once_and_withdrawn_before_its_wi
         assert picture(events) == left
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/1880-a-gone-rival-is-never-announced.md")
+def test_a_lower_attempt_is_told_to_one_who_has_the_higher():
+    sites = orca, lynx = [Site("orca"), Site("lynx")]
+    subscriber = Subscriber()
+    lynx.save(1, 10, restart=True, attempt=2)
+    subscriber.catch_up([lynx])
+    orca.save(1, 11, attempt=1)
+    agree(sites)
+    assert (False, "orca") in of_day(subscriber.catch_up(sites), date(1))
+
+
 def test_two_restarts_during_one_cut():
     sites = orca, lynx = Site("orca"), Site("lynx")
     for day in 1, 2, 3:
