@@ -63,6 +63,28 @@ def test_only_lists_what_was_never_saved(run):
         run.refuses({"only": only, "date": f"{day(0)}/to/{day(3)}/by/1"})
 
 
+def test_an_alternative_needs_only_one_of_the_level_types(run):
+    run.save([0])
+    run.save([0], {"param": 130, "level": 500})
+    request = {"levtype": "sfc/pl", "date": day(0)}
+    assert len(run.extract(request | {"only": "param:167|param:130+levelist:500"})) == 2
+    missing = run.refuses(request | {"only": "param:167|param:130+levelist:500/850"})
+    assert {(one.key["param"], one.key["levelist"]) for one in missing} == {("130", "850")}
+
+
+def test_an_alternative_is_due_only_at_the_levels_that_a_profile_takes(run):
+    profile = {"type": "verticalprofile", "points": [[50, 10]], "range": {"start": 400, "end": 600}}
+    fields = (167, None), (130, 500), (130, 850), (131, 500), (133, 850)
+    run.client.ingest([grib(day(0), param=p, level=level, **run.keys) for p, level in fields])
+    (event,) = run.client.subscribe(run.keys, feature=profile, timeout=0)
+    for result in event.result, run.client.extract(event.key, feature=profile):
+        assert not result.partial
+        assert sorted(field.key["param"] for field in result.fields()) == ["130", "131"]
+    for only in "param:130|param:133", "param:130+levelist:850|param:133+levelist:500":
+        with pytest.raises(Incomplete, match="133"):
+            run.client.extract(run.keys | {"only": only, "date": day(0)}, feature=profile)
+
+
 def test_only_lists_an_expired_variable(run):
     run.save(range(4), stream="long")
     run.save(range(4), {"param": 165}, site="lynx", stream="brief", expires="3s")

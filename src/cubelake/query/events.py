@@ -83,7 +83,7 @@ class Extraction:
         if self.implied or self.combined:
             freed = self._spanned(keys) | {"site", "source"}
             keys |= {name: self.followed.get(name, ALL) for name in freed}
-            if only := only_without(keys.pop("only", ""), freed | self.implied):
+            if only := only_without(keys.pop("only", ""), freed):
                 keys["only"] = only
             keys["site"] = "/".join(sites) or keys["site"]
         return {name: keys[name] for name in keys if name not in self.implied} | {**self.given}

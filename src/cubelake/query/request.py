@@ -64,6 +64,7 @@ class Request(msgspec.Struct, omit_defaults=True):
     calendar_name: str = GREGORIAN.name  # in which `axes` and `valid` count
     written: dict[str, str] = {}  # `date` and `valid` as they were written, if those say less
     windows: dict[str, Window] = {}  # `valid` by calendar, if a statistic has restated it for each
+    named: tuple[dict[str, KeyValues], ...] = ()  # `only` as given, if a feature has freed its keys
 
     @property
     def calendar(self) -> Calendar:

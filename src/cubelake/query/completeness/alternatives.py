@@ -18,10 +18,11 @@ class Alternatives:
 
     def __init__(self, request: Request, sorting: RowCodes) -> None:
         self._plain = sorting.asked
-        self._names = {name for keys in request.only for name in keys}
+        alternatives = request.named or request.only
+        self._names = {name for keys in alternatives for name in keys}
         self._due = defaultdict[Terms, dict[Terms, dict[str, KeyValues]]](dict)  # by their keys
         listed, count = defaultdict[str, set[str]](set), 0
-        for keys in request.only:
+        for keys in alternatives:
             terms = _terms_of(keys, request, self._plain)
             count += int(np.prod(list(map(len, terms.values())), dtype=float))
             check_limit(count, MAX_COMBINATIONS, "combinations of values in `only`")
@@ -35,6 +36,10 @@ class Alternatives:
     def answer(self, rows: Ints) -> None:
         for _, names, combination in self._due_among(rows):
             del self._due[names][combination]
+            if "levtype" in self._plain and "levtype" not in self._names:  # Any of them will do.
+                at = names.index("levtype")
+                for levtype in self._plain["levtype"].terms:
+                    self._due[names].pop((*combination[:at], levtype, *combination[at + 1 :]), None)
 
     def could_answer(self, rows: Ints) -> Flags:
         flags = np.zeros(len(rows), bool)
@@ -63,11 +68,15 @@ def _terms_of(
     """What an alternative lists and the rest of the request allows. The plain keys come first."""
     terms = {name: values.terms for name, values in plain.items()}
     for name in plain.keys() - keys.keys():
-        if any(name in other for other in request.only):  # Its variables lack that key.
+        if any(
+            name in other for other in request.named or request.only
+        ):  # Its variables lack that key.
             terms[name] = ()
     for name, values in keys.items():
         if name in plain:
             terms[name] = tuple(filter(values.terms_met, plain[name].listed))
+            met = (term for value in values.listed for term in plain[name].terms_met(value))
+            terms[name] = tuple(dict.fromkeys((*terms[name], *met)))
         elif values.listed and name != "timespan" and name not in request.join:
             terms[name] = values.listed
     if "levelist" in plain and "levtype" in terms.keys() - plain.keys():  # Levels exclude those.

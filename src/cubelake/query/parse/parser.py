@@ -63,11 +63,14 @@ def parse_request(raw: Mapping[str, Any] | str, *, today: date | None = None) ->
     for key in _IGNORED_KEYS:
         given.pop(key, None)
     stages = read_stages(given.pop("reduce", None))
+    only = given.get("only")
     request = Request(
         feature=_take_feature(given, regions_by(stages)),
         sites=_take_names(given, "site"),
         streams=_take_names(given, "source"),
     )
+    if given.get("only", only) != only:
+        request.named = read_only(only)
     _take_interpolation(given, request, zonal=any(stage.zonal for stage in stages or ()))
     _take_options(given, request)
     _take_variable_keys(given, request)
