@@ -4,6 +4,9 @@ import functools
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
+from cubelake import Incomplete
 from tests.lake import BOX, Simulation, volume_files
 from tests.simulation.scenes import scene_in
 from tests.simulation.site_scenes import POINT, start
@@ -65,6 +68,44 @@ def a_mask_is_of_its_answers_snapshot(cluster, how):
         assert mean(orca.extract(request, as_of=first.snapshot)) == mean(first)
         means.add(mean(first))
     assert len(means) > 1
+
+
+def masked_mean(expver, **keys):
+    reduce = {"area": "mean", "mask": {"expver": expver, "param": "2t", "above": 0}}
+    return RUN.request([1], ["2t"], area="global", reduce=reduce, **keys)
+
+
+@scene(0.2, 0.4, 0.8)
+def a_mask_that_moves_during_a_request_is_read(cluster, how):
+    a, b, *_ = start(cluster, "abcd")
+    a.ingest(RUN.steps([1]), "c")
+    b.ingest(Simulation("0002", nside=2).field(0))
+    mean = a.extract(masked_mean("0002")).series()[0].values.item()
+    slow_link(cluster, "a", "c", delay=1.5)
+    asking = begin(a.extract, masked_mean("0002"))
+    time.sleep(how)
+    b.copy({"expver": "0002"}, to="d")
+    b.release({"expver": "0002"}, "b")
+    assert not asking.done()
+    assert asking.result().series()[0].values.item() == mean
+
+
+@scene()
+def a_mask_needs_no_silent_site_that_the_request_leaves_out(cluster):
+    a, b, *_ = start(cluster, "abcd")
+    a.ingest(RUN.steps([1]))
+    b.ingest(Simulation("0002", nside=2).field(0))
+    b.ingest(Simulation("0003", nside=2).field(0), "c")
+    mean = a.extract(masked_mean("0002")).series()[0].values.item()
+    cluster.kill(*cluster.names("c"), *cluster.names("d"))
+    time.sleep(10)
+    for site, partial in ("a/b", False), ("a", False), ("a", True):
+        result = a.extract(request := masked_mean("0002", site=site), partial)
+        for own in result, a.extract(request, as_of=result.snapshot):
+            assert not own.partial and own.series()[0].values.item() == mean
+    for request in masked_mean("0002"), masked_mean("0003", site="a"):
+        with pytest.raises(Incomplete, match="unreachable"):
+            a.extract(request)
 
 
 @scene()

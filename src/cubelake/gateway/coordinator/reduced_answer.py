@@ -12,7 +12,7 @@ import msgspec
 import xxhash
 
 from cubelake import query
-from cubelake.errors import BadRequest, Missing, Unavailable
+from cubelake.errors import BadRequest, Incomplete, Missing, Unavailable
 from cubelake.flow.tasks import all_of
 from cubelake.gateway.coordinator.answer import Answer
 from cubelake.gateway.coordinator.judging import WHOLE, Evidence, Ruling, selection_key
@@ -43,6 +43,7 @@ from cubelake.reductions.planning.portions import work_of
 from cubelake.reductions.planning.shortfalls import incomplete_results, uncovered_regions
 
 ROUNDS = 8
+RESTARTS = 3  # of the whole answer, for a mask that has moved since its snapshot
 
 
 @dataclass(frozen=True, slots=True)
@@ -67,6 +68,7 @@ class ReducedAnswer(Answer):
     _mask_ends: list[End]
     _masks_at: dict[str, str] | None = None  # the marks of the fields, when the masks were read
     _settled = False  # on what the request's dates mean
+    _has_opened = False  # so that only its masks can still be refused
 
     async def open(self) -> None:
         request = self._order.request
@@ -77,6 +79,16 @@ class ReducedAnswer(Answer):
                     raise BadRequest(NEEDS_FORMAT_5.format(site=name))
         if request.reduce.blended and self._order.reads_maps:
             self._order = replace(self._order, request=_blending(request, at_sites=True))
+        for _ in range(0 if request.as_of else RESTARTS):
+            try:
+                return await self._open_with_masks()
+            except Incomplete as error:
+                if not (self._has_opened and any(map(_has_gone, error.missing))):
+                    raise
+        return await self._open_with_masks()
+
+    async def _open_with_masks(self) -> None:
+        self._has_opened = False
         try:
             await self._open_with_guess()
         except _Reworded as reworded:
@@ -84,6 +96,7 @@ class ReducedAnswer(Answer):
             self._order = replace(self._order, request=reworded.request)
             await self._open_with_guess()
         self._masks, self._mask_marks, self._mask_ends = {}, {}, []
+        self._has_opened = True
         try:
             await self._read_masks()
         except BaseException:
@@ -202,7 +215,7 @@ class ReducedAnswer(Answer):
         own = self._marks_of_fields()
         if not (then or self._sites.unheard()) and own.keys() >= set(self._routes.sites):
             request.as_of = own
-        message, marks = await self._mask_message(request)
+        request, message, marks = await self._first_mask_message(request)
         if not (request.as_of or marks.items() >= (fixed := self._mask_marks | own).items()):
             request = msgspec.structs.replace(request, as_of=marks | fixed)
             message, marks = await self._mask_message(request)
@@ -210,6 +223,34 @@ class ReducedAnswer(Answer):
             name: marks[name] for name in marks if name not in own
         } | self._mask_marks
         return await self._threads.run(pack_ranges, message, mask)
+
+    async def _first_mask_message(
+        self, request: query.Request
+    ) -> tuple[query.Request, bytes, dict[str, str]]:
+        """A mask may lie at any site, but a silent one that `site` leaves out does not count."""
+        try:
+            message, marks = await self._mask_message(request)
+        except Incomplete as error:
+            if not (narrower := self._without_silent_sites(request, error.missing)):
+                raise
+            try:
+                return narrower, *await self._mask_message(narrower)
+            except (BadRequest, Incomplete):
+                raise error from None
+        if narrower := self._without_silent_sites(request, self._mask_ends[-1].missing):
+            self._mask_ends.pop()
+            return narrower, *await self._mask_message(narrower)
+        return request, message, marks
+
+    def _without_silent_sites(
+        self, mask: query.Request, missing: list[Missing]
+    ) -> query.Request | None:
+        places = (one.site or "" for one in missing if one.reason == UNREACHABLE)
+        silent = {name for own in places for name in own.split("/")}.difference(self._names)
+        sites = [name for name in self._routes.sites if name not in silent]
+        if mask.sites or not self._order.request.sites or len(sites) == len(self._routes.sites):
+            return None
+        return msgspec.structs.replace(mask, sites=sites)
 
     async def _mask_message(self, request: query.Request) -> tuple[bytes, dict[str, str]]:
         """Also returns the snapshot that it was read at."""
@@ -233,6 +274,10 @@ def _check_is_one_field(mask: Answer) -> None:
         raise query.incomplete(missing, ["Even a partial answer needs its mask."])
     if fields != 1:
         raise BadRequest(f"reduce: a mask is one field, and its keys name {fields:,}")
+
+
+def _has_gone(missing: Missing) -> bool:
+    return missing.reason == "expired"
 
 
 def _mask_of(reduction: Reduction) -> Mask | None:
