@@ -48,11 +48,11 @@ Someone who wrote none of the lake's changes brought the model up to the manual,
 | Rule | Before | Now |
 | --- | --- | --- |
 | A rival that is gone is announced | A subscriber could miss any rival that was hidden or had expired | It may miss one only if a higher attempt hid it, and it already has a version that this call did not hide |
-| A member's step shares its expiry at a site, under any names | Only a step that expired by halves was caught | Each readable field must last until the latest promise |
+| A member's step shares its expiry at a site, under one name | Only a step that expired by halves was caught | Each readable field must last until the latest promise. Halves under two names are still caught |
 | A takeover keeps its step's name, and a withdrawn field's name counts | Only a correction of a readable field kept it | All do. The model sees a name only by its effect on parts and events |
 | Equal bytes belong to the higher attempt | Not if that was attempt 0 | Always ([1886](bugs/1886-a-variable-is-refused-beside-a-repeated-field.md)) |
 
-With the first three, 198 of the wide seeds 1 to 200 agree. The lake is wrong in the other two ([2400](bugs/2400-records-that-were-not-traced.md)).
+Of the wide seeds 1 to 200, 196 agree. The lake is wrong in the other four ([2400](bugs/2400-records-that-were-not-traced.md)).
 
 The manual says that a subscriber hears nothing of such a rival. The model also accepts that it hears of it, since it does not track when the subscriber reached it.
 Its uploads always give `expires`, so it does not judge what a takeover inherits.

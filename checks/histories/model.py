@@ -279,11 +279,11 @@ class Run:
             other.most = longest
 
     def share_expiry(self) -> None:
-        """At a site, the readable fields of a member's step do, whatever their stream names."""
+        """At a site, the readable fields that a member's step has under one stream name do."""
         sure = [one for one in self.live() if one.least > self.now and not one.doubtful]
         for one in sure:
             step = (o for o in sure if (o.site, o.key.step) == (one.site, one.key.step))
-            one.least = max(other.least for other in step)
+            one.least = max(other.least for other in step if other.is_named == one.is_named)
             one.most = max(one.most, one.least)
 
     def with_versions(self, seen: Shown) -> Shown:

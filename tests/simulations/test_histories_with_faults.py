@@ -107,6 +107,17 @@ def test_a_correction_succeeds_beside_a_closed_writer_and_a_silent_bystander():
     )
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/2701-a-copy-of-a-mixed-field-succeeds.md")
+def test_a_copy_is_refused_if_its_unnumbered_source_has_become_mixed():
+    field = "members=2 days=1 params=165"
+    assert_agree(
+        f"ingest {field} site=lynx; cut site=orca; ingest {field} site=orca attempt=1 again;"
+        "cut site=lynx; ingest members=2 days=1 params=167 site=kestrel attempt=2; heal;"
+        f"copy {field} site=orca",
+        seed=80,
+    )
+
+
 def test_a_part_can_only_repeat_a_step_that_has_another_stream_name():
     saved = f"ingest {STEP} site=orca attempt=1 named"
     assert_agree(f"{saved}; part {STEP} site=orca attempt=1 part=0")
