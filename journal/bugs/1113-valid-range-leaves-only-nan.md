@@ -1,6 +1,6 @@
 # A stale valid range saved nothing but NaN
 
-**Status.** Fixed.
+**Status.** Fixed. Open: a stale range that masks under 5% of the values still passes.
 
 **Found by.** [An independent tester](../breaking-prepared-reads.md).
 

@@ -1,6 +1,6 @@
 # 2080. Zeroed message passes as padding
 
-**Status.** Fixed.
+**Status.** Fixed. Open: a zeroed message that ends at a round length still passes as padding.
 
 **Found by.** A model reproducing earlier suspicions.
 
