@@ -170,3 +170,10 @@ def test_a_range_from_high_to_low_is_refused():
     falling = {"scale_factor": -1.0, "valid_range": np.int16([0, 5])}
     got = read(saved(dataset("v", np.int16([1, 9, 3]), DAYS, **falling))).first_cells()
     np.testing.assert_array_equal(got, [-1, np.nan, -3])
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/1113-valid-range-leaves-only-nan.md")
+def test_a_stale_range_that_masks_few_values_is_refused():
+    values = np.linspace(-40, 64, 1000)
+    with pytest.raises(BadRequest):
+        read(saved(dataset("v", values, np.arange(1000.0), valid_range=[-90.0, 60])))

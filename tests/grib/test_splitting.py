@@ -267,3 +267,9 @@ def test_messages_and_files_may_be_padded_to_a_block(block):
 def test_records_may_have_any_length(record, count):
     sent = [ONE, TWO, TWO, ONE, ONE][:count]
     assert split(b"".join(own + bytes(-len(own) % record) for own in sent)) == sent
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/2080-zeroed-message-passes-as-padding.md")
+def test_a_zeroed_message_that_ends_at_a_round_length_is_no_padding():
+    with pytest.raises(BadGrib):
+        split(ONE + bytes(4096 - len(ONE)) + TWO)
