@@ -68,3 +68,28 @@ def test_a_writer_finds_the_version_of_a_hidden_file_for_a_grid_that_it_has(clus
     assert not writer.download(FILES | grid, partial=True).messages()
     writer.ingest(run_on_a_grid("second", 10), project="p2")
     assert len(writer.download(FILES | grid).messages()) == 3
+
+
+def bounded(name, edges, east):
+    places = {"lat": [-70.0, -25, 0, 35, 70], "lon": east}
+    data = xr.Dataset({"tas": (("lat", "lon"), np.ones((5, len(east))))}, places)
+    data["lat_bnds"] = ("lat", "ends"), np.c_[edges[:-1], edges[1:]]
+    data["lon_bnds"] = ("lon", "ends"), np.c_[east - 15, east + 15]
+    data.lat.attrs["bounds"], data.lon.attrs["bounds"] = "lat_bnds", "lon_bnds"
+    return data.assign_attrs(source_id=name)
+
+
+def test_an_outsider_can_write_on_a_grid_whose_file_is_hidden(cluster):
+    lake, edges = cluster.connect("kestrel"), [-90.0, -30, -10, 10, 40, 90]
+    lake.ingest(bounded("a", edges, east := np.arange(0.0, 360, 30)), project="p1")
+    writer = member(lake, "write", "p2", "kestrel")
+    assert writer.ingest(bounded("b", edges, east), project="p2").fields == 1
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/2661-a-hidden-grid-file-stops-outsiders.md")
+def test_other_areas_are_refused_though_the_grids_file_is_hidden(cluster):
+    lake, east = cluster.connect("kestrel"), np.arange(1.0, 360, 30)
+    lake.ingest(bounded("c", [-90.0, -30, -10, 10, 40, 90], east), project="p1")
+    writer = member(lake, "write", "p2", "kestrel")
+    with pytest.raises(cubelake.Conflict, match="other areas"):
+        writer.ingest(bounded("d", [-90.0, -55, -15, 20, 55, 90], east), project="p2")

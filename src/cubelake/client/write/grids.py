@@ -10,7 +10,7 @@ import numpy as np
 
 from cubelake import grib
 from cubelake.client.inputs.gridfiles import read_grid_file
-from cubelake.errors import BadRequest, Conflict
+from cubelake.errors import BadRequest, Conflict, Incomplete
 from cubelake.geometry import needs_coordinates
 from cubelake.grib.grids import gridfields
 from cubelake.model.arrays import Buffer, Floats
@@ -93,7 +93,8 @@ def refuse_other_areas(
     runs = {run: own for run, own in areas.items() if (site, name, run) not in checked}
     if (version := _latest_version(lake, site, name) if runs else None) is not None:
         keys = gridfields.selector(name) | {"param": "all", "site": site, "step": version}
-        columns = gridfields.from_fields(lake.download(keys).messages())
+        with contextlib.suppress(Incomplete):  # Another project's file is hidden.
+            columns = gridfields.from_fields(lake.download(keys).messages())
     for run, own in runs.items():
         is_other = len(columns) == 3 and _weigh_otherwise(own, columns[2])
         if is_other and not any(lake.keys(dict(run) | {"gridspec": name, "site": site}, True)):
