@@ -1,59 +1,44 @@
 """What a site makes of a disk that does not answer: one that was copied, or one that is drained."""
 
-import contextlib
 import shutil
-import sqlite3
-import tempfile
 
 import cubelake
 from tests.as_a_user import day, grib, open_bug
-from tests.lake import eventually
+from tests.lake import COPIES, eventually, volume_files
 
 
-def field_bytes(disk):
-    return sum(path.stat().st_size for path in disk.glob("v1/volumes/*.data"))
-
-
-def journal_end(disk):
-    with tempfile.TemporaryDirectory() as copy:
-        for path in disk.glob("v1/journal.sqlite*"):
-            shutil.copy(path, copy)
-        with contextlib.closing(sqlite3.connect(f"{copy}/journal.sqlite")) as journal:
-            return journal.execute("SELECT max(number) FROM records").fetchone()
-
-
-def lacks_only_fields(copy, disk):
-    return field_bytes(copy) < field_bytes(disk) and journal_end(copy) == journal_end(disk)
-
-
-def test_a_copy_that_lacks_only_fields_does_not_displace_its_original(make_cluster, tmp_path):
-    cluster = make_cluster(sites=["orca"], nodes=3, disks=8, copies=1)
-    lake, runs, disks, images = cluster.connect(), [], cluster.disks()[-8:], tmp_path / "images"
-    for number in range(1, 40):
-        shutil.rmtree(images, ignore_errors=True)
-        cluster.pause("orca-node-3")
-        for disk in disks:
-            shutil.copytree(cluster.data(disk), images / disk)
-        cluster.resume("orca-node-3")
-        runs.append(f"{number:04d}")
-        lake.ingest(grib(day(0), expver=runs[-1]))
-        if quiet := [one for one in disks if lacks_only_fields(images / one, cluster.data(one))]:
-            break
+def test_a_copy_that_lacks_only_fields_does_not_displace_its_original(make_cluster):
+    """A disk that holds no log can gain a field while its journal stays as it is."""
+    cluster = make_cluster(sites=["orca"], nodes=3, disks=8, copies=1, settings=COPIES)
+    lake, runs = cluster.connect(), [f"{number:04d}" for number in range(1, 13)]
+    for run in runs:  # Each takes a disk of its own, and only five disks hold the log.
+        lake.ingest(grib(day(0), expver=run))
+    status = lake.status()
+    node, original = next(
+        (disk["node"], disk["name"])
+        for disk in status["nodes"]
+        if disk["volumes"] and disk["name"] not in status["catalog"]["log_holders"]
+    )
 
     def is_judged(disk):
         return any(n["name"] == disk and (n["up"] or n["refused"]) for n in lake.status()["nodes"])
 
-    cluster.stop("orca-node-3")
-    eventually(lambda: not is_judged(quiet[0]))
+    cluster.stop(node)
+    eventually(lambda: not is_judged(original))
     cluster.configure(nodes=4)
-    shutil.copytree(images / quiet[0], cluster.data(cluster.disks()[-1]), dirs_exist_ok=True)
+    copy = cluster.disks()[-1]
+    shutil.copytree(cluster.data(original), cluster.data(copy), dirs_exist_ok=True)
+    newest = volume_files(cluster, copy)[-1]
+    for path in list(newest.parent.glob(f"{newest.stem}.*")):
+        path.unlink()
     cluster.start("orca-node-4", wait=False)
     cluster.reload()
-    eventually(lambda: is_judged(cluster.disks()[-1]))
-    cluster.start("orca-node-3", wait=False)
-    eventually(lambda: all(map(is_judged, disks)))
+    eventually(lambda: is_judged(copy))
+    cluster.start(node, wait=False)
+    eventually(lambda: all(is_judged(disk) for disk in cluster.disks() if disk.startswith(node)))
     found = lake.download({"expver": runs, "param": 167, "date": day(0)}, partial=True)
     assert len(found.messages()) == len(runs)
+    assert [disk["name"] for disk in lake.status()["nodes"] if disk["refused"]] == [copy]
 
 
 @open_bug(1822, is_race=True)
