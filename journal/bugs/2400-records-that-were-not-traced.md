@@ -11,7 +11,7 @@
 | Case | What it was |
 | --- | --- |
 | Seeds 15 and 102 | Bug [1884](1884-a-saved-step-under-another-name.md), which is fixed |
-| Seed 138 | Bug [2653](2653-a-step-under-two-names-expires-by-halves.md), which is open for names that writers chose |
+| Seed 138 | Bug [2653](2653-a-step-under-two-names-expires-by-halves.md) |
 | Seed 45 | The error of bug [1883](1883-a-new-view-is-refused-in-maintenance.md), which is open |
 | Seed 129 | Bug [2700](2700-a-closed-site-must-confirm-a-correction.md), which is open |
 | 30 verdicts, among them the fields that stayed withdrawn | The judge's mistake. A correction keeps its key's attempt, so `reinstate` may leave it as `mixed`, and its receipt says so |

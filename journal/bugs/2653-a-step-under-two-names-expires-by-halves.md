@@ -1,6 +1,6 @@
 # 2653. A step under two names expires by halves
 
-**Status.** Fixed after a rescue. Open for two names that writers chose.
+**Status.** Fixed.
 
 **Found by.** The reference model, in wide seed 138. A model testing the core showed it on real processes, and one testing the operator's tools showed it after a rescue.
 
@@ -10,8 +10,8 @@
 
 **Fix.** From format 6 on, a name shares its steps' expiries with those under which it went on after a rescue.
 
-Sharing a member's expiry under all its names was tried three times, and taken back. By recursion, 100 names took 2.3 s an upload, and 520 stopped the gateway. Without it, the promise check failed, since it gives a run's two grids their own lifetimes. Kept to one grid, it still gave 28 days to a variable that a tester had saved for 3 s under a name of its own. Writers rely on that, and a shared expiry would fill their quotas. What is left to try is to list the expired part, as between sites.
+Sharing a member's expiry under all its names was tried three times, and taken back. By recursion, 100 names took 2.3 s an upload, and 520 stopped the gateway. Without it, the promise check failed, since it gives a run's two grids their own lifetimes. Kept to one grid, it still gave 28 days to a variable that a tester had saved for 3 s under a name of its own. Writers rely on that, and a shared expiry would fill their quotas. So names that writers chose keep their own lifetimes, and the judge lists the expired part, as between sites.
 
-**Cost.** None.
+**Cost.** `param=all` is incomplete for a step of which one name's part has expired. Give `source`, list the parameters, or pass `partial=True`.
 
-**Tests.** `test_a_step_that_was_corrected_since_the_rescue_has_one_expiry` in `tests/cluster/failures/test_writing_after_a_rescue.py`. `test_a_step_under_two_names_is_not_called_whole_once_a_part_has_expired` in `tests/cluster/simulations/test_what_a_takeover_keeps.py` is expected to fail.
+**Tests.** `test_a_step_that_was_corrected_since_the_rescue_has_one_expiry` in `tests/cluster/failures/test_writing_after_a_rescue.py`, `test_a_step_under_two_names_is_not_called_whole_once_a_part_has_expired` in `tests/cluster/simulations/test_what_a_takeover_keeps.py`, and `test_the_half_of_a_step_that_has_expired_elsewhere_is_missing` in `tests/query/test_one_judge.py`.

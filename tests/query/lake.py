@@ -52,10 +52,12 @@ class Site:
     name: str
     index: VariableIndex = field(default_factory=VariableIndex)
     held: list = field(default_factory=list)
+    sources: dict = field(default_factory=dict)
 
-    def add(self, variable, live, expired=(), schedule=None, in_turn=False):
+    def add(self, variable, live, expired=(), schedule=None, in_turn=False, source="run"):
         """As one upload, or `in_turn` as one for each step."""
         self.index.add(len(self.held), variable)
+        self.sources[len(self.held)] = source
         uploads = [[step] for step in [*expired, *live]] if in_turn else [[*live, *expired]]
         shown = (Schedule.of(as_moments(upload)) for upload in uploads)
         cadence = reduce(Schedule.with_steps, shown, Schedule())
@@ -77,8 +79,9 @@ class Site:
                 site_result.timelines.append((moments if mask is None else moments[mask]).pack())
             site_result.timelines.append(live[np.array([0, -1])].pack() if len(live) else b"")
             variable, *origin = joined(request, variable)
+            source = self.sources[number]
             site_result.series.append(
-                SeriesRows(variable, f"s{number}", at, at + 1, at // 3, 0, -1 - (at + 2), *origin)
+                SeriesRows(variable, source, at, at + 1, at // 3, 0, -1 - (at + 2), *origin)
             )
             site_result.cadences.append(cadence)
         if whole_runs := runs.whole_runs(request, listing=listing):

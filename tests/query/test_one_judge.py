@@ -276,10 +276,11 @@ def test_by_valid_time_a_forecast_that_another_member_or_level_has_is_due(name, 
 
 @pytest.mark.parametrize("times", ["date=20000101", "date=all", "valid=../to/2000-01-09"])
 @pytest.mark.parametrize("later_days", [0, 3])
-def test_the_half_of_a_step_that_has_expired_at_another_site_is_missing(times, later_days):
+@pytest.mark.parametrize("place", [{"site": "lynx"}, {"source": "wind"}], ids=["site", "name"])
+def test_the_half_of_a_step_that_has_expired_elsewhere_is_missing(times, later_days, place):
     days = every("2000-01-01", 1 + later_days)
     lake = Lake().add(variable(), days[1:], days[:1])
-    lake.add(variable(param=151), days[:1], site="lynx")
+    lake.add(variable(param=151), days[:1], **place)
     missing = lake.ask(f"param=all, {times}")[1].missing
     gone = [(gap.key["param"], gap.key["date"]) for gap in missing if gap.reason == "expired"]
     assert gone == [("167", "20000101")]

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.as_a_user import day, grib, lake, open_bug
+from tests.as_a_user import day, grib, lake
 from tests.lake import eventually
 
 
@@ -67,10 +67,11 @@ def test_a_takeover_of_a_held_step_gets_the_extension_that_its_site_had_missed()
         eventually(lambda: orca.ingest(new).steps[0].expires == extended.expires)
 
 
-@open_bug(2653)
 def test_a_step_under_two_names_is_not_called_whole_once_a_part_has_expired(cluster):
     orca, step = cluster.connect("orca"), {"expver": "d001", "date": day(0)}
     orca.ingest(grib(day(0), expver="d001"), stream="heat")
     orca.ingest(grib(day(0), expver="d001", param=165), stream="wind", expires="2s")
     eventually(lambda: orca.download(step | {"param": 165}, partial=True).missing)
-    assert orca.download(step | {"param": "all"}, partial=True).missing
+    [gap] = orca.download(step | {"param": "all"}, partial=True).missing
+    assert (gap.key["param"], gap.reason) == ("165", "expired")
+    assert len(orca.download(step | {"param": "all", "source": "heat"}).messages()) == 1

@@ -1,6 +1,6 @@
-"""Finds steps of which one site still has a part, while the rest has expired at another.
+"""Finds steps of which a part is left, while the rest has expired at another site or name.
 
-Each site keeps its own expiry, but a step is whole or absent. So the rest is due, even where `all`
+Each keeps its own expiry, but a step is whole or absent. So the rest is due, even where `all`
 would otherwise mean only what is still stored. So is a run of a join, of which another is left.
 """
 
@@ -30,27 +30,27 @@ def lapsed_steps(table: SeriesTable, expired: Mapping[Place, bytes] | None) -> C
 
 
 def expired_halves(sorting: RowCodes, timelines: Timelines, lapsed: Column[bytes]) -> Column[bytes]:
-    """For each row, its expired moments at which another site delivers some of its run."""
+    """For each row, its expired moments at which another site or name delivers some of its run."""
     table, (codes, stocks) = sorting.table, sorting.table.stocks
     has_gone = np.array([bool(stock.expired) for stock in stocks], bool)[codes]
-    if not has_gone.any() or len({one.site for one in stocks if one.timeline or one.expired}) < 2:
+    if not has_gone.any() or len((streams := table.streams).values) < 2:
         return Column(np.zeros(table.size, np.int64), [b""])
     runs, wanted = table.alike(set(table.names) - WITHIN_A_RUN), np.flatnonzero(sorting.wanted)
-    kinds = combine(len(wanted), runs[wanted], codes[wanted])
+    kinds = combine(len(wanted), runs[wanted], codes[wanted], streams.codes[wanted])
     of_run = defaultdict(list)
     for row in wanted[np.unique(kinds, return_index=True)[1]].tolist():
-        of_run[int(runs[row])].append(stocks[codes[row]])
+        of_run[int(runs[row])].append((streams.codes[row], stocks[codes[row]].timeline))
 
     @cache
-    def beside_the_rest(run: int, site: str, gone: bytes) -> bytes:
-        rest = timelines.union(tuple(one.timeline for one in of_run[run] if one.site != site))
+    def beside_the_rest(run: int, stream: int, gone: bytes) -> bytes:
+        rest = timelines.union(tuple(own for other, own in of_run[run] if other != stream))
         moments = timelines.moments(gone)
         return moments[among(moments, rest)].pack()
 
     found = [b""] * table.size
     for row in np.flatnonzero(has_gone).tolist():
         gone = lapsed.values[lapsed.codes[row]]
-        found[row] = beside_the_rest(int(runs[row]), stocks[codes[row]].site, gone)
+        found[row] = beside_the_rest(int(runs[row]), int(streams.codes[row]), gone)
     return encode(found)
 
 

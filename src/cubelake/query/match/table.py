@@ -1,6 +1,7 @@
 """All the series of an answer as columns, so that thousands of them cost little."""
 
 from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
+from functools import cached_property
 from itertools import chain, count, repeat
 from operator import attrgetter
 from typing import Generic, NamedTuple, TypeVar
@@ -56,6 +57,7 @@ class SeriesTable:
         self.variables = list(map(attrgetter("variable"), rows))
         self.numbers = ramps(np.array(list(map(len, parts))))  # of each series in its result
         self.stocks = _stocks(results, [*silent.items(), ("", holes)])
+        self._results = results
         self._keys = keys = list(map(attrgetter("key"), self.variables))
         # The names of a variable's keys, and its time axes.
         self.shapes = encode(
@@ -67,6 +69,12 @@ class SeriesTable:
             self._keys = [{canonical_key(name): own for name, own in k.items()} | k for k in keys]
         self._zeros = np.zeros(self.size, np.int64)
         self._columns = self._all_columns() if len(self.shapes.values) == 1 else {}
+
+    @cached_property
+    def streams(self) -> Column[tuple[str, str] | None]:
+        """The site and name under which each series is saved. None for the other rows."""
+        saved = [(own.site, series.stream) for own in self._results for series in own.series]
+        return encode([*saved, *repeat(None, self.size - len(saved))])
 
     def column(self, name: str) -> Column[str | None]:
         """A key's values, with None where a variable lacks it."""
