@@ -1,13 +1,30 @@
 """A site that may have been restored does not take the lake to be without projects."""
 
+import asyncio
 import shutil
 
 import pytest
 
 import cubelake
-from tests.cluster.failures.test_rescue import settled_index
+from cubelake.catalog.log.rebuilding import replay
+from cubelake.catalog.stores import open_store
 from tests.lake import Simulation, eventually
 from tests.security.test_issuers import token_from
+
+
+def wait_until_none_is_new(cluster):
+    """A site counts as new until its catalog says that it has heard from all the others."""
+
+    async def is_new(site):
+        store = open_store(cluster.config, site, f"{site}-gateway-1")
+        try:
+            checkpoint = await store.load_checkpoint()
+            page = await store.read(checkpoint.index)
+        finally:
+            await store.close()
+        return replay(checkpoint, page.entries[: page.committed - checkpoint.index]).tables.is_new
+
+    eventually(lambda: not any(asyncio.run(is_new(site)) for site in cluster.config.sites))
 
 
 def test_a_site_that_is_restored_from_before_the_first_project_opens_no_run(make_cluster, tmp_path):
@@ -32,6 +49,7 @@ def test_a_site_that_is_restored_from_before_the_first_project_opens_no_run(make
 def test_a_new_run_is_open_after_a_gateways_restart_while_another_site_is_down(make_cluster):
     cluster, run = make_cluster(sites=["kestrel", "orca"], nodes=1, copies=1), Simulation()
     ana, _ = token_from(lake := cluster.connect("kestrel"), "ana", "read")
+    wait_until_none_is_new(cluster)
     cluster.stop(*cluster.names("orca"))
     eventually(lambda: not any(link["up"] for link in lake.status()["links"]))
     cluster.stop("kestrel-gateway-1")
@@ -44,9 +62,7 @@ def test_one_sites_word_shows_a_restarted_one_that_the_lake_has_no_project(make_
     cluster = make_cluster(sites=["kestrel", "orca", "lynx"], nodes=1, copies=1)
     lake, run = cluster.connect("kestrel"), Simulation()
     ana, _ = token_from(lake, "ana", "read")
-    for one in lake, cluster.connect("lynx"):  # Until each has heard all, it counts as new.
-        eventually(lambda one=one: all(link["up"] for link in one.status()["links"]))
-        settled_index(one)
+    wait_until_none_is_new(cluster)
     cluster.stop(*cluster.names("orca"), *cluster.names("kestrel"))
     cluster.start(*cluster.names("kestrel"))
     eventually(lambda: any(link["up"] for link in lake.status()["links"]))
@@ -59,6 +75,7 @@ def test_a_job_is_told_to_wait_for_a_run_that_a_restarted_site_cannot_yet_open(m
     lake = cluster.connect("kestrel")
     token = lake.issue_token("job", "write", "kestrel")["token"]
     hasty = cluster.connect("kestrel", timeouts=cubelake.Timeouts(retry=0)).with_token(token)
+    wait_until_none_is_new(cluster)
     cluster.stop(*cluster.names())
     cluster.start(*cluster.names("kestrel"))
     lake.ingest(run.steps([0]))
