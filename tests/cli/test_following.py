@@ -130,3 +130,38 @@ def test_two_forecasts_may_be_written_field_by_field_in_turn(shared_cluster, tmp
     run, order = Simulation("f012"), itertools.product((6, 12), ("2t", "msl"), (0, 1))
     output = [forecast(run, day, step, [param]) for step, param, day in order]
     assert follow_forecasts(shared_cluster, tmp_path, output, "--fields", "4") == (0, [2] * 4)
+
+
+@pytest.mark.parametrize(
+    ("expver", "sizes", "short"),
+    [
+        ("f016", "212", [1]),
+        ("f017", "2212212", [2, 5]),
+        ("f018", "21212", []),
+        ("f019", "211121112", []),
+        ("f020", "1222", []),
+        ("f021", "31213", []),
+    ],
+    ids=["one", "two", "every other", "every fourth", "no totals at first", "three intervals"],
+)
+def test_a_smaller_step_is_saved_only_if_the_model_writes_such_steps(
+    shared_cluster, tmp_path, expver, sizes, short
+):
+    run = Simulation(expver)
+    steps = [run.steps([day], ("2t", "msl", "10u")[: int(n)]) for day, n in enumerate(sizes)]
+    with following(shared_cluster, "--fields", sizes[-1], folder=tmp_path) as job:
+        _, errors = job.communicate(b"".join(steps))
+    assert job.returncode == bool(short), errors
+    assert {file.read_bytes() for file in tmp_path.iterdir()} == {steps[day] for day in short}
+    saved = shared_cluster.connect().keys({"expver": expver}, partial=True)
+    days = sorted(int(key["date"][-1]) - 1 for key in saved)
+    assert days == [day for day, n in enumerate(sizes) if day not in short for _ in range(int(n))]
+
+
+def test_a_job_that_restarts_in_the_pipe_shows_no_half_step(shared_cluster, tmp_path):
+    run = Simulation("f022")
+    with following(shared_cluster, "--json", "--fields", "2", folder=tmp_path) as job:
+        receipts, errors = job.communicate(run.steps([0, 1]) + run.field(2) + run.steps([1, 2, 3]))
+    assert job.returncode == 0 and not list(tmp_path.iterdir()), errors
+    assert len(receipts.splitlines()) == 5
+    run.check_readable(shared_cluster.connect(), range(4))

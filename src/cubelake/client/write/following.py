@@ -5,14 +5,16 @@ import dataclasses
 import io
 import os
 import tempfile
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
 
 from cubelake import grib
+from cubelake.client.write.short_steps import ShortSteps
 from cubelake.client.write.step import Step
 from cubelake.errors import BadGrib
 from cubelake.grib.messages.gaps import RESCUE_LABEL
 from cubelake.grib.messages.splitting import Splitter
 from cubelake.model.arrays import Buffer
+from cubelake.model.field import Identity
 from cubelake.model.moments import Moment
 from cubelake.model.run_names import run_name
 from cubelake.protocol.api import Receipt
@@ -27,8 +29,16 @@ class _Begun:
     step: Step
     ending: contextlib.ExitStack
     writers: set[str] = dataclasses.field(default_factory=set)  # simulations, by default names
+    variables: set[Identity] = dataclasses.field(default_factory=set)
     fields: int = 0
     is_left: bool = False  # It is a forecast's, and has had no field since the next one began.
+
+    @property
+    def series(self) -> Hashable:
+        return self.stream, frozenset(self.writers)
+
+    def drop(self) -> None:
+        self.ending.__exit__(BadGrib, BadGrib("the step is not saved"), None)
 
 
 def follow(
@@ -42,25 +52,28 @@ def follow(
 
     A job that dies closes its pipe just as one that ends. So the last steps are saved only if they
     have `whole` fields together, also if bad bytes follow them. With a `stream`, simulations share
-    the step of a time, and only one that has fields in a step can end it.
+    the step of a time, and only one that has fields in a step can end it. An earlier step with
+    fewer fields is held back, unless its neighbours show that the model writes such steps.
     """
     begun: list[_Begun] = []  # in the order in which they began
-    streams = set[str]()
+    streams, short = set[str](), ShortSteps[_Begun]()
 
-    def save(own: _Begun) -> Receipt:
-        begun.remove(own)
-        own.ending.close()
-        assert own.step.receipt
-        return own.step.receipt
+    def end(ended: _Begun, *, may_be_short: bool) -> Iterator[Receipt]:
+        for own in short.to_save(ended, may_be_short=may_be_short):
+            own.ending.close()
+            assert own.step.receipt
+            yield own.step.receipt
+        begun.remove(ended)
 
-    def known_to_be_whole() -> list[_Begun]:
+    def save_if_whole() -> Iterator[Receipt]:
         last = [own for own in begun if not own.is_left]
-        return last if sum(own.fields for own in last) == whole else []
+        for own in last if sum(own.fields for own in last) == whole else ():
+            yield from end(own, may_be_short=False)
 
     def end_forecasts(prefix: str) -> Iterator[Receipt]:
         """The job of an earlier forecast may have ended or died, or may run beside the next."""
         if earlier := [own for own in begun if own.stream == run_name(prefix, own.moment[0])]:
-            yield from map(save, known_to_be_whole())
+            yield from save_if_whole()
         for own in earlier:
             own.is_left = True
 
@@ -86,7 +99,7 @@ def follow(
             # A simulation that has caught up with an older step does not complete it.
             place = next((at for at, own in enumerate(begun) if writer in own.writers), None)
             if place is not None and begun[place].moment != (base, lead):
-                yield save(begun[place])
+                yield from end(begun[place], may_be_short=begun[place].fields < (whole or 0))
             same = (
                 own for own in begun[place:] if (own.stream, own.moment) == (name, (base, lead))
             )
@@ -97,31 +110,37 @@ def follow(
                 )
             own.step.put(RESCUE_LABEL + message if splitter.has_rescue_label else message)
             own.writers.add(writer)
+            own.variables.add(grib.identify(message, overrides)[0].identity)
             own.fields, own.is_left = own.fields + 1, False
-        yield from map(save, known_to_be_whole())
+        yield from save_if_whole()
         if begun:
-            count = sum(own.fields for own in begun)
-            faults.append(_set_aside((own.step for own in begun), count, whole))
-        if faults:
-            raise BadGrib(". So ".join(map(str, faults)))
-    except BaseException as error:
-        for own in begun:
-            own.ending.__exit__(type(error), error, None)
-        raise
+            why = _doubt_of_last(sum(own.fields for own in begun), whole)
+            faults.append(_set_aside(begun, why, "last-step-"))
+        said = [". So ".join(map(str, faults))] if faults else []
+        for own in short.held:
+            why = f"a step of {own.stream} has only {own.fields} of its neighbours' fields"
+            said.append(str(_set_aside([own], why, "short-step-")))
+        if said:
+            raise BadGrib(". Also, ".join(said))
+    finally:
+        for own in *begun, *short.held:
+            own.drop()
 
 
-def _set_aside(steps: Iterable[Step], count: int, whole: int | None) -> BadGrib:
-    """Writes the steps into a file, and returns the error that tells of it."""
+def _doubt_of_last(count: int, whole: int | None) -> str:
     if whole is None:
-        why = f"only --fields can tell whether its last step, which has {count}, is whole"
-    else:
-        why = f"its last step has {count} and not {whole} fields"
+        return f"only --fields can tell whether its last step, which has {count}, is whole"
+    return f"its last step has {count} and not {whole} fields"
+
+
+def _set_aside(steps: Iterable[_Begun], why: str, prefix: str) -> BadGrib:
+    """Writes the steps into a file, and returns the error that tells of it."""
     folder = os.curdir if os.access(os.curdir, os.W_OK) else None
     try:
-        handle, path = tempfile.mkstemp(".grib", "last-step-", folder)
+        handle, path = tempfile.mkstemp(".grib", prefix, folder)
         with open(handle, "wb") as file:
-            for step in steps:
-                file.writelines(step.sent())
+            for own in steps:
+                file.writelines(own.step.sent())
     except OSError as error:
         return BadGrib(f"the pipe ended, and {why}. It is neither saved nor kept: {error}")
     return BadGrib(

@@ -102,9 +102,11 @@ class HeaderCache:
         """As `describe`, for a message that the lake has accepted already."""
         return self.describe(message, {"endoffset": AS_STATED})
 
-    def identify(self, header: Buffer) -> tuple[Variable, GridSpec]:
+    def identify(
+        self, header: Buffer, overrides: Mapping[str, Any] = {}
+    ) -> tuple[Variable, GridSpec]:
         """Of a message that may lack its values."""
-        series = self._identify(only_field(header), ())[0]
+        series = self._identify(only_field(header), _pairs(overrides))[0]
         return series.variable, series.grid
 
     def recognize(self, message: Buffer, overrides: Mapping[str, Any] = {}) -> FieldHeader | None:
