@@ -1,6 +1,6 @@
 # 2661. A hidden grid file stops outsiders' uploads
 
-**Status.** Fixed. Open: the outsider's areas are then not compared with the file's.
+**Status.** Fixed.
 
 **Found by.** A model testing the fixes of disks and rights.
 
@@ -8,8 +8,8 @@
 
 **Cause.** The fix of 2073 downloads the site's grid file to compare areas, and the fix of 1853 hides that file.
 
-**Fix.** A client that cannot read the file goes on without comparing, as 0.4 did. The gateway would have to compare them instead.
+**Fix.** A client that cannot read the file sends its areas, or a sample of 20,000, and the gateway says only whether they differ. That tells a writer nothing new, since saving one field on the grid shows it the whole file. Going on without comparing was tried first, and gave a run another project's areas.
 
-**Cost.** None.
+**Cost.** One more call for a run that is new to a hidden grid. While a site has lost a grid's file, a new run with areas is refused until `--grid` sends it again. A gateway of 0.4 does not compare.
 
-**Tests.** `test_an_outsider_can_write_on_a_grid_whose_file_is_hidden` in `tests/security/test_private_grids.py`. The test after it is expected to fail.
+**Tests.** The last two tests of `tests/security/test_private_grids.py`.

@@ -8,7 +8,6 @@ import pytest
 import cubelake
 from tests import gribs
 from tests.as_a_user import POINT, attempt, day, grib, open_bug
-from tests.frontends.conftest import Http
 from tests.reductions.test_meanings import by_day, field
 
 
@@ -32,30 +31,6 @@ def test_the_reset_of_a_total_that_no_table_names_is_no_negative_amount(lake):
     request = {"case": "emptied", "step": "all", "feature": POINT}
     amounts = attempt(lambda: by_day(lake, request, "daily-total"))
     assert isinstance(amounts, cubelake.BadRequest) or min(amounts.values()) >= 0, amounts
-
-
-@open_bug(1953, is_race=True)
-def test_follow_saves_no_step_with_fewer_fields_than_it_was_told(cluster, lake, run_cli, tmp_path):
-    sent = [(0, 167), (0, 151), (1, 167), (2, 167), (2, 151)]
-    piped = tmp_path / "output.grib"
-    piped.write_bytes(b"".join(grib(day(n), param=param, expver="f001") for n, param in sent))
-    with piped.open("rb") as pipe:
-        command = "ingest", cluster, "-", "--follow", "--fields", 2, "--site", "kestrel"
-        run_cli(*command, stdin=pipe, cwd=tmp_path, check=False)
-    dates = [int(key["date"]) for key in lake.keys({"expver": "f001"})]
-    assert (dates.count(day(0)), dates.count(day(1))) == (2, 0)
-
-
-@open_bug(1955)
-def test_a_partial_grib_answer_names_many_missing_keys(cluster, lake):
-    held = np.random.default_rng(0).random((40, 12)) < 0.5
-    cells = np.argwhere(held).tolist()
-    lake.ingest([grib(day(n), param=130, level=100 + z, expver="m001") for n, z in cells])
-    request = {"expver": "m001", "date": "all", "levelist": "100/to/111/by/1"}
-    with Http(cluster) as http:
-        answer = http.post("/v1/download?format=grib", json={"request": request, "partial": True})
-    assert answer.ok, answer.text
-    assert "too many to list" not in answer.headers["X-Missing"]
 
 
 @open_bug(315)

@@ -89,6 +89,17 @@ def test_partial_grib_is_marked_in_its_headers(http):
     assert "partial" in got.headers["Content-Disposition"]
 
 
+def test_partial_grib_points_to_missing_keys_that_fit_no_header(http):
+    dates = [18000101 + 10000 * (n // 4) + 101 * (n % 4) ** 2 for n in range(700)]
+    query = {"request": CLIMATE | {"date": dates}}
+    refused = http.post("/v1/download?format=grib", json=query)
+    got = http.post("/v1/download?format=grib", json=query | {"partial": True})
+    assert json.loads(got.headers["X-Missing"]) == "too many to list"
+    listed = http.get(got.headers["X-Missing-At"]).json()
+    assert listed == refused.json()["missing"] and sum(one["count"] for one in listed) == 700
+    assert http.get("/v1/missing?id=0").status_code == 404
+
+
 @pytest.mark.parametrize("form", ["json", "csv", "netcdf", "parquet", "covjson"])
 def test_a_partial_answer_of_nothing_is_still_marked(http, form):
     query = {"request": CLIMATE | {"date": "19800101", "feature": POINT}, "partial": True}

@@ -114,6 +114,8 @@ ROUTES = {
     "POST /v1/read-token": Route("read"),
     "POST /v1/ingest": Route("write", UPLOADS),
     "POST /v1/ingest/permits": Route("write", [{"data": PRIVATE.field(0), "params": {"bytes": 9}}]),
+    "POST /v1/ingest/areas": Route("write", bodies("gridspec", ["any"], areas=[1.0])),
+    "GET /v1/missing": Route("read", queries("id", ["0"])),
     "POST /v1/restarts": Route("write", bodies("selector", SELECTORS, attempt=9)),
     "POST /v1/expiry": Route("write", bodies("stream", SELECTORS, expires="9y")),
     "POST /v1/withdrawals": Route("write", bodies("selector", SELECTORS, reason="none")),

@@ -86,10 +86,16 @@ def test_an_outsider_can_write_on_a_grid_whose_file_is_hidden(cluster):
     assert writer.ingest(bounded("b", edges, east), project="p2").fields == 1
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/2661-a-hidden-grid-file-stops-outsiders.md")
-def test_other_areas_are_refused_though_the_grids_file_is_hidden(cluster):
-    lake, east = cluster.connect("kestrel"), np.arange(1.0, 360, 30)
-    lake.ingest(bounded("c", [-90.0, -30, -10, 10, 40, 90], east), project="p1")
+@pytest.mark.parametrize("columns", [12, 4500], ids=["all cells", "a sample"])
+def test_other_areas_are_refused_though_the_grids_file_is_hidden(cluster, columns):
+    lake, east = cluster.connect("kestrel"), np.linspace(1.0, 331, columns)
+    edges, others = np.array([[-90.0, -30, -10, 10, 40, 90], [-90.0, -55, -15, 20, 55, 90]])
+    lake.ingest(bounded(f"c{columns}", edges, east), project="p1")
     writer = member(lake, "write", "p2", "kestrel")
+    before, run = files_listed(writer), bounded(f"d{columns}", others, east)
     with pytest.raises(cubelake.Conflict, match="other areas"):
-        writer.ingest(bounded("d", [-90.0, -55, -15, 20, 55, 90], east), project="p2")
+        writer.ingest(run, project="p2")
+    assert files_listed(writer) == before
+    assert writer.ingest(run, project="p2", set={"cell_areas": "own"}).fields == 1
+    nearly = bounded(f"e{columns}", edges * (1 - 1e-6), east)
+    assert writer.ingest(nearly, project="p2").fields == 1

@@ -2,7 +2,7 @@
 
 from aiohttp import web
 
-from cubelake.frontends import sign_in
+from cubelake.frontends import missing, sign_in
 from cubelake.frontends.conversion.converter import CONVERTER, Converter
 from cubelake.frontends.edr import routes as edr
 from cubelake.frontends.edr.collections import Collections
@@ -22,9 +22,10 @@ def attach_frontends(app: web.Application) -> None:
     app[CONVERTER] = converter = Converter(gateway.gateways.config, gateway.gateways.name)
     app[polytope.JOBS] = Jobs(gateway.settings, gateway.background, converter)
     app[edr.COLLECTIONS] = Collections(gateway)
+    app[missing.MISSING_LISTS] = missing.MissingLists(gateway.settings.result_lifetime)
     app[EXTRACT] = extract_as_json
     app.middlewares.extend([sign_in.await_new_keys, answer_in_format, edr.refuse_as_ogc])
-    for module in (polytope, edr, openapi, page, places, stations, sign_in):
+    for module in (polytope, edr, openapi, page, places, stations, sign_in, missing):
         app.add_routes(module.routes)
 
     async def close(_: web.Application) -> None:

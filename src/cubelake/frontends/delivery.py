@@ -14,6 +14,7 @@ from cubelake.errors import NotFound, Unauthorized, Unavailable
 from cubelake.frontends.conversion.chunks import checked_chunks
 from cubelake.frontends.conversion.converter import CONVERTER
 from cubelake.frontends.conversion.orders import MEDIA, Format, Order, Product
+from cubelake.frontends.missing import MISSING_LISTS
 from cubelake.gateway.http.common import GATEWAY, MOST_JSON_BYTES, identify, read_bytes
 from cubelake.gateway.http.reads import body_turn
 from cubelake.security.tokens import Projects
@@ -85,7 +86,7 @@ def span_asked(request: web.Request, size: int) -> range | None:
 async def send(
     request: web.Request, product: Product, span: range | None = None
 ) -> web.StreamResponse:
-    response = web.StreamResponse(headers=_headers(product))
+    response = web.StreamResponse(headers=_headers(product) | _missing(request, product))
     is_compressed = _is_compressed(request, product) and not span
     if is_compressed:
         response.headers["Content-Encoding"] = "gzip"
@@ -160,7 +161,14 @@ def _headers(product: Product) -> dict[str, str]:
         headers["X-Unheard"] = ",".join(map(quote, product.unheard))
     if product.filled_in:
         headers["X-Filled-In"] = ",".join(product.filled_in)
-    if product.missing:  # GRIB has no place of its own for them.
-        listed = json.dumps(msgspec.to_builtins(product.missing))
-        headers["X-Missing"] = listed if len(listed) <= MOST_HEADER_BYTES else '"too many to list"'
     return headers
+
+
+def _missing(request: web.Request, product: Product) -> dict[str, str]:
+    """GRIB has no place of its own for the missing keys."""
+    if not product.missing:
+        return {}
+    if len(listed := json.dumps(msgspec.to_builtins(product.missing))) <= MOST_HEADER_BYTES:
+        return {"X-Missing": listed}
+    path = request.app[MISSING_LISTS].keep(listed)
+    return {"X-Missing": '"too many to list"', "X-Missing-At": path}

@@ -191,7 +191,7 @@ class Gateway:
             committer,
             restorer,
         )
-        grid_files = GridFileComparer(catalog, routes, reads.grid_files)
+        self.grid_files = grid_files = GridFileComparer(catalog, routes, reads.grid_files)
         drawer = Drawer(catalog, routes, reader, spreader, self.ingest, grid_files)
         self.copier = Copier(catalog, routes, drawer)
         self._reconciler = Reconciler(catalog, gateways, routes, reader, comparer)

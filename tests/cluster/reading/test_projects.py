@@ -11,6 +11,7 @@ import pytest
 from aiohttp import web
 
 import cubelake
+from cubelake.frontends import missing
 from cubelake.frontends.edr import routes as edr
 from cubelake.frontends.openapi import routes as openapi
 from cubelake.frontends.polytope import routes as polytope
@@ -55,7 +56,7 @@ def fetch(url, token, method, path, body=None):
 
 def every_route():
     app = make_app(None)
-    for module in polytope, edr, openapi, page:
+    for module in polytope, edr, openapi, page, missing:
         app.add_routes(module.routes)
     routes = (route for route in app.router.routes() if route.method != "HEAD")
     return {
@@ -106,6 +107,8 @@ def probes(collection, job):
         ("POST", "/v1/read-token"): [("/v1/read-token", None)],
         ("POST", "/v1/ingest"): bodies("/v1/ingest", [OPEN.steps([0])]),
         ("POST", "/v1/ingest/permits"): bodies("/v1/ingest/permits?bytes=999", [OPEN.field(0)]),
+        ("POST", "/v1/ingest/areas"): bodies("/v1/ingest/areas", [{"gridspec": "a", "areas": []}]),
+        ("GET", "/v1/missing"): queries("/v1/missing", [{"id": "0"}]),
         ("POST", "/v1/expiry"): bodies(
             "/v1/expiry", [{"stream": one, "expires": "99d"} for one in (NAME, *selectors[:3])]
         ),

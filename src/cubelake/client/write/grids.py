@@ -6,17 +6,14 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Protocol
 
-import numpy as np
-
 from cubelake import grib
 from cubelake.client.inputs.gridfiles import read_grid_file
-from cubelake.errors import BadRequest, Conflict, Incomplete
+from cubelake.errors import BadRequest, Conflict, Incomplete, NotFound
 from cubelake.geometry import needs_coordinates
 from cubelake.grib.grids import gridfields
 from cubelake.model.arrays import Buffer, Floats
 from cubelake.model.field import key_text
-
-_SAME_WEIGHTS = 0.01  # of all weight, by which the areas of one grid's files may differ
+from cubelake.protocol.areas import AREAS_PATH, OwnAreas, sampled, weigh_otherwise
 
 
 class GridStore(Protocol):
@@ -28,6 +25,8 @@ class GridStore(Protocol):
     def ingest(self) -> Callable[..., Any]: ...
     @property
     def download(self) -> Callable[..., Any]: ...
+    @property
+    def call(self) -> Callable[..., Any]: ...
 
 
 # The versions that each client has sent again, which a job need not do with every step.
@@ -91,13 +90,18 @@ def refuse_other_areas(
     like = grib.FieldWriter("like", grid, {}).field(columns[0], None)
     name, checked = grib.describe_stored(like).grid.name, _checked.setdefault(lake, set())
     runs = {run: own for run, own in areas.items() if (site, name, run) not in checked}
+    saved: Sequence[Floats] | None = columns
     if (version := _latest_version(lake, site, name) if runs else None) is not None:
         keys = gridfields.selector(name) | {"param": "all", "site": site, "step": version}
-        with contextlib.suppress(Incomplete):  # Another project's file is hidden.
-            columns = gridfields.from_fields(lake.download(keys).messages())
+        try:
+            saved = gridfields.from_fields(lake.download(keys).messages())
+        except Incomplete:  # Another project's file is hidden.
+            saved = None
     for run, own in runs.items():
-        is_other = len(columns) == 3 and _weigh_otherwise(own, columns[2])
-        if is_other and not any(lake.keys(dict(run) | {"gridspec": name, "site": site}, True)):
+        may_differ = saved is None or (len(saved) == 3 and weigh_otherwise(own, saved[2]))
+        on_grid = dict(run) | {"gridspec": name, "site": site}
+        is_new = may_differ and not any(lake.keys(on_grid, True))
+        if is_new and (saved is not None or _gateway_finds_other(lake, site, name, own)):
             raise Conflict(
                 f"the cells of {key_text(dict(sorted(run)))} have the same coordinates as another"
                 f" run's at {site}, but other areas. Send all its files with `--set"
@@ -107,11 +111,12 @@ def refuse_other_areas(
         checked.update([] if version is None else [(site, name, run)])
 
 
-def _weigh_otherwise(areas: Floats, others: Floats) -> bool:
-    """Masked cells do not count, and nor does the radius of the Earth."""
-    both = (areas > 0) & (others > 0)
-    one, other = (own[both] / own[both].sum() for own in (areas, others))
-    return bool(np.abs(one - other).sum() > _SAME_WEIGHTS)
+def _gateway_finds_other(lake: GridStore, site: str, name: str, areas: Floats) -> bool:
+    try:
+        own = OwnAreas(name, sampled(areas).tolist())
+        return bool(lake.call("POST", AREAS_PATH, own, site)["differ"])
+    except NotFound:  # A gateway of release 0.4 lacks the route, and hides no file.
+        return False
 
 
 def _latest_version(lake: GridStore, site: str, name: str) -> int | None:

@@ -3,8 +3,10 @@
 from dataclasses import dataclass
 from typing import Any, NotRequired, TypedDict
 
+from cubelake.errors import Missing
 from cubelake.frontends.conversion.orders import MEDIA
 from cubelake.frontends.formats import FORMATS
+from cubelake.frontends.missing import MISSING_PATH, MissingQuery
 from cubelake.frontends.web.places import Place, PlaceQuery
 from cubelake.frontends.web.stations import Stations, StationTable
 from cubelake.gateway.http.events import CursorQuery, EventsQuery
@@ -24,6 +26,7 @@ from cubelake.gateway.http.writes import AtSite, IngestQuery, PermitQuery
 from cubelake.protocol import api
 from cubelake.protocol.access import ListedToken, SignIn, TokenList
 from cubelake.protocol.answer import CONTENT_TYPE
+from cubelake.protocol.areas import AREAS_PATH, ComparedAreas, OwnAreas
 from cubelake.protocol.deposits import Permit
 from cubelake.protocol.maintenance import MaintenanceOrder, MaintenanceReceipt
 from cubelake.protocol.mirrors import Mirror, MirrorOrder
@@ -144,6 +147,12 @@ OPERATIONS = [
               "Save GRIB at this site", api.Receipt, GRIB, IngestQuery),
     Operation("permitDeposit", "POST", "/v1/ingest/permits", "write",
               "Get leave to send one large field straight to a node", Permit, GRIB, PermitQuery),
+    Operation("compareAreas", "POST", AREAS_PATH, "write",
+              "Tell whether this site's grid file has other cell areas", ComparedAreas, OwnAreas,
+              AtSite, example={"gridspec": "U30-0123abcd", "areas": [1.0, 2.0]}),
+    Operation("listMissing", "GET", MISSING_PATH, "read",
+              "List the keys that an answer's header had no room for", list[Missing], None,
+              MissingQuery),
     Operation("restart", "POST", "/v1/restarts", "write",
               "Hide lower attempts in a range of a run, and keep them out of it", api.Restarted,
               api.RestartOrder, AtSite,

@@ -35,12 +35,14 @@ from cubelake.protocol.api import (
     RestartOrder,
     Withdrawal,
 )
+from cubelake.protocol.areas import AREAS_PATH, ComparedAreas, OwnAreas
 from cubelake.protocol.deposits import LARGEST
 from cubelake.query import parse_request
 from cubelake.security import tokens
 
 routes = web.RouteTableDef()
 MOST_HEADER_BYTES = 4 << 20
+MOST_AREAS_BYTES = 1 << 20
 
 
 class AtSite(msgspec.Struct, forbid_unknown_fields=True):
@@ -93,6 +95,14 @@ async def permit_deposit(request: web.Request) -> web.Response:
         raise BadRequest(f"`bytes` is the field's size, from 1 to {LARGEST:,}")
     header = bytes(await read_bytes(request, MOST_HEADER_BYTES))
     return reply(await request.app[GATEWAY].ingest.permit(header, query.bytes, terms))
+
+
+@routes.post(AREAS_PATH)
+async def compare_areas(request: web.Request) -> web.Response:
+    authorize(request, "write")
+    read_query(request, AtSite).check(gateway := request.app[GATEWAY])
+    own = await read_body(request, OwnAreas, MOST_AREAS_BYTES)
+    return reply(ComparedAreas(await gateway.grid_files.has_other_areas(own)))
 
 
 @routes.post("/v1/restarts")

@@ -1,12 +1,15 @@
-"""Makes sure that a copy's cells lie where those of its original do."""
+"""Compares the site's grid files with another site's, and with a writer's cell areas."""
+
+import numpy as np
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import AcceptGridFile
-from cubelake.errors import Conflict
+from cubelake.errors import BadRequest, Conflict
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.reading.gridfiles import GridFile, GridFiles
 from cubelake.grib.grids.gridfields import stream_of, version_name
 from cubelake.model.field import GridSpec
+from cubelake.protocol.areas import OwnAreas, sampled, weigh_otherwise
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 
@@ -42,6 +45,20 @@ class GridFileComparer:
         if theirs and project and accepting is not None and project not in accepting:
             await self._catalog.propose(AcceptGridFile(version, [project]))
         return True
+
+    async def has_other_areas(self, own: OwnAreas) -> bool:
+        """It answers for a hidden file too, which a writer gets by saving a field on its grid."""
+        with self._catalog.pinned():
+            await self._catalog.current()
+            grid = self._catalog.view.grids.get(own.gridspec)
+            try:
+                file = grid and await self._files.find(grid, None, ())
+            except BadRequest:  # It has no file.
+                return False
+        if not file or len(file.coordinates) < 3:
+            return False
+        saved = sampled(file.coordinates[2])
+        return len(saved) != len(own.areas) or weigh_otherwise(np.array(own.areas), saved)
 
     async def _digest(self, call: DigestGridFile, body: memoryview) -> str | None:
         return file.digest if (file := await self._find(call)) else None
