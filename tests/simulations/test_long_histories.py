@@ -7,11 +7,13 @@ import sys
 
 import pytest
 
+from cubelake.catalog.records import Commit, Lengthen
 from cubelake.catalog.simulations.bookmarks import Bookmark
 from cubelake.gateway.following.calls import Followed
 from cubelake.gateway.following.sources import SourceReader, names_of
 from cubelake.gateway.reading.planning.history import history_of
 from cubelake.gateway.reading.planning.plan import Planner
+from cubelake.model.field import Variable
 from cubelake.query import parse_request
 from tests.simulations.paper import NAME, Site, date
 
@@ -95,3 +97,19 @@ def test_nothing_costs_more_than_twice_as_much(change):
     assert max(pages, default=0) <= 2 * min(pages[:-1], default=0)
     last = costs(orca, change, HISTORY + 2)
     assert all(last[what] <= 2 * first[what] for what in first), (first, last)
+
+
+def test_an_extension_costs_each_upload_of_a_step_no_more_if_there_are_many():
+    def lines_for_each(count):
+        keys = [{"expver": NAME, "number": str(n), "param": "167"} for n in range(count)]
+        orca = Site("orca", variables=[Variable(k | {"gridspec": "g"}, ("date",)) for k in keys])
+        for member in range(count):
+            orca.save(START, member, members=[member])
+        streams = list(orca.state.tables.streams.values())
+        assert len(streams) == count
+        extension = Commit([], [Lengthen(one.name, 1, 1, 2e9) for one in streams], {})
+        lines = lines_run(lambda: orca.apply(extension))
+        assert {one.next_expiry for one in streams} == {2e9}
+        return lines / count
+
+    assert lines_for_each(60) <= 2 * lines_for_each(6)

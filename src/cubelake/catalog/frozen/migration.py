@@ -24,7 +24,7 @@ from cubelake.catalog.records import Restart
 from cubelake.catalog.rules.scheduling import note_restart
 from cubelake.catalog.simulations import epochs, hiding, numbering
 from cubelake.catalog.simulations.stamps import Stamps
-from cubelake.catalog.simulations.step_expiry import share_expiry
+from cubelake.catalog.simulations.step_expiry import share_expiries
 from cubelake.catalog.state.hiding_codes import ranges_of
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.simulation_rows import Restarted, SimulationRow
@@ -125,7 +125,7 @@ def _number_changes(state: State) -> None:
         state.put_simulation(grown.name, grown)
         if simulation.last:
             state.note_change(stream)
-        share_expiry(state, stream, np.arange(stream.first_kept, stream.last + 1))
+        share_expiries(state, [(stream, np.arange(stream.first_kept, stream.last + 1))])
     state.index_streams()
 
 

@@ -26,7 +26,7 @@ from cubelake.catalog.simulations import (
     versioning,
 )
 from cubelake.catalog.simulations.field_states import variables_in
-from cubelake.catalog.simulations.step_expiry import share_expiry
+from cubelake.catalog.simulations.step_expiry import share_expiries
 from cubelake.catalog.simulations.twins import twins_of
 from cubelake.catalog.state.extents import FIRST, IN_VOLUME, LENGTH, SPACING
 from cubelake.catalog.state.hiding_codes import sequences_in
@@ -49,12 +49,14 @@ def lengthen(state: State, *records: r.Lengthen) -> bool:
         if stream := state.tables.streams.get(record.stream):  # A rescue may have lost it.
             first, last = max(record.first, stream.first_kept), min(record.last, stream.last)
             ranges[stream.name, record.expires].append((first, max(last, first - 1)))
+    lengthened = []
     for (name, expires), own in ranges.items():
         stream, sequences = state.tables.streams[name], distinct(sequences_in(tuple(own)))
         stream.lengthen(sequences, expires)
         state.note_change(stream)
-        if state.tables.format >= 2:
-            share_expiry(state, stream, sequences)
+        lengthened.append((stream, sequences))
+    if state.tables.format >= 2:
+        share_expiries(state, lengthened)
     return bool(ranges)
 
 
@@ -223,12 +225,14 @@ def _are_live(tables: Tables, steps: r.Lengthen) -> bool:
 
 def _log_steps(state: State, record: r.Commit) -> None:
     steps: defaultdict[str, list[tuple[Moment, Stream, int]]] = defaultdict(list)
+    appended = []
     for append in record.appends:
         stream, moments = state.tables.streams[append.stream], Moments.unpack(append.moments)
         stream.savings += np.array((append.after + 1, state.index), SAVING).tobytes()
         numbered = enumerate(moments.pairs(), append.after + 1)
         steps[stream.simulation] += [(moment, stream, sequence) for sequence, moment in numbered]
-        share_expiry(state, stream, np.arange(append.after + 1, stream.last + 1))
+        appended.append((stream, np.arange(append.after + 1, stream.last + 1)))
+    share_expiries(state, appended)
     epoch = recording.epoch_of(state.tables, [run for run, _ in record.records_seen])
     for name, own in steps.items():
         before = state.tables.simulations[name].last

@@ -8,7 +8,7 @@ import numpy as np
 
 from cubelake.catalog.simulations.field_states import steps_in
 from cubelake.catalog.simulations.hiding import by_stream
-from cubelake.catalog.simulations.step_expiry import share_expiry
+from cubelake.catalog.simulations.step_expiry import share_expiries
 from cubelake.catalog.state.indexed import State
 
 RESPITE = 30.0  # seconds for which a step that is due is kept, again and again
@@ -22,4 +22,4 @@ def keep_due_steps(state: State, now: float) -> None:
             are_due = np.take(stream.expiry_array(), steps - stream.first_kept) <= now
             stream.lengthen(steps[are_due], now + RESPITE)
             state.note_change(stream)
-            share_expiry(state, stream, steps[are_due])
+            share_expiries(state, [(stream, steps[are_due])])

@@ -15,7 +15,7 @@ from cubelake.catalog.eras import Mark
 from cubelake.catalog.records import Keep, Lengthen, Release
 from cubelake.catalog.simulations.field_states import change_fields, states_of
 from cubelake.catalog.simulations.hiding import by_stream, groups_in
-from cubelake.catalog.simulations.step_expiry import share_expiry
+from cubelake.catalog.simulations.step_expiry import share_expiries
 from cubelake.catalog.state.hiding_codes import SHOWN, SUPERSEDED, Hiding, sequences_in
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Stream
@@ -31,11 +31,13 @@ def keep(state: State, record: Keep) -> bool:
     )
     if not (are_there and state.has_passed(Mark.parse(record.mark))):
         return False
+    lengthened = []
     for stream, steps, expiries in _by_step(state, record.lengthen):
         stream.lengthen(steps, expiries)
         stream.kept_at = state.index
         state.note_change(stream)
-        share_expiry(state, stream, steps)
+        lengthened.append((stream, steps))
+    share_expiries(state, lengthened)
     if record.correction:
         state.tables.corrections[record.correction.id] = record.correction
     return True

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from cubelake.catalog.frozen import older_hiding
 from cubelake.catalog.simulations import epochs, numbering, stamps
 from cubelake.catalog.simulations.field_states import change_fields, steps_in, variables_in
-from cubelake.catalog.simulations.step_expiry import share_expiry
+from cubelake.catalog.simulations.step_expiry import share_expiries
 from cubelake.catalog.state.hiding_codes import (
     SHOWN,
     WITHDRAWN,
@@ -168,8 +168,8 @@ def reinstate(
     for name, some in shown.items():
         last = _begin_changes(state, name, epoch)
         steps = [(stream, steps_in(own)) for stream, own in by_stream(state, some)]
-        for stream, sequences in steps if state.tables.format >= 4 else ():
-            share_expiry(state, stream, sequences)
+        if state.tables.format >= 4:
+            share_expiries(state, steps)
         numbering.log_reinstated(state, name, steps)
         stamps.stamp(state, name, last, blank.at)
 

@@ -1,5 +1,8 @@
 """A step expires as a whole, though its fields lie in several streams of one name."""
 
+from collections import defaultdict
+from collections.abc import Iterable
+
 import numpy as np
 
 from cubelake.catalog.simulations import numbering
@@ -9,13 +12,28 @@ from cubelake.catalog.state.stream import Stream
 from cubelake.model.arrays import Ints
 
 
-def share_expiry(state: State, stream: Stream, sequences: Ints) -> None:
-    """Every stream's part of these steps gets the latest of their expiries."""
-    streams = _of_the_name(state, stream)
-    if len(streams) < 2 or not len(sequences := stream.readable(None, sequences)):
-        return
-    ends = stream.moment(int(sequences[0])), stream.moment(int(sequences[-1]))
-    moments, latest, parts = stream.moments(sequences).sortable(), np.zeros(len(sequences)), []
+def share_expiries(state: State, steps: Iterable[tuple[Stream, Ints]]) -> None:
+    """Every stream's part of these steps gets the latest of their expiries.
+
+    It goes through each simulation's streams once, however many of them are given.
+    """
+    by_name: defaultdict[str, list[tuple[Stream, Ints]]] = defaultdict(list)
+    for stream, sequences in steps:
+        by_name[stream.simulation].append((stream, sequences))
+    for given in by_name.values():
+        if len(streams := _of_the_name(state, given[0][0])) > 1:
+            readable = ((one, one.readable(None, sequences)) for one, sequences in given)
+            if chosen := [(one, sequences) for one, sequences in readable if len(sequences)]:
+                _share(state, streams, chosen)
+
+
+def _share(state: State, streams: Streams, chosen: list[tuple[Stream, Ints]]) -> None:
+    ends = (
+        min(one.moment(int(sequences[0])) for one, sequences in chosen),
+        max(one.moment(int(sequences[-1])) for one, sequences in chosen),
+    )
+    moments = np.unique(np.concatenate([one.moments(own).sortable() for one, own in chosen]))
+    latest, parts = np.zeros(len(moments)), []
     for other in streams.reaching(*ends, HIDDEN):
         own = other.readable(None, other.steps_between(*ends))
         _, at, among = np.intersect1d(moments, other.moments(own).sortable(), True, True)
