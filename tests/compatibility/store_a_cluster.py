@@ -115,7 +115,7 @@ def expectations(lake, live):
 
 
 def without_owner(entry):
-    transient = Path(entry.name).name in ("ballast", "lock")
+    transient = Path(entry.name).name in ("ballast", "lock", "reserve-for-catalog")
     return (
         None if transient else entry.replace(uid=0, gid=0, uname="", gname="", mtime=0, deep=False)
     )

@@ -1,11 +1,13 @@
 """Stores three sites after random calls of every kind, some of them while a site was cut off.
 
-Commit 238e1e2e, the release of format 4, wrote the file, which must never be replaced.
+Its argument is the commit that runs it. The releases of formats 4 and 5 each wrote a file, which
+must never be replaced.
 The first half of the calls are in checkpoints, and the rest in the logs that follow them.
 """
 
 import contextlib
 import random
+import sys
 import tempfile
 import time
 
@@ -15,7 +17,7 @@ from tests.compatibility.store_a_cluster import FAR, archive, digest
 from tests.compatibility.store_two_sites import SETTINGS, checkpoint
 from tests.lake import Simulation
 
-ARCHIVE, SITES = "238e1e2e", ("kestrel", "orca", "lynx")
+ARCHIVES, SITES = ("238e1e2e", "00f00b94"), ("kestrel", "orca", "lynx")
 RUNS, DAYS, ROUNDS = [f"r{number:03}" for number in range(24)], 10, 12
 CUT_OFF = {3: "lynx", 9: "orca"}  # by round
 
@@ -40,12 +42,20 @@ def call(lake, dice, expver, site):
     def ingest(own, **terms):
         lake.ingest(job.steps(days, own), site, expires=FAR, **terms)
 
+    def restart(**terms):
+        if not hasattr(lake, "restart"):
+            return ingest(some, supersede=True, **terms)
+        lake.restart(
+            {key: run.request(days)[key] for key in ("expver", "date")}, attempt=attempt + 1
+        )
+        return ingest(some, attempt=attempt + 1)
+
     dice.choice(
         [
             lambda: ingest(some),
             lambda: ingest(some, attempt=attempt),
-            lambda: ingest(some, supersede=True),
-            lambda: ingest(some, attempt=attempt, supersede=True),
+            restart,
+            lambda: restart(attempt=attempt),
             lambda: ingest(some, replace=True),
             lambda: ingest(params[part:][:1], attempt=attempt, part=part, of=2),
             lambda: lake.copy(run.request(days, some), site, FAR),
@@ -58,7 +68,7 @@ def call(lake, dice, expver, site):
     )()
 
 
-def main():
+def main(release):
     dice, snapshots = random.Random(4), {expver: [] for expver in RUNS}
     with tempfile.TemporaryDirectory() as scratch:
         shape = {"sites": SITES, "gateways": 1, "nodes": 1, "copies": 1, "settings": SETTINGS}
@@ -95,8 +105,8 @@ def main():
                     for expver in RUNS
                 },
             }
-        archive(cluster, ARCHIVE, expected)
+        archive(cluster, release, expected)
 
 
 if __name__ == "__main__":
-    main()
+    main(sys.argv[1])

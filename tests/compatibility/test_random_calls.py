@@ -1,21 +1,22 @@
-"""What the release of format 4 stored keeps its effect, and every run can go on."""
+"""What the releases of formats 4 and 5 stored keeps its effect, and every run can go on."""
 
 import json
 
 import pytest
 
 from cubelake.protocol.formats import NEWEST_FORMAT
-from tests.compatibility.store_random_calls import ARCHIVE, DAYS, RUNS, SITES, readable
+from tests.compatibility.store_random_calls import ARCHIVES, DAYS, RUNS, SITES, readable
 from tests.compatibility.test_stored_clusters import unpacked
 from tests.lake import Simulation, eventually, when
 
 
-@pytest.fixture(scope="module")
-def cluster(make_module_cluster):
-    cluster = unpacked(ARCHIVE, make_module_cluster).up()
+@pytest.fixture(scope="module", params=ARCHIVES)
+def cluster(make_module_cluster, request):
+    cluster = unpacked(request.param, make_module_cluster).up()
     lake = cluster.connect()
     eventually(lambda: all(lake.status(s)["catalog"]["format"] == NEWEST_FORMAT for s in SITES))
-    return cluster
+    yield cluster
+    cluster.down()
 
 
 @pytest.mark.parametrize("expver", RUNS)
