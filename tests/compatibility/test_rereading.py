@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from cubelake import grib
 from cubelake.grib.messages.skimming import header_of, skim
 from cubelake.grib.naming.revision import revised
-from cubelake.model.standard_names import standard_name_of
 from cubelake.protocol.formats import NEWEST_FORMAT
 from tests import gribs
 from tests.compatibility.store_a_cluster import SITE
@@ -33,6 +32,7 @@ async def held(self):
 
 _Rereading._record = held
 """
+ADDED_NAMES = {"tp": "lwe_thickness_of_precipitation_amount"}  # by the client, as ecCodes has none
 
 
 def is_done(lake):
@@ -51,9 +51,12 @@ def check(lake):
         result = lake.extract(asked, feature=GLOBE)
         got = {canonical(field.key): field.values.tobytes() for field in result.fields()}
         assert [got[canonical(key)] for key in keys] == [grib.decode(m).tobytes() for m in messages]
-        for each in result.series():  # The client adds the standard names that ecCodes lacks.
-            stored = [header.variable for header in headers]
-            assert each.variable in [replace(v, standard_name=standard_name_of(v)) for v in stored]
+        named = [
+            replace(v, standard_name=ADDED_NAMES.get(v.short_name, v.standard_name))
+            for v in (header.variable for header in headers)
+        ]
+        for each in result.series():
+            assert each.variable in named
         receipt = lake.ingest(messages, stream=case, set=given)
         assert {step.status for step in receipt.steps} == {"replayed"}
 

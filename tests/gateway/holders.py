@@ -77,6 +77,8 @@ class Holder(paper.Site):
 
 def agree(sites):
     """A site that hears of an upload may state what it found, which is news again."""
-    while any(site.record.seen != sites[0].record.seen for site in sites):
-        for site, other in itertools.product(sites, sites):
-            site.hear(other)
+    for _ in range(2):
+        if any(site.record.seen != sites[0].record.seen for site in sites):
+            for site, other in itertools.product(sites, sites):
+                site.hear(other)
+    assert all(site.record.seen == sites[0].record.seen for site in sites), "not in two exchanges"

@@ -314,12 +314,17 @@ def test_slow_machines_get_nothing_refused_that_the_others_have_room_for(run, sh
     assert max(waits) < 1.5
 
 
-def test_waiting_for_machines_that_cannot_be_gone_round_is_no_load(run):
+@pytest.mark.parametrize("begins_healthy", [False, True])
+@pytest.mark.parametrize(("stopped", "period", "load"), [(0.6, 1.2, 0.3), (0.4, 0.7, 0.35)])
+def test_waiting_for_machines_that_cannot_be_gone_round_is_no_load(
+    run, stopped, period, load, begins_healthy
+):
     site = Site(7, 6, 1)
-    run(site.offer(0.3 * site.capacity, 1))
+    if begins_healthy:
+        run(site.offer(0.3 * site.capacity, 1))
     for machine in site.machines[:2]:
-        machine.stopped, machine.period = 0.4, 0.7
-    _, refused = run(site.offer(0.35 * site.capacity, 8))
+        machine.stopped, machine.period = stopped, period
+    _, refused = run(site.offer(load * site.capacity, 8))
     assert not refused
 
 

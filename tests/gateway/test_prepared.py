@@ -143,3 +143,19 @@ def test_selections_that_never_repeat_take_no_more_than_their_bound(monkeypatch)
         assert bound // 2 < tracemalloc.get_traced_memory()[0] < 2 * bound
     finally:
         tracemalloc.stop()
+
+
+def test_an_unused_plan_lapses_once_its_room_is_needed_and_one_in_use_stays(monkeypatch):
+    monkeypatch.setattr(plans, "KEPT_BYTES", 200_000)
+    site, kept = ChangingSite("orca", Random(1), 0), Plans("orca", 10**6)
+    site.ingest(SHARE)
+
+    def slices_of(text):
+        return asyncio.run(kept.plan(site.view, parse_request(f"{text}, date=all"))).slices
+
+    used, unused = map(slices_of, SELECTIONS[:2])
+    assert slices_of(SELECTIONS[1]) is unused
+    for number in range(200_000 // plans.LEAST_BYTES):
+        slices_of(f"{SELECTIONS[0]}, source=0001/{number}")
+        assert slices_of(SELECTIONS[0]) is used
+    assert slices_of(SELECTIONS[1]) is not unused

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import urllib.error
 import urllib.request
 from pathlib import Path
@@ -48,11 +49,17 @@ def growth(cluster):
     return lambda: max(peak - before.get(pid, 0) for pid, peak in peaks().items())
 
 
+def cpu_seconds(cluster):
+    """The gateway's, which a busy machine does not stretch."""
+    stat = Path(f"/proc/{cluster.pid(*cluster.names(role='gateway'))}/stat").read_text()
+    return sum(map(int, stat.rpartition(")")[2].split()[11:13])) / os.sysconf("SC_CLK_TCK")
+
+
 def as_netcdf(cluster, **request):
     body = json.dumps({"request": YEARS | request}).encode()
     headers = {"Authorization": f"Bearer {cluster.token}"}
     call = urllib.request.Request(f"{cluster.url()}/v1/extract?format=netcdf", body, headers)
-    with urllib.request.urlopen(call, timeout=400) as answer:
+    with urllib.request.urlopen(call, timeout=240) as answer:
         return answer.read()
 
 
@@ -83,7 +90,7 @@ def test_two_long_windows_take_bounded_memory(cluster, growth):
 
 def test_many_regions_take_bounded_memory(cluster, growth):
     (many,) = by_catchment(cluster, range(10_000), "yearly-mean").series()
-    assert growth() < 1000
+    assert growth() < 1000 and cpu_seconds(cluster) < 240
     (few,) = by_catchment(cluster, range(100), "yearly-mean").series()
     np.testing.assert_array_equal(many.values[:, :100], few.values)
 
@@ -112,6 +119,8 @@ def test_a_map_whose_inputs_are_too_many_is_refused_for_that(cluster):
 
 def test_a_mistyped_baseline_takes_little_memory(cluster, growth):
     anomaly = {"time": "anomaly", "period": "hour_of_day", "baseline": "1991/to/2999"}
+    before = cpu_seconds(cluster)
     with pytest.raises(cubelake.Incomplete):
         cluster.connect().extract(YEARS, feature=POINT, reduce=anomaly)
-    assert growth() < 300
+    assert growth() < 300 and cpu_seconds(cluster) - before < 10
+    assert len(cluster.connect().extract(YEARS, feature=POINT)) == 10958

@@ -1,15 +1,19 @@
 """An area's cold chunks are read past the page cache, until they are asked for a second time."""
 
+import asyncio
 import os
+from collections import Counter
 
 import numpy as np
 import pytest
 
 from cubelake import kernel, sealed
 from cubelake.bench.driving import page_cache
+from cubelake.flow.disk_queue import DiskQueue
 from cubelake.kernel import layers, sheets, tasks
 from cubelake.kernel.sheets import direct_counts
 from cubelake.model.slices import slices_at
+from cubelake.node.reads.native import Mailbox, NativeReads
 from cubelake.sealed.write import planning
 from tests.sealed import test_cubes
 from tests.sealed.test_damage import Repairing
@@ -113,6 +117,31 @@ def test_tasks_cut_cold_cells_unless_they_may_not_wait_or_read_so_much(site):
         expected = np.array([field.values[cell] for field in site.fields.values()])
         assert cut.is_cold and kernel.values_of(cut.tile).tobytes() == expected.tobytes()
     assert not cached_bytes(site)
+
+
+def test_reads_that_were_not_waited_for_spoil_no_later_ones(site):
+    """Nothing but the task keeps an abandoned read's arguments alive."""
+    native = NativeReads(Mailbox(), DiskQueue(), Counter())
+
+    def begin(cell):
+        slices = slices_at([(NUMBER, *address) for address in site.fields]).tobytes()
+        asked = site.volumes, slices, np.array([cell, cell + 1]).tobytes(), 0
+        return native.run(sheets.begin_cut, *asked, sheets.Reach(spares_cache=True), b"")
+
+    async def scene():
+        for cell in range(30_000, 60_000, 500):
+            empty_cache(site)
+            for abandoned in cell, cell - 30_000:
+                begin(abandoned).cancel()
+            cut = sheets.Cut(*await begin(cell - 30_000))
+            expected = np.array([field.values[cell - 30_000] for field in site.fields.values()])
+            assert kernel.values_of(cut.tile).tobytes() == expected.tobytes()
+            begin(cell + 250).cancel()
+            site.check_values(list(site.fields), [cell - 30_000, cell - 29_990])
+        while not np.isnan(native.oldest()):
+            await asyncio.sleep(0.01)
+
+    asyncio.run(scene())
 
 
 def test_a_task_wants_the_bytes_that_the_disk_does_not_give(site):

@@ -15,9 +15,25 @@ scene = functools.partial(scene_in, SCENES)
 
 def deploy(cluster, config):
     save_config(config, cluster.config_path)
-    cluster.reload()
-    cluster.start(*cluster.names(), wait=False)
+    if getattr(cluster, "reloads_late", False):
+        cluster.start(*cluster.names(), wait=False)
+        time.sleep(2)
+        cluster.reload()
+    else:
+        cluster.reload()
+        cluster.start(*cluster.names(), wait=False)
     time.sleep(8)
+
+
+def also_with_late_reloads(scenes, *beginnings):
+    """Adds a twin of these scenes, in which new servers run for 2 s beside the old config."""
+
+    def play_late(play, cluster):
+        cluster.reloads_late = True
+        play(cluster)
+
+    for name in [name for name in scenes if name.startswith(beginnings)]:
+        scenes[f"{name}, reloaded late"] = functools.partial(play_late, scenes[name])
 
 
 def drained(lake):
@@ -83,3 +99,6 @@ def a_disk_keeps_its_drain_when_another_takes_its_name(cluster, how):
     assert settles(cluster)
     assert drained(lake) == {name: 0}
     RUN.check_readable(lake, [0])
+
+
+also_with_late_reloads(SCENES, "a_")

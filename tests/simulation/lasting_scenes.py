@@ -13,7 +13,7 @@ from cubelake.catalog.records import Commit
 from cubelake.errors import Unavailable
 from cubelake.gateway.transfer.target import Drawer
 from tests.lake import Simulation, eventually
-from tests.simulation.drain_scenes import deploy
+from tests.simulation.drain_scenes import also_with_late_reloads, deploy
 from tests.simulation.mirror_scenes import TWO, WHOLE, catch_up, fields, held, user
 from tests.simulation.scenes import scene_in
 from tests.simulation.site_scenes import RIVAL, RUN, start, trouble
@@ -313,7 +313,7 @@ def a_copied_correction_waits_for_a_removed_site(cluster, how):
         lynx.ingest(RIVAL.steps([0]), expires="60s")
     else:
         getattr(kestrel, how)(WHOLE, "lynx", expires="60s")
-    eventually(lambda: held(lynx) == fields(RIVAL, [0]))
+    eventually(lambda: held(lynx) == fields(RIVAL, [0]), timeout=10)
     cluster.stop(*cluster.names("kestrel"))
     del config.sites["kestrel"]
     deploy(cluster, config)
@@ -321,3 +321,6 @@ def a_copied_correction_waits_for_a_removed_site(cluster, how):
     deploy(cluster, config)
     time.sleep(120)
     assert held(lynx) == fields(RIVAL, [0])
+
+
+also_with_late_reloads(SCENES, "a_copied_correction_waits", "a_correction_that_is_moved")
