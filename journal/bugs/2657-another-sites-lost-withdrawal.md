@@ -1,6 +1,6 @@
 # 2657. Another site's lost withdrawal undoes a later upload
 
-**Status.** Fixed for withdrawals. Open for a takeover at another site.
+**Status.** Fixed.
 
 **Found by.** Reading the fix of 2656.
 
@@ -8,8 +8,8 @@
 
 **Cause.** The withdrawal names the last entry of Kestrel's that its caller saw, but not that entry's era.
 
-**Fix.** A withdrawal carries the eras of its entries. A site that has not passed its own goes by the time, as in [2656](2656-a-relearnt-order-undoes-a-later-upload.md). Times alone would let a slow clock at another site spare fields with no restore at all.
+**Fix.** A withdrawal carries the eras of its entries, and so does the order of a takeover or a correction, for each site whose fields it compared. A site that has not passed its own goes by the time, as in [2656](2656-a-relearnt-order-undoes-a-later-upload.md). Times alone would let a slow clock at another site spare fields with no restore at all.
 
-**Cost.** None. A takeover's order has no entries, so it still hides a field that a restored site has been sent again. That needs a backup from before the other site's first step of the run, and the lower attempt's bytes then stay at that site.
+**Cost.** A few bytes in each order. A field that a takeover has spared is a rival of the takeover's, until a writer chooses.
 
-**Tests.** In `tests/cluster/failures/test_relearning.py`, `test_another_sites_withdrawal_spares_what_a_takeover_has_sent_again`. Its twin for a takeover is expected to fail.
+**Tests.** In `tests/cluster/failures/test_relearning.py`, the two tests whose names begin with `test_another_sites`.

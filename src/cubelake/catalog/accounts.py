@@ -61,7 +61,7 @@ class OpenAccount:
             # Only the site itself can answer an order that came late. See late_withdrawals.py.
             now = ((self._site, self._state.index),)
             orders = {
-                site: tuple(replace(order, as_of=now) for order in given)
+                site: tuple(replace(order, as_of=now, eras=()) for order in given)
                 for site, given in news.orders.items()
             }
             for piece in in_turns(replace(news, orders=orders), own.seen):

@@ -6,7 +6,7 @@ A field that is superseded stays so.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -84,9 +84,10 @@ class Order(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=
     rank: int = 0
     stamp: float = 0.0  # The record gives it these two.
     site: str = ""
-    as_of: tuple[tuple[str, int], ...] = ()  # each site's last entry when a withdrawal was called
+    as_of: tuple[tuple[str, int], ...] = ()  # each site's last entry that its caller saw
     answers: OrderName | None = None  # if a site gave it unasked. See late_withdrawals.py.
     eras: tuple[int, ...] = ()  # of the entries in `as_of`, from format 6 on
+    attempt: tuple[float, float] | None = None  # the rank of a takeover's, from format 6 on
 
     @property
     def name(self) -> OrderName:
@@ -96,6 +97,12 @@ class Order(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=
     def ends(self) -> tuple[Moment, Moment]:
         ends = [end for one in self.fields for end in one.ends]
         return min(ends, default=(0, 0)), max(ends, default=(0, 0))
+
+    def having_seen(self, marks: Mapping[str, tuple[int, int]]) -> "Order":
+        """Takes the entry and era of each site, by which one that is restored knows it for lost."""
+        seen = sorted(marks.items())
+        as_of = tuple((site, entry) for site, (entry, _) in seen)
+        return msgspec.structs.replace(self, as_of=as_of, eras=tuple(era for _, (_, era) in seen))
 
 
 def fields_of(versions: Iterable[tuple[Variable, Moment, Version]]) -> tuple[Fields, ...]:

@@ -1,6 +1,6 @@
 """A site that goes back to a backup regains what it had told the others."""
 
-from tests.as_a_user import day, grib, open_bug
+from tests.as_a_user import day, grib
 from tests.cluster.failures.test_restores import copy_aside, restore
 from tests.lake import eventually
 
@@ -64,7 +64,6 @@ def test_another_sites_withdrawal_spares_what_a_takeover_has_sent_again(make_clu
     assert kestrel.download(days, partial=True).messages() == [grib(day(0))]
 
 
-@open_bug(2657)
 def test_another_sites_takeover_spares_what_a_later_one_has_sent_again(make_cluster):
     cluster = make_cluster(sites=["kestrel", "orca"], nodes=1, copies=1, gateways=1)
     kestrel, data = cluster.connect("kestrel"), cluster.folder / "data"

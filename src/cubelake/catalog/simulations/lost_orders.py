@@ -2,15 +2,17 @@
 
 Its entry numbers are of another history, so the site goes by the time. An upload after a
 restore is in an era that began after the order was given.
+A takeover that was merely held up spares what its own attempt, or a higher one, has sent again.
 """
 
 from collections.abc import Iterator
 
 from cubelake.catalog.eras import ERAS_KEPT, Mark
+from cubelake.catalog.simulations import field_attempts
 from cubelake.catalog.state.hiding_codes import ranges_of
 from cubelake.catalog.state.indexed import State
 from cubelake.simulations.orders import Order
-from cubelake.simulations.record import FieldSelection
+from cubelake.simulations.record import FieldSelection, RunRecord
 
 
 def note_repeat(state: State, now: float) -> None:
@@ -33,10 +35,23 @@ def _may_be_lost(state: State, order: Order) -> bool:
     return order.site == site or not all(map(state.has_passed, own))
 
 
-def repeated_since(
-    state: State, order: Order, named: list[FieldSelection]
+def spared_by(
+    state: State, record: RunRecord, order: Order, named: list[FieldSelection]
 ) -> Iterator[FieldSelection]:
-    entry = last_known_to(state, order)
+    """Yields fields that the order must not supersede. The record is from before it came."""
+    yield from _repeated_since(state, last_known_to(state, order), named)
+    if order.attempt:
+        unseen = _repeated_since(
+            state, dict(order.as_of).get(state.tables.site, state.index), named
+        )
+        for one in field_attempts.among(state, record, unseen):
+            if (are_as_high := one.last >= complex(*order.attempt)).any():
+                yield one.only(are_as_high).selection
+
+
+def _repeated_since(
+    state: State, entry: int, named: list[FieldSelection]
+) -> Iterator[FieldSelection]:
     for one in named if entry < state.index else ():
         repeats = state.tables.streams[one.stream].repeats
         for number in sorted(one.variables or ()):

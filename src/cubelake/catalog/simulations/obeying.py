@@ -66,7 +66,7 @@ def obey(state: State, before: RunRecord, news: RunRecord, epoch: complex) -> li
         undone = (fields for one in later if one.name > order.name for fields in one.fields)
         selections = held_of(state, run.name, orders.apart_from(order.fields, undone))
         if order.kind == "superseded":  # A withdrawal is answered: see late_withdrawals.py.
-            spared = [*lost_orders.repeated_since(state, order, selections)]
+            spared = [*lost_orders.spared_by(state, before, order, selections)]
             selections = overtaking.apart_from(selections, spared) if spared else selections
         blank = Hiding(
             (), None, state.index, order.kind, order.reason, (), order.stamp, order=order.name

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 import numpy as np
 from cachetools import LRUCache
 
+from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
@@ -65,6 +66,7 @@ class Elsewhere:
     places: dict[tuple[Key, str], Place] = field(default_factory=dict)
     expiries: dict[tuple[Key, str], float] = field(default_factory=dict)
     seen: dict[tuple[Run, str], Versions] = field(default_factory=dict)  # of each site's record
+    marks: dict[str, Mark] = field(default_factory=dict)  # of the sites that compared any field
     taken: dict[str, str] = field(default_factory=dict)  # as in Surveyed
     unconfirmed: set[Key] = field(default_factory=set)  # The rest are as in Compared.
     withdrawn_in: dict[tuple[Key, str], str] = field(default_factory=dict)
@@ -216,6 +218,7 @@ class Comparer:
             occupants = [Occupants(member, moments, None) for member, moments in steps.items()]
         found.occupants.setdefault(span.run, []).extend(occupants)
         found.seen[span.run, name] = compared.seen or {}
+        found.marks |= {name: Mark.parse(compared.mark)} if compared.mark else {}
         found.in_doubt.update([name] * compared.in_doubt)
         for at, digest in compared.digests.items():
             found.digests.setdefault(keys[at], {})[name] = digest

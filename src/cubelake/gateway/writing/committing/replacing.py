@@ -153,9 +153,13 @@ class Replacer:
         found.first_of_attempt |= upload.first_of_attempt
         corrected = self._corrected(upload) if terms.replace else set()
         by_attempt = f"{BY_ATTEMPT} {upload.attempt.number} at {self._site}"
+        marks = others.marks if self._view.format >= 6 else {}
         orders = tuple(
-            Order("superseded", self._named(versions), reason)
-            for versions, reason in ((replaced, by_attempt), (corrected, REPLACED))
+            Order("superseded", self._named(versions), reason, attempt=rank).having_seen(marks)
+            for versions, reason, rank in (
+                (replaced, by_attempt, rank_from(upload.attempt.rank)),
+                (corrected, REPLACED, None),
+            )
             if versions
         )
         facts = RunRecord(

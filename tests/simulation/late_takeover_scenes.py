@@ -1,0 +1,53 @@
+"""A takeover's order is cut off from the site whose fields it hides. See scenes.py."""
+
+import time
+from unittest import mock
+
+import pytest
+
+from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.records import Commit
+from cubelake.errors import Conflict
+from tests.as_a_user import day, grib
+from tests.simulation.scenes import scene_in
+from tests.simulation.site_scenes import start
+
+SCENES = {}
+DAYS = {"expver": "0001", "param": 167, "date": [day(0), day(1)]}
+
+
+def served_after_a_replay(cluster, attempt):
+    """Attempt 3 takes two steps over at Orca, and one is then sent again behind the cut."""
+    kestrel, orca = start(cluster, ["kestrel", "orca"])
+    kestrel.ingest([grib(day(at)) for at in (0, 1)], "kestrel", attempt=1)
+    propose = Replica.propose
+
+    def cut_at_the_commit(catalog, record):
+        if isinstance(record, Commit):
+            cluster.links.cut("kestrel", "orca")
+        return propose(catalog, record)
+
+    with mock.patch.object(Replica, "propose", cut_at_the_commit):
+        orca.ingest([grib(day(at), seed=1) for at in (0, 1)], "orca", attempt=3)
+    kestrel.ingest(grib(day(0)), "kestrel", attempt=attempt)
+    cluster.links.heal("kestrel", "orca")
+    time.sleep(30)
+    return kestrel.download(DAYS | {"site": "kestrel"}, partial=True).messages()
+
+
+@scene_in(SCENES)
+def a_late_takeover_spares_what_a_higher_attempt_has_sent_again(cluster):
+    assert served_after_a_replay(cluster, 4) == [grib(day(0))]
+    kestrel, first = cluster.connect("kestrel"), DAYS | {"date": day(0)}
+    with pytest.raises(Conflict):
+        kestrel.download(first)
+    kestrel.ingest(grib(day(0)), "kestrel", replace=True)
+    assert kestrel.download(first).messages() == [grib(day(0))]
+    kestrel.copy(first, "orca")
+    time.sleep(30)
+    assert kestrel.download(first | {"site": "orca"}).messages() == [grib(day(0))]
+
+
+@scene_in(SCENES)
+def a_late_takeover_hides_what_a_lower_attempt_has_sent_again(cluster):
+    assert served_after_a_replay(cluster, 2) == []
