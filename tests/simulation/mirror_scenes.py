@@ -556,3 +556,24 @@ def bad_orders_are_refused_and_a_dated_one_ends(cluster):
     catch_up(lynx)
     assert held(lynx) == {RUN.field(0)}
     eventually(lambda: not lynx.mirrors(), 20)
+
+
+@scene()
+def a_step_that_moves_between_sources_is_copied_before_the_mirror_has_caught_up(cluster):
+    kestrel, orca, lynx = start(cluster)
+    orca.ingest(RUN.steps([0]))
+    lynx.mirror(WHOLE, "lynx")
+    catch_up(lynx)
+    cluster.links.cut("lynx", "orca")
+    orca.ingest(RUN.steps([1]))
+    acknowledged = time.time()
+    time.sleep(8)
+    cluster.links.cut("lynx", "kestrel")
+    kestrel.copy(RUN.request([1], site="orca"), "kestrel")
+    orca.release(RUN.request([1]), "orca")
+    cluster.links.heal("lynx", "orca")
+    time.sleep(30)
+    assert lynx.mirrors("lynx")[0].caught_up < acknowledged
+    cluster.links.heal("lynx", "kestrel")
+    catch_up(lynx, 30)
+    assert held(lynx) == fields(RUN, range(2))

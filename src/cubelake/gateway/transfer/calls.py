@@ -63,6 +63,7 @@ class Listed(msgspec.Struct):
     left_out: str | None = None  # why a mirror is not offered some steps
     # For a mirror: the grids whose files may be new to it, each with a project that it places.
     grid_files: list[tuple[GridSpec, str]] = []
+    released: bool = False  # In a pass's last answer: whether fields may have left for other sites.
 
 
 class ListSteps(Call[Listed]):

@@ -26,6 +26,7 @@ from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.simulations import selecting
 from cubelake.gateway.simulations.calls import StepQuery
 from cubelake.gateway.transfer.calls import ListSteps, Offer
+from cubelake.gateway.transfer.caught_up import CaughtUp
 from cubelake.gateway.transfer.keeping import MirrorExpiries
 from cubelake.gateway.transfer.lacking import hidden_since, lacking
 from cubelake.gateway.transfer.other_names import OtherNames
@@ -69,20 +70,16 @@ class Feed:
     steps: StepQuery
     site: str
     turns: FairQueue  # of its mirror's feeds, so that two do not draw the same fields
+    caught_up: CaughtUp  # which those feeds share
     trouble: str | None = None  # that stopped its last pass
     left_out: str | None = None  # why its passes have gone on without some steps
     passes: list["FeedPass"] = field(default_factory=list)  # that are running
     _mark: str | None = None  # of the site's catalog, up to which the passes have come
     _own_mark: Mark | None = None  # of this site's, as the last of them began
-    _caught_up: float | None = None
     _omissions: int = 0  # passes that have left out any step
 
     async def run(self) -> None:
         await all_of([self._follow(), self._mend()])
-
-    def caught_up(self) -> float | None:
-        """Returns a time before which all that the site acknowledged has been copied."""
-        return self._caught_up
 
     def hindrance(self) -> str | None:
         is_absent = self.site in self.means.catalog.view.sites_in_maintenance
@@ -101,10 +98,12 @@ class Feed:
             self.trouble = work.trouble
             return work.retry_pause()
         self.trouble, self._mark, self._own_mark = None, work.mark, work.own_mark
+        if work.released:
+            self.caught_up.note_release(self.site, runtime().monotonic())
         if work.left_out:
             self.left_out, self._omissions = work.left_out, self._omissions + 1
         elif not self.left_out:
-            self._caught_up = work.asked_at
+            self.caught_up.note_whole_pass(self.site, work.began, work.asked_at)
         return 0.0 if work.done.fields else LOOK_PAUSE
 
     async def _mend(self) -> None:
@@ -160,19 +159,19 @@ class FeedPass(Pass):
         order, means = feed.mirror.order, feed.means
         super().__init__(order.expires, order.owner.subject, Copied(means.routes.here))
         self.queues = [feed.turns]
-        self.asked_at, self._began = means.now(), runtime().monotonic()
+        self.asked_at, self.began = means.now(), runtime().monotonic()
         self.mark: str | None = None  # of the site's first answer
         self.own_mark = means.catalog.view.mark()
         self.trouble: str | None = None
         self.left_out: str | None = None
-        self.is_cut_off = False
+        self.is_cut_off = self.released = False
         self._feed, self._means, self._since, self._again = feed, means, since, again
         self._grid_files: list[tuple[GridSpec, str]] = []  # as in Listed
         self._most_steps: int | None = None  # of the next round
         self._round = "", list[Moment]()  # the simulation and the steps of the last one
 
     def retry_pause(self) -> float:
-        wasted = 0.0 if self.is_cut_off or self.done.fields else runtime().monotonic() - self._began
+        wasted = 0.0 if self.is_cut_off or self.done.fields else runtime().monotonic() - self.began
         return max(RETRY_PAUSE, wasted / RETRY_SHARE)
 
     async def next_offers(self) -> Offers:
@@ -185,6 +184,7 @@ class FeedPass(Pass):
             self.mark, self.left_out = self.mark or listed.mark, listed.left_out or self.left_out
             self._grid_files = listed.grid_files or self._grid_files
             if not (offer := listed.offer):
+                self.released = listed.released
                 return {}
             self.done.left = max(self.done.left, offer.left)
             await self._means.catalog.current()

@@ -18,6 +18,7 @@ from cubelake.gateway.other_sites.asking import Asker
 from cubelake.gateway.simulations.amending import check_one_is_meant
 from cubelake.gateway.simulations.calls import Amend, StepQuery
 from cubelake.gateway.simulations.selecting import Chosen
+from cubelake.gateway.transfer.caught_up import CaughtUp
 from cubelake.gateway.transfer.feeds import Feed, Means
 from cubelake.gateway.transfer.keeping import EVERY_ENTRY, fitted, keeping, steps_of
 from cubelake.gateway.transfer.target import sources_of
@@ -57,17 +58,17 @@ class Running:
     def __init__(self, means: Means, row: MirrorRow, sites: list[str]) -> None:
         steps, turns = steps_of(row.order), FairQueue(1)
         self.changed, self.sites, self.owner = row.changed, sites, row.order.owner
-        self._feeds = [Feed(means, row, steps, site, turns) for site in sites]
+        self._caught_up = CaughtUp(sites)
+        self._feeds = [Feed(means, row, steps, site, turns, self._caught_up) for site in sites]
 
     async def mirror(self) -> None:
         await all_of([feed.run() for feed in self._feeds])
 
     def progress(self) -> Progress:
-        times = [feed.caught_up() or 0.0 for feed in self._feeds]
         troubles = (feed.hindrance() for feed in self._feeds)
         left = max((one.done.left for feed in self._feeds for one in feed.passes), default=0)
         trouble = next(filter(None, troubles), None)
-        return Progress(self.changed, min(times, default=0.0) or None, left, trouble)
+        return Progress(self.changed, self._caught_up.time, left, trouble)
 
 
 class Mirrors:

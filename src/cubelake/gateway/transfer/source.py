@@ -156,7 +156,17 @@ def list_steps(view: View, call: ListSteps) -> Listed:
     listed.offer = next(filter(None, offers), None)
     if call.is_mirror and not call.after:
         listed.grid_files = _grid_files(view, call)
+    if call.is_mirror and not listed.offer:
+        listed.released = _may_have_released(view, _entry_of(view, call.since))
     return listed
+
+
+def _may_have_released(view: View, since: int) -> bool:
+    return since < 0 or any(
+        hiding.kind == "released"
+        for stream in view.streams_changed_since(since)
+        for hiding in stream.hidings[stream.count_hidings_by(since) :]
+    )
 
 
 def _grid_files(view: View, call: ListSteps) -> list[tuple[GridSpec, str]]:

@@ -1,0 +1,15 @@
+# 2833. A released field is called superseded
+
+**Status.** Open.
+
+**Found by.** A model checking a record of clients' requests against the promises.
+
+**How it showed.** A step was taken over, copied and released. A request with `site` listed it as `superseded`, where the manual says `expired`, with the note of the release. The answer was marked partial, as it should be.
+
+**Cause.** A release ranks below every other reason, since another site may have hidden the field since. So the reason of the site's own older version wins too.
+
+**Fix.** None has been tried. A site would have to order the reasons of its own versions by their entries.
+
+**Cost.** None.
+
+**Tests.** `test_a_released_field_is_not_listed_by_the_reason_of_an_older_version` in `tests/cluster/simulations/test_release.py` is expected to fail.
