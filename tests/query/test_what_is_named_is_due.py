@@ -11,6 +11,7 @@ from tests.as_a_user import POINT, day, grib, lake
 from tests.lake import eventually
 
 NOLEAP = {"calendar": "noleap"}
+PROFILE = {"type": "verticalprofile", "points": [[50, 10]]}
 EXPVERS = itertools.count(1)
 
 
@@ -73,7 +74,7 @@ def test_an_alternative_needs_only_one_of_the_level_types(run):
 
 
 def test_an_alternative_is_due_only_at_the_levels_that_a_profile_takes(run):
-    profile = {"type": "verticalprofile", "points": [[50, 10]], "range": {"start": 400, "end": 600}}
+    profile = PROFILE | {"range": {"start": 400, "end": 600}}
     fields = (167, None), (130, 500), (130, 850), (131, 500), (133, 850)
     run.client.ingest([grib(day(0), param=p, level=level, **run.keys) for p, level in fields])
     (event,) = run.client.subscribe(run.keys, feature=profile, timeout=0)
@@ -83,6 +84,30 @@ def test_an_alternative_is_due_only_at_the_levels_that_a_profile_takes(run):
     for only in "param:130|param:133", "param:130+levelist:850|param:133+levelist:500":
         with pytest.raises(Incomplete, match="133"):
             run.client.extract(run.keys | {"only": only, "date": day(0)}, feature=profile)
+
+
+@pytest.mark.parametrize(
+    "levels",
+    [
+        {"feature": PROFILE | {"range": {"start": 400, "end": 900}}},
+        {"feature": POINT, "levelist": "400/to/900"},
+    ],
+    ids=["profile", "range"],
+)
+def test_each_level_of_an_alternative_is_due_within_a_range(run, levels):
+    saved = (130, 500), (131, 850)
+    run.client.ingest([grib(day(0), param=p, level=level, **run.keys) for p, level in saved])
+
+    def lacking(alternative):
+        only = f"param:131+levelist:850|{alternative}"
+        result = run.client.extract(run.keys | levels | {"only": only, "date": day(0)}, True)
+        return [(one.key["param"], one.key["levelist"]) for one in result.missing]
+
+    assert lacking("param:130+levelist:500/700/850/1000") == [("130", "700/850")]
+    assert lacking("param:132+levelist:300/to/600") == [("132", "400/to/600")]
+    assert lacking("param:132+levelist:all") == [("132", "400/to/900")]
+    for levelist in "300/500", "300/to/600", "100/to/300", "all":
+        assert not lacking(f"param:130+levelist:{levelist}")
 
 
 def test_only_lists_an_expired_variable(run):

@@ -12,6 +12,8 @@ from cubelake.query.match.candidates import RowCodes, Terms, terms_met
 from cubelake.query.request import SURFACE_LEVEL_TYPES, Request
 from cubelake.query.selection import KeyValues
 
+_RANGE = "/to/"
+
 
 class Alternatives:
     """The combinations that are yet to be delivered or reported, each with the plain keys' too."""
@@ -29,7 +31,8 @@ class Alternatives:
             self._due[tuple(terms)] |= dict.fromkeys(product(*terms.values()), keys)
             for name, own in terms.items():
                 listed[name].update(own)
-        asked = Request({k: KeyValues(tuple(sorted(v))) for k, v in listed.items()} | self._plain)
+        exact = {name: own for name, own in self._plain.items() if not own.spans}
+        asked = Request({name: _values_of(own) for name, own in listed.items()} | exact)
         table = sorting.table
         self._met = {name: terms_met(asked, name, table, np.arange(table.size)) for name in listed}
 
@@ -51,7 +54,7 @@ class Alternatives:
         shared = {k: own for k, own in selector.items() if k not in self._names}
         for names, due in self._due.items():
             for combination, keys in due.items():
-                if combination[: len(self._plain)] in plain:
+                if not plain.isdisjoint(product(*map(_wider, self._plain.values(), combination))):
                     own = {name: "/".join(values.terms) for name, values in keys.items()}
                     yield shared | own | dict(zip(names, combination, strict=True))
 
@@ -68,17 +71,34 @@ def _terms_of(
     """What an alternative lists and the rest of the request allows. The plain keys come first."""
     terms = {name: values.terms for name, values in plain.items()}
     for name in plain.keys() - keys.keys():
-        if any(
-            name in other for other in request.named or request.only
-        ):  # Its variables lack that key.
-            terms[name] = ()
+        if any(name in other for other in request.named or request.only):
+            terms[name] = ()  # Its variables lack that key.
     for name, values in keys.items():
         if name in plain:
-            terms[name] = tuple(filter(values.terms_met, plain[name].listed))
-            met = (term for value in values.listed for term in plain[name].terms_met(value))
-            terms[name] = tuple(dict.fromkeys((*terms[name], *met)))
+            terms[name] = tuple(dict.fromkeys(_in_common(values, plain[name])))
         elif values.listed and name != "timespan" and name not in request.join:
             terms[name] = values.listed
     if "levelist" in plain and "levtype" in terms.keys() - plain.keys():  # Levels exclude those.
         terms["levtype"] = tuple(own for own in terms["levtype"] if own not in SURFACE_LEVEL_TYPES)
     return terms
+
+
+def _in_common(own: KeyValues, plain: KeyValues) -> Iterator[str]:
+    """Yields the values and ranges of an alternative's key, as far as the plain key has them."""
+    yield from filter(own.terms_met, plain.listed)
+    for value in own.listed:
+        yield from (value if _RANGE in term else term for term in plain.terms_met(value))
+    for (a, b), (c, d) in product(plain.spans if own.every else own.spans, plain.spans):
+        if float(low := max(a, c, key=float)) <= float(high := min(b, d, key=float)):
+            yield f"{low}{_RANGE}{high}"
+
+
+def _wider(plain: KeyValues, term: str) -> Terms:
+    """Returns the plain key's terms that take in one from `_in_common`."""
+    return (term,) if term in plain.terms else plain.terms_met(term.partition(_RANGE)[0])
+
+
+def _values_of(terms: set[str]) -> KeyValues:
+    parts = [term.partition(_RANGE) for term in sorted(terms)]
+    spans = tuple((low, high) for low, is_range, high in parts if is_range)
+    return KeyValues(tuple(value for value, is_range, _ in parts if not is_range), spans)
