@@ -1,6 +1,6 @@
 # Four histories disagree with the model
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** The reference model, in the simulator.
 
@@ -13,7 +13,7 @@
 | 3079, wide | With two sites closed, `all` does not put their fields down to `maintenance` |
 | 4089 | Expired bytes that were first saved unnumbered come again from attempt 2 on both sides of a cut. Attempt 0's field of the step is called `mixed` |
 
-**Cause.** Not traced in the source. Judged by the manual, the lake is wrong in all four, so the model stays as it is.
+**Cause.** Judged by the manual, the lake was wrong in all four, so the model stayed as it was.
 
 | Seed | What the manual says |
 | --- | --- |
@@ -31,8 +31,15 @@ They shrink to these arguments of `python -m checks.histories`:
 --seeds 4089:4090 --calls 'ingest members=1 params=167 days=2 site=orca attempt=0; ingest members=1 params=165 days=2 site=lynx expires=1; wait; cut site=lynx; ingest members=1 params=165 days=2 site=lynx attempt=2 again; heal'
 ```
 
-**Fix.** None yet.
+**Fix.** Each had its own cause.
 
-**Cost.** None.
+| Seed | Cause and fix |
+| --- | --- |
+| 1025 | Only a site that could still read a version counted as holding it, so after the release the hidden copy seemed the last. A version that a restart spared now stays with the subscriber while a new copy of it is unheard |
+| 1335 | An account cannot end its marks, and they were listed for another site's copy. Only the delivering sites' marks count now |
+| 3079 | A note that two sites may have rivals was checked against a closed site's account, but not if the note itself was in an account. Now it is |
+| 4089 | An upload behind a cut was compared with expired fields only if an attempt had saved its key. Unnumbered ones count too now |
 
-**Tests.** `test_a_history_with_a_cut_or_two_maintenances_agrees` in `tests/simulations/test_histories_with_faults.py` is expected to fail.
+**Cost.** While a known writer is silent, each numbered upload asks the other sites once more.
+
+**Tests.** `test_a_history_with_a_cut_or_two_maintenances_agrees` in `tests/simulations/test_histories_with_faults.py`.

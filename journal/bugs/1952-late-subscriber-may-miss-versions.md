@@ -9,7 +9,8 @@
 **Cause.** The merge passed over versions that were gone. It also brings such a version or a withdrawal forward when two logs wait for each other.
 
 **Fix.** See 1880. Taking the order between logs out of later changes was not tried: see [the design](../order-of-events.md).
+In 2,500 short random histories without a cut, each site's changes reached a late subscriber in the order in which a live one had them. With cuts, 9 of 2,500 had a step out of its site's order. In the shortest, Orca saves day 2 and then a rival of Lynx's day 1, and withdraws that. Lynx's day 1 must come before day 2, and after the rival unless it is to be told twice. So the rival passes day 2.
 
 **Cost.** None so far.
 
-**Tests.** Those of 1880. No test shows a wrong order.
+**Tests.** Those of 1880. `test_a_withdrawn_rival_keeps_its_turn_among_its_sites_steps` in `tests/gateway/test_merging.py` is expected to fail.

@@ -1,15 +1,15 @@
 # 2200. A restart races a comparison at a heal
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** The reference model, which allows either outcome.
 
 **How it showed.** An attempt restarts a range while a site is silent, and then sends the bytes that this site has. When the link returns, the site's copy may be spared or hidden.
 
-**Cause.** By reading, `gateway/simulations/reconciling.py` gives an equal field the other site's attempt, whether or not its own site has taken the restart. If that comes first, the restart no longer outranks the field.
+**Cause.** `gateway/simulations/reconciling.py` gave an equal field the other site's attempt, whether or not its own site had taken the restart. If that came first, the restart no longer outranked the field.
 
-**Fix.** None has been tried. A site could take the other's record before it takes any attempts from it.
+**Fix.** Before two sites compare fields, each takes the other's record of the run, as they do for an upload. The one exception is the comparison that a restart from before format 6 sets off itself, which would wait for that restart.
 
-**Cost.** None.
+**Cost.** A round trip or two before a comparison, if the records differ.
 
-**Tests.** None shows it yet. `heal` in `checks/histories/spreading.py` allows both orders.
+**Tests.** `a_restart_is_taken_before_bytes_that_were_sent_after_it_are_compared` in `tests/simulation/cut_scenes.py`, which holds back the news. `heal` in `checks/histories/spreading.py` still allows both orders.

@@ -1,16 +1,15 @@
 # 2700. A closed site must confirm a correction
 
-**Status.** Open.
+**Status.** Not a bug of the lake. The model has yet to follow.
 
 **Found by.** The reference model, in wide seed 129. It has been seen only in the simulator.
 
 **How it showed.** Lynx has one variable of a run, and is in maintenance. Kestrel has none of the run, and is cut off. A writer corrects another variable, which only Orca has, and gets `Unavailable`: "the correction is saved, but lynx did not confirm it". Nothing was seen to be lost.
 
-**Cause.** Not traced in the source. A closed site's extensions are kept at the sites in service, so the lake may be waiting for Kestrel in Lynx's name.
-The lake is wrong, and not the model. In [maintenance](../../docs/maintenance.md#while-it-lasts), corrections go on, and only extensions and moves of cursors need every site in service. No known writer is silent, and Lynx has no copy of the field.
+**Cause.** The correction has a later `expires` than Lynx's part of its step, and [must lengthen that](../../docs/changes.md#expiry). An extension of a closed site's field is kept at every site in service, so it needs Kestrel. The error names Lynx, for which Kestrel did not answer.
 
-**Fix.** None has been tried.
+**Fix.** The manual now says that such a correction counts as an extension. Acknowledging it anyway would be unsafe: Lynx could end its maintenance by hearing Kestrel alone, and let its part of the step expire.
 
 **Cost.** None.
 
-**Tests.** `test_a_correction_succeeds_beside_a_closed_writer_and_a_silent_bystander` in `tests/simulations/test_histories_with_faults.py` is expected to fail.
+**Tests.** `a_correction_that_lengthens_a_closed_sites_field_needs_every_site_in_service` in `tests/simulation/correction_scenes.py`. `test_a_correction_succeeds_beside_a_closed_writer_and_a_silent_bystander` in `tests/simulations/test_histories_with_faults.py` is expected to fail until the model has the rule.

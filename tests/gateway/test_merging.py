@@ -273,6 +273,18 @@ def test_a_lower_attempt_is_told_to_one_who_has_the_higher():
     assert (False, "orca") in of_day(subscriber.catch_up(sites), date(1))
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/1952-late-subscriber-may-miss-versions.md")
+def test_a_withdrawn_rival_keeps_its_turn_among_its_sites_steps():
+    sites = orca, lynx = Site("orca"), Site("lynx")
+    lynx.save(1, 10)
+    orca.save(2, 20)
+    orca.save(1, 30)
+    orca.withdraw([1], 40)
+    agree(sites)
+    events = Subscriber().catch_up(sites)
+    assert [day for _, day, site in events if site == "orca"] == [date(2), date(1), date(1)]
+
+
 def test_two_restarts_during_one_cut():
     sites = orca, lynx = Site("orca"), Site("lynx")
     for day in 1, 2, 3:

@@ -3,7 +3,11 @@
 import functools
 import time
 
+import pytest
+
+from cubelake.errors import Unavailable
 from tests.lake import PARAMS, Simulation
+from tests.simulation.cut_scenes import NEW, OLD, cut, heal, read
 from tests.simulation.scenes import scene_in
 from tests.simulation.site_scenes import start
 
@@ -49,3 +53,20 @@ def a_correction_inherits_a_mirrors_expiry_at_once(cluster):
     (run,) = lynx.simulations().simulations
     (held,) = (one for one in run.sites if one.site == "lynx")
     assert held.first_expiry > time.time() + 300 * 86400
+
+
+@scene()
+def a_correction_that_lengthens_a_closed_sites_field_needs_every_site_in_service(cluster):
+    _, orca, lynx = start(cluster)
+    lynx.ingest(OLD.field(0, "msl"), expires="200s")
+    orca.ingest(OLD.field(0), expires="200s")
+    lynx.maintenance("lynx")
+    cut(cluster, "kestrel")
+    orca.ingest(Simulation("0001", nside=2, seed=2).field(0), replace=True)
+    with pytest.raises(Unavailable, match="the correction is saved"):
+        orca.ingest(NEW.field(0), replace=True, expires="1d")
+    heal(cluster, "kestrel")
+    orca.ingest(NEW.field(0), replace=True, expires="1d")
+    lynx.maintenance("lynx", end=True)
+    time.sleep(200)
+    assert read(orca) == ({NEW.field(0), OLD.field(0, "msl")}, [])

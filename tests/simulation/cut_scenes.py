@@ -2,10 +2,12 @@
 
 import functools
 import time
+from unittest import mock
 
 import pytest
 
 from cubelake.errors import Conflict, Unavailable
+from cubelake.gateway.simulations.spreading import Spreader
 from tests.lake import Simulation
 from tests.simulation.scenes import scene_in
 from tests.simulation.site_scenes import start
@@ -277,3 +279,19 @@ def a_version_keeps_its_attempt_when_its_rivals_doubt_ends(cluster):
     assert_rivals(kestrel)
     OLD.restart(kestrel, 0, attempt=2)
     assert read(kestrel) == ({NEW.field(0), NEW.field(0, "msl")}, [])
+
+
+@scene()
+def a_restart_is_taken_before_bytes_that_were_sent_after_it_are_compared(cluster):
+    _, orca, lynx = start(cluster)
+    orca.ingest(OLD.field(1), attempt=1)
+    cut(cluster, "orca")
+    orca.ingest(OLD.field(0), attempt=1)
+    lynx.restart({"expver": "0001"}, attempt=2)
+    lynx.ingest(OLD.field(0), attempt=2)
+    with mock.patch.object(Spreader, "_send_changes", mock.AsyncMock()):
+        heal(cluster, "orca")
+        time.sleep(60)
+    time.sleep(12)
+    assert read(orca, ["2t"], site="orca") == (set(), [("superseded", "167")])
+    assert read(orca, ["2t"]) == ({OLD.field(0)}, [])

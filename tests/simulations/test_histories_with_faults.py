@@ -76,7 +76,6 @@ def test_a_closed_mirrors_copy_is_a_rival_though_its_original_has_expired():
     )
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/1883-a-new-view-is-refused-in-maintenance.md")
 def test_a_view_loads_though_a_closed_site_has_missed_an_attempt():
     assert_agree(
         f"ingest {STEP} site=orca attempt=1; cut site=lynx; close site=orca;"
@@ -85,7 +84,6 @@ def test_a_view_loads_though_a_closed_site_has_missed_an_attempt():
     )
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/1883-a-new-view-is-refused-in-maintenance.md")
 def test_a_read_works_though_a_site_closed_before_it_heard_of_a_higher_attempt():
     assert_agree(
         "cut site=orca; ingest members=1 params=166 days=4 site=kestrel attempt=2;"
@@ -107,7 +105,6 @@ def test_a_correction_succeeds_beside_a_closed_writer_and_a_silent_bystander():
     )
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/2701-a-copy-of-a-mixed-field-succeeds.md")
 def test_a_copy_is_refused_if_its_unnumbered_source_has_become_mixed():
     field = "members=2 days=1 params=165"
     assert_agree(
@@ -123,7 +120,6 @@ def test_a_part_can_only_repeat_a_step_that_has_another_stream_name():
     assert_agree(f"{saved}; part {STEP} site=orca attempt=1 part=0")
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/1885-four-histories-that-disagree.md")
 @pytest.mark.parametrize(
     "options", ["1025:1026 --wide", "1335:1336 --wide", "3079:3080 --wide", "4089:4090"]
 )

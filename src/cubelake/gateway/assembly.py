@@ -270,8 +270,10 @@ class Gateway:
         catalog, reader = cast(Replica, absent), absent.reader
         routes, asker, spreader, settings = self.routes, self._asker, self.spreader, self.settings
         section, handlers = self.gateways.config.sites[site], Handlers()
+        reads = SiteReads(site, section, catalog, reader, settings, self.threads)
+        reads.accounts = self.accounts.views
         for part in (
-            SiteReads(site, section, catalog, reader, settings, self.threads),
+            reads,
             Logs(site, catalog, settings),
             Cursors(catalog, self.gateways, routes),
             Answerer(catalog, asker, reader, site),

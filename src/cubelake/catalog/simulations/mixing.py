@@ -37,7 +37,12 @@ def mark_reinstated(state: State, record: RunRecord, streams: Iterable[Stream]) 
         for one in stream.hidings_made_by(state.index)
         if one.kind == "reinstated"
     ]
-    for fields in list(field_attempts.among(state, record, back)):
+    mark(state, record, back)
+
+
+def mark(state: State, record: RunRecord, selections: Iterable[FieldSelection]) -> None:
+    """Takes fields that could not be mixed when the record's claims arrived."""
+    for fields in list(field_attempts.among(state, record, selections)):
         _mark(state, record, of_uploads(claims_in(record.claims), record.scopes), fields)
 
 

@@ -172,7 +172,10 @@ def take_news(state: State, told: Learn) -> None:
 
 def note_senders(state: State, told: NoteSenders) -> None:
     record = record_here(state, told.name)
+    before = field_attempts.among(state, record, (one.fields for one in told.equal))
+    unnumbered = [one.only(one.last.imag < 0).selection for one in before]
     field_attempts.share(state, record, told.equal)
+    mixing.mark(state, record, unnumbered)
     streams = hiding.by_stream(state, (one.fields for one in told.equal))
     mixing.end_mended(state, record, (stream for stream, _ in streams))
 

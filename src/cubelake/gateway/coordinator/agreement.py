@@ -98,7 +98,11 @@ class Agreement:
         """Whether the news changed nothing of the result.
 
         The site is listed as it was when it had just heard, so the answer's snapshot passes too.
+        An account that still has the result's mark has hidden and shown nothing since.
         """
+        opened = streams[name].opened
+        if self._is_fixed and opened.account_mark == opened.history.mark:
+            return True
         ahead = [(lag.run, streams[lag.ahead].opened.history) for lag in lags]
         facts = [
             (run, one.facts_applied)
@@ -108,7 +112,7 @@ class Agreement:
         ]
         if not (mark := await self._ask(name, FirstApplied(facts))):
             return False
-        read_at = Mark.parse(streams[name].opened.history.mark)
+        read_at = Mark.parse(opened.history.mark)
         later = await self._listing(name, mark)
         has_lost = later.opened.history.last_gone > read_at.entry
         return not (has_lost or await self._has_gained(later, streams))

@@ -194,7 +194,17 @@ class Versions:
         if not (heard := self._heard(alike, also)):
             return self._was_heard_elsewhere(turn for turn in self._turns if turn.alike == alike)
         last = max(heard, key=lambda turn: turn.stage)
-        return not last.effect.hides or any(one.alike == alike for one in self._held(also))
+        if not last.effect.hides or any(one.alike == alike for one in self._held(also)):
+            return True
+        return self._has_moved_past(last)
+
+    def _has_moved_past(self, hiding: Turn) -> bool:
+        """Whether a restart spared the version at a site that has since left it to a new copy."""
+        cause, own = hiding.effect.cause, [t for t in self._turns if t.alike == hiding.alike]
+        is_spared = any(one.is_heard and not (one.then or one.effect.hides) for one in own)
+        copies = (one for one in own if one.effect.act == Act.COPY and not one.is_heard)
+        staying = (one for one in copies if one.last.effect.cause != cause and self._is_live(one))
+        return cause.real < 0 and is_spared and any(staying)
 
     def _is_unknown(self, turn: Turn) -> bool:
         same = [one for one in self._turns if self._bytes[one] == self._bytes[turn]]

@@ -67,6 +67,7 @@ class StandIn:
         opened.gaps = [
             Gap(g, np.array([0, n]).tobytes(), MAINTENANCE) for g, n in rows.items() if n
         ]
+        opened.history.mixed = []  # It cannot end its marks, and those copies have their own.
         unheard = with_filling_in(NOT_HEARD)
         opened.account_mark = unheard if account.is_altered else str(account.closed_at)
         return reply

@@ -212,7 +212,7 @@ class Comparer:
         numbers = sorted({number for number, _ in keys})
         asked = name, span, numbers, keys
         compared = await self.compare(*asked, places=True)
-        if await self._agree_on(span.run.of_record, name, compared.seen):
+        if await self.agree_on(span.run.of_record, name, compared.seen):
             compared = await self.compare(*asked, places=True)
         if (occupants := compared.occupants) is None:
             occupants = [Occupants(member, moments, None) for member, moments in steps.items()]
@@ -233,7 +233,7 @@ class Comparer:
         found.mixed |= {keys[at]: attempt for at, attempt in compared.mixed.items()}
         found.expiries |= {(keys[at], name): when for at, when in compared.expiries.items()}
 
-    async def _agree_on(self, run: RunName, site: str, seen: Versions | None) -> bool:
+    async def agree_on(self, run: RunName, site: str, seen: Versions | None) -> bool:
         """Gives the two sites the same record, since each may have claimed the other's steps.
 
         Returns whether the other site has learnt anything.

@@ -81,7 +81,7 @@ class Reconciler:
         for (run, name), packed in list(self._catalog.view.rivals.items()):
             with contextlib.suppress(Unavailable):
                 if run == default_name and name in self._comparer.others:
-                    await self._recheck(run, name, Moments.unpack(packed))
+                    await self._recheck(run, name, Moments.unpack(packed), is_learning=True)
 
     async def _compare_steps(self, call: CompareSteps, body: memoryview) -> None:
         """A subscriber is waiting for these, so they do not wait for their turn."""
@@ -126,7 +126,9 @@ class Reconciler:
                     return
         self._compared[name] = reached
 
-    async def _recheck(self, default_name: str, name: str, noted: Moments) -> set[Moment]:
+    async def _recheck(
+        self, default_name: str, name: str, noted: Moments, *, is_learning: bool = False
+    ) -> set[Moment]:
         moments = noted.pairs()
         span, still = Span(self._run(default_name), moments[0], moments[-1]), set[Moment]()
         for stream in self._catalog.view.streams_by_default_name(default_name).reaching(
@@ -134,7 +136,9 @@ class Reconciler:
         ):
             steps = stream.steps_between(span.first, span.last)
             if len(steps := steps[np.isin(stream.moments(steps).sortable(), noted.sortable())]):
-                still |= await self._differing(name, span, stream, steps, or_lost=True)
+                still |= await self._differing(
+                    name, span, stream, steps, or_lost=True, is_learning=is_learning
+                )
         if gone := [moment for moment in moments if moment not in still]:
             if self._catalog.format >= 6:
                 await self._compare_with_expired(name, span.run, Moments.of(gone))
@@ -165,13 +169,25 @@ class Reconciler:
         return (is_own and self._catalog.view.stamps(origin.log).by(number)) or math.inf
 
     async def _differing(
-        self, name: str, span: Span, stream: Stream, steps: Ints, *, or_lost: bool = False
+        self,
+        name: str,
+        span: Span,
+        stream: Stream,
+        steps: Ints,
+        *,
+        or_lost: bool = False,
+        is_learning: bool = False,
     ) -> set[Moment]:
-        """With `or_lost`, a field that either site has lost counts, since its disk may return."""
+        """With `or_lost`, a field that either site has lost counts, since its disk may return.
+
+        Both sites first take each other's restarts, unless this one `is_learning` of one.
+        """
         found = set[Moment]()
         numbers = stream.schema.variables.tolist()
-        latest = (await self._comparer.compare(name, span, numbers, [])).latest
-        shared = [number for number, last in zip(numbers, latest, strict=True) if last]
+        held = await self._comparer.compare(name, span, numbers, [])
+        shared = [number for number, last in zip(numbers, held.latest, strict=True) if last]
+        if shared and self._catalog.format >= 6 and not (is_learning or held.in_doubt):
+            await self._comparer.agree_on(span.run.of_record, name, held.seen)
         for keys in _in_batches(shared, stream.moments(steps).pairs()):
             compared = await self._comparer.compare(name, span, shared, keys)
             theirs = dict.fromkeys(compared.places, b"") | compared.digests

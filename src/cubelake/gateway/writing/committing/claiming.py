@@ -84,7 +84,8 @@ class RunUpload:
         self.repeated = set[Key]()  # whose saved bytes pass to it
         self.joining = set[Key]()  # with new bytes, in steps that another attempt has a field in
         self.fresh = set[Key]()  # that no site which answered can read
-        self.saved_before = set[Key]()  # those of the fresh that a lower attempt has had
+        self.may_repeat = set[Key]()  # those of the fresh that no attempt as high has had
+        self.saved_before = set[Key]()  # those of them that a lower attempt has had
         self.first_of_attempt = set[Key]()  # in steps where the attempt has no field yet
         self.takes_saved_keys = False  # whether any pass to this attempt, changed or not
         self._claimed = defaultdict[tuple[_Kind, int], list[Key]](list)  # by kind and member
@@ -127,8 +128,8 @@ class RunUpload:
         self._counted = tuple(sorted(others.holders.difference(others.silent)))
         self.fresh = {one.key for one in self.fields}.difference(keys.changed, keys.unchanged)
         if self._terms.attempt is not None:
-            lower = (key for key in self.fresh if (0, 0) <= self._ranks[key] < self._own)
-            self.saved_before.update(lower)
+            self.may_repeat = {key for key in self.fresh if self._ranks[key] < self._own}
+            self.saved_before = {key for key in self.may_repeat if self._ranks[key] >= (0, 0)}
             repeats = keys.unchanged or keys.matched
             last_changes = self._by_key(self._ranking.by_last_change().of) if repeats else {}
             for step, fields in self._steps.items():

@@ -146,8 +146,8 @@ class Replacer:
         found.retaken.update(upload.saved_before, (key for key, _ in replaced))
         if terms.expires is None:
             self._outlast({key for key, _ in replaced})
-        if upload.saved_before and self._silent_writers(run) and self._view.format >= 6:
-            found.may_repeat[run] = upload.saved_before, rank_from(upload.attempt.rank)
+        if upload.may_repeat and self._silent_writers(run) and self._view.format >= 6:
+            found.may_repeat[run] = upload.may_repeat, rank_from(upload.attempt.rank)
         self._note_senders(upload)
         found.uncompared += self._uncompared(upload) if others.silent else []
         found.first_of_attempt |= upload.first_of_attempt
