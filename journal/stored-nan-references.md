@@ -22,5 +22,5 @@ A site that had no run before format 5 tells its nodes to skip all this. A field
 ## Costs
 
 At an upgraded site, each read of copies takes one more turn on a thread, and reads each index header twice. A node's first read of a stripe may fetch notes from other nodes.
-Neither was measured. The whole request is refused, even with `partial`.
+Neither was measured. For a partial answer, the gateway halves a refused call until it has found each such field.
 A rescued field that a client sends straight to a node, as it does with large ones, is still refused.

@@ -1,6 +1,6 @@
 # 1960. A stored NaN reference value refuses even a partial answer
 
-**Status.** Open.
+**Status.** Fixed. The suspicion about a large rescued field was not followed up.
 
 **Found by.** A model reading the journal for what was left unfixed.
 
@@ -8,8 +8,8 @@
 
 **Cause.** A node raises in place of listing the field as missing: see [the design](../stored-nan-references.md).
 
-**Fix.** None has been tried.
+**Fix.** For a partial answer the gateway halves a refused call until it has the field, and lists that as `lost`. Nodes are unchanged, so a whole request still gets the error that names the cause.
 
-**Cost.** None so far.
+**Cost.** Two more calls to a node for each halving.
 
-**Tests.** `test_a_partial_answer_leaves_out_a_field_whose_reference_is_no_number` in `tests/operations/test_open_bugs_of_sites.py` is expected to fail.
+**Tests.** `test_its_values_are_refused_wherever_its_bytes_go` in `tests/compatibility/test_bad_references.py`.

@@ -1,6 +1,6 @@
 # 316. Ranges, a snapshot, names of columns, and slices of a view
 
-**Status:** fixed. Open: with chunks, a backward slice from before the axis of runs or steps raises.
+**Status:** fixed.
 
 **Found by** a model reading the journal's open leads.
 
@@ -10,9 +10,9 @@ Of 700 drawn selections, some backward slices of a view raised, and those that s
 **Cause.** The first three were never handled. The slices are a fault of xarray's lazy arrays and of Dask, and show with a NetCDF file too.
 
 **Fix.** A download honours `Range`, cropped GRIB names its snapshot, and such a key is called `key_NAME`. A view turns a backward slice into its indices.
-With chunks, a slice that starts before the axis of runs or steps still raises, in Dask's handling of the coordinate `time`.
+So does the coordinate `time` of forecasts, which Dask holds too, and which was overlooked at first.
 
 **Cost.** None.
 
 **Tests.** `tests/frontends/test_polytope.py`, `tests/gridded/test_same_place.py`, `tests/client/test_export.py` and `tests/gridded/test_lazy.py`.
-`test_a_backward_slice_from_before_an_axis_is_empty` in `tests/client/test_open_bugs_of_one_site.py` is expected to fail.
+Also `tests/gridded/test_backward_slices.py`.

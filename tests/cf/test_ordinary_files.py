@@ -170,11 +170,13 @@ def test_runs_with_and_without_a_scalar_height_are_joined(lake, keys):
     assert joined(lake, f"height{len(keys)}", runs, **keys) == [280] * 4
 
 
-@open_bug(2071)
-def test_a_constant_may_follow_its_run_by_itself(lake):
-    lake.ingest(tas([0.0]), set={"model": "later"})
+@pytest.mark.parametrize("model", ["later", "CESM2-WACCM_2m+4K"])
+def test_a_constant_may_follow_its_run_by_itself(lake, model):
+    lake.ingest(tas([0.0]), set={"model": model})
     orography = tas([0.0]).rename(tas="orog").isel(time=0, drop=True)
-    assert lake.ingest(orography, set={"model": "later"}).fields == 1
+    for _ in range(2):
+        assert lake.ingest(orography, set={"model": model}).fields == 1
+    assert [key["calendar"] for key in lake.keys({"model": model})] == ["noleap"] * 2
 
 
 def test_times_that_float32_holds_exactly_stay(lake):

@@ -51,16 +51,6 @@ def test_an_analysis_and_step_0_are_both_saved(lake):
     assert len(list(lake.keys({"case": "both"}))) == 2
 
 
-@open_bug(316)
-@pytest.mark.parametrize("axis", [0, 1], ids=["runs", "steps"])
-def test_a_backward_slice_from_before_an_axis_is_empty(lake, axis):
-    lake.ingest(
-        [grib(day(n), 0, step, cls="od", expver="b001") for n in range(3) for step in (0, 24, 48)]
-    )
-    view = lake.open_dataset({"expver": "b001"}, chunks={})["2t"]
-    assert view.isel({view.dims[axis]: slice(-9, None, -1)}).compute().size == 0
-
-
 @open_bug(779)
 def test_waiting_parts_stay_within_a_quota(lake):
     def part(n, writer):

@@ -29,7 +29,14 @@ def check(lake, site):
         assert series.values.tobytes() == b"".join(grib.decode(stored[d]).tobytes() for d in good)
         for day, reduce in itertools.product(BAD, [None, "area-mean", "daily-max"]):
             with pytest.raises(BadGrib, match="reference value is NaN or infinite"):
-                lake.extract(request(case, [1, day]), feature=GLOBE, reduce=reduce, partial=True)
+                lake.extract(request(case, [1, day]) | {"area": "50/2/44/8"}, reduce=reduce)
+        for reduce in None, "area-mean", "daily-max":
+            rest = lake.extract(request(case, DAYS), feature=GLOBE, reduce=reduce, partial=True)
+            [wanted] = lake.extract(
+                request(case, good), feature=GLOBE, reduce=reduce, partial=True
+            ).series()
+            assert rest.series()[0].values.tobytes() == wanted.values.tobytes()
+            assert sum(one.count for one in rest.missing if one.reason == "lost") == len(BAD)
 
 
 def test_its_values_are_refused_wherever_its_bytes_go(make_cluster):

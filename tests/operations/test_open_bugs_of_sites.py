@@ -10,8 +10,6 @@ from cubelake.gateway.writing.committing.steps import appends_for
 from cubelake.gateway.writing.fields import UploadedField
 from tests.as_a_user import open_bug
 from tests.cluster.failures.test_rescue import GATEWAY, RUN, settled_index
-from tests.compatibility.store_bad_references import ARCHIVE, BAD
-from tests.compatibility.test_stored_clusters import GLOBE, unpacked
 from tests.membership.test_clocks import DAY, Site
 
 
@@ -41,11 +39,3 @@ def test_expiry_catches_up_with_a_site_s_outage(monkeypatch):
     site.reboot()
     site.run(7 * DAY)
     assert site.true_time - site.clock.surely_passed() < 120
-
-
-@open_bug(1960)
-def test_a_partial_answer_leaves_out_a_field_whose_reference_is_no_number(make_cluster):
-    lake = unpacked(ARCHIVE, make_cluster).up().connect()
-    request = {"case": "copy_grid_ccsds", "date": [20200101, 20200100 + min(BAD)]}
-    result = lake.extract(request, feature=GLOBE, partial=True)
-    assert result.missing and len(result.series()[0].times) == 1

@@ -1,6 +1,6 @@
 """Turns the variables of files and Datasets into fields, and notes what is left out."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from functools import cache
 from pathlib import Path
 from typing import Any
@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from cubelake import grib
 from cubelake.client.cf.grids import Grid, Grids, named_apart
 from cubelake.client.cf.keys import keys_along, run_keys, scalar_keys
 from cubelake.client.cf.opening import Region, Source, name_of, opened
@@ -27,9 +28,18 @@ Run = frozenset[tuple[str, str]]
 
 
 class Reader:
-    """Serves one call. `grid_file` has the coordinates or the areas that its sources lack."""
+    """Serves one call. `grid_file` has the coordinates or the areas that its sources lack.
 
-    def __init__(self, overrides: Mapping[str, str], grid_file: Path | None = None) -> None:
+    `stored_calendar` gives that of the lake's run with a default name, if there is one.
+    """
+
+    def __init__(
+        self,
+        overrides: Mapping[str, str],
+        grid_file: Path | None = None,
+        stored_calendar: Callable[[str], Calendar | None] = lambda name: None,
+    ) -> None:
+        self._as_given, self._stored_calendar = overrides, cache(stored_calendar)
         parsed = Overrides.parse(overrides.items())
         self._overrides, self._grid_file = parsed.keys, grid_file
         if CALENDAR_KEY in map(canonical_key, overrides):
@@ -42,7 +52,7 @@ class Reader:
         self.skipped: list[str] = []  # each variable that is not saved, and why
 
     def fields(self, given: Any, *, may_wait: bool = False) -> Iterator[bytes]:
-        """A constant takes the calendar of its run, if that has been read before."""
+        """A constant takes the calendar of its run, as read before or else as stored."""
         with opened(given) as source:
             keys = run_keys(source.attributes)
             found, reasons = self._fields_in(source)
@@ -56,7 +66,11 @@ class Reader:
             run = frozenset(own for own in simulation if own[0] != "stream")
             for name, (grid, times) in found.items():
                 if times.is_constant:
-                    times = times._replace(calendar=self._calendars.get(simulation, times.calendar))
+                    calendar = self._calendars.get(simulation)
+                    if not calendar and CALENDAR_KEY not in self._overrides:
+                        field = next(_fields_of(source, name, grid, times, keys))
+                        calendar = self._stored_calendar(grib.peek(field, self._as_given)[0])
+                    times = times._replace(calendar=calendar or times.calendar)
                 elif CALENDAR_KEY not in self._overrides:  # which holds for constants too
                     self._calendars[simulation] = times.calendar
                 self._note(source, name, grid)

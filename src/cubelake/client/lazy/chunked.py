@@ -27,6 +27,16 @@ class _Origin(NamedTuple):
     values: Any
 
 
+class Sliceable(xr.Variable):
+    """A coordinate that Dask may hold, and that must be cut as its variables are."""
+
+    __slots__ = ()
+
+    def __getitem__(self, key: Any) -> Self:
+        key = expanded_indexer(self._item_key_to_tuple(key), self.ndim)
+        return super().__getitem__(tuple(map(_in_range, key, self.shape)))
+
+
 class Selectable(xr.Variable):
     """Its chunks are always those that Dask would give. Only what fills them differs."""
 

@@ -17,7 +17,7 @@ from cubelake.client.export.places import Places, places_of
 from cubelake.client.inputs.requests import encode_query
 from cubelake.client.lazy import grouping  # noqa: F401
 from cubelake.client.lazy.axes import AxisIndex
-from cubelake.client.lazy.chunked import Selectable
+from cubelake.client.lazy.chunked import Selectable, Sliceable
 from cubelake.client.lazy.fields import Fields, LazySeries, LazySource, Reader, Timeline
 from cubelake.client.lazy.ground import FeatureAxes, HorizontalAxes, OutsideView, Whole
 from cubelake.client.lazy.index import CellIndex
@@ -82,7 +82,12 @@ class LazyView:
             for name, own in dataset.variables.items()
             if isinstance(own._data, LazilyIndexedArray)
         }
-        dataset.update(lazy)
+        wide = {
+            name: Sliceable(own.dims, own._data, own.attrs, own.encoding)
+            for name, own in dataset.variables.items()
+            if own.ndim > 1
+        }
+        dataset.update(wide | lazy)
         for variable in dataset.variables.values():
             variable.encoding["preferred_chunks"] = _tiles(places)
         return _indexed(dataset, places, ground)

@@ -7,12 +7,14 @@ from typing import TYPE_CHECKING, Any
 from cubelake.client.write.sources import holds_arrays
 from cubelake.host.extras import naming_extras
 from cubelake.model.arrays import Buffer
+from cubelake.model.calendars import Calendar, calendar_at
 
 if TYPE_CHECKING:
     from cubelake.client.cf.fields import Reader
     from cubelake.client.write.grids import GridStore
 
 PIECE_BYTES = 1 << 20  # Small fields are passed on together.
+MOST_SEARCHED = 500  # characters, which a listing takes
 
 
 class Arrays:
@@ -62,7 +64,7 @@ class Arrays:
         with naming_extras("grib,xarray"):
             from cubelake.client.cf.fields import Reader
 
-            self._reader = self._reader or Reader(self._overrides, self._grid_file)
+            self._reader = self._reader or Reader(self._overrides, self._grid_file, self._calendar)
             piece, size = [], 0
             for field in self._reader.fields(source, may_wait=may_wait):
                 piece.append(field)
@@ -71,3 +73,7 @@ class Arrays:
                     piece, size = [], 0
             if piece:
                 yield b"".join(piece)
+
+    def _calendar(self, run: str) -> Calendar | None:
+        listed = self._lake.simulations(f"name={run}"[:MOST_SEARCHED]).simulations
+        return next((calendar_at(one.first) for one in listed if one.name == run), None)

@@ -134,6 +134,10 @@ class OpenResult(Call[Opened], tag="OpenShare"):
     keeping: Keeping | None = None  # of format 6
 
     @property
+    def is_partial(self) -> bool:
+        return STRAYS in self.tolerated
+
+    @property
     def size(self) -> Size | None:
         """Of the work that the entry gateway has made room for. An older one does not say."""
         return next((size for size in ALLOWANCE if size in self.tolerated), None)

@@ -22,6 +22,7 @@ from cubelake.gateway.reading.calls import OpenResult, ReductionInputs
 from cubelake.gateway.reading.fetching.fanout import Fetched
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.reading.fetching.spanning import tiles_of
+from cubelake.gateway.reading.fetching.valueless import read_round_valueless
 from cubelake.gateway.reading.masks import unpack_ranges
 from cubelake.gateway.reading.planning.plan import Plan
 from cubelake.geometry.blending import Blender
@@ -216,7 +217,9 @@ class Reducer:
                     is_slow = flow.widest < flow.columns
                     call, slices = await self._threads.run(make) if is_slow else make()
                     fanout = self._reader.fanout(call, seconds / len(part.rows), bulk=True)
-                    fetched = await fanout.read(slices)
+                    fetched = await read_round_valueless(
+                        fanout.read, slices, is_partial=self._call.is_partial
+                    )
                 batch.note(fetched, flow.grid, self._call, self._site_name)
                 if flow.blender:
                     await merger.blend(fetched, part, flow.blender)

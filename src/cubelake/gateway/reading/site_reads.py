@@ -45,6 +45,7 @@ from cubelake.gateway.reading.calls import (
 )
 from cubelake.gateway.reading.copies import copied_in
 from cubelake.gateway.reading.fetching.reader import FieldReader
+from cubelake.gateway.reading.fetching.valueless import read_round_valueless
 from cubelake.gateway.reading.kept_snapshots import NEXT_TRY, KeptSnapshots, noted_for
 from cubelake.gateway.reading.packing import pack
 from cubelake.gateway.reading.planning.history import history_of, later_orders
@@ -329,11 +330,12 @@ class SiteReads:
     async def _read_rows(self, snapshot: Snapshot, part: RowRange, batch: Batch) -> None:
         read, slices = snapshot.batches.reads[part.grid], snapshot.plan.slices[part.grid]
         take = read.by_stripe.slices if read.by_stripe else partial(cut, slices)
-        fetched = await self._reader.read(
-            msgspec.structs.replace(read.call, newest_tiles=snapshot.call.newest_tiles),
+        call = msgspec.structs.replace(read.call, newest_tiles=snapshot.call.newest_tiles)
+        bulk = len(snapshot.batches.row_ranges) > 1
+        fetched = await read_round_valueless(
+            lambda own: self._reader.read(call, own, read.seconds, bulk=bulk),
             take(part.start, part.stop),
-            read.seconds,
-            bulk=len(snapshot.batches.row_ranges) > 1,
+            is_partial=snapshot.call.is_partial,
         )
         batch.note(fetched, part.grid, snapshot.call, self._site_name)
         for reply in fetched.replies:
