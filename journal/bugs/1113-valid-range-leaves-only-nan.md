@@ -8,7 +8,7 @@
 
 **Cause.** The lake masks wherever netCDF4 does.
 
-**Fix.** A variable is refused if it loses every value, or over 5% of them besides noise and codes. Noise lies within about 1% of the range's width from its ends, and codes are the 16 commonest outliers. Refusing over ten different outliers failed, and was undone: it refused sound files with noisy values ([1907](1907-outliers-refuse-file.md)).
+**Fix.** A variable is refused if it loses every value, or over 5% of them besides noise and codes. Noise lies within about 1% of the range's width from its ends, and codes are the 16 commonest outliers. No rule can go lower without refusing sound files. Values from -40 to 64 with a range that ends at 60 are byte for byte those of an instrument that is trusted only up to 60, whose writer meant them to be masked. Refusing over ten different outliers failed, and was undone: it refused sound files with noisy values ([1907](1907-outliers-refuse-file.md)).
 
 **Cost.** A stale range that takes under 5% of the values cannot be told from a true one, and masks them as in netCDF4. A true range with more junk than that is refused until the junk is made missing.
 

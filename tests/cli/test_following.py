@@ -165,3 +165,27 @@ def test_a_job_that_restarts_in_the_pipe_shows_no_half_step(shared_cluster, tmp_
     assert job.returncode == 0 and not list(tmp_path.iterdir()), errors
     assert len(receipts.splitlines()) == 5
     run.check_readable(shared_cluster.connect(), range(4))
+
+
+@pytest.mark.parametrize(
+    ("expver", "fields", "cut", "days"),
+    [("f023", "2", 1, ["1"]), ("f024", "2", 0, ["1", "2"]), ("f025", "3", 0, ["1", "2"])],
+)
+def test_a_repeated_message_makes_up_for_no_field(
+    shared_cluster, tmp_path, expver, fields, cut, days
+):
+    run = Simulation(expver)
+    sent = [run.field(day, param) for day in (0, 1) for param in ("2t", "2t", "msl")]
+    with following(shared_cluster, "--fields", fields, folder=tmp_path) as job:
+        job.communicate(b"".join(sent[: len(sent) - cut]))
+    assert (job.returncode, days_of(shared_cluster.connect(), run)) == (cut, days)
+
+
+def test_a_step_that_the_lake_refuses_is_kept_in_a_file(shared_cluster, tmp_path):
+    run = Simulation("f026")
+    shared_cluster.connect().ingest(Simulation("f026", seed=1).steps([1]), "orca")
+    with following(shared_cluster, "--fields", "2", folder=tmp_path) as job:
+        _, errors = job.communicate(run.steps([0, 1]))
+    (kept,) = tmp_path.iterdir()
+    assert job.returncode and kept.name.encode() in errors
+    assert kept.read_bytes() == run.steps([1])

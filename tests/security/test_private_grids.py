@@ -1,5 +1,8 @@
 """A grid file shows to whoever sees a run on its grid."""
 
+import contextlib
+from unittest import mock
+
 import numpy as np
 import pytest
 import xarray as xr
@@ -99,3 +102,13 @@ def test_other_areas_are_refused_though_the_grids_file_is_hidden(cluster, column
     assert writer.ingest(run, project="p2", set={"cell_areas": "own"}).fields == 1
     nearly = bounded(f"e{columns}", edges * (1 - 1e-6), east)
     assert writer.ingest(nearly, project="p2").fields == 1
+
+
+def test_other_areas_are_refused_after_the_grids_file_was_unreadable(cluster):
+    lake, east = cluster.connect("kestrel"), np.arange(2.0, 360, 30)
+    lake.ingest(bounded("f", [-90.0, -30, -10, 10, 40, 90], east))
+    other = bounded("g", [-90.0, -55, -15, 20, 55, 90], east)
+    unreadable = mock.patch.object(cubelake.Lake, "download", side_effect=cubelake.Incomplete(""))
+    for trouble in unreadable, contextlib.nullcontext():
+        with trouble, pytest.raises(cubelake.Conflict, match="other areas"):
+            lake.ingest(other)

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import io
+import logging
 import os
 import tempfile
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
@@ -10,7 +11,7 @@ from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
 from cubelake import grib
 from cubelake.client.write.short_steps import ShortSteps
 from cubelake.client.write.step import Step
-from cubelake.errors import BadGrib
+from cubelake.errors import BadGrib, CubelakeError
 from cubelake.grib.messages.gaps import RESCUE_LABEL
 from cubelake.grib.messages.splitting import Splitter
 from cubelake.model.arrays import Buffer
@@ -19,6 +20,7 @@ from cubelake.model.moments import Moment
 from cubelake.model.run_names import run_name
 from cubelake.protocol.api import Receipt
 
+log = logging.getLogger(__name__)
 READ_BYTES = 1 << 20
 
 
@@ -30,8 +32,12 @@ class _Begun:
     ending: contextlib.ExitStack
     writers: set[str] = dataclasses.field(default_factory=set)  # simulations, by default names
     variables: set[Identity] = dataclasses.field(default_factory=set)
-    fields: int = 0
+    messages: int = 0
     is_left: bool = False  # It is a forecast's, and has had no field since the next one began.
+
+    @property
+    def fields(self) -> int:
+        return len(self.variables)
 
     @property
     def series(self) -> Hashable:
@@ -60,14 +66,17 @@ def follow(
 
     def end(ended: _Begun, *, may_be_short: bool) -> Iterator[Receipt]:
         for own in short.to_save(ended, may_be_short=may_be_short):
+            receipt = own.step.finish()
             own.ending.close()
-            assert own.step.receipt
-            yield own.step.receipt
+            yield receipt
         begun.remove(ended)
 
     def save_if_whole() -> Iterator[Receipt]:
         last = [own for own in begun if not own.is_left]
-        for own in last if sum(own.fields for own in last) == whole else ():
+        counts = [sum(own.fields for own in last)]
+        if all(map(short.is_like_the_last, last)):  # Its user may have counted repeated messages.
+            counts.append(sum(own.messages for own in last))
+        for own in last if whole in counts else ():
             yield from end(own, may_be_short=False)
 
     def end_forecasts(prefix: str) -> Iterator[Receipt]:
@@ -111,15 +120,25 @@ def follow(
             own.step.put(RESCUE_LABEL + message if splitter.has_rescue_label else message)
             own.writers.add(writer)
             own.variables.add(grib.identify(message, overrides)[0].identity)
-            own.fields, own.is_left = own.fields + 1, False
+            own.messages, own.is_left = own.messages + 1, False
         yield from save_if_whole()
+    except (CubelakeError, KeyboardInterrupt) as error:  # The pipe had the only copy.
+        unsaved = (own for own in dict.fromkeys([*short.held, *begun]) if not own.step.receipt)
+        said = [_set_aside([own], "a step was under way", "unsaved-step-") for own in unsaved]
+        if isinstance(error, CubelakeError):
+            error.args = (". Also, ".join([str(error), *said]),)
+        elif said:
+            log.warning(". Also, ".join(said))
+        raise
+    else:
+        said = list(map(str, faults))
         if begun:
-            why = _doubt_of_last(sum(own.fields for own in begun), whole)
-            faults.append(_set_aside(begun, why, "last-step-"))
-        said = [". So ".join(map(str, faults))] if faults else []
+            count = sum(own.fields for own in begun)
+            why = f"the pipe ended, and {_doubt_of_last(count, whole)}"
+            said = [". So ".join([*said, _set_aside(begun, why, "last-step-")])]
         for own in short.held:
             why = f"a step of {own.stream} has only {own.fields} of its neighbours' fields"
-            said.append(str(_set_aside([own], why, "short-step-")))
+            said.append(_set_aside([own], why, "short-step-"))
         if said:
             raise BadGrib(". Also, ".join(said))
     finally:
@@ -133,8 +152,8 @@ def _doubt_of_last(count: int, whole: int | None) -> str:
     return f"its last step has {count} and not {whole} fields"
 
 
-def _set_aside(steps: Iterable[_Begun], why: str, prefix: str) -> BadGrib:
-    """Writes the steps into a file, and returns the error that tells of it."""
+def _set_aside(steps: Iterable[_Begun], why: str, prefix: str) -> str:
+    """Writes the steps into a file, and returns the words that tell of it."""
     folder = os.curdir if os.access(os.curdir, os.W_OK) else None
     try:
         handle, path = tempfile.mkstemp(".grib", prefix, folder)
@@ -142,9 +161,9 @@ def _set_aside(steps: Iterable[_Begun], why: str, prefix: str) -> BadGrib:
             for own in steps:
                 file.writelines(own.step.sent())
     except OSError as error:
-        return BadGrib(f"the pipe ended, and {why}. It is neither saved nor kept: {error}")
-    return BadGrib(
-        f"the pipe ended, and {why}. That step is not saved, but kept in {path}. If it is whole,"
+        return f"{why}. It is neither saved nor kept: {error}"
+    return (
+        f"{why}. That step is not saved, but kept in {path}. If it is whole,"
         " ingest that file with the same options"
     )
 

@@ -37,6 +37,10 @@ class ShortSteps(Generic[S]):
         self.held: dict[S, _Doubt] = {}
         self._recent = defaultdict[Hashable, deque[set[Identity]]](lambda: deque(maxlen=NEIGHBOURS))
 
+    def is_like_the_last(self, step: S) -> bool:
+        recent = self._recent[step.series]
+        return bool(recent) and step.variables >= recent[-1]
+
     def to_save(self, ended: S, *, may_be_short: bool) -> Iterator[S]:
         """Yields the held steps that this one explains, and then itself unless it is held."""
         for step, doubt in [own for own in self.held.items() if own[0].series == ended.series]:
@@ -47,8 +51,8 @@ class ShortSteps(Generic[S]):
                 doubt.neighbours_to_come -= 1
                 doubt.lacking &= ended.variables
                 if not doubt.lacking:
-                    del self.held[step]
                     yield step
+                    del self.held[step]
         recent = self._recent[ended.series]
         is_smaller = may_be_short and recent and ended.variables < recent[-1]
         lacking = set.intersection(*recent) - ended.variables if is_smaller else set()

@@ -75,6 +75,16 @@ class Step:
         """The bytes that have been put, until the block ends."""
         return chunks(self._kept)
 
+    def finish(self) -> Receipt:
+        """Commits as the block's end would. If that fails, `sent` still has the bytes."""
+        self._open = False
+        if not self.receipt:
+            self.receipt = self._commit()
+            self.receipt.skipped = self._arrays.skipped
+            urls = [endpoint.url for endpoint in self._gateways.sites[self._site]]
+            self._affinity.after_step(self.receipt.lighter_gateway, urls)
+        return self.receipt
+
     def __exit__(
         self, kind: type[BaseException] | None, error: BaseException | None, _: TracebackType | None
     ) -> None:
@@ -83,10 +93,7 @@ class Step:
             return
         try:
             if kind is None:
-                self.receipt = self._commit()
-                self.receipt.skipped = self._arrays.skipped
-                urls = [endpoint.url for endpoint in self._gateways.sites[self._site]]
-                self._affinity.after_step(self.receipt.lighter_gateway, urls)
+                self.finish()
         finally:
             self._hang_up()
             self._spool.close()
