@@ -94,8 +94,10 @@ class LazyView:
 
     def _laid_out(self) -> tuple[Extraction, Cube, Places, HorizontalAxes]:
         """The listed fields, on their whole grid or on the cells that a feature takes."""
-        listed = Extraction(self._ledger, 0).series()
-        if not listed:
+        listing = Extraction(self._ledger, 0)
+        if not (listed := listing.series()):
+            if cause := next((one for one in listing.missing if one.reason != "absent"), None):
+                raise Incomplete(f"the view cannot be opened: {cause}", missing=listing.missing)
             raise NotFound(_NO_MATCH)
         grids = {each.key["gridspec"]: each for each in listed}
         spec = listed[0].cells and listed[0].cells.grid

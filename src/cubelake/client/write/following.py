@@ -124,7 +124,7 @@ def follow(
         yield from save_if_whole()
     except (CubelakeError, KeyboardInterrupt) as error:  # The pipe had the only copy.
         unsaved = (own for own in dict.fromkeys([*short.held, *begun]) if not own.step.receipt)
-        said = [_set_aside([own], "a step was under way", "unsaved-step-") for own in unsaved]
+        said = [_set_aside([own], "a step was under way", "last-step-") for own in unsaved]
         if isinstance(error, CubelakeError):
             error.args = (". Also, ".join([str(error), *said]),)
         elif said:
