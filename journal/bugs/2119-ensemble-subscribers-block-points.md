@@ -13,4 +13,4 @@ Points then stalled for 2 s in all, where it was 30 s. Matching a selector, and 
 
 **Cost.** Large sets are named one at a time.
 
-**Tests.** `test_an_ensemble_s_subscribers_are_served_mostly_off_the_event_loop` in `tests/cluster/failures/test_nobody_is_held_up.py`.
+**Tests.** `test_an_ensemble_s_subscribers_hold_up_no_point` in `tests/cluster/failures/test_nobody_is_held_up.py`. It allows stalls of 8 s in all, by the gateway's time on the processor. They took 1.8 s, and 26.6 s before the fix.

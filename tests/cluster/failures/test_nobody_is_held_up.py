@@ -13,6 +13,7 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import aiohttp
@@ -178,27 +179,41 @@ def test_points_do_not_starve_a_basin():
 
 def ensemble_step(levels):
     handle = ec.codes_new_from_message(grib(day(0), number=1, level=500, param=130, ni=8, nj=5))
-    for level in levels:
-        ec.codes_set(handle, "level", level)
+    for param, level in itertools.product((130, 131, 132, 133, 135, 138), levels):
+        ec.codes_set_key_vals(handle, {"paramId": param, "level": level})
         for number in range(1, 51):
             ec.codes_set(handle, "number", number)
             yield ec.codes_get_message(handle)
 
 
-def test_an_ensemble_s_subscribers_are_served_mostly_off_the_event_loop(make_cluster):
-    """It counts the processor's time, which a busy machine does not stretch."""
+def test_an_ensemble_s_subscribers_hold_up_no_point(make_cluster):
+    """Its clock is the gateway's time on the processor, which a busy machine does not stretch."""
     cluster, levels = make_cluster(nodes=1, copies=1), range(7, 960, 7)
-    analyst, pid = cluster.connect(), cluster.pid(*cluster.names(role="gateway"))
-    analyst.ingest(b"".join(ensemble_step(levels)))
+    admin, pid = cluster.connect(), cluster.pid(*cluster.names(role="gateway"))
+    admin.ingest([grib(day(i), expver="0002") for i in range(10)])
+    admin.ingest(b"".join(ensemble_step(levels)))
+    tokens = [admin.issue_token(f"analyst-{i}", "read")["token"] for i in range(12)]
 
-    def ticks():
-        """Of the event loop's thread, and of the whole process."""
+    def used():
+        """Seconds of the event loop's thread, and of the whole process."""
         stats = (Path(f"/proc/{pid}/{name}").read_text() for name in (f"task/{pid}/stat", "stat"))
-        return np.array([int(stat.rpartition(")")[2].split()[11]) for stat in stats])
+        ticks = [sum(map(int, stat.rpartition(")")[2].split()[11:13])) for stat in stats]
+        return np.array(ticks) / os.sysconf("SC_CLK_TCK")
 
-    before = ticks()
-    for lowest in levels[1:13]:
+    def first_event(token, lowest):
         selector = {"expver": "0001", "levelist": f"{lowest}/to/{levels[-1]}"}
-        assert next(iter(analyst.subscribe(selector, timeout=120)), None)
-    on_the_loop, in_all = ticks() - before
+        return next(iter(admin.with_token(token).subscribe(selector, timeout=600)), None)
+
+    point = {"expver": "0002", "param": 167, "date": "all", "feature": POINT}
+    waits, before = [], used()
+    with ThreadPoolExecutor(len(tokens)) as pool:
+        events = [pool.submit(first_event, *own) for own in zip(tokens, levels[1:], strict=False)]
+        while not all(event.done() for event in events):
+            _, began = used()
+            attempt(lambda: admin.extract(point))
+            waits.append(used()[1] - began)
+            time.sleep(0.05)
+    on_the_loop, in_all = used() - before
+    assert all(event.result() for event in events)
+    assert sum(wait for wait in waits if wait > 0.5) <= 8
     assert on_the_loop < 0.6 * in_all
