@@ -18,8 +18,7 @@ None of these is a loss or a wrong value.
 
 ## The judge asks too much
 
-A sound lake can still fail these rules. Each mend that we know is a new excuse, so none is made.
-The three expected failures in `tests/promises/test_judge_open.py` stay for that reason. Two of them ask for the opposite of tests that pass.
+A sound lake has failed these rules. The judge has [since been mended](checks-under-format-6.md#the-judges-three-mistakes) for a change that waits for an absent site, and for a stop or a rollback beside a hung disk. The others stand.
 
 | Seeds | Rule | What happened |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # 409. A hung disk delays calls past their limits
 
-**Status:** refuted for the lake in the five seeds that were read. The judge's rule is at fault, and is open.
+**Status:** refuted for the lake in the five seeds that were read. The judge's rule was at fault, and is mended for a later stop of the site and for a rollback.
 
 **Found by** the simulator.
 
@@ -18,9 +18,12 @@
 
 The last three need three disks of one field, which is more than is promised. A resend must be compared with the stored bytes, so it cannot be served without them.
 
-**Fix.** None is due in the lake. The rule is unchanged, since every cure so far [was an excuse](../open-seeds.md#three-excuses-that-were-taken-back). Seeds 1101105, 1101409, 1101610 and 1101901 of b8db359 were not read.
+**Fix.** None is due in the lake. The first cures of the rule [were excuses](../open-seeds.md#three-excuses-that-were-taken-back). Seeds 1101105, 1101409, 1101610 and 1101901 of b8db359 were not read.
 
 One more cure was tried and taken back. It passed a write that had at most 5 s outside a later outage, and an independent reader showed that it also passed one that was refused for good.
 Under it 1302700 passed, and 1302908 still failed by 0.1 s. Its stricter half stays: calls that were already running when the disk hung are timed too.
 
-**Tests.** Two in `tests/promises/test_judge_open.py` show the judge's mistakes, and are expected to fail.
+The judge now [passes two kinds of record](../checks-under-format-6.md#the-judges-three-mistakes) that no lake could have bettered: a call that met a stop of all its site's gateways, and a prompt refusal after two nodes were rolled back.
+We wrote those records by hand, and did not play the seeds again. A resend that waits through two hangs in a row, as in 1302810, can still fail.
+
+**Tests.** `test_a_write_that_meets_a_power_cut_is_not_put_down_to_a_disk_that_is_back` and `test_a_hung_disk_may_hide_what_two_rolled_back_disks_lack` in `tests/promises/test_judge_tries.py`.

@@ -2,11 +2,12 @@
 
 from itertools import pairwise
 
+import pytest
 from msgspec.structs import replace
 
 from checks.promises import record as r
 from tests.promises.test_judge import progress_rules
-from tests.promises.test_judge_slips import fault, rules, write
+from tests.promises.test_judge_slips import FIRST, SECOND, download, fault, gap, rules, write
 
 HUNG_DISK = "a disk that hangs or fails costs more than seconds"
 TOO_LONG = "a call takes too long"
@@ -37,3 +38,51 @@ def test_each_refused_try_of_a_change_needs_a_cause():
 def test_a_call_that_was_running_when_a_disk_hung_is_timed_too():
     assert HUNG_DISK in rules(fault("hung-disk"), write(11.5, "replayed", took=20))
     assert HUNG_DISK not in rules(fault("hung-disk"), write(11.5, "replayed", took=15))
+
+
+def test_a_correction_may_wait_for_a_site_that_stays_down_and_for_nothing_else():
+    patient = correction(*range(0, 141, 20))
+    assert TOO_LONG not in progress_rules(down("orca", 0, 139), patient)
+    assert TOO_LONG not in progress_rules(down("orca", 0, 70), down("kestrel", 72, 139), patient)
+    for site, is_needed in ("lynx", True), ("kestrel", False):
+        cut = r.Fault("cut-link", ["orca", site], 0, 139, outage=True)
+        assert (TOO_LONG not in progress_rules(cut, patient)) == is_needed
+    for faults in (
+        [down("orca", 0, 129)],
+        [down("orca", 0, 60), down("orca", 75, 139)],
+        [replace(down("orca", 0, 139), outage=False)],
+    ):
+        assert TOO_LONG in progress_rules(*faults, patient)
+    for call in correction(1, 140), correction(0, 40, 70, 100, 130), replace(patient, kind="save"):
+        assert TOO_LONG in progress_rules(down("orca", 0, 139), call)
+
+
+@pytest.mark.parametrize("kind", ["hung-disk", "failing-disk"])
+def test_a_write_that_meets_a_power_cut_is_not_put_down_to_a_disk_that_is_back(kind):
+    disk, cut = fault(kind, end=32), r.Fault("power-cut-site", ["orca"], 33, 60, outage=True)
+    served = write(31, "replayed", took=30)
+    failed = replace(served, end=59, error="unavailable", receipt=[])
+    gateways = replace(cut, kind="kill", targets=["orca", "orca-gateway-1", "orca-gateway-2"])
+    for call in served, failed:
+        assert HUNG_DISK not in rules(disk, cut, call)
+        assert HUNG_DISK not in rules(disk, gateways, call)
+        assert HUNG_DISK in rules(disk, replace(gateways, outage=False), call)
+        assert HUNG_DISK in rules(disk, replace(cut, targets=["far"]), call)
+        assert HUNG_DISK in rules(disk, cut, replace(call, start=22))
+        assert HUNG_DISK in rules(disk, cut, replace(call, refused_at=[31.5]))
+    assert HUNG_DISK in rules(disk, cut, replace(served, end=69))
+    assert HUNG_DISK in rules(disk, cut, replace(failed, end=61))
+
+
+@pytest.mark.parametrize("kind", ["old-machine", "snapshot-rollback"])
+def test_a_hung_disk_may_hide_what_two_rolled_back_disks_lack(kind):
+    nodes = ["orca", "orca-node-2", "orca-node-3"]
+    back, hung = r.Fault(kind, nodes, 5, 11, outage=True, destroys=True), fault("hung-disk")
+    read = download(30, [], gap(FIRST, "unreachable"), gap(SECOND, "unreachable"))
+    assert HUNG_DISK not in rules(back, hung, read)
+    assert HUNG_DISK in rules(back, hung, replace(read, end=33))
+    assert HUNG_DISK in rules(replace(back, end=9), hung, read)
+    assert HUNG_DISK in rules(back, replace(hung, start=32), replace(read, start=48, end=49))
+    for other in "orca-gateway-1", "orca-node-1":
+        assert HUNG_DISK in rules(replace(back, targets=[*nodes[:2], other]), hung, read)
+    assert HUNG_DISK in rules(back, replace(hung, targets=["orca", "orca-node-2-disk-1"]), read)

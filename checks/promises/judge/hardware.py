@@ -6,11 +6,13 @@ from itertools import pairwise
 
 from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.history import REPAIR_WITHIN, History
-from checks.promises.judge.progress import is_served, only_site, time_outside
+from checks.promises.judge.progress import IN_REACH, is_served, only_site, time_outside
 from checks.promises.judge.refusals import BAD_DISKS
 from checks.promises.record import DISK_DEADLINE, Call, Fault, Inspection, Look, Read, Write
 
 LOSSES = ("empty-two-disks", "spoil-shards", "foreign-disk")  # which may strike two disks
+ROLLBACKS = ("old-machine", "snapshot-rollback")
+STOPS = ("kill", "pause", "power-cut")  # how the names of such faults begin
 MARKED_WITHIN = 10.0  # seconds from when a disk hangs
 AT_ONCE = 2.0  # seconds, of which the client may pause for one before it tries again
 
@@ -43,11 +45,34 @@ def _delays(history: History, fault: Fault) -> Iterator[Finding]:
             took = call.end - max(call.start, fault.start)
             if took <= DISK_DEADLINE and (early or served):
                 continue
+            if _met_a_stopped_site(history, fault, call, served):
+                continue
             if not (
                 _needs_third_disk(history, fault, call) and _is_prompt(history, fault, call, served)
             ):
                 rule = "a disk that hangs or fails costs more than seconds"
                 yield Finding(Promise.PROGRESS, rule, f"{fault.targets}: {call}", call.start)
+
+
+def _met_a_stopped_site(history: History, fault: Fault, call: Call, served: bool) -> bool:
+    """No gateway ran for all but a few seconds of it, and the disk was back by then.
+
+    It must not have been refused before that, nor have failed once the site was back.
+    """
+    stops = [
+        (one.start, one.end)
+        for one in history.all(Fault)
+        if one.outage and one.kind.startswith(STOPS) and one.may_be_inside(fault.targets[0])
+        if one.kind.endswith("-site") or any("-gateway-" in name for name in one.targets)
+        if fault.end < one.start < call.end
+    ]
+    refusals = call.refused_at if isinstance(call, Write) else []
+    return (
+        bool(stops)
+        and all(at >= min(stops)[0] for at in refusals)
+        and (served or call.end <= max(stops)[1])
+        and time_outside(call.start, call.end, stops) <= IN_REACH
+    )
 
 
 def _later_stops(history: History, fault: Fault) -> list[tuple[float, float]]:
@@ -70,12 +95,17 @@ def _needs_third_disk(history: History, fault: Fault, call: Call) -> bool:
         steps = list(history.asked(call.selection).values()) if isinstance(call, Read) else []
     first_sent = min((step.sent for step in steps), default=math.inf)
     return fault.kind == "hung-disk" and any(
-        loss.kind in LOSSES
-        and loss.targets[0] == fault.targets[0]
-        and len(set(loss.targets) - set(fault.targets)) == 2
+        loss.targets[:1] == fault.targets[:1]
+        and _took_two_others(loss, fault)
         and first_sent < loss.end <= fault.start < loss.end + REPAIR_WITHIN
         for loss in history.all(Fault)
     )
+
+
+def _took_two_others(loss: Fault, hang: Fault) -> bool:
+    if loss.kind in ROLLBACKS:  # Their victims are whole nodes, and may include gateways.
+        return sum(not f"{hang.targets[1]}-".startswith(f"{one}-") for one in loss.nodes) >= 2
+    return loss.kind in LOSSES and len(set(loss.targets) - set(hang.targets)) == 2
 
 
 def _is_prompt(history: History, fault: Fault, call: Call, served: bool) -> bool:

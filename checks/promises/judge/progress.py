@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 
 from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.history import AFTERSHOCK, History
@@ -17,6 +18,8 @@ from checks.promises.judge.writes import rivals_of
 from checks.promises.record import (
     LARGE_GENERATION,
     Call,
+    Change,
+    EnsembleChange,
     Extend,
     Fault,
     Follow,
@@ -24,15 +27,23 @@ from checks.promises.record import (
     JobFollow,
     Knock,
     Listen,
+    Mend,
     Pry,
     Read,
     Repeated,
+    Send,
     Summary,
     Trouble,
     Write,
 )
 
 LONGEST_WAIT = 120.0  # for one call, and for a step that is sent again and again
+# A call may pass its limit only if no lake could have served it for all but so many seconds.
+IN_REACH = 10.0
+LONGEST_TRY = 30.0  # of such a call
+# These changes need every site that may hold the run.
+OF_ALL_SITES = {"withdrawal", "reinstatement", "publication", "replace", "free", "reinstate"}
+OF_ALL_SITES |= {"try replace", "try withdraw", "correct", "withdraw"}
 LEAST_SHARE = 0.5  # of each sort of call, that must be served, unless a fault forbids it
 
 
@@ -62,10 +73,34 @@ def _breaches(history: History, call: Call) -> Iterator[str]:
         yield "a call is refused, and no fault explains it"
     if silent_sites(call) and not has_a_cause(history, call):
         yield "a site is called unreachable though no fault is near"
-    if call.end - call.start > LONGEST_WAIT:
+    if call.end - call.start > LONGEST_WAIT and not _had_to_wait(history, call):
         yield "a call takes too long"
     if isinstance(call, Repeated) and not all(may_refuse(history, one) for one in call.refusals):
         yield "a change has to be made again, and no fault explains it"
+
+
+def _had_to_wait(history: History, call: Call) -> bool:
+    """A change that the workload made again and again, while a site that it needs was away."""
+    change: Change | Mend | EnsembleChange
+    if isinstance(call, Send):
+        sent = call.simulation, call.change
+        change = next(one for one in history.all(Change) if (one.simulation, one.number) == sent)
+    elif isinstance(call, Mend | EnsembleChange):
+        change = call
+    else:
+        return False
+    away = [
+        (fault.start, fault.end)
+        for fault in history.all(Fault)
+        if fault.outage and fault.kind not in FILLING
+        if any(fault.may_part(change.site, other) for other in history.run.sites)
+    ]
+    tries = pairwise([call.start, *(one.end for one in call.refusals), call.end])
+    return (
+        change.kind in OF_ALL_SITES
+        and all(end - start <= LONGEST_TRY for start, end in tries)
+        and time_outside(call.start, call.end, away) <= IN_REACH
+    )
 
 
 def time_outside(start: float, end: float, spans: list[tuple[float, float]]) -> float:
