@@ -40,7 +40,7 @@ def main() -> None:
 @click.option("--setting", "settings", multiple=True, metavar="NAME=VALUE")
 @click.option("--catalog", type=click.Choice(["etcd", "embedded"]), default="etcd")
 @click.option("--nodes", default=4, show_default=True, help="Of each site, at the start.")
-@click.option("--disks", default=1, show_default=True, help="Of each node.")
+@click.option("--disks", type=int, help="Of each node. From seed 100 on, the seed may choose.")
 @click.option("--machines", type=click.Choice(MACHINES), help="By default the seed chooses.")
 @click.option("--timers", type=click.Choice(TIMERS), help="By default the seed chooses.")
 @click.option("--cached", is_flag=True, help="Sites keep cached copies of sealed fields.")
@@ -56,7 +56,7 @@ def run_command(
     settings: tuple[str, ...],
     catalog: str,
     nodes: int,
-    disks: int,
+    disks: int | None,
     machines: Machines | None,
     timers: Timers | None,
     cached: bool,
@@ -71,8 +71,10 @@ def run_command(
     changes = dict(setting.partition("=")[::2] for setting in settings)
     shape = {"tls": tls, "catalog": catalog, "nodes": nodes}
     plan = Plan(seed, seconds, analysts, faults or KINDS, isolate, shape, changes)
-    plan.setup = Setup.draw(seed, machines, timers, disks, cached=cached)
-    plan.workload = "mirrored" if mirrored else "plain"
+    plan.setup = Setup.draw(
+        seed, machines, timers, disks, cached=cached, mirrored=mirrored, has_all_faults=not faults
+    )
+    plan.workload = plan.setup.workload
     click.echo(plan.setup)
     _conclude(check_locally(folder, plan))
 

@@ -6,6 +6,7 @@ from itertools import chain, count
 from pathlib import Path
 from typing import Any, Literal, Self, get_args
 
+from checks.promises.record import Workload
 from cubelake.config import LakeConfig
 
 Machines = Literal["apart", "shared", "crowded"]
@@ -34,6 +35,8 @@ SHORT_TIMERS = {
 NO_BRAKES = {"repair_after": 4.0, "keep_aside": 5.0, "cleanup_share": 1.0}
 # Two sites keep every field. The third trims its copies as steps grow old.
 CACHED = {"cached_copies": [{"site": "kestrel"}, {"site": "orca"}, {"newest": 8}]}
+# Lower seeds play one disk, no cache and the plain workload, since the tests have pinned them.
+VARIED_FROM = 100
 
 
 @dataclass(frozen=True)
@@ -42,6 +45,7 @@ class Setup:
     timers: Timers = "short"
     disks: int = 1  # of each node. With more, each node is a machine.
     cached: bool = False  # whether sites keep cached copies of the fields that they seal
+    workload: Workload = "plain"
 
     @classmethod
     def draw(
@@ -49,17 +53,32 @@ class Setup:
         seed: int,
         machines: Machines | None,
         timers: Timers | None,
-        disks: int = 1,
+        disks: int | None = None,
         *,
         cached: bool = False,
+        mirrored: bool = False,
+        has_all_faults: bool = True,
+        is_simulated: bool = False,
     ) -> Self:
-        """The seed chooses whatever is None."""
+        """The seed chooses whatever is None.
+
+        It chooses disks, cached copies and mirrors only if none of them is given, nor machines or
+        faults, which they could rule out.
+        """
+        if seed >= VARIED_FROM and has_all_faults and not (machines or disks or cached or mirrored):
+            dice = random.Random(f"{seed}/variety")
+            disks, mirrored = dice.choice([1, 1, 1, 2]), dice.random() < 1 / 4
+            # The census has no room for cached copies of large fields, which real plain runs have.
+            cached = dice.random() < 1 / 3 and (mirrored or is_simulated)
+        disks = disks or 1
         dice = random.Random(f"{seed}/setup")
         shares = dice.choice([False, True])
         (drawn_timers,) = dice.choices(TIMERS, weights=[4, 1, 3, 2])
         drawn_machines: Machines = dice.choice(MACHINES[1:]) if shares else "apart"
         machines = "apart" if disks > 1 else machines or drawn_machines
-        return cls(machines, timers or drawn_timers, disks, cached)
+        return cls(
+            machines, timers or drawn_timers, disks, cached, "mirrored" if mirrored else "plain"
+        )
 
     def settings(self) -> dict[str, Any]:
         changes: dict[Timers, dict[str, Any]] = {
@@ -72,7 +91,8 @@ class Setup:
 
     def __str__(self) -> str:
         layout = f"--disks {self.disks}" if self.disks > 1 else f"--machines {self.machines}"
-        return f"{layout} --timers {self.timers}" + " --cached" * self.cached
+        flags = " --cached" * self.cached + " --mirrored" * (self.workload == "mirrored")
+        return f"{layout} --timers {self.timers}{flags}"
 
 
 def gather_disks(config: LakeConfig) -> None:

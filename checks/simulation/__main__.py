@@ -30,7 +30,7 @@ LIBRARIES = ("aiohttp.web", "eccodes", "numpy", "prometheus_client", "pyproj")  
 @click.option("--fault", "faults", multiple=True, help="Only these. By default the seed chooses.")
 @click.option("--machines", help="`apart`, `shared` or `crowded`. By default the seed chooses.")
 @click.option("--timers", help="`short`, `unsealed`, `default-brakes` or `default`. Likewise.")
-@click.option("--disks", default=1, show_default=True, help="Of each node.")
+@click.option("--disks", type=int, help="Of each node. From seed 100 on, the seed may choose.")
 @click.option("--cached", is_flag=True, help="Sites keep cached copies of sealed fields.")
 @click.option("--mirrored", is_flag=True, help="The workload of mirrors and maintenance instead.")
 @click.option("--bug", help="Take out a fix, by the name of a function in bugs.py.")
@@ -45,7 +45,7 @@ def main(
     faults: tuple[str, ...],
     machines: Any,
     timers: Any,
-    disks: int,
+    disks: int | None,
     cached: bool,
     mirrored: bool,
     bug: str | None,
@@ -80,12 +80,14 @@ def main(
         bugs.BUGS[bug]()
     install.freeze_for_real()
 
+    def draw(seed: int) -> Setup:
+        given = {"cached": cached, "mirrored": mirrored, "has_all_faults": not faults}
+        return Setup.draw(seed, machines, timers, disks, **given, is_simulated=True)
+
     def simulate(seed: int, folder: Path) -> Outcome:
         with contextlib.redirect_stdout(io.StringIO() if seeds > 1 else sys.stdout):
-            print(setup := Setup.draw(seed, machines, timers, disks, cached=cached))
-            return run.simulate(
-                seed, seconds, faults, setup, folder, "mirrored" if mirrored else "plain"
-            )
+            print(setup := draw(seed))
+            return run.simulate(seed, seconds, faults, setup, folder, setup.workload)
 
     for number in STOPS:
         signal.signal(number, _stop)
@@ -95,11 +97,7 @@ def main(
             outcomes.append(outcome)
             if seeds > 1:
                 verdict = "; ".join(outcome.broken) or "kept"
-                setup = (
-                    "--restarts"
-                    if restarts
-                    else Setup.draw(outcome.seed, machines, timers, disks, cached=cached)
-                )
+                setup = "--restarts" if restarts else draw(outcome.seed)
                 click.echo(f"seed {outcome.seed}: {outcome.digest} {verdict} ({setup})")
             if outcome.broken or seeds == 1 or waits:
                 click.echo(outcome.report)

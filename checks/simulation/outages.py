@@ -1,8 +1,10 @@
 """After a whole site's power cut its steps expire late, until an operator accepts its clocks.
 
-That would hide any delay from the sweep, so the delay is judged first.
+That would hide any delay from the sweep, so the delay is judged first. Some seeds have no operator.
+Their sweep begins later by the delay that is allowed, and must find every step expired.
 """
 
+import time
 from collections.abc import Iterator
 from functools import partial
 
@@ -44,15 +46,23 @@ def accept_clocks(rig: SimulatedRig) -> dict[str, float]:
     return delays
 
 
+def wait_out_delays(faults: list[Fault], blackouts: dict[str, list[float]]) -> None:
+    time.sleep(max((_allowed(faults, site, blackouts) for site in blackouts), default=0.0))
+
+
 def judge_delays(
     history: History, blackouts: dict[str, list[float]], delays: dict[str, float]
 ) -> Iterator[Finding]:
     for site, delay in delays.items():
-        faults = [fault for fault in history.all(Fault) if fault.may_be_inside(site)]
-        untimed = sum(_untimed(faults, at) for at in blackouts[site])
+        untimed = _allowed(history.all(Fault), site, blackouts)
         if delay > untimed + EXPIRY_LAG:
             detail = f"{site}: by {delay:.0f} s, for {untimed:.0f} s"
             yield Finding(Promise.EXPIRY, "expiry is later than power cuts explain", detail)
+
+
+def _allowed(faults: list[Fault], site: str, blackouts: dict[str, list[float]]) -> float:
+    own = [fault for fault in faults if fault.may_be_inside(site)]
+    return sum(_untimed(own, at) for at in blackouts[site])
 
 
 def _untimed(faults: list[Fault], restarted: float) -> float:

@@ -20,7 +20,7 @@ from checks.promises.faults import Schedule, disks, kinds_for
 from checks.promises.health import RECOVERY
 from checks.promises.judge import History, Verdict, judge
 from checks.promises.local import ANOTHER_LAKE_SECONDS, HEAD_START, inspect_disks
-from checks.promises.setups import Setup
+from checks.promises.setups import VARIED_FROM, Setup
 from checks.promises.workload import run_workload
 from checks.promises.workload.clients import Target
 from checks.promises.workload.sweep import sweep
@@ -120,7 +120,11 @@ def _operate(
     schedule = Schedule(rig, record.Recorder(records, "faults"), seed, kinds)
     schedule.run(seconds - 2 * HEAD_START)
     clients.join()
-    delays = outages.accept_clocks(rig)
+    if seed < VARIED_FROM or random.Random(f"{seed}/operator").random() < 0.5:
+        delays = outages.accept_clocks(rig)
+    else:
+        faults, delays = [one for one in record.load(records) if isinstance(one, record.Fault)], {}
+        outages.wait_out_delays(faults, rig.servers.blackouts)
     sweep(target, records)
     inspect_disks(rig, records, setup, RECOVERY)
     watch.stop()

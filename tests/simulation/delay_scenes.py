@@ -1,4 +1,4 @@
-"""How long upkeep may take after a cut or a rescue. See scenes.py."""
+"""How long upkeep may take after a cut, a rescue or a power cut. See scenes.py."""
 
 import asyncio
 import contextlib
@@ -6,8 +6,10 @@ import functools
 import shutil
 import time
 
+from checks.promises.workload.sweep import EXPIRY_LAG
 from checks.simulation.machine.loop import Loop
 from checks.simulation.machine.network import network
+from checks.simulation.outages import NOTE_AGE
 from cubelake.gateway.operations import rescue
 from cubelake.gateway.upkeep.repair import Repairer
 from tests.cluster.failures.test_recovery import forget_catalog
@@ -100,3 +102,22 @@ def after_a_rescue_expired_steps_show_as_such_seconds_after_every_node_is_up(clu
     time.sleep(10)
     answer = lake.download(RUN.request([0]), partial=True)
     assert {gap.reason for gap in answer.missing} == {"expired"}
+
+
+@scene(30, 300)
+def with_no_operator_a_power_cut_delays_expiry_by_its_length_and_20_seconds(cluster, how):
+    lake, _, nodes = start(cluster, COPIES)
+    time.sleep(10)
+    (step,) = lake.ingest(RUN.steps([0]), expires=f"{how + 90}s").steps
+    time.sleep(25)
+    for name in cluster.names():
+        cluster.processes.cut_power(name)
+    time.sleep(how)
+    cluster.start(*cluster.names())
+    time.sleep(step.expires - 1 - time.time())
+    RUN.check_readable(lake, [0])
+    time.sleep(1 + how + NOTE_AGE + EXPIRY_LAG)
+    answer = lake.download(RUN.request([0]), partial=True)
+    assert {gap.reason for gap in answer.missing} == {"expired"}
+    time.sleep(30)
+    assert not any(volume_files(cluster, node) for node in nodes)
