@@ -1,6 +1,6 @@
 # The checks under format 6
 
-A reader who wrote none of them judged five changes to fault checks against [the rules for attempts](../docs/attempts.md). [Later changes](#later-changes) and [the reference model](#the-reference-model) have their own sections.
+A reader who wrote none of them judged five changes to fault checks against [the rules for attempts](../docs/attempts.md). [Later changes](#later-changes), [the reference model](#the-reference-model) and [a last reading](#a-last-reading) have their own sections.
 A new excuse, rest or longer limit counts as weaker, however good its reason. By that rule all five were weaker. One is restored in full, and four in part.
 
 | Commit | What it let pass | What replaced it | Now |
@@ -63,3 +63,58 @@ These allowances still stand. Each is a rest, an excuse or a case left out, so e
 - Three open outcomes: a writer that is known only through a third site, a restart that races a comparison at a heal, and the order of events across two stream names.
 - No copy from a closed site is drawn during a cut.
 - A history ends at a heal that shows a rival in a step that a mirror lacks.
+
+## A last reading
+
+A reader who wrote none of these commits read their changes to checks and tests.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| a60805c0, 9ef496dc, e2c5d416, bf930f5c, dbc90524, 9d791f36 | New scenes and tests alone | Stricter |
+| 3351e69c, 1476680e | New tests, two of which were expected to fail | Stricter. No existing test got a mark |
+| a9d45dbe | The old case stays, and one at an idle gateway is new | Stricter |
+| d5c584dd | An expected failure must now pass, and a scene is new | Stricter |
+| 4e9def1c | Four expected failures must now pass. The unread log's gateway has 90 s to start, where it had twelve tries of 5 s, and its client has the usual patience, where it had 5 s and 15 s | Stricter on the whole, with **longer limits**. The bug stopped the gateway for good, so it is still found |
+| a35cbc01, 557d5e04 | Two expected failures must now pass. The move made one read all the days, and the second commit has it read a part again | Together, stricter |
+| ff6b8d32 | A new scene. But a test of a restarted site now first waits until two sites have heard everything | **Weaker**, by a new wait. Before that a site rightly counts as new, so the old test could fail a sound lake. It is not restored |
+| dfacd24b | The model lets a subscriber miss fewer rivals, shares expiries, and keeps a step's name. Equal bytes now belong to attempt 0, so a history that was expected to fail passes with no change to the lake | Stricter, but for the last. That still has one outcome, but it is the opposite one, and the model came to it after the lake |
+| 4c8fdc0a | The model shares an expiry only under one stream name | **Weaker** than dfacd24b: it followed a narrower sentence in the manual. It is still stricter than 00f00b94, and half a step that expires under two names still disagrees |
+
+### What was restored
+
+| From | What it had lost | Now |
+| --- | --- | --- |
+| cee75a89 | No point was timed beside an ensemble's subscribers, and the step had a sixth of its fields | The whole step, twelve subscribers at once, and the old 8 s of stalls, beside the new demand. The clock is the gateway's time on the processor, so a wait that takes none is not seen |
+| ff871d80 | No server started 2 s before its gateways had the new config, and a copy had 90 s for 10 s | The drain scenes and four of removed sites play both orders, and the copy has 10 s. The other scenes of removed sites play only the new order, which is also their first |
+| efe3789a | The baseline's 10 s and the point after it, and the 240 s of two other requests | All are back. The 10 s and the regions' 240 s are time on the processor |
+| 7dfe6874 | Abandoned reads spoil no later ones | `test_reads_that_were_not_waited_for_spoil_no_later_ones`, on the kernel's threads |
+| 4c6182a2 | An unused plan lapses | It must lapse once its room is needed, and one in use must stay. **Still weaker:** the lake no longer drops a plan for its age, so up to 32 MiB stay |
+| 107e7ff6 | A bound on the exchanges until records agree | Two, of which the second carries what the first made a site state |
+| 28eec09b, 622271ba | A repair had to end during a cut | In `tests/simulation/delay_scenes.py`, each try ends within 21 s of a cut of a minute, and all is mended 30 s after it. The cut comes as a repair begins, at the first fill or at the last |
+| 622271ba | The product supplied the expected standard name | The test spells out the one name that the client adds |
+| 021c95be | Expired steps could be called lost for 90 s after a rescue | The manual says ten seconds, and a scene demands that |
+| 4469dbe2 | The old stalls, and a start with no warm-up | Both sets of stalls, each with and without the warm-up |
+| b3a44fdd, 038270a9 | An operator always accepted the clocks after a power cut | Half the seeds from 100 on have no operator. Their sweep begins later by the allowed delay, and must find every step expired. A scene demands the outage and 24 s, and no early expiry |
+| The model's open outcomes | A declaration for series with no readable field could be taken, or get any refusal | It has one outcome, which [the manual](../docs/schedules.md#declaring-a-schedule) now states. We wrote that sentence from the lake's behaviour, and it changes no other demand |
+
+Six other calls to `either` remain in `uploading.py` and `amending.py`. Five ask whether a field has expired, which the model knows only as a range. One asks whether a field is marked `mixed` while a site is silent.
+Each state has one outcome, but the model does not know the state, so these are **still weaker** than one outcome for each call.
+
+### The judge's three mistakes
+
+Three records of a sound lake failed. Whatever mends that lets a record pass that failed before, so in the letter each mend is **an excuse**.
+We made each so narrow that it passes only a call that no lake could have served more than 10 s sooner. Every record that a test had pinned as faulty still fails, and no such test was changed.
+
+| The mistake | What passes now | What still fails |
+| --- | --- | --- |
+| A later outage was charged to a hung disk | A call that spent at most 10 s outside a kill, pause or power cut of all its site's gateways, which began once the disk was back | One that was refused before that stop, or failed after it, and one beside any other outage |
+| A rollback did not count as the loss of two disks | A prompt refusal of steps that were sent before two other nodes went back, if the hang began within 20 s | A slow refusal, a later step, and a rollback of one node or of the hung disk's own |
+| All tries of a change counted as one call | A change that needs every site, if it had them all in reach for at most 10 s, and no try took over 30 s | A plain save, a try that hangs, and a cut between two other sites |
+
+An earlier mend of the first passed a write that was refused for good. This one does not, since a refusal counts only while no gateway runs.
+The old test of the third had one try of 139 s. That still fails, since no client waits so long for a sound lake, and its successor has tries of 20 s.
+
+### What seeds choose
+
+From 100 on, a quarter of the seeds have two disks a node, a quarter the mirrored workload, and a third cached copies. The lower seeds play what they did, since tests pin them.
+On real processes only mirrored seeds get cached copies, since the census has no room for those of large fields. No seed ingests NetCDF.

@@ -7,8 +7,6 @@ from checks.histories.model import THERE, Held, Refused, Run, Unspecified
 from checks.histories.spreading import cut, heal
 from checks.histories.uploading import restart
 
-NOTHING = "nothing to do"  # The lake may say so with any refusal.
-
 
 def withdraw(run: Run, call: Call) -> None:
     named = _named(run, call)
@@ -224,9 +222,11 @@ def copy(run: Run, call: Call) -> None:
 
 
 def declare(run: Run, call: Call) -> None:
-    stored = {one.key[:2] for one in run.live(run.side_of(None))}
-    if not any(key[:2] in stored for key in call.keys) and run.either():
-        raise Refused(NOTHING)
+    side = run.side_of(None)
+    stored = {one.key[:2] for one in run.live(side)}
+    saved = {one.key[:2] for one in run.held if one.site in side}
+    if saved.isdisjoint(key[:2] for key in call.keys):
+        raise Refused("NotFound" if side == SITES else "Unavailable")
     schedule = "irregular" if call.irregular else "daily" if call.days == DAYS else "dated"
     for key in call.keys:
         run.declared[key] = schedule if key[:2] in stored else "unknown"

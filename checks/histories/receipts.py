@@ -5,14 +5,12 @@ from collections.abc import Callable
 from datetime import datetime
 from typing import Any
 
-from checks.histories.amending import NOTHING
 from checks.histories.calls import UPLOADS, Call
 from checks.histories.findings import Disagreement
 from checks.histories.model import Run
 from checks.histories.naming import Names
 from cubelake.errors import Unavailable
 
-REFUSALS = ("NotFound", "Conflict", "BadRequest", "Incomplete")
 LISTS = dict.fromkeys([*UPLOADS, "restart", "withdraw"], "hidden")
 LISTS |= {"reinstate": "shown", "release": "released"}
 Expiry = Callable[[int], datetime]
@@ -22,8 +20,7 @@ def check_outcome(run: Run, call: Call, answer: Any) -> None:
     error = _error(answer)
     if call.site in run.closed and isinstance(answer, Unavailable):
         error = "Unavailable"  # A gateway that is switched off gives a subclass.
-    idle = error in REFUSALS or (error == "Unavailable" and run.is_cut)
-    if error != run.error and not (run.error == NOTHING and idle):
+    if error != run.error:
         got, due = error or "no refusal", run.error or "no refusal"
         raise Disagreement(f"{call.kind} gets {got}, not {due}", str(answer) if error else "")
     if call.kind in UPLOADS and not error:
