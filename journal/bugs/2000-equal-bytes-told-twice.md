@@ -13,4 +13,4 @@ If both have expired, the subscriber's gateway compares the two checksums. For t
 
 **Cost.** One comparison before a step that follows another site's expired version. A stream keeps two numbers for each outage of another site during which it was written.
 
-**Tests.** `test_equal_bytes_are_told_once_though_a_copy_has_expired` in `tests/cluster/simulations/test_events_across_sites.py`, and `tests/simulation/event_scenes.py`.
+**Tests.** `test_equal_bytes_are_told_once_though_a_copy_has_expired` in `tests/cluster/simulations/test_events_across_sites.py`, and `tests/simulation/event_scenes.py`. `repeating_part_of_an_expired_upload_is_no_news` in `open_cut_scenes.py` beside it is expected to fail.

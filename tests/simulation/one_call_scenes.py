@@ -1,12 +1,15 @@
 """One call has one snapshot, and keeps its fields whatever happens meanwhile. See scenes.py."""
 
+import asyncio
 import functools
 import time
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import pytest
 
-from cubelake import Incomplete
+from cubelake import Incomplete, Unavailable
+from cubelake.gateway.coordinator.site_stream import SiteStream
 from tests.lake import BOX, Simulation, volume_files
 from tests.simulation.scenes import scene_in
 from tests.simulation.site_scenes import POINT, start
@@ -88,6 +91,34 @@ def a_mask_that_moves_during_a_request_is_read(cluster, how):
     b.release({"expver": "0002"}, "b")
     assert not asking.done()
     assert asking.result().series()[0].values.item() == mean
+
+
+@scene()
+def a_mask_that_has_moved_is_kept_when_a_site_is_read_again(cluster):
+    a, b, *_ = start(cluster, "abcd")
+    a.ingest(RUN.steps([1]), "c")
+    b.ingest(Simulation("0002", nside=2).field(0))
+    mean = a.extract(masked_mean("0002")).series()[0].values.item()
+    relay, stages = SiteStream.relay, []
+
+    async def break_off_once(stream, outlet, **terms):
+        if stream.site_result.site == "c" and any(stream.site_result.rows.values()) and not stages:
+            stages.append("begun")
+            while "moved" not in stages:
+                await asyncio.sleep(0.1)
+            raise Unavailable("the connection broke")
+        await relay(stream, outlet, **terms)
+
+    with mock.patch.object(SiteStream, "relay", break_off_once):
+        asking = begin(a.extract, masked_mean("0002"))
+        while not stages:
+            time.sleep(0.1)
+        b.copy({"expver": "0002"}, to="d")
+        b.release({"expver": "0002"}, "b")
+        a.ingest(RUN.steps([2]), "c")
+        time.sleep(5)
+        stages.append("moved")
+        assert asking.result().series()[0].values.item() == mean
 
 
 @scene()

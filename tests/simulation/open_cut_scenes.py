@@ -1,4 +1,6 @@
-"""A sound step that the lake still calls mixed. See scenes.py."""
+"""Part of an expired step, which the lake cannot recognise. See scenes.py."""
+
+import time
 
 from tests.simulation.cut_scenes import OLD, cut, heal, read
 from tests.simulation.scenes import scene_in
@@ -16,3 +18,16 @@ def repeating_part_of_an_expired_upload_mixes_nothing(cluster):
     lynx.ingest(OLD.field(0), attempt=2)
     heal(cluster, "lynx")
     assert read(lynx) == ({OLD.field(0), OLD.field(0, "msl")}, [])
+
+
+@scene_in(SCENES)
+def repeating_part_of_an_expired_upload_is_no_news(cluster):
+    _, orca, lynx = start(cluster)
+    orca.ingest(OLD.field(0))
+    cut(cluster, "orca")
+    orca.ingest(OLD.steps([1], ["2t", "10u"]), expires="5s")
+    lynx.ingest(OLD.field(1))
+    time.sleep(20)
+    heal(cluster, "orca")
+    events = orca.subscribe({"expver": "0001", "param": "2t"}, timeout=2)
+    assert [one.key["date"] for one in events] == ["19900101", "19900102"]

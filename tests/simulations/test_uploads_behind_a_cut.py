@@ -14,7 +14,8 @@ def test_nothing_is_hidden_that_was_neither_compared_nor_named(scenes):
 
 @pytest.mark.xfail(strict=True, reason="an expired step keeps one checksum for all its fields")
 def test_part_of_an_expired_upload_is_recognized():
-    assert not any(failures_of("tests.simulation.open_cut_scenes").values())
+    """It passes, and so loses its mark, as soon as either scene does."""
+    assert not all(failures_of("tests.simulation.open_cut_scenes").values())
 
 
 def test_a_withdrawn_fields_bytes_mix_nothing_that_the_silent_site_adds():

@@ -193,13 +193,19 @@ class ReducedAnswer(Answer):
     async def _read_masks(self) -> None:
         basis = self._round.basis
         if mask := _mask_of(basis.reduction):
+            masks, ends = self._masks, self._mask_ends
             if self._masks_at != (marks := self._marks_of_fields()):  # A site was read anew.
                 self._masks, self._mask_ends, self._masks_at = {}, [], marks
             for grid in dict.fromkeys(
                 grid for result in basis.site_results for grid in result.reach
             ):
-                if grid not in self._masks:
-                    self._masks[grid] = await self._read_mask(mask, grid)
+                try:
+                    if grid not in self._masks:
+                        self._masks[grid] = await self._read_mask(mask, grid)
+                except Incomplete as error:  # A call keeps its mask through a move or an expiry.
+                    if grid not in masks or not all(map(_has_gone, error.missing)):
+                        raise
+                    self._masks[grid], self._mask_ends = masks[grid], ends
 
     def _marks_of_fields(self) -> dict[str, str]:
         asked = set(self._names).difference(self._sites.passed_over)
