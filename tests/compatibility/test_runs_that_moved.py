@@ -25,6 +25,8 @@ def upgraded(make_module_cluster, release):
         dense = [(n, at) for n in range(5, 10) for at in TIMES if (n, at) not in lost]
         lake.ingest([grib(day(n), at, expver=run) for n, at in dense], OLD)
     lake.ingest([grib(day(n), at, expver="0002") for n in range(10, 15) for at in TIMES], NEW)
+    lake.ingest([grib(day(n), expver="0003") for n in range(5)], NEW)
+    lake.ingest([grib(day(n), at, expver="0003") for n in range(5, 10) for at in TIMES], NEW)
     eventually(lambda: (gaps(lake, "0001"), gaps(lake, "0002")) == (0, len(LOST)))
     restart(cluster, cluster.names())
     wait_for_the_format(cluster)
@@ -36,6 +38,11 @@ def test_a_whole_run_stays_whole(upgraded):
     assert gaps(upgraded, "0001") == 0
 
 
-@open_bug(1872)
 def test_a_run_that_returned_keeps_its_gaps(upgraded):
     assert gaps(upgraded, "0002") == len(LOST)
+
+
+def test_copies_of_a_run_that_became_denser_add_no_gap(upgraded):
+    for days in range(3, 7), range(10):
+        upgraded.copy({"expver": "0003", "date": [*map(day, days)]}, OLD)
+        assert gaps(upgraded, "0003") == 0

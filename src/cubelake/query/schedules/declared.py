@@ -1,5 +1,8 @@
 """What writers have declared that a run writes. Where that applies, nothing is inferred."""
 
+import itertools
+from collections.abc import Callable, Iterator
+
 import msgspec
 import numpy as np
 
@@ -136,6 +139,22 @@ class Declarations(msgspec.Struct, frozen=True, array_like=True):
         """Leaves out those whose last day is one of these."""
         kept = (one for one in self.in_order if not low <= days_of(one).bounds[1] <= high)
         return Declarations(tuple(kept))
+
+    def inherited_until(self, day: int, ends: Callable[[list[Output]], bool]) -> "Declarations":
+        """Leaves that day and the later ones out of each inherited spacing that `ends`."""
+
+        def cut(declaration: Declaration) -> Iterator[Output]:
+            for _, alike in itertools.groupby(declaration, lambda one: one.date):
+                outputs = list(alike)
+                first, last = outputs[0].spans[0]
+                if last < day or not ends(outputs):
+                    yield from outputs
+                elif first < day:
+                    dates = Axis(spans=((first, day - 1),))
+                    yield from (msgspec.structs.replace(one, date=dates) for one in outputs)
+
+        left = (tuple(cut(one)) if one[0].issued == INHERITED else one for one in self.in_order)
+        return Declarations(tuple(filter(None, left)))
 
     def includes(self, other: "Declarations") -> bool:
         """Whether each of the other's is among these, whenever it was declared."""

@@ -18,7 +18,7 @@ from cubelake.model.arrays import Ints, distinct
 from cubelake.model.calendars import Calendar, calendar_of_day, first_days, months_of
 from cubelake.model.dating import STEP_YEAR, Dating
 from cubelake.model.moments import DAY, Beat, Moment, Moments
-from cubelake.query.schedules.declared import Declarations
+from cubelake.query.schedules.declared import Declarations, Output, days_of
 from cubelake.query.schedules.rules import Rule
 from cubelake.query.schedules.steps import (
     REPEATS,
@@ -28,6 +28,7 @@ from cubelake.query.schedules.steps import (
     unite,
     unpack_set,
 )
+from cubelake.query.selection import Axis
 
 SHORTEST_MONTH, LONGEST_MONTH = 28 * DAY, 31 * DAY
 FIRST_DAYS_KEPT = 9
@@ -84,8 +85,31 @@ class Schedule(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True)
         if len(records) == 1:
             return records[0]
         whole = reduce(cls.with_steps, records, cls())
-        declared = reduce(Declarations.merge, (one.declared for one in records))
+        declared = reduce(Declarations.merge, (one._declared_beside(records) for one in records))
         return replace(whole, declared=declared)
+
+    def _declared_beside(self, records: list["Schedule"]) -> Declarations:
+        """An inherited spacing is one site's guess, which ends where another went on more densely.
+
+        A copy begins where its original does, so it ends none.
+        """
+        declared = self.declared
+        for other in records if declared.inherited else ():
+            ends = (days_of(one).bounds[1] + 1 for one in other.declared.inherited.in_order)
+            if not other.empty and (day := max([other.first // DAY, *ends])) > self.first // DAY:
+                declared = declared.inherited_until(day, other._is_denser_than)
+        return declared
+
+    def _is_denser_than(self, outputs: list[Output]) -> bool:
+        times = distinct(np.concatenate([(one.time or Axis()).listed for one in outputs]))
+        if 0 < self.stride < gcd(outputs[0].seconds, _stride(times)):
+            return True
+        leads = unpack_set(self.packed_leads)
+        return any(
+            not one.step.contains(leads[leads <= one.step.bounds[1]]).all()
+            for one in outputs
+            if one.step
+        )
 
     def pack(self) -> bytes:
         return msgspec.msgpack.encode(self)
