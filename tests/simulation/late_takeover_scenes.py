@@ -1,4 +1,4 @@
-"""A takeover's order is cut off from the site whose fields it hides. See scenes.py."""
+"""Which of the fields that were sent again an order spares. See scenes.py."""
 
 import time
 from unittest import mock
@@ -51,3 +51,27 @@ def a_late_takeover_spares_what_a_higher_attempt_has_sent_again(cluster):
 @scene_in(SCENES)
 def a_late_takeover_hides_what_a_lower_attempt_has_sent_again(cluster):
     assert served_after_a_replay(cluster, 2) == []
+
+
+@scene_in(SCENES, "kestrel", "orca", "closed")
+def clocks_that_were_ahead_make_no_order_spare_a_field(cluster, how):
+    """The orders are given at the fields' site or at the other, perhaps during a maintenance."""
+    kestrel, orca = start(cluster, ["kestrel", "orca"])
+    site, lake = ("kestrel", kestrel) if how == "kestrel" else ("orca", orca)
+    for shift, run in (86400, "0002"), (0, "0001"):
+        for name in cluster.names("kestrel"):
+            cluster.processes.set_clock(name, shift)
+        time.sleep(10)
+        for attempt in 1, 2:
+            kestrel.ingest(
+                [grib(day(at), expver=run) for at in range(3)], "kestrel", attempt=attempt
+            )
+    if how == "closed":
+        kestrel.maintenance("kestrel")
+    lake.withdraw(DAYS | {"date": day(2)}, "wrong")
+    lake.ingest(corrected := grib(day(0), seed=1), site, replace=True)
+    lake.ingest(retaken := grib(day(1), seed=1), site, attempt=3)
+    if how == "closed":
+        kestrel.maintenance("kestrel", end=True)
+    request = DAYS | {"date": [day(at) for at in range(3)]}
+    assert kestrel.download(request, partial=True).messages() == [corrected, retaken]

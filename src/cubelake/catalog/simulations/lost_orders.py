@@ -22,24 +22,24 @@ def note_repeat(state: State, now: float) -> None:
         tables.first_repeats = (*rows[1 - ERAS_KEPT :], (now, state.index))
 
 
-def last_known_to(state: State, order: Order) -> int:
-    """Returns an entry after which no repeat came before the order."""
-    rows = state.tables.first_repeats if _may_be_lost(state, order) else ()
+def last_known_to(state: State, order: Order, *, is_regained: bool = False) -> int:
+    """Returns an entry after which no repeat came before the order.
+
+    Clocks can be wrong, so they count only for an order that is surely of a lost history: one of
+    the site's own that it has `regained`, or one that saw an entry which the site has not passed.
+    """
+    site, marks = state.tables.site, zip(order.as_of, order.eras, strict=False)
+    own = (Mark(entry, era) for (name, entry), era in marks if name == site)
+    rows = state.tables.first_repeats if is_regained or not all(map(state.has_passed, own)) else ()
     return next((entry - 1 for at, entry in rows if at > order.stamp), state.index)
 
 
-def _may_be_lost(state: State, order: Order) -> bool:
-    """Another site's clock is trusted only if its order is surely of a lost history."""
-    site, marks = state.tables.site, zip(order.as_of, order.eras, strict=False)
-    own = (Mark(entry, era) for (name, entry), era in marks if name == site)
-    return order.site == site or not all(map(state.has_passed, own))
-
-
 def spared_by(
-    state: State, record: RunRecord, order: Order, named: list[FieldSelection]
+    state: State, record: RunRecord, order: Order, named: list[FieldSelection], *, is_told: bool
 ) -> Iterator[FieldSelection]:
     """Yields fields that the order must not supersede. The record is from before it came."""
-    yield from _repeated_since(state, last_known_to(state, order), named)
+    is_regained = is_told and order.site == state.tables.site
+    yield from _repeated_since(state, last_known_to(state, order, is_regained=is_regained), named)
     if order.attempt:
         unseen = _repeated_since(
             state, dict(order.as_of).get(state.tables.site, state.index), named

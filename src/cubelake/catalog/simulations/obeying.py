@@ -50,8 +50,13 @@ def given_here(
             yield steps[at][0] if at < len(steps) else state.index, order
 
 
-def obey(state: State, before: RunRecord, news: RunRecord, epoch: complex) -> list[Order]:
-    """Carries out the orders that the site's record lacked before the news, and returns them."""
+def obey(
+    state: State, before: RunRecord, news: RunRecord, epoch: complex, *, is_told: bool
+) -> list[Order]:
+    """Carries out the orders that the site's record lacked before the news, and returns them.
+
+    The news `is_told` by another site, or else is being stated here.
+    """
     if not (new := given_between(news.orders, before.seen, news.seen)):
         return []
     tables, run = state.tables, news.run
@@ -66,7 +71,7 @@ def obey(state: State, before: RunRecord, news: RunRecord, epoch: complex) -> li
         undone = (fields for one in later if one.name > order.name for fields in one.fields)
         selections = held_of(state, run.name, orders.apart_from(order.fields, undone))
         if order.kind == "superseded":  # A withdrawal is answered: see late_withdrawals.py.
-            spared = [*lost_orders.spared_by(state, before, order, selections)]
+            spared = [*lost_orders.spared_by(state, before, order, selections, is_told=is_told)]
             selections = overtaking.apart_from(selections, spared) if spared else selections
         blank = Hiding(
             (), None, state.index, order.kind, order.reason, (), order.stamp, order=order.name

@@ -166,7 +166,7 @@ def take_news(state: State, told: Learn) -> None:
         state.tables.spared_in_doubt[run] = tuple(kept)
     else:
         found = findings.stated(state, run, contested, told.same)
-    _learn(state, told.news, spared, found, told.at)
+    _learn(state, told.news, spared, found, told.at, is_told=True)
     contests.note_uncompared(state, contested, told)
 
 
@@ -186,7 +186,13 @@ def foresee_news(state: State, news: RunRecord) -> None:
 
 
 def _learn(
-    state: State, news: RunRecord, spared: Sequence[FieldSelection], found: RunRecord, now: float
+    state: State,
+    news: RunRecord,
+    spared: Sequence[FieldSelection],
+    found: RunRecord,
+    now: float,
+    *,
+    is_told: bool = False,
 ) -> None:
     """Merges news into the site's copy of a record. Every change of a record comes through here.
 
@@ -213,7 +219,11 @@ def _learn(
             if order.copies and order.stamp > seen:
                 site_orders.obey_for_copies(state, run, order, epoch_of(tables, [run]))
     _note_half_steps(state, after, _added(known, claims_in(news.claims + found.claims)))
-    given = obeying.obey(state, before, news, epoch_of(tables, [run])) if news.orders else []
+    given = (
+        obeying.obey(state, before, news, epoch_of(tables, [run]), is_told=is_told)
+        if news.orders
+        else []
+    )
     for obeyed in given:
         if facts := late_withdrawals.answer(state, run, obeyed):
             add_facts(state, AddFacts(facts, tables.site, obeyed.stamp))

@@ -17,7 +17,7 @@ from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.reading.arrival import arrival
 from cubelake.gateway.reading.calls import Opened, OpenResult
 from cubelake.gateway.reading.packing import unpack
-from cubelake.gateway.simulations.calls import Amend, StepCounts
+from cubelake.gateway.simulations.calls import Amend, Compare, Compared, StepCounts
 from cubelake.gateway.simulations.outlasting import MatchExpiries
 from cubelake.gateway.simulations.spreading import FetchNews, TakeNews
 from cubelake.gateway.transfer.calls import Listed, ListSteps
@@ -43,6 +43,7 @@ class StandIn:
             SelectHoldings: self._holdings,
             FindHoldings: self._holdings,
             ListSteps: self._list_steps,
+            Compare: self._compare,
             Amend: self._amend,
             MatchExpiries: self._change,
             ForgetCursor: self._change,
@@ -112,6 +113,10 @@ class StandIn:
             runs = {one.run.name for one in offer.records}
             offer.rivalled = b"".join(own for (run, _), own in view.rivals.items() if run in runs)
         return replace(listed, mark=str(self._account.closed_at))
+
+    async def _compare(self, call: Compare, body: memoryview) -> Compared:
+        compared: Compared = await self._usual[Compare](call, body)
+        return replace(compared, mark=compared.mark and str(self._account.closed_at))
 
     async def _amend(self, call: Amend, body: memoryview) -> StepCounts:
         counts: StepCounts = await self._usual[Amend](call, body)
