@@ -100,7 +100,7 @@ def keep_the_old_run() -> None:
 
 def keep_withdrawn_steps() -> None:
     """A withdrawal is confirmed, and changes nothing."""
-    obeying.obey = lambda state, before, news, epoch: []
+    obeying.obey = lambda state, before, news, epoch, *, is_told: []
 
 
 def ignore_as_of() -> None:
