@@ -99,12 +99,25 @@ def test_nothing_costs_more_than_twice_as_much(change):
     assert all(last[what] <= 2 * first[what] for what in first), (first, last)
 
 
+def with_a_step_saved_by_levels(count):
+    keys = [{"expver": NAME, "levelist": str(n), "param": "130"} for n in range(count + 1)]
+    orca = Site("orca", variables=[Variable(k | {"gridspec": "g"}, ("date",)) for k in keys])
+    for level in range(count):
+        orca.save(START, level, members=[level])
+    return orca
+
+
+def test_an_upload_costs_little_for_each_earlier_upload_of_its_step():
+    def lines(count):
+        orca = with_a_step_saved_by_levels(count)
+        return lines_run(lambda: orca.save(START, count, members=[count]))
+
+    assert lines(100) <= 5 * lines(10)
+
+
 def test_an_extension_costs_each_upload_of_a_step_no_more_if_there_are_many():
     def lines_for_each(count):
-        keys = [{"expver": NAME, "number": str(n), "param": "167"} for n in range(count)]
-        orca = Site("orca", variables=[Variable(k | {"gridspec": "g"}, ("date",)) for k in keys])
-        for member in range(count):
-            orca.save(START, member, members=[member])
+        orca = with_a_step_saved_by_levels(count)
         streams = list(orca.state.tables.streams.values())
         assert len(streams) == count
         extension = Commit([], [Lengthen(one.name, 1, 1, 2e9) for one in streams], {})

@@ -21,7 +21,7 @@ from cubelake.simulations import attempts
 from cubelake.simulations.attempts import Claims, Ranks, Senders, claims_in, rank_from
 from cubelake.simulations.ranking import Ranking
 from cubelake.simulations.record import FieldSelection, RunName, RunRecord, SentFields
-from cubelake.simulations.scopes import Scopes
+from cubelake.simulations.scopes import Scopes, scopes_of, variable_code
 
 
 class Ranked(NamedTuple):
@@ -93,7 +93,27 @@ def near_claims(
     state: State, record: RunRecord, claims: Claims, scopes: Scopes
 ) -> Iterator[tuple[Ranked, Ranks]]:
     """Yields the fields around some claims, each group with the ranks of those on its keys."""
-    for stream in streams_reached(state, record.run, claims):
+    return in_streams(state, record, claims, scopes, streams_reached(state, record.run, claims))
+
+
+def near_claimed_keys(
+    state: State, record: RunRecord, uploads: Claims, scopes: Scopes
+) -> Iterator[tuple[Ranked, Ranks]]:
+    """As `near_claims`, but leaves out the streams that have none of the uploads' variables."""
+    codes = {code for one in scopes_of(uploads, scopes).values() for code in one.variables}
+    knowns = state.tables.variables
+    streams = (
+        one
+        for one in streams_reached(state, record.run, uploads)
+        if any(variable_code(knowns[n].variable) in codes for n in one.schema.variables.tolist())
+    )
+    return in_streams(state, record, uploads, scopes, streams)
+
+
+def in_streams(
+    state: State, record: RunRecord, claims: Claims, scopes: Scopes, streams: Iterable[Stream]
+) -> Iterator[tuple[Ranked, Ranks]]:
+    for stream in streams:
         if len(steps := stream.steps_between(*ends(claims))):
             ranking = Ranking(claims, scopes, stream.moments(steps))
             for one in ranked(state, record, stream, steps, ranking):

@@ -24,9 +24,19 @@ from cubelake.simulations.scopes import by_scope_and_attempt, of_uploads, variab
 def follow_claims(state: State, record: RunRecord, new: Claims) -> None:
     """Takes any sites' new claims, which the record has by now."""
     uploads = attempts.replacing(of_uploads(new, record.scopes))
-    for fields, _ in list(field_attempts.near_claims(state, record, uploads, record.scopes)):
+    streams = field_attempts.streams_reached(state, record.run, uploads)
+    if streams and not _has_lower_claims(record, uploads):
+        streams = [one for one in streams if one.senders]
+    near = field_attempts.in_streams(state, record, uploads, record.scopes, streams)
+    for fields, _ in list(near):
         _mark(state, record, uploads, fields)
     end_mended(state, record, field_attempts.streams_reached(state, record.run, new))
+
+
+def _has_lower_claims(record: RunRecord, uploads: Claims) -> bool:
+    claims, first, last = claims_in(record.claims), uploads["first"].min(), uploads["last"].max()
+    is_lower = (claims["rank"].imag >= 0) & (claims["rank"] < uploads["rank"].max())
+    return bool((is_lower & (claims["first"] <= last) & (claims["last"] >= first)).any())
 
 
 def mark_reinstated(state: State, record: RunRecord, streams: Iterable[Stream]) -> None:

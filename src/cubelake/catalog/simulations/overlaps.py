@@ -32,17 +32,17 @@ def note_overlaps(state: State, before: RunRecord, after: RunRecord, new: Claims
     )
     repeated = [
         one._replace(last=np.maximum(one.last, ranks)).only(one.are_readable & (ranks != NO_NUMBER))
-        for one, ranks in field_attempts.near_claims(
+        for one, ranks in field_attempts.near_claimed_keys(
             state, before, attempts.chosen(new, has_compared), after.scopes
         )
     ]
-    for one, ranks in list(field_attempts.near_claims(state, before, new, after.scopes)):
+    for one, ranks in list(field_attempts.near_claimed_keys(state, before, new, after.scopes)):
         for own in _apart_from(one.only(ranks != NO_NUMBER).standing(), repeated):
             _keep_attempts(state, after, own)
     for one in repeated:
         _keep_attempts(state, after, one)
     unseen = attempts.chosen(new, ~has_compared)
-    for one, _ in field_attempts.near_claims(state, after, unseen, after.scopes):
+    for one, _ in field_attempts.near_claimed_keys(state, after, unseen, after.scopes):
         if len((readable := one.only(one.are_readable)).steps):
             _note_uncompared(state, after, unseen, readable)
 

@@ -124,10 +124,10 @@ class RunUpload:
 
     def judge(self, keys: Likeness, others: Elsewhere) -> None:
         """Raises Conflict if any step breaks a rule. Other bytes may still need `replace`."""
-        self._there = self.occupants(others)
         self._counted = tuple(sorted(others.holders.difference(others.silent)))
         self.fresh = {one.key for one in self.fields}.difference(keys.changed, keys.unchanged)
         if self._terms.attempt is not None:
+            self._there = self.occupants(others)
             self.may_repeat = {key for key in self.fresh if self._ranks[key] < self._own}
             self.saved_before = {key for key in self.may_repeat if self._ranks[key] >= (0, 0)}
             repeats = keys.unchanged or keys.matched
