@@ -2,6 +2,7 @@
 
 import functools
 import shutil
+import threading
 import time
 from pathlib import Path
 
@@ -75,6 +76,62 @@ def a_new_disk_is_drained_only_if_its_whole_node_is(cluster, how):
     deploy(cluster, config)
     assert settles(cluster)
     assert drained(lake) == {one.name: 0 for one in node.disks[: 3 if how == "node" else 1]}
+
+
+@scene("one folder", "renamed")
+def new_disks_are_drained_with_a_node_that_has_changed_its_names(cluster, how):
+    lake, config = start(cluster, nodes=4, disks=2 if how == "renamed" else 1), cluster.config
+    node = config.sites["orca"].nodes[0]
+    lake.drain(node.name)
+    cluster.stop(node.name)
+    if how == "renamed":
+        node.name = "orca-node-9"
+        for number, disk in enumerate(node.disks):
+            disk.name = f"renamed-{number}"
+    else:
+        node.disks, node.data = [DiskConfig("first", node.data)], ""
+    deploy(cluster, config)
+    (folder := Path(node.disks[0].data).with_name("new")).mkdir()
+    node.disks.append(DiskConfig("new", str(folder)))
+    deploy(cluster, config)
+    assert set(drained(lake)) == {one.name for one in node.disks}
+
+
+@scene("drained", "undone")
+def renaming_keeps_the_last_order_for_a_disk_that_was_once_away(cluster, how):
+    lake, config = start(cluster, nodes=4), cluster.config
+    node = config.sites["orca"].nodes[0]
+    lake.ingest(RUN.steps([0]))
+    lake.drain(node.name, drain=how == "undone")
+    cluster.stop(node.name)
+    aside = Path(node.data).rename(Path(node.data).with_name("aside"))
+    deploy(cluster, config)
+    cluster.stop(node.name)
+    shutil.rmtree(node.data)
+    aside.rename(node.data)
+    deploy(cluster, config)
+    lake.drain(node.name, drain=how == "drained")
+    cluster.stop(node.name)
+    node.name = "orca-node-9"
+    deploy(cluster, config)
+    assert set(drained(lake)) == ({node.name} if how == "drained" else set())
+
+
+@scene()
+def an_undo_holds_though_an_empty_disk_enrols_meanwhile(cluster):
+    lake = start(cluster, nodes=4)
+    *others, node = cluster.names(role="node")
+    for delay in range(12):
+        lake.drain(node)
+        cluster.stop(node)
+        shutil.rmtree(cluster.data(node))
+        cluster.start(node, wait=False)
+        time.sleep(delay / 20)
+        cluster.pause(*others)
+        threading.Thread(target=lambda: (time.sleep(1.5), cluster.resume(*others))).start()
+        lake.drain(node, drain=False)
+        time.sleep(5)
+        assert not drained(lake)
 
 
 def give_away_a_drained_name(cluster, how):

@@ -620,6 +620,9 @@ class DropCursor(Record):
 class Drain(Record):
     node: str
     drain: bool
+    serial: str = ""  # of the disk that serves under that name, if that is known
+    with_node: bool = False  # whether the order named the disk's node
+    like: str = ""  # It holds only while this name, or the disk with this serial, is drained.
 
 
 class NoteRemoval(Record):

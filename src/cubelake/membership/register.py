@@ -20,6 +20,7 @@ class Enrolled(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fiel
     since: int  # the index of the entry that said so
     copies: tuple[int, ...] = ()  # for each copy of it that was refused, where its journal ends
     drained: bool | None = None  # With None it is drained if the name `node` is.
+    with_node: bool = False  # whether it was drained as a disk of a whole node
 
 
 class Register:

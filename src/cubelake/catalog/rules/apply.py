@@ -158,7 +158,7 @@ def apply(state: State, record: r.AnyRecord) -> int:
         case r.DropCursor():
             return cursors.drop(tables, record)
         case r.Drain():
-            drains.drain(tables, record.node, record.drain)
+            drains.drain(tables, record)
         case r.NoteRemoval():
             is_removed = record.is_removed and record.node in tables.draining
             (tables.removed.add if is_removed else tables.removed.discard)(record.node)

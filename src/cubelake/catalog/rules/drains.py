@@ -2,14 +2,20 @@
 
 from msgspec.structs import replace
 
+from cubelake.catalog.records import Drain
 from cubelake.catalog.state.tables import Tables
 from cubelake.membership.register import Enrolled
 
 
-def drain(tables: Tables, name: str, is_drained: bool) -> None:
-    _list(tables, name, is_drained)
-    if tables.format >= 6 and (serial := _last_at(tables, name)):
-        _mark(tables, serial, is_drained)
+def drain(tables: Tables, record: Drain) -> None:
+    model, serving = tables.disks.get(record.like), tables.disks.get(record.serial)
+    if record.like and not (model.drained if model else record.like in tables.draining):
+        return
+    _list(tables, record.node, record.drain)
+    serial = record.serial if serving else _last_at(tables, record.node)
+    if tables.format >= 6 and serial:
+        marked = replace(tables.disks[serial], drained=record.drain, with_node=record.with_node)
+        tables.disks = tables.disks | {serial: marked}
 
 
 def follow_disk(tables: Tables, serial: str, before: Enrolled | None) -> None:

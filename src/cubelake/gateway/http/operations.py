@@ -8,7 +8,7 @@ from aiohttp import web
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from cubelake.catalog.log.moving import obey_move
-from cubelake.catalog.records import Drain, SetQuota
+from cubelake.catalog.records import SetQuota
 from cubelake.errors import BadRequest, Forbidden, NotFound, Unauthorized
 from cubelake.flow.tasks import all_of
 from cubelake.gateway.http.common import (
@@ -24,6 +24,7 @@ from cubelake.gateway.http.common import (
 from cubelake.gateway.operations.access import revocation_name
 from cubelake.gateway.operations.metrics import render_without_catalog
 from cubelake.gateway.operations.status import project_use
+from cubelake.gateway.upkeep.catalog.drains import ordered_drains
 from cubelake.gateway.upkeep.catalog.timekeeping import accept_clocks
 from cubelake.gateway.upkeep.sealing.orders import seal_now
 from cubelake.protocol.api import Sites
@@ -141,10 +142,8 @@ async def drain(request: web.Request) -> web.Response:
         kind = "disks" if any(disk.machine for disk in gateway.nodes.all.values()) else "nodes"
         raise BadRequest(f"that would leave {len(left)} {kind} for {copies} copies: add one")
     note(node=order.node, drain=order.drain)
-    names, node = set(disks), gateway.nodes.all[disks[0]].section.name
-    if node not in gateway.nodes.all and (node == order.node or not order.drain):
-        names.add(node)  # It stands for the disks that the node may get later.
-    await all_of([gateway.catalog.propose(Drain(name, order.drain)) for name in sorted(names)])
+    records = ordered_drains(view, gateway.nodes, order.node, order.drain)
+    await all_of([gateway.catalog.propose(record) for record in records])
     return reply(order)
 
 

@@ -24,12 +24,39 @@ def drains_for(view: View, nodes: Nodes, disk: NodeLink) -> list[Drain]:
     """What must be logged before a disk is enrolled, as a new one or under a new name."""
     known, node = view.disks.get(disk.serial), disk.section.name
     reused = {n for n in (disk.name, node) if n in view.removed and not _is_back(view, nodes, n)}
+    has_left = all(one.name not in view.draining for one in nodes.named(node))
     if known:  # From format 6 on, its enrolment moves its drain.
-        is_drained = view.format < 6 and known.node in view.draining
-    else:  # A node's drained disks may have left under another name.
-        has_left = all(one.name not in view.draining for one in nodes.named(node))
-        is_drained = node in view.draining and node not in reused and not has_left
-    return [Drain(disk.name, True)] if is_drained else [Drain(n, False) for n in sorted(reused)]
+        like = known.node if view.format < 6 and known.node in view.draining else ""
+    elif node in view.draining and node not in reused and not has_left:
+        like = node  # Otherwise the node's drained disks may have left under another name.
+    else:
+        like = _drained_with_node(view, nodes.named(node))
+    if like:
+        return [Drain(disk.name, True, like=like if view.format >= 6 else "")]
+    return [Drain(name, False) for name in sorted(reused)]
+
+
+def ordered_drains(view: View, nodes: Nodes, name: str, drain: bool) -> list[Drain]:
+    """What is logged when an operator drains a disk or a node, or undoes that."""
+    disks = nodes.named(name)
+    node = disks[0].section.name
+    records = [
+        Drain(disk.name, drain, disk.serial if disk.up else "", drain and node == name)
+        if view.format >= 6
+        else Drain(disk.name, drain)
+        for disk in disks
+    ]
+    if node not in nodes.all and (node == name or not drain):
+        records.append(Drain(node, drain))  # It stands for the disks that the node may get later.
+    return records
+
+
+def _drained_with_node(view: View, disks: list[NodeLink]) -> str:
+    """The serial of a disk whose whole node was drained, under whatever name, and still is."""
+    known = {one.serial: view.disks[one.serial] for one in disks if one.serial in view.disks}
+    if not all(one.drained or one.node in view.draining for one in known.values()):
+        return ""
+    return next((serial for serial, one in known.items() if one.with_node), "")
 
 
 def _is_back(view: View, nodes: Nodes, name: str) -> bool:
