@@ -32,6 +32,7 @@ def server_sent(cluster, count, last_id=None, **query):
     headers |= {"Last-Event-ID": last_id} if last_id else {}
     url = f"{cluster.url('kestrel')}/v1/events?{urlencode(query)}"
     with urllib.request.urlopen(urllib.request.Request(url, headers=headers)) as stream:
+        assert stream.headers["X-Accel-Buffering"] == "no"  # Otherwise nginx holds events back.
         lines = (line.decode().strip().partition(": ")[2] for line in stream if b": " in line)
         return [(next(lines), json.loads(next(lines))) for _ in range(count)]
 

@@ -146,7 +146,9 @@ async def _send_events(
     if not is_stream:
         return reply(await poll(query.after, query.wait))
     after = request.headers.get("Last-Event-ID", query.after)
-    response = web.StreamResponse(headers={"Content-Type": "text/event-stream"})
+    # Without the second header, nginx holds events back until its buffer is full.
+    headers = {"Content-Type": "text/event-stream", "X-Accel-Buffering": "no"}
+    response = web.StreamResponse(headers=headers)
     wait, noticed = 0.0, False
     try:
         while True:
