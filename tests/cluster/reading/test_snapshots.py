@@ -6,6 +6,7 @@ from datetime import datetime
 import pytest
 
 import cubelake
+from tests.as_a_user import grib
 from tests.cluster.reading.test_completeness import POINT, field, missing, times
 from tests.lake import Simulation, eventually
 
@@ -30,6 +31,23 @@ def test_steps_that_have_expired_since_are_missing_from_every_kind_of_read(lake)
         assert "since the snapshot" in [gap.note for gap in result.missing]
     with pytest.raises(cubelake.Incomplete, match="expired"):
         lake.open_dataset(selector | {"date": "19900101/19900102"}, as_of=snapshot)
+
+
+def test_a_superseded_first_step_stays_missing_when_the_forecast_goes_on(lake):
+    def save(step, attempt, params=(165, 167)):
+        fields = [grib(20000101, step=step, param=n, seed=attempt, expver="sup0") for n in params]
+        lake.ingest(fields, "orca", attempt=attempt)
+
+    request = {"expver": "sup0", "date": 20000101, "step": 0}
+    for step in range(4):
+        save(step, 1)
+    lake.restart(request, 2)
+    save(0, 2, [165])
+    first = lake.download(request | {"param": "all"}, partial=True)
+    assert [(gap.reason, gap.key["param"]) for gap in first.missing] == [("superseded", "167")]
+    save(4, 2)
+    again = lake.download(request | {"param": "all"}, partial=True, as_of=first.snapshot)
+    assert again.missing == first.missing
 
 
 def test_a_later_declaration_changes_no_snapshot(lake):

@@ -281,7 +281,10 @@ def before_going_on(
             return packed
         if is_spaced or (shown.first, shown.stride) != (now.first, now.stride):
             return now.until(shown.last).pack()
-        return replace(shown, declared=now.declared).pack()
+        leads = unpack_set(now.packed_leads)  # The record also counts superseded steps.
+        leads = leads[leads <= shown.lead_bounds[1]]
+        own = pack_set(leads) if is_amended and len(leads) else shown.packed_leads
+        return replace(shown, declared=now.declared, packed_leads=own).pack()
 
     is_long = len(streams) > FEW or sum(one.last for one in streams) > LONG_RUN
     if is_long and not is_amended:

@@ -231,12 +231,14 @@ class _PartJudge:
         if expired is not None:  # Otherwise the stocks tell it.
             lapsed = self.lapsed.codes, self.lapsed_beside.codes
             traits = (*traits[:-1], combine(self.table.size, traits[-1], *lapsed))
+        has_series = False
         for case in self.sorting.cases(self.rows[~idle[self.rows]], *traits):
             if self._decide_case(case):
                 answered.update(self.sorting.combinations(case[:, 0]))
                 named.answer(case.ravel())
+                has_series = has_series or not self._is_constant(case)
         # `all` means what is stored. What else it could mean only explains an empty answer.
-        rows = self.rows[idle[self.rows]]
+        rows, only_constants = self.rows[idle[self.rows]], bool(answered) and not has_series
         explains = np.zeros(self.table.size, np.int64)
         if len(rows) and not answered.issuperset(self.sorting.combinations(rows)):
             _, some, back = np.unique(self.sorting.slots[rows], True, True)
@@ -246,6 +248,7 @@ class _PartJudge:
         for case in self.sorting.cases(rows, explains, *traits) if len(rows) else ():
             for candidate in self._rivals(case):
                 telling = explains[case[0, 0]] and self._would_explain(candidate, case)
+                telling = telling or (only_constants and self._has_lost_steps(candidate))
                 only_holes = not (telling or self._sighted(candidate))
                 if self._account_for(candidate, case, only_holes=only_holes):
                     answered.update(self.sorting.combinations(case[:, 0]))
@@ -253,6 +256,14 @@ class _PartJudge:
         self._report_unanswered(answered, selector)
         for key in named.unanswered(selector, answered):
             self._report_lacking(key, None, self.silent)
+
+    def _is_constant(self, case: Ints) -> bool:
+        cadences = tuple(own.cadence for own in self.table.stocks.at(case[0]))
+        return self.timelines.schedule(cadences).only_step is not None
+
+    def _has_lost_steps(self, candidate: Candidate) -> bool:
+        """Whether it is a live series that had times asked. A constant does not answer for it."""
+        return has_expired(candidate) and any(own.ends for own in candidate.holdings)
 
     def _would_explain(self, candidate: Candidate, case: Ints) -> bool:
         """Whether the candidate had some of the times asked, or its run has some of the dates."""
