@@ -68,3 +68,21 @@ def test_a_correction_has_an_extension_from_format_5(release, monkeypatch):
         end_maintenance(kestrel, "kestrel")
         got = orca.download({"param": 167, "date": f"{day(0)}/to/{day(3)}"})
     assert set(got.messages()) == {STEPS[0], fixed, *STEPS[2:]}
+
+
+def test_a_closed_site_applies_a_takeover_of_format_5_before_the_lake_moves(release, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", release(5)["PYTHONPATH"])
+    with lake(sites=["kestrel", "orca"], nodes=1, copies=1, gateways=1) as c:
+        monkeypatch.undo()
+        kestrel, orca = c.connect("kestrel"), c.connect("orca")
+        kestrel.ingest(STEPS[:2], site="kestrel", attempt=1)
+        kestrel.maintenance("kestrel")
+        orca.ingest(retaken := [grib(day(at), seed=1) for at in (0, 1)], site="orca", attempt=2)
+        orca.withdraw({"expver": "0001", "date": day(1)}, "wrong forcing")
+        restart(c, c.names())
+        awaited = ["kestrel to apply a takeover"]
+        eventually(lambda: orca.status("orca")["catalog"]["upgrade_waits_for"] == awaited)
+        end_maintenance(kestrel, "kestrel")
+        eventually(lambda: {orca.status(one)["catalog"]["format"] for one in orca.sites} == {6})
+        got = orca.download({"param": 167, "date": [day(0), day(1)]}, partial=True)
+    assert got.messages() == retaken[:1]

@@ -71,7 +71,7 @@ from cubelake.gateway.upkeep.catalog.rereading import reread_stored_fields
 from cubelake.gateway.upkeep.catalog.scrubbing import scrub_catalog
 from cubelake.gateway.upkeep.catalog.spent_claims import DROP_EVERY, SpentClaims
 from cubelake.gateway.upkeep.catalog.timekeeping import keep_time
-from cubelake.gateway.upkeep.catalog.upgrade import site_reads_format, upgrade_when_ready
+from cubelake.gateway.upkeep.catalog.upgrade import Upgrader, site_reads_format
 from cubelake.gateway.upkeep.janitor import Janitor
 from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.sealing.orders import SealNow
@@ -217,6 +217,7 @@ class Gateway:
         folder = Path(config.locate(name).section.data)
         self.tally = Tally(folder, nodes.now, lambda run: catalog.view.published_names(run))
         self.usage = UsageReporter(catalog, gateways, asker, self.tally)
+        self._upgrader = Upgrader(catalog, nodes, gateways, asker)
         self._reporter = Reporter(
             section, catalog, nodes, gateways, settings, credentials, background
         )
@@ -237,7 +238,7 @@ class Gateway:
             **self.token_lister.handlers,
         }
         always = siblings, forwarder, spreader, learner, self.access, self._keeper, self.mirrors
-        for part in (*always, self.usage, self.accounts, self._spent_claims):
+        for part in (*always, self.usage, self.accounts, self._spent_claims, self._upgrader):
             routes.handlers |= part.handlers
         for serving in (
             reads,
@@ -323,7 +324,7 @@ class Gateway:
             repeat(self._janitor.trim_cached_copies, 10 * beat)
         repeat(self._janitor.rebalance, 4 * beat)
         repeat(self._janitor.take_stock, settings.scrub_pause)
-        repeat(lambda: upgrade_when_ready(catalog, nodes, gateways), beat)
+        repeat(self._upgrader.upgrade_when_ready, beat)
         repeat(
             lambda: reread_stored_fields(catalog, gateways, self.reader, self._upload_threads), beat
         )
@@ -359,6 +360,7 @@ class Gateway:
             self.mirrors.report(reader),
         )
         status.mirrors, status.longest_mirror_lag = mirrors
+        status.catalog.upgrade_waits_for = self._upgrader.waits_for()
         status.maintenance = replace(
             status.maintenance,
             in_doubt=self.accounts.in_doubt(),

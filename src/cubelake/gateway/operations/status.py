@@ -9,7 +9,6 @@ from cubelake.catalog.supervisor.coordinator import statuses, supervisors_of
 from cubelake.catalog.view import View
 from cubelake.config import Settings, SiteConfig
 from cubelake.errors import Unavailable
-from cubelake.gateway.upkeep.catalog.upgrade import upgrade_waits_for
 from cubelake.gateway.upkeep.janitor import Janitor
 from cubelake.gateway.writing.committing.staged import project_staged_for, waiting_bytes
 from cubelake.host.process import Background
@@ -144,7 +143,6 @@ class Reporter:
             lake=view.lake or None,
             log_holders=[node.name for node in self._catalog.log_replicas.holders()],
             streams_to_reread=len(view.unread),
-            upgrade_waits_for=upgrade_waits_for(self._catalog, self._nodes, self._gateways),
             trouble=None if available else self._catalog.trouble,
         )
 

@@ -1,0 +1,15 @@
+# 2742. An upgrade forgets a takeover
+
+**Status.** Fixed.
+
+**Found by.** A model testing the operator's tools.
+
+**How it showed.** In format 5, attempt 2 took over the steps of a site that was closed or cut off. The lake was upgraded before that site had heard. Attempt 1 then came back, as a rival, or as the whole of a step that had been withdrawn.
+
+**Cause.** A takeover of format 5 is a mere claim, and in format 6 only an order hides a field. The rule went by the format of the site that took the news.
+
+**Fix.** No site moves to format 6 while any site with fields of a run lacks a takeover of it that another knows of. A site that finds another one moved follows at once, since it could not take that one's facts otherwise. Applying the old rule by each claim's age was considered, but claims do not record their format, and the gateway's comparison before them differs too.
+
+**Cost.** A closed site that lacks a takeover, or any later hiding in a run with attempts, keeps the lake in format 5 until its maintenance ends. Status names it.
+
+**Tests.** `test_a_closed_site_applies_a_takeover_of_format_5_before_the_lake_moves` in `tests/compatibility/test_maintenance_across_an_upgrade.py`.
