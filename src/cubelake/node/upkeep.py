@@ -1,12 +1,14 @@
 """What a node does for its disk without being asked."""
 
 import asyncio
+import bisect
 import errno
 import logging
 from collections.abc import Callable
 from pathlib import Path
 
 from cubelake.config import Settings
+from cubelake.errors import Unavailable
 from cubelake.flow.rate import Rate
 from cubelake.host.process import Background
 from cubelake.node.copies.repairing import CopyRepairer
@@ -37,6 +39,7 @@ class DiskUpkeep:
         self._copy_repairer, self._shard_repairer = copy_repairer, shard_repairer
         self._journal, self._settings = journal, settings
         self._drafts_seen: set[tuple[Path, int]] = set()
+        self._scrub_from: int | None = None
 
     def start(self, background: Background) -> None:
         background.repeat(self.discard_drafts, self._settings.abandon_after)
@@ -62,9 +65,20 @@ class DiskUpkeep:
         self._drafts_seen = await asyncio.to_thread(discard, self._drafts_seen)
 
     async def scrub(self) -> None:
-        await asyncio.to_thread(self._journal().verify)
-        numbers = sorted(self._disk.numbers())
-        start = runtime().random.randrange(len(numbers) + 1)  # or restarts would starve the last
+        try:
+            await asyncio.to_thread(self._journal().verify)
+        except Unavailable:
+            await self._scrub_volumes()
+            raise
+        await self._scrub_volumes()
+
+    async def _scrub_volumes(self) -> None:
+        """Each pass begins at the same number, so that no volume waits longer than one takes."""
+        if not (numbers := sorted(self._disk.numbers())):
+            return
+        if self._scrub_from is None:  # It is random, or restarts would starve the last.
+            self._scrub_from = runtime().random.choice(numbers)
+        start = bisect.bisect_left(numbers, self._scrub_from)
         rate = Rate(max(self._settings.scrub_rate, self._disk.field_bytes / SCRUB_WITHIN))
         for number in numbers[start:] + numbers[:start]:
             scrubber = self._shard_repairer if self._disk.has_shard(number) else self._copy_repairer

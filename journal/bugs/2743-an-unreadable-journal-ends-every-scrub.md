@@ -1,0 +1,15 @@
+# 2743. An unreadable journal ends every scrub
+
+**Status.** Fixed.
+
+**Found by.** A model testing the operator's tools.
+
+**How it showed.** While reads of a disk's journal failed, none of its volumes was scrubbed, and a damaged field stayed.
+
+**Cause.** A pass checked the journal first, and ended with its error.
+
+**Fix.** The pass goes on, and raises that error at its end, for status.
+
+**Cost.** None.
+
+**Tests.** `test_a_journal_that_cannot_be_read_is_reported_and_ends_no_pass` in `tests/node/test_scrub_passes.py`.
