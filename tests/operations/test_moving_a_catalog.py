@@ -80,12 +80,15 @@ def test_a_move_may_add_a_gateway_and_rename_a_node_but_waits_for_all_nodes(site
     site.describe(f"{K1}, {K2}", NODES, f"{renamed}, {K1}, {K2}")
     assert "moves to etcd" in site.move()
     assert "has moved it to etcd" in health_of_first_gateway(before)
+    site.shell.run("rm -r federation/machines")  # as if it had been interrupted
+    assert "moves to etcd" in site.move()
     site.unit("restart", "gateway", K1)
     eventually(lambda: "has moved it to etcd" in health_of_first_gateway(before))
     site.unit("stop", "gateway", K1)
     site.unit("stop", "node", K3)
     site.shell.run("deploy")
     site.write_and_read()
+    assert "already" in site.move()
 
     site.describe(nodes=f"{renamed}, {K1}, {K2}")  # It finds the file that it left behind.
     assert "catalog.sqlite" in site.move()

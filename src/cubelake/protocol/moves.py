@@ -5,6 +5,7 @@ from typing import Literal
 import msgspec
 
 MOVE_PATH = "/v1/admin/catalog-move"
+MOVED_TO = "the site has moved it to"  # The command looks for this in a gateway's refusal.
 
 
 class MoveOrder(msgspec.Struct, forbid_unknown_fields=True):

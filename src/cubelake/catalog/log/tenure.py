@@ -16,6 +16,7 @@ from cubelake.errors import Unavailable
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.node.calls import StoreClaim
+from cubelake.protocol.moves import MOVED_TO
 from cubelake.runtime import runtime
 
 IsFilled = Callable[[], Awaitable[bool]]  # whether this gateway's store needs no rebuild
@@ -75,7 +76,7 @@ class Tenure:
 
     def _left_behind(self, store: str) -> Unavailable:
         return Unavailable(
-            f"the site has moved it to {store}, and this gateway started with {self.store}."
+            f"{MOVED_TO} {store}, and this gateway started with {self.store}."
             " Deploy, and restart the gateway. If `cubelake catalog move` did not end, repeat it"
         )
 

@@ -10,7 +10,7 @@ from cubelake.cli.options import folder_argument
 from cubelake.config import LakeConfig, TlsConfig
 from cubelake.errors import BadRequest, NotFound, Unavailable
 from cubelake.local.control import call_gateway
-from cubelake.protocol.moves import MOVE_PATH, MoveOrder
+from cubelake.protocol.moves import MOVE_PATH, MOVED_TO, MoveOrder
 from cubelake.security.federation.bundles import Federation, next_config, write_federation
 from cubelake.security.federation.description import Description, read_description
 from cubelake.security.federation.earlier import running_config
@@ -57,6 +57,8 @@ def move_catalog(
     config = next_config(description, folder, earlier, moving=site)
     before, after = earlier.sites[site], config.sites[site]
     if after.store == before.store:
+        if _awaits_deploy(earlier, folder, site):  # An earlier try wrote the config.
+            return write_federation(description, folder, earlier, config)
         raise BadRequest(f"{site} keeps its catalog in {after.store} already")
     # The new store is rebuilt from the nodes, and a new node looks like one that lost its log.
     if sorted(d.data for _, d in after.disks()) != sorted(d.data for _, d in before.disks()):
@@ -72,11 +74,27 @@ def move_catalog(
     return write_federation(description, folder, earlier, config)
 
 
+def _awaits_deploy(config: LakeConfig, folder: Path, site: str) -> bool:
+    """Whether a gateway has paused for the move to the config's store, and none serves."""
+    config, refusals = _with_folders_keys(config, folder), []
+    for gateway in config.sites[site].gateways:
+        try:
+            call_gateway(config, gateway, "GET", "/v1/health", timeout=STOPPED_WAIT)
+            return False
+        except Unavailable as error:
+            refusals.append(str(error))
+    return any(f"{MOVED_TO} {config.sites[site].store}," in one for one in refusals)
+
+
+def _with_folders_keys(config: LakeConfig, folder: Path) -> LakeConfig:
+    return replace(config, tls=config.tls and TlsConfig(folder=str(folder / "tls")))
+
+
 def tell_gateways(
     config: LakeConfig, folder: Path, site: str, stopped: Collection[str], order: MoveOrder
 ) -> None:
     key = derive((folder / "secret").read_bytes().strip(), order.label(site)).hex()
-    config = replace(config, tls=config.tls and TlsConfig(folder=str(folder / "tls")))
+    config = _with_folders_keys(config, folder)
     for gateway in config.sites[site].gateways:
         wait = STOPPED_WAIT if gateway.name in stopped else ANSWER_WAIT
         try:
