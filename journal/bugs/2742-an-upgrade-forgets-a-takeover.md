@@ -8,7 +8,7 @@
 
 **Cause.** A takeover of format 5 is a mere claim, and in format 6 only an order hides a field. The rule went by the format of the site that took the news.
 
-**Fix.** No site moves to format 6 while any site with fields of a run lacks a takeover of it that another knows of. A site that finds another one moved follows at once, since it could not take that one's facts otherwise. Applying the old rule by each claim's age was considered, but claims do not record their format, and the gateway's comparison before them differs too.
+**Fix.** No site moves to format 6 while any site with fields of a run lacks a takeover of it that another knows of. A site that finds another one moved follows at once, since it could not take that one's facts otherwise. That was not enough: a returning site could no longer learn what a withdrawn field's bytes had been, and kept its own as `mixed`. The uploading site now tells it the digests that format 5 kept. Applying the old rule by each claim's age was considered, but claims do not record their format, and the gateway's comparison before them differs too.
 
 **Cost.** A closed site that lacks a takeover, or any later hiding in a run with attempts, keeps the lake in format 5 until its maintenance ends. Status names it.
 

@@ -1,14 +1,21 @@
 """How a site in format 5 took the verdicts on fields whose keys a higher attempt had claimed."""
 
+import msgspec
+import numpy as np
+import xxhash
+
 from cubelake.catalog.frozen import findings, half_steps
 from cubelake.catalog.frozen.findings import Contest
 from cubelake.catalog.records import Learn
 from cubelake.catalog.simulations import hiding, overtaking
 from cubelake.catalog.state.indexed import State
-from cubelake.simulations.attempts import Claims
+from cubelake.model.field import Identity
+from cubelake.model.moments import Moment
+from cubelake.simulations.attempts import Attempt, Claims
 from cubelake.simulations.record import RunRecord
 
-_MOST_KEPT = 100_000 * 24  # bytes of labelled digests
+_LABELLED = np.dtype([("label", "<u8"), ("digest", "V16")])
+_MOST_KEPT = 100_000 * _LABELLED.itemsize  # bytes
 
 
 def contested(
@@ -31,3 +38,13 @@ def keep_digests(by_run: dict[str, bytes], name: str, packed: bytes) -> None:
         _, largest = max((len(own), run) for run, own in by_run.items())
         if rest := by_run.pop(largest)[excess:]:
             by_run[largest] = rest
+
+
+def digests_brought(
+    kept: bytes, attempt: Attempt, keys: list[tuple[Identity, Moment]]
+) -> dict[int, bytes]:
+    """Returns the attempt's digests among a run's kept ones, by their places among the keys."""
+    labels = [xxhash.xxh3_64_intdigest(msgspec.msgpack.encode((*key, attempt))) for key in keys]
+    rows = np.frombuffer(kept, _LABELLED)
+    known = dict(rows[np.isin(rows["label"], np.array(labels, "<u8"))].tolist())
+    return {at: known[label] for at, label in enumerate(labels) if label in known}

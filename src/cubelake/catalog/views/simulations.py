@@ -133,6 +133,9 @@ class SimulationView(FieldView):
         """The stamp of the last urgent fact that was stated here. For a snapshot it is unknown."""
         return self._tables.last_stamp if self.as_of is None and self.format >= 3 else math.inf
 
+    def kept_digests(self, default_name: str) -> bytes:
+        return self._tables.kept_digests.get(default_name, b"")
+
     def has_forgotten(self, run: RunName) -> bool:
         """Whether the site has forgotten any stream of the run."""
         return run in self._tables.lapsed or RunName(run.name) in self._tables.lapsed

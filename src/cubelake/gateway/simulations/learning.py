@@ -32,7 +32,9 @@ class Learner:
         self._catalog, self._asker, self._reader = catalog, asker, reader
         self._background, self._compare_noted = background, compare_noted
         self._comparing: dict[RunName, asyncio.Task[None]] = {}
-        self.handlers: Handlers = {older_news.Brought: functools.partial(older_news.answer, asker)}
+        self.handlers: Handlers = {
+            older_news.Brought: functools.partial(older_news.answer, catalog, asker)
+        }
 
     async def learn(self, news: RunRecord) -> None:
         """Leaves the record as it is if the news cannot be taken yet.

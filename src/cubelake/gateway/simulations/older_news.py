@@ -3,7 +3,11 @@
 import itertools
 from collections import defaultdict
 
+import numpy as np
+
+from cubelake.catalog.frozen.contests import digests_brought
 from cubelake.catalog.frozen.findings import Contest
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Learn
 from cubelake.catalog.view import View
 from cubelake.gateway.other_sites.asking import Asker
@@ -12,6 +16,7 @@ from cubelake.gateway.simulations.calls import Compare, Place, Run, Span
 from cubelake.gateway.simulations.comparing import comparison_of
 from cubelake.gateway.simulations.selecting import selections_of
 from cubelake.gateway.simulations.sparing import FIELDS_A_CALL, fingerprints_of
+from cubelake.model.moments import Moments
 from cubelake.runtime import runtime
 from cubelake.simulations.attempts import Attempt
 from cubelake.simulations.fingerprints import fingerprint
@@ -28,8 +33,18 @@ class Brought(Call[dict[int, bytes] | None]):
     is_direct: bool = True  # whether it is sent to that site itself
 
 
-async def answer(asker: Asker, call: Brought, body: memoryview) -> dict[int, bytes] | None:
-    return (await asker.ask(call.site, call.fields)).digests if call.is_direct else None
+async def answer(
+    catalog: Replica, asker: Asker, call: Brought, body: memoryview
+) -> dict[int, bytes] | None:
+    """The digests that the site has kept outlast the fields, which may have been withdrawn."""
+    if not call.is_direct:
+        return None
+    asked = call.fields
+    readable = (await asker.ask(call.site, asked)).digests
+    identities = (asked.variables[at].identity for at in np.frombuffer(asked.which, "<i8").tolist())
+    keys = [*zip(identities, Moments.unpack(asked.moments).pairs(), strict=True)]
+    kept = catalog.view.kept_digests(asked.span.run.name)
+    return readable | digests_brought(kept, call.attempt, keys)
 
 
 async def judged(view: View, reader: FieldReader, asker: Asker, news: RunRecord) -> Learn:
