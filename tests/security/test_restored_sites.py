@@ -42,6 +42,7 @@ def test_a_site_that_is_restored_from_before_the_first_project_opens_no_run(make
         shutil.rmtree(folder)
         shutil.copytree(tmp_path / folder.name, folder)
     cluster.start(*names)
+    lake.maintenance("kestrel", end=True, stopped=["orca"])
     lake.ingest(run.steps([1]))
     assert not ana.download(run.request([1]), partial=True)
 

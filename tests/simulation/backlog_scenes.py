@@ -7,6 +7,7 @@ import time
 
 import pytest
 
+from checks.simulation.runtime import give_identity, identity_of
 from cubelake.catalog.log.creating import CreationOrder
 from cubelake.config import save_config
 from cubelake.errors import Conflict, Unavailable
@@ -14,7 +15,7 @@ from tests.lake import PARAMS
 from tests.simulation.drain_scenes import deploy
 from tests.simulation.maintenance_scenes import SELECTOR, day, everything, heard, listed
 from tests.simulation.scenes import scene_in
-from tests.simulation.site_scenes import DAYS, POINT, RIVAL, RUN, start
+from tests.simulation.site_scenes import DAYS, POINT, RIVAL, RUN, point, start
 
 SCENES = {}
 scene = functools.partial(scene_in, SCENES)
@@ -191,12 +192,13 @@ def a_repeated_extension_reaches_the_site_that_missed_it(cluster):
     assert lasts_long(lynx.ingest(RIVAL.steps([1]), "lynx", replace=True))
 
 
-def restore_behind_a_cut(cluster, meanwhile):
-    """Kestrel closes, and is then restored whole from a backup of before that."""
+def restore_behind_a_cut(cluster, meanwhile, how="files"):
+    """Kestrel closes, and is then restored whole from a backup or a snapshot of before that."""
     folders, orca = [*cluster.folder.glob("data/kestrel-*")], cluster.connect("orca")
     stop(cluster, "kestrel")
     for folder in folders:
         shutil.copytree(folder, f"{folder}.backup")
+    identities = {path: identity_of(path) for one in folders for path in sorted(one.rglob("*"))}
     resume(cluster, "kestrel")
     orca.maintenance("kestrel")
     meanwhile()
@@ -205,14 +207,44 @@ def restore_behind_a_cut(cluster, meanwhile):
     for folder in folders:
         shutil.rmtree(folder)
         shutil.copytree(f"{folder}.backup", folder)
+    for path, identity in identities.items() if how == "snapshot" else ():
+        give_identity(path, identity)
     resume(cluster, "kestrel")
 
 
-@scene()
-def a_site_that_was_restored_from_before_it_closed_gets_the_extension(cluster):
+@scene("heals", "stopped")
+def a_restored_site_saves_nothing_while_another_may_answer_for_it(cluster, how):
+    kestrel, orca = start(cluster, ["kestrel", "orca"])
+    kestrel.ingest(RUN.steps(DAYS))
+    orca.copy(SELECTOR, "orca")
+    restore_behind_a_cut(cluster, lambda: None)
+    for _ in range(2):
+        with pytest.raises(Unavailable, match="restored"):
+            kestrel.ingest(RUN.steps([4]), "kestrel")
+        RUN.check(everything(orca), DAYS)
+        RUN.check(point(kestrel), DAYS)
+        stop(cluster, "kestrel")
+        resume(cluster, "kestrel")
+    if how == "stopped":
+        stop(cluster, "orca")
+        kestrel.maintenance("kestrel", end=True, stopped=["orca"])
+    else:
+        cluster.links.heal("kestrel", "orca")
+        time.sleep(10)
+        cluster.links.cut("kestrel", "orca")
+    stop(cluster, "kestrel")  # A plain restart waits for nobody.
+    resume(cluster, "kestrel")
+    assert kestrel.ingest(RUN.steps([4]), "kestrel").steps[0].status == "saved"
+    cluster.links.heal("kestrel", "orca")
+    resume(cluster, "orca")
+    RUN.check(everything(orca), [*DAYS, 4])
+
+
+@scene("files", "snapshot")
+def a_site_that_was_restored_from_before_it_closed_gets_the_extension(cluster, how):
     kestrel, orca = start(cluster, ["kestrel", "orca"])
     kestrel.ingest(RUN.steps(DAYS), expires="100s")
-    restore_behind_a_cut(cluster, lambda: orca.extend(day(1), "1y"))
+    restore_behind_a_cut(cluster, lambda: orca.extend(day(1), "1y"), how)
     cluster.links.heal("kestrel", "orca")
     time.sleep(120)
     assert readable(orca) == [1]

@@ -16,7 +16,7 @@ def all_has_the_steps_that_a_restored_site_acknowledges(cluster):
     kestrel, orca = start(cluster, ["kestrel", "orca"])
     kestrel.ingest(RUN.steps(days := list(DAYS)))
     orca.copy(SELECTOR, "orca")
-    restore_behind_a_cut(cluster, lambda: None)
+    restore_behind_a_cut(cluster, lambda: None, "snapshot")
     with contextlib.suppress(Unavailable):
         kestrel.ingest(RUN.steps([4]), "kestrel")
         days.append(4)

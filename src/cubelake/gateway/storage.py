@@ -39,6 +39,7 @@ def open_storage(
     nodes = Nodes(site, credentials, settings, background, register, gateway)
     log_replicas = LogReplicas(nodes, lambda: catalog.view, settings)
     catalog: Replica = Replica(store, log_replicas, settings.site_deadline)
+    catalog.is_alone = len(config.sites) == 1
     catalog.witness = stalls = Stalls(nodes.connected)
     background.repeat(stalls.watch, LOOK_EVERY)
     if peers := supervisors_of(config.sites[site], credentials):

@@ -5,6 +5,13 @@ from tests.cluster.failures.test_restores import copy_aside, restore
 from tests.lake import eventually
 
 
+def start_without_orca(cluster):
+    cluster.start(*(name for name in cluster.names() if name not in cluster.names("orca")))
+    kestrel = cluster.connect("kestrel")
+    eventually(lambda: all(one["up"] for one in kestrel.status()["links"] if one["site"] != "orca"))
+    kestrel.maintenance("kestrel", end=True, stopped=["orca"])
+
+
 def test_a_restored_site_relearns_its_own_orders_though_it_has_stated_later_facts(make_cluster):
     cluster = make_cluster(sites=["kestrel", "orca", "lynx"], nodes=1, copies=1, gateways=1)
     kestrel, data, run = cluster.connect("kestrel"), cluster.folder / "data", {"expver": "0001"}
@@ -16,7 +23,7 @@ def test_a_restored_site_relearns_its_own_orders_though_it_has_stated_later_fact
     kestrel.withdraw(run | {"date": day(1)}, "wrong forcing")
     kestrel.restart(run | {"date": f"{day(4)}/to/.."}, 2)
     restore(cluster, *(path.name for path in data.glob("[kl]*")))
-    cluster.start(*cluster.names("kestrel"), *cluster.names("lynx"))
+    start_without_orca(cluster)
     kestrel.ingest(grib(day(6)), attempt=2)
     cluster.start(*cluster.names("orca"))
 
@@ -40,7 +47,7 @@ def test_an_order_that_is_relearnt_spares_what_a_takeover_has_sent_again(make_cl
     kestrel.ingest(grib(day(0), seed=1), attempt=2)
     kestrel.withdraw(days | {"date": [day(1), day(2)]}, "wrong forcing")
     restore(cluster, *(path.name for path in data.glob("kestrel*")))
-    cluster.start(*cluster.names("kestrel"))
+    start_without_orca(cluster)
     kestrel.ingest(sent := [grib(day(0)), grib(day(1))], attempt=3)
     cluster.start(*cluster.names("orca"))
     eventually(lambda: kestrel.download(days, partial=True).messages() == sent)
@@ -57,7 +64,7 @@ def test_another_sites_withdrawal_spares_what_a_takeover_has_sent_again(make_clu
         kestrel.ingest(grib(day(at), expver="0002"))
     cluster.connect("orca").withdraw(days, "wrong forcing")
     restore(cluster, *(path.name for path in data.glob("kestrel*")))
-    cluster.start(*cluster.names("kestrel"))
+    start_without_orca(cluster)
     kestrel.ingest(grib(day(0)), attempt=2)
     cluster.start(*cluster.names("orca"))
     eventually(lambda: len(kestrel.download(days, partial=True).messages()) < 2)
@@ -72,7 +79,7 @@ def test_another_sites_takeover_spares_what_a_later_one_has_sent_again(make_clus
     copy_aside(cluster)
     cluster.up().connect("orca").ingest([grib(day(at), seed=1) for at in (0, 1)], attempt=2)
     restore(cluster, *(path.name for path in data.glob("kestrel*")))
-    cluster.start(*cluster.names("kestrel"))
+    start_without_orca(cluster)
     kestrel.ingest(grib(day(0)), attempt=3)
     cluster.start(*cluster.names("orca"))
     eventually(lambda: len(kestrel.download(days, partial=True).messages()) < 2)

@@ -94,6 +94,12 @@ def doubt(
     return None
 
 
+def rests_on_copies(nodes: Sequence[ReplicaStanding], quorum: Quorum) -> bool:
+    """Whether the holders show signs of a restore, and are enough to have lost an entry by it."""
+    unsound = [node for node in nodes if node.is_holder and node.up and not node.sound]
+    return any(node.restored for node in unsound) and quorum.is_met_by(unsound)
+
+
 def doubt_after_restart(waiting: str) -> str | None:
     """The nodes that answer agree with the store, but they would after a snapshot too."""
     return f"{waiting} if a machine that has restarted was set back to a snapshot"

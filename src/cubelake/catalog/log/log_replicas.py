@@ -10,7 +10,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from cubelake.catalog.eras import Mark
-from cubelake.catalog.log.belief import Quorum, ReplicaStanding, doubt, list_names
+from cubelake.catalog.log.belief import Quorum, ReplicaStanding, doubt, list_names, rests_on_copies
 from cubelake.catalog.log.holders import HOLDERS, SpareKeepers, choose_holders, holders_of
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.storage_view import StorageView
@@ -119,6 +119,9 @@ class LogReplicas:
     async def refresh(self) -> None:
         """Sends heartbeats now, since the last ones may be from before a restore."""
         await asyncio.gather(*(node.check() for node in self._nodes.up()))
+
+    def rests_on_copies(self, standings: Sequence[ReplicaStanding], state: State) -> bool:
+        return rests_on_copies(self._mark_holders(standings, state), self.quorum)
 
     def doubt(self, standings: Sequence[ReplicaStanding], state: State) -> str | None:
         """Returns a reason if the log may go further than both the state and those who answered."""

@@ -105,6 +105,7 @@ class Replica:
         self.creation: CreationOrder | None = None
         self.explain_silence: Callable[[], Awaitable[str | None]] | None = None  # of the store
         self.require_standing: Callable[[], None] = lambda: None  # to change the catalog
+        self.is_alone = True  # whether its site was the lake's only one when it started
         self._read_wait = read_wait
         self._trusted = False  # until the store has been compared with the nodes
         self._is_failing = False  # from a sync that gives up, until one succeeds
@@ -112,6 +113,7 @@ class Replica:
         self._compared_at = -math.inf  # when the comparison that made it trusted began
         self._nodes_are_stale = False  # what they last said may be from before the store restarted
         self._owes_era = True  # since it last came to be trusted
+        self._owes_restore = False  # a note that the site may have been set back
         self._refuted = 0  # a generation in which the store is known to have lost entries
         self._current_at = -math.inf  # when the last read that succeeded began
         self._readers = WaitingLine[None, None]()
@@ -136,7 +138,7 @@ class Replica:
 
     @property
     def ready(self) -> bool:
-        return self._trusted and _is_open(self.state)
+        return self._trusted and _is_open(self.state) and not self._owes_restore
 
     @property
     def format(self) -> int:
@@ -458,11 +460,17 @@ class Replica:
 
             # 6. Use a new generation only once the nodes have its checkpoint, and a lake of
             # formats 1 to 3 only once it is migrated. One entry does both.
-            if _is_open(state):
-                if self.tenure:
-                    self.tenure.require_current(self.log_replicas.holders())
-                return page
-            await self._anchor(state, page)
+            if not _is_open(state):
+                await self._anchor(state, page)
+                continue
+
+            # 7. Note a restore before any change is taken.
+            if self._owes_restore:
+                await self._note_restore(state, page)
+                continue
+            if self.tenure:
+                self.tenure.require_current(self.log_replicas.holders())
+            return page
 
     async def _claim_nodes(self) -> None:
         if self.tenure and (not self._trusted or self.tenure.is_contested()):
@@ -493,9 +501,30 @@ class Replica:
         self.log_replicas.refuse_forked(standings, state)
         if self.creation:
             self.creation.remove()
+        self._owes_restore |= self._may_be_restored(state, standings)
         self._trusted = self._owes_era = True
         self._believed = state
         return True
+
+    def _may_be_restored(self, state: State, standings: Sequence[ReplicaStanding]) -> bool:
+        """Only other sites can tell, and only they can be misled by it."""
+        is_vouched = self._believed is state or (self.witness and self.witness.is_confirmed())
+        if self.is_alone or is_vouched or state.tables.format < 6:
+            return False
+        return self.log_replicas.rests_on_copies(standings, state)
+
+    async def _note_restore(self, state: State, page: Page) -> None:
+        """The checkpoint ends the disks' signs of it, so that a later start does not wait again."""
+        if state.tables.maintenance.stage != "over":
+            await self._replicate_checkpoint(state)
+            self._owes_restore = False
+        elif page.committed < page.head:
+            await self._finish_pending(page)
+        elif state.index == page.head:
+            note = records.AdvanceMaintenance(state.tables.maintenance.period, "rescued")
+            entry = encode_entry([*self._opening(), note], self.format)
+            if await self.store.append(state.generation, page.head + 1, entry):
+                await self._commit(state, page.head + 1, entry)
 
     def _require_no_doubt(self, state: State, standings: Sequence[ReplicaStanding]) -> None:
         if state.index == state.tables.rescued != 0:

@@ -42,8 +42,9 @@ def refusal(tables: Tables) -> str:
     if tables.maintenance.stage != "rescued":
         return f"{tables.site} is in maintenance, and takes no changes"
     return (
-        f"{tables.site} was rescued, and takes no changes while another site may take it to be in"
-        f" maintenance. `cubelake maintenance LAKE {tables.site} --end` says which it waits for"
+        f"{tables.site} was rescued or restored, and takes no changes while another site may take"
+        f" it to be in maintenance. `cubelake maintenance LAKE {tables.site} --end` says which it"
+        " waits for"
     )
 
 
@@ -57,7 +58,9 @@ def allow_for_lost_period(tables: Tables) -> None:
 def advance(tables: Tables, record: r.AdvanceMaintenance, index: int) -> None:
     """A period's stages only go forward, so a record that comes late or twice does nothing."""
     before = tables.maintenance
-    if record.stage == "stopping" and before.stage == "over" and record.period > before.period:
+    if record.stage == "rescued" and tables.format >= 6:  # as a restored site notes
+        allow_for_lost_period(tables)
+    elif record.stage == "stopping" and before.stage == "over" and record.period > before.period:
         tables.maintenance = Maintenance(record.period, "stopping")
     elif record.period == before.period:
         stage = max(before.stage, record.stage, key=_STAGES.index)

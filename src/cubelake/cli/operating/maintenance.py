@@ -12,7 +12,7 @@ STAGES = {
     "stopping": "it takes no writes, but the others lack its account. Repeat the command",
     "closed": "it serves nothing",
     "ending": "it has yet to finish returning. Repeat the command with --end",
-    "rescued": "it was rescued, and takes no writes until all sites answer. See --end",
+    "rescued": "it was rescued or restored, so writes wait until all sites answer. See --end",
 }
 
 
