@@ -285,6 +285,23 @@ def test_a_withdrawn_rival_keeps_its_turn_among_its_sites_steps():
     assert [day for _, day, site in events if site == "orca"] == [date(2), date(1), date(1)]
 
 
+def test_a_step_that_fills_a_gap_waits_for_an_earlier_one_though_a_clock_is_ahead():
+    sites = kestrel, orca, lynx = Site("kestrel"), Site("orca", 45), Site("lynx", 45)
+    orca.save(1, 10)
+    orca.withdraw([1], 11)
+    orca.save(2, 12)
+    lynx.save(4, 13)
+    lynx.withdraw([4], 14)
+    lynx.save(5, 15)
+    agree(sites)
+    subscriber = Subscriber()
+    subscriber.poll(sites, most=1)
+    kestrel.save(3, 16, behind=True)
+    agree(sites)
+    days = [day for _, day, _ in subscriber.catch_up(sites)]
+    assert days.index(date(2)) < days.index(date(3))
+
+
 def test_two_restarts_during_one_cut():
     sites = orca, lynx = Site("orca"), Site("lynx")
     for day in 1, 2, 3:

@@ -81,9 +81,13 @@ class Entry(msgspec.Struct, array_like=True):
         return self.hidden or self.undone_by > 0
 
     @property
+    def is_standing_step(self) -> bool:
+        return self.kind == "step" and not (self.is_undone or self.lost)
+
+    @property
     def is_plain_step(self) -> bool:
         """Plain steps are told in the order of their moments, whenever they were saved."""
-        return self.kind == "step" and not (self.behind or self.is_undone or self.lost)
+        return self.is_standing_step and not self.behind
 
 
 class Acts(msgspec.Struct, array_like=True):

@@ -231,7 +231,7 @@ def _in_time_order(
 ) -> tuple[Log, Entry] | None:
     """No step goes before an earlier one that another log has next, whatever their attempts."""
     log, entry = first
-    if not (entry.moment and entry.is_plain_step) or position.begun_in(*log.place):
+    if not (entry.moment and entry.is_standing_step) or position.begun_in(*log.place):
         return first
     others = [other for other in unread if other is not log]
     steps = {other: moment for other in others if (moment := other.next_step())}
