@@ -117,3 +117,18 @@ def a_cursor_moves_while_a_site_with_copies_is_in_maintenance(cluster):
     for event in orca.subscribe(RUN, cursor="all", timeout=2):
         event.ack()
     assert not list(orca.subscribe(RUN, cursor="all", timeout=2))
+
+
+@scene("the copy", "the upload", "both")
+def equal_bytes_beside_a_moved_step_are_no_news_after_the_expiry_of(cluster, how):
+    kestrel, orca, lynx = start(cluster)
+    orca.ingest(OLD.field(1), expires="60s")
+    orca.copy(RUN, "kestrel", expires="1d" if how == "the upload" else "60s")
+    orca.release(RUN, "orca")
+    (first,) = orca.subscribe(RUN, timeout=2)
+    cut(cluster, "lynx")
+    lynx.ingest(OLD.field(1), expires="1d" if how == "the copy" else "40s")
+    time.sleep(60)
+    heal(cluster, "lynx")
+    assert of_day_1(kestrel, first.position) == []
+    assert of_day_1(kestrel) == [("step", how == "both")]

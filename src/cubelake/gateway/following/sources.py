@@ -54,9 +54,10 @@ def merged_as(name: str, defaults: list[str]) -> list[str]:
 
 
 def checksums_at(view: View, name: str, moments: Moments) -> dict[int, Checksum]:
-    """Returns those of the steps which the log saved at these moments."""
+    """Returns those of the steps which the log saved or copied at these moments."""
     log, _ = view.whole_log(name)
-    numbers = np.flatnonzero((log["act"] == Act.SAVE) & np.isin(log["time"], moments.sortable()))
+    are_saves = np.isin(log["act"], (Act.SAVE, Act.COPY))
+    numbers = np.flatnonzero(are_saves & np.isin(log["time"], moments.sortable()))
     changes, stamps = view.changes(name, numbers) if len(numbers) else (), view.stamps(name)
     return {
         one.number: Checksum(

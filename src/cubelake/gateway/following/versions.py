@@ -32,7 +32,7 @@ class Turn:
 
     @property
     def checksum(self) -> Checksum | None:
-        """Of the step that it saves, if another log has saved the field too."""
+        """Of the step that it saves or copies, if two logs have saved the field."""
         return self.log.source.checksums.get(self.effect.number)
 
     @property
@@ -180,7 +180,10 @@ class Versions:
         saves = [turn for turn in self._turns if turn.effect.act == Act.SAVE]
         return any(
             first.effect.at <= second.effect.at < self._used_until(first) - AT_ONCE
-            or self._expired_unseen(first, second)
+            or (
+                self._lived_unseen(first, second)
+                and not (self.readers(first) or self.readers(second))
+            )
             for first in saves
             for second in saves
             if first.log is not second.log and not self._are_equal(first, second)
@@ -321,24 +324,26 @@ class Versions:
             self._join(group)
 
     def _went_uncompared(self, pair: tuple[Turn, ...]) -> bool:
-        """Whether two saves have the same bytes, and were gone before their sites could compare.
+        """Whether two saves have the same bytes, and one was gone before their sites could compare.
 
-        Either one call hid both, or both expired and one site had not been able to ask the other.
+        Either one call hid both, or one expired and a site had not been able to ask the other.
         """
         own, other = (turn.checksum for turn in pair)
         if not (own and other and 0 != own.value == other.value) or pair[0].log is pair[1].log:
             return False
         first, second = (turn.last.effect for turn in pair)
         together = first.hides and second.hides and first.round == second.round != 0
-        return together or self._expired_unseen(*pair)
+        return together or self._lived_unseen(*pair)
 
-    def _expired_unseen(self, one: Turn, other: Turn) -> bool:
-        """Whether both lived at once and have expired, and the other's site was silent at first."""
+    def _lived_unseen(self, one: Turn, other: Turn) -> bool:
+        """Whether both lived until one expired, and the other's site was silent at first."""
         own, theirs = one.checksum, other.checksum
         if not (own and theirs and other.log.site in own.unasked):
             return False
-        overlap = max(own.saved_by, theirs.saved_by) < min(own.ended_at, theirs.ended_at)
-        return overlap and not any(k.last.effect.hides or self.readers(k) for k in (one, other))
+        pairs = (one.last, own), (other.last, theirs)
+        end = min(math.inf if last in self._readable else step.ended_at for last, step in pairs)
+        is_hidden = any(last.effect.hides for last, _ in pairs)
+        return max(own.saved_by, theirs.saved_by) < end < math.inf and not is_hidden
 
     def _join(self, versions: Iterable[VersionName]) -> None:
         names = {turn.alike for turn in self._turns if turn.version in versions}
