@@ -9,7 +9,7 @@ import eccodes
 import pytest
 
 from cubelake.errors import Incomplete
-from tests.lake import Simulation
+from tests.lake import Simulation, eventually
 
 
 def following(cluster, *options, folder=None):
@@ -156,6 +156,26 @@ def test_a_smaller_step_is_saved_only_if_the_model_writes_such_steps(
     saved = shared_cluster.connect().keys({"expver": expver}, partial=True)
     days = sorted(int(key["date"][-1]) - 1 for key in saved)
     assert days == [day for day, n in enumerate(sizes) if day not in short for _ in range(int(n))]
+
+
+def test_each_forecast_of_a_pipe_may_begin_without_its_totals(shared_cluster, tmp_path):
+    run, params = Simulation("f030"), {0: ["2t"], 6: ["2t", "msl"], 12: ["2t", "msl"]}
+    output = [forecast(run, day, step, own) for day in range(3) for step, own in params.items()]
+    with following(shared_cluster, "--fields", "2", folder=tmp_path) as job:
+        _, errors = job.communicate(b"".join(output))
+    assert job.returncode == 0, errors
+    assert len(list(shared_cluster.connect().keys({"expver": "f030"}, partial=True))) == 15
+
+
+def test_a_short_step_lies_in_a_file_until_it_is_written_again(shared_cluster, tmp_path):
+    run = Simulation("f031")
+    with following(shared_cluster, "--fields", "2", folder=tmp_path) as job:
+        job.stdin.write(run.steps([0, 1]) + run.field(2) + run.steps([3, 4, 5]))
+        job.stdin.flush()
+        eventually(lambda: [file.read_bytes() for file in tmp_path.iterdir()] == [run.field(2)])
+        _, errors = job.communicate(run.steps([2, 6]))
+    assert job.returncode == 0 and not list(tmp_path.iterdir()), errors
+    run.check_readable(shared_cluster.connect(), range(7))
 
 
 def test_a_job_that_restarts_in_the_pipe_shows_no_half_step(shared_cluster, tmp_path):

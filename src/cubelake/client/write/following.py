@@ -7,6 +7,7 @@ import logging
 import os
 import tempfile
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
+from pathlib import Path
 
 from cubelake import grib
 from cubelake.client.write.short_steps import ShortSteps
@@ -34,6 +35,7 @@ class _Begun:
     variables: set[Identity] = dataclasses.field(default_factory=set)
     messages: int = 0
     is_left: bool = False  # It is a forecast's, and has had no field since the next one began.
+    path: str | None = None  # of the file that has it, once it is known to be short
 
     @property
     def fields(self) -> int:
@@ -45,6 +47,17 @@ class _Begun:
 
     def drop(self) -> None:
         self.ending.__exit__(BadGrib, BadGrib("the step is not saved"), None)
+
+    def put_aside(self) -> None:
+        """Frees its connection. If no file can be written, that is tried again at the end."""
+        with contextlib.suppress(OSError):
+            self.path = _write([self], "short-step-")
+            self.drop()
+
+    def discard(self) -> None:
+        self.drop()
+        if self.path:
+            Path(self.path).unlink(missing_ok=True)
 
 
 def follow(
@@ -152,20 +165,25 @@ def _doubt_of_last(count: int, whole: int | None) -> str:
     return f"its last step has {count} and not {whole} fields"
 
 
-def _set_aside(steps: Iterable[_Begun], why: str, prefix: str) -> str:
+def _set_aside(steps: list[_Begun], why: str, prefix: str) -> str:
     """Writes the steps into a file, and returns the words that tell of it."""
-    folder = os.curdir if os.access(os.curdir, os.W_OK) else None
     try:
-        handle, path = tempfile.mkstemp(".grib", prefix, folder)
-        with open(handle, "wb") as file:
-            for own in steps:
-                file.writelines(own.step.sent())
+        path = steps[0].path or _write(steps, prefix)
     except OSError as error:
         return f"{why}. It is neither saved nor kept: {error}"
     return (
         f"{why}. That step is not saved, but kept in {path}. If it is whole,"
         " ingest that file with the same options"
     )
+
+
+def _write(steps: Iterable[_Begun], prefix: str) -> str:
+    folder = os.curdir if os.access(os.curdir, os.W_OK) else None
+    handle, path = tempfile.mkstemp(".grib", prefix, folder)
+    with open(handle, "wb") as file:
+        for own in steps:
+            file.writelines(own.step.sent())
+    return path
 
 
 def _fields_in(pipe: io.BufferedIOBase, splitter: Splitter) -> Iterator[tuple[int, Buffer]]:

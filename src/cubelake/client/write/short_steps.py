@@ -20,7 +20,8 @@ class Written(Protocol):
 
     @property
     def series(self) -> Hashable: ...
-    def drop(self) -> None: ...
+    def put_aside(self) -> None: ...
+    def discard(self) -> None: ...
 
 
 S = TypeVar("S", bound=Written)
@@ -36,6 +37,7 @@ class ShortSteps(Generic[S]):
     def __init__(self) -> None:
         self.held: dict[S, _Doubt] = {}
         self._recent = defaultdict[Hashable, deque[set[Identity]]](lambda: deque(maxlen=NEIGHBOURS))
+        self._leads: dict[Hashable, int] = {}  # of each series' last step
 
     def is_like_the_last(self, step: S) -> bool:
         recent = self._recent[step.series]
@@ -46,14 +48,19 @@ class ShortSteps(Generic[S]):
         for step, doubt in [own for own in self.held.items() if own[0].series == ended.series]:
             if step.moment == ended.moment and step.variables <= ended.variables:
                 del self.held[step]  # A restarted job has written it again.
-                step.drop()
+                step.discard()
             elif doubt.neighbours_to_come:
                 doubt.neighbours_to_come -= 1
                 doubt.lacking &= ended.variables
                 if not doubt.lacking:
                     yield step
                     del self.held[step]
-        recent = self._recent[ended.series]
+                elif not doubt.neighbours_to_come:
+                    step.put_aside()
+        recent, lead = self._recent[ended.series], ended.moment[1]
+        if lead < self._leads.get(ended.series, lead):
+            recent.clear()  # A new forecast has begun, and many variables have no step 0.
+        self._leads[ended.series] = lead
         is_smaller = may_be_short and recent and ended.variables < recent[-1]
         lacking = set.intersection(*recent) - ended.variables if is_smaller else set()
         recent.append(ended.variables)
