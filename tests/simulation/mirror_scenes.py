@@ -577,3 +577,23 @@ def a_step_that_moves_between_sources_is_copied_before_the_mirror_has_caught_up(
     cluster.links.heal("lynx", "kestrel")
     catch_up(lynx, 30)
     assert held(lynx) == fields(RUN, range(2))
+
+
+@scene()
+def caught_up_goes_back_with_clocks_that_are_put_right(cluster):
+    def set_clocks(shift):
+        for name in cluster.names("lynx"):
+            cluster.processes.set_clock(name, shift)
+
+    orca, lynx = start(cluster, TWO)
+    orca.ingest(RUN.steps([0]))
+    lynx.mirror(WHOLE, "lynx")
+    set_clocks(3600)
+    time.sleep(70)
+    trouble(cluster, "lynx", "cut")
+    set_clocks(0)
+    orca.ingest(RUN.steps([1]))
+    acknowledged = time.time()
+    time.sleep(10)
+    [mirror] = lynx.mirrors("lynx")
+    assert mirror.caught_up < acknowledged and mirror.lag > 10

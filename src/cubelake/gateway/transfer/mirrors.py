@@ -58,7 +58,7 @@ class Running:
     def __init__(self, means: Means, row: MirrorRow, sites: list[str]) -> None:
         steps, turns = steps_of(row.order), FairQueue(1)
         self.changed, self.sites, self.owner = row.changed, sites, row.order.owner
-        self._caught_up = CaughtUp(sites)
+        self._caught_up, self._now = CaughtUp(sites), means.now
         self._feeds = [Feed(means, row, steps, site, turns, self._caught_up) for site in sites]
 
     async def mirror(self) -> None:
@@ -68,7 +68,8 @@ class Running:
         troubles = (feed.hindrance() for feed in self._feeds)
         left = max((one.done.left for feed in self._feeds for one in feed.passes), default=0)
         trouble = next(filter(None, troubles), None)
-        return Progress(self.changed, self._caught_up.time, left, trouble)
+        caught_up = self._caught_up.time(runtime().monotonic(), self._now())
+        return Progress(self.changed, caught_up, left, trouble)
 
 
 class Mirrors:
@@ -175,7 +176,8 @@ class Mirrors:
         order = row.order
         current = [one for one in heard if one.changed == row.changed] or [Progress(row.changed)]
         best = max(current, key=lambda one: one.caught_up or 0.0)
-        caught_up = max(best.caught_up or 0.0, row.caught_up or 0.0) or None
+        recorded = row.caught_up if (row.caught_up or 0.0) <= self._means.now() else None
+        caught_up = best.caught_up or recorded
         narrowing = (
             NARROWED
             if self._means.expiries.as_granted(order.owner).sees != order.owner.sees
