@@ -179,6 +179,14 @@ def test_a_constant_may_follow_its_run_by_itself(lake, model):
     assert [key["calendar"] for key in lake.keys({"model": model})] == ["noleap"] * 2
 
 
+def test_times_that_were_multiplied_in_float32_are_round(lake):
+    data = tas(np.arange(3300 * 24, 3301 * 24, dtype=np.float32) * np.float32(1 / 24))
+    data.time.attrs["units"] = "days since 2000-01-01"
+    lake.ingest(saved(data), set={"model": "products"})
+    times = sorted(key["time"] for key in lake.keys({"model": "products"}))
+    assert times == [f"{hour:02}00" for hour in range(24)]
+
+
 def test_times_that_float32_holds_exactly_stay(lake):
     minutes = 8766 * 1440 + 721 + 5 * np.arange(4)
     data = tas(minutes.astype(np.float32))

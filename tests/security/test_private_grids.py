@@ -3,11 +3,13 @@
 import contextlib
 from unittest import mock
 
+import dask
 import numpy as np
 import pytest
 import xarray as xr
 
 import cubelake
+from tests.lake import Simulation
 from tests.security.test_issuers import token_from
 
 FILES = {"gridfile": "coordinates", "param": "all", "step": "all"}
@@ -102,6 +104,25 @@ def test_other_areas_are_refused_though_the_grids_file_is_hidden(cluster, column
     assert writer.ingest(run, project="p2", set={"cell_areas": "own"}).fields == 1
     nearly = bounded(f"e{columns}", edges * (1 - 1e-6), east)
     assert writer.ingest(nearly, project="p2").fields == 1
+
+
+def test_a_run_whose_keys_its_writer_has_never_seen_can_share_a_hidden_grid(make_cluster):
+    lake, edges = make_cluster(nodes=1, copies=1).connect(), [-90.0, -30, -10, 10, 40, 90]
+    lake.ingest(Simulation().steps([0]))
+    lake.ingest(bounded("a", edges, east := np.arange(0.0, 360, 30)), project="p1")
+    writer = member(lake, "write", "p2", "kestrel")
+    assert writer.ingest(bounded("b", edges, east), project="p2").fields == 1
+
+
+def test_two_users_chunked_views_of_one_selector_keep_their_own_values(make_cluster):
+    lake, selector = make_cluster(nodes=1, copies=1).connect(), {"param": "2t"}
+    for seed, project in enumerate(["p1", "p2"]):
+        lake.ingest(Simulation(f"000{seed}", seed=seed).steps([0, 1]), project=project)
+    users = [member(lake, "read", project) for project in ("p1", "p2")]
+    snapshot = lake.keys(selector).snapshot
+    views = [one.open_dataset(selector, chunks={}, as_of=snapshot)["2t"] for one in users]
+    for together, view in zip(dask.compute(*views), views, strict=True):
+        xr.testing.assert_identical(together, view.compute())
 
 
 def test_other_areas_are_refused_after_the_grids_file_was_unreadable(cluster):

@@ -363,14 +363,19 @@ def _seconds(
 
 
 def _as_meant(seconds: Floats, units: str, calendar: Calendar) -> Floats:
-    """The round times that float32 has stored as these, if there are such."""
+    """The round times that float32 has stored as these, if there are such.
+
+    A product in float32 can be one off the nearest, but whole minutes are taken at their word.
+    """
+    are_minutes = (np.rint(seconds) % 60 == 0).all()
     zero, one = cftime.date2num(cftime.num2date([0, 1], units, calendar.name), UNITS, calendar.name)
     stored = ((seconds - zero) / (one - zero)).astype(np.float32)
     error = np.abs(np.spacing(stored)).astype(np.float64) * (one - zero)
     if (np.abs(stored.astype(np.float64) * (one - zero) + zero - seconds) < 1).all():
         for step in _ROUND_TIMES:
             meant: Floats = np.rint(seconds / step) * step
-            is_stored = ((meant - zero) / (one - zero)).astype(np.float32) == stored
+            nearest = ((meant - zero) / (one - zero)).astype(np.float32)
+            is_stored = (stored if are_minutes else np.nextafter(stored, nearest)) == nearest
             if (is_stored & (2 * error < step)).all():
                 return meant
     return seconds

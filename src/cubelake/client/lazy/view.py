@@ -50,6 +50,8 @@ class LazyView:
         self._cut = {name: asked.pop(name) for name in _OF_THE_GROUND if name in asked}
         listing = _listed(lake, Query(asked, partial))
         self._ledger, self._partial = listing.ledger, partial
+        listed = [(one.key, len(one)) for one in Extraction(self._ledger, 0).series()]
+        self._seen = sha256(repr(listed).encode()).hexdigest()  # It depends on who has asked.
         self._strays: dict[str, list[Missing]] = {}  # the places that are off each grid
         always = {name: asked[name] for name in _OF_EVERY_READ if name in asked}
         self._source = LazySource(
@@ -57,7 +59,7 @@ class LazyView:
         )
 
     def __dask_tokenize__(self) -> object:
-        return self._query, self._source.always, self._source.lake.sites
+        return self._query, self._source.always, self._source.lake.sites, self._seen
 
     def opened(self, chunks: Any) -> xr.Dataset:
         if chunks is not None:

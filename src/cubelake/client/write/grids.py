@@ -102,7 +102,7 @@ def refuse_other_areas(
     for run, own in runs.items():
         may_differ = saved is None or (len(saved) == 3 and weigh_otherwise(own, saved[2]))
         on_grid = dict(run) | {"gridspec": name, "site": site}
-        is_new = may_differ and not any(lake.keys(on_grid, True))
+        is_new = may_differ and not _has_fields(lake, on_grid)
         if is_new and (saved is not None or _gateway_finds_other(lake, site, name, own)):
             raise Conflict(
                 f"the cells of {key_text(dict(sorted(run)))} have the same coordinates as another"
@@ -111,6 +111,13 @@ def refuse_other_areas(
                 " file by `--grid`"
             )
         checked.update([] if version is None else [(site, name, run)])
+
+
+def _has_fields(lake: GridStore, selector: dict[str, str]) -> bool:
+    try:
+        return any(lake.keys(selector, True))
+    except BadRequest:  # No field that the writer may see has one of these keys.
+        return False
 
 
 def _gateway_finds_other(lake: GridStore, site: str, name: str, areas: Floats) -> bool:
