@@ -3,9 +3,11 @@
 import time
 
 import pytest
+from msgspec.structs import replace
 
 import cubelake
 from cubelake.config import Grant, save_config
+from cubelake.security import tokens
 from tests.lake import eventually
 from tests.provider import GRANTS, SCOPE, Provider
 from tests.security.test_issuers import token_from, works
@@ -84,3 +86,23 @@ def test_an_earlier_sign_in_ends_where_the_later_one_was_never_shown(make_cluste
         assert works(later) and not works(for_views)
         with pytest.raises(cubelake.CubelakeError):
             earlier.status()
+
+
+def test_a_token_that_names_no_grant_ends_once_its_issuer_has_left_the_group(
+    make_cluster, tmp_path
+):
+    with Provider(tmp_path) as provider:
+        provider.serve(cluster := make_cluster(sites=["orca", "lynx"], nodes=1, copies=1))
+        orca, lynx, secret = (
+            cluster.connect("orca"),
+            cluster.connect("lynx"),
+            cluster.config.secret(),
+        )
+        issued = orca.with_token(provider.token("ada")).issue_token("deputy", "admin")["token"]
+        older = tokens.sign(secret, replace(tokens.verify(secret, issued, 0), earned=()))
+        assert works(orca.with_token(older))
+        provider.admin("PUT", "user/ada", {"team": "analysts", "scope": ["openid", SCOPE]})
+        time.sleep(2)  # The provider dates its tokens by the second.
+        assert works(orca.with_token(provider.token("ada")))
+        assert not works(orca.with_token(older))
+        eventually(lambda: not works(lynx.with_token(older)))

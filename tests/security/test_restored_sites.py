@@ -12,19 +12,24 @@ from tests.lake import Simulation, eventually
 from tests.security.test_issuers import token_from
 
 
-def wait_until_none_is_new(cluster):
-    """A site counts as new until its catalog says that it has heard from all the others."""
-
-    async def is_new(site):
+def stored_tables(cluster, site):
+    async def read():
         store = open_store(cluster.config, site, f"{site}-gateway-1")
         try:
             checkpoint = await store.load_checkpoint()
             page = await store.read(checkpoint.index)
         finally:
             await store.close()
-        return replay(checkpoint, page.entries[: page.committed - checkpoint.index]).tables.is_new
+        return replay(checkpoint, page.entries[: page.committed - checkpoint.index]).tables
 
-    eventually(lambda: not any(asyncio.run(is_new(site)) for site in cluster.config.sites))
+    return asyncio.run(read())
+
+
+def wait_until_none_is_new(cluster):
+    """A site counts as new until its catalog says that it has heard from all the others."""
+    eventually(
+        lambda: not any(stored_tables(cluster, site).is_new for site in cluster.config.sites)
+    )
 
 
 def test_a_site_that_is_restored_from_before_the_first_project_opens_no_run(make_cluster, tmp_path):
@@ -85,3 +90,21 @@ def test_a_job_is_told_to_wait_for_a_run_that_a_restarted_site_cannot_yet_open(m
     cluster.start(*cluster.names("orca"))
     lake.with_token(token).ingest(run.steps([1]))
     run.check_readable(hasty, [0, 1])
+
+
+def test_a_run_that_was_once_in_doubt_hides_no_later_one(make_cluster):
+    cluster = make_cluster(sites=["kestrel", "orca"], nodes=1, copies=1)
+    ana, _ = token_from(lake := cluster.connect("kestrel"), "ana", "read")
+    first, later = Simulation("0001"), Simulation("0002")
+    wait_until_none_is_new(cluster)
+    cluster.stop(*cluster.names())
+    before = stored_tables(cluster, "kestrel").acquainted_with
+    cluster.start(*cluster.names("kestrel"))
+    lake.ingest(first.steps([0]))
+    cluster.start(*cluster.names("orca"))
+    eventually(lambda: ana.download(first.request([0]), partial=True))
+    eventually(lambda: stored_tables(cluster, "kestrel").acquainted_with - before)
+    cluster.stop(*cluster.names("orca"))
+    eventually(lambda: not any(link["up"] for link in lake.status()["links"]))
+    lake.ingest(later.steps([0]))
+    assert ana.download(later.request([0]), partial=True)

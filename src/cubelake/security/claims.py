@@ -96,6 +96,14 @@ def is_still_granted(config: SignInConfig | None, identity: Identity) -> bool:
     return identity.sees is not None and all(is_given(*pair) for pair in needed)
 
 
+def with_grants_named(config: SignInConfig | None, identity: Identity) -> Identity:
+    """A token of an earlier release counts as coming from every grant, when it was issued."""
+    if identity.earned or not (config and identity.origin.id.startswith(SIGN_IN)):
+        return identity
+    marks = sorted({_mark(config, grant) for grant in config.grants})
+    return replace(identity, earned=(*marks,), earned_at=identity.issued)
+
+
 def without_grants(identity: Identity, marks: Collection[str]) -> Identity:
     left = tuple(mark for mark in identity.earned if mark not in marks)
     return replace(identity, earned=left or (NO_GRANT,)) if marks else identity

@@ -74,8 +74,12 @@ class ProjectView(SimulationView):
 
     @property
     def projects_known(self) -> list[str]:
-        """Those that have a simulation here, or whose records have come here."""
-        return sorted({*self._state.by_project, *self._state.recorded_projects} - {""})
+        """Those that have a simulation here, or whose records have come here.
+
+        The record of an admin's run that was once in doubt stays, and shows no project.
+        """
+        recorded = self._state.recorded_projects - {doubt.stand_in(None)}
+        return sorted({*self._state.by_project, *recorded} - {""})
 
     @property
     def is_new(self) -> bool:

@@ -24,7 +24,12 @@ from cubelake.host.process import Background
 from cubelake.membership.gateways import GatewayLink, Gateways
 from cubelake.membership.nodes import Nodes
 from cubelake.security import tokens
-from cubelake.security.claims import is_still_granted, with_projects_left, without_grants
+from cubelake.security.claims import (
+    is_still_granted,
+    with_grants_named,
+    with_projects_left,
+    without_grants,
+)
 from cubelake.security.provider import Provider, check_config
 from cubelake.security.tokens import FOLDER_SUBJECT, KNOWN_TOKENS, SIGN_IN, Identity, Issuer
 from cubelake.transport import Call, Credentials
@@ -192,6 +197,7 @@ class Access:
 
     def _in_groups(self, identity: Identity) -> Identity:
         """Takes away the grants that a later sign-in of the same person has ruled out."""
+        identity = with_grants_named(self._gateways.config.sign_in, identity)
         return without_grants(identity, self._left_groups(identity))
 
     def _left_groups(self, identity: Identity) -> dict[str, float]:
@@ -212,6 +218,7 @@ class Access:
             return
         view, seen = self._catalog.view, self.provider.outside
         lasting = [*view.issued_tokens, *(row.order.owner for row in view.mirrors.values())]
+        lasting = [with_grants_named(self._gateways.config.sign_in, one) for one in lasting]
         members = [(one.origin.subject, m, one.earned_at) for one in lasting for m in one.earned]
         members += [(*key, when) for key, when in self._inside.items()]
         for name in (name for name in view.revoked if name.startswith(INSIDE)):

@@ -1,0 +1,15 @@
+# 2839. One run in doubt hides all later ones
+
+**Status.** Fixed.
+
+**Found by.** A model testing the operator's tools.
+
+**How it showed.** A lake without projects once had a run in doubt after a power cut. Ever after, while any site was down, an admin's new run was hidden from readers, and its job was refused.
+
+**Cause.** The fix of 1854 made such doubts ordinary. The record of a doubt stays for good, and counted as a sign that the lake has a project.
+
+**Fix.** That record no longer counts. A run that is still in doubt does.
+
+**Cost.** None.
+
+**Tests.** `test_a_run_that_was_once_in_doubt_hides_no_later_one` in `tests/security/test_restored_sites.py`.
