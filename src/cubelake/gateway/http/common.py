@@ -67,7 +67,7 @@ async def catch_up_first(request: web.Request, handler: Handler) -> web.StreamRe
                 gateway.isolation.require_over()  # Its client should go elsewhere, and not wait.
                 await gateway.access.catch_up()
                 if not request.path.startswith("/v1/admin/"):
-                    gateway.closer.require_serving()
+                    await gateway.closer.require_serving()
             if arrived:
                 arrived.note_caught_up()
         except (Unavailable, TimeoutError) as error:

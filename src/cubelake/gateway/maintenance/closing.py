@@ -1,5 +1,6 @@
 """Takes this site into maintenance, and out of it. Each step is logged, or is safe to repeat."""
 
+import asyncio
 import contextlib
 from collections.abc import Collection
 from typing import Any, TypeVar
@@ -18,7 +19,7 @@ from cubelake.catalog.records import (
 )
 from cubelake.catalog.state.maintenance import Maintenance
 from cubelake.errors import BadRequest, Conflict, Unavailable
-from cubelake.flow.tasks import answers_from
+from cubelake.flow.tasks import answers_from, note_seen
 from cubelake.gateway.maintenance.absent_catalog import in_maintenance
 from cubelake.gateway.maintenance.account_digests import read_digests
 from cubelake.gateway.maintenance.calls import FetchPeriod, LogAccount, LogBacklog
@@ -36,6 +37,7 @@ from cubelake.transport.server import Handlers
 R = TypeVar("R")
 PIECE_BYTES = 512 << 10
 WORK = 20.0  # seconds that a site may take to log a piece, or to open a large account
+FIRST_TRY_WAIT = 5.0
 
 
 def only_while_serving(catalog: Replica, site: str, handlers: Handlers) -> Handlers:
@@ -61,8 +63,15 @@ class Closer:
         self._reader = reader
         self._catalog, self._routes, self._asker, self._here = catalog, routes, asker, routes.here
         self._returner = Returner(catalog, routes, asker, lambda *asked: self._ask(*asked))
+        self._first_try: asyncio.Task[None] | None = None
 
-    def require_serving(self) -> None:
+    async def require_serving(self) -> None:
+        """A restored site's first requests wait for one try to hear the other sites."""
+        if self._catalog.view.maintenance.stage == "rescued":
+            if not self._first_try:
+                self._first_try = asyncio.create_task(self._end_if_rescued())
+                self._first_try.add_done_callback(note_seen)
+            await asyncio.wait([self._first_try], timeout=FIRST_TRY_WAIT)
         if not self._catalog.view.maintenance.serves:
             raise in_maintenance(self._here)
 
@@ -148,6 +157,9 @@ class Closer:
     async def finish_returning(self) -> None:
         """Asks again for what a rescue, or an end without some sites, has left it lacking."""
         await self._returner.hear_awaited()
+        await self._end_if_rescued()
+
+    async def _end_if_rescued(self) -> None:
         if self._catalog.view.maintenance.stage == "rescued":
             with contextlib.suppress(Conflict, Unavailable):  # Status and each refusal tell of it.
                 if (own := (await self._catalog.sync()).maintenance).stage == "rescued":
