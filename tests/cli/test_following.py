@@ -9,6 +9,7 @@ import eccodes
 import pytest
 
 from cubelake.errors import Incomplete
+from tests.as_a_user import grib
 from tests.lake import Simulation, eventually
 
 
@@ -159,8 +160,9 @@ def test_a_smaller_step_is_saved_only_if_the_model_writes_such_steps(
 
 
 def test_each_forecast_of_a_pipe_may_begin_without_its_totals(shared_cluster, tmp_path):
-    run, params = Simulation("f030"), {0: ["2t"], 6: ["2t", "msl"], 12: ["2t", "msl"]}
-    output = [forecast(run, day, step, own) for day in range(3) for step, own in params.items()]
+    fields = (0, 167), (6, 167), (6, 151), (12, 167), (12, 151)
+    dates = 20000101, 20000102, 20000103
+    output = [grib(date, 0, step, param, "f030") for date in dates for step, param in fields]
     with following(shared_cluster, "--fields", "2", folder=tmp_path) as job:
         _, errors = job.communicate(b"".join(output))
     assert job.returncode == 0, errors

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from cubelake import Incomplete
-from tests.as_a_user import POINT, day, grib, lake
+from tests.as_a_user import POINT, day, grib, lake, open_bug
 from tests.lake import eventually
 
 NOLEAP = {"calendar": "noleap"}
@@ -71,6 +71,22 @@ def test_an_alternative_needs_only_one_of_the_level_types(run):
     assert len(run.extract(request | {"only": "param:167|param:130+levelist:500"})) == 2
     missing = run.refuses(request | {"only": "param:167|param:130+levelist:500/850"})
     assert {(one.key["param"], one.key["levelist"]) for one in missing} == {("130", "850")}
+
+
+@pytest.mark.parametrize("levtype", [{"levtype": "sfc/pl"}, {"levtype": "all"}, {}])
+def test_a_level_does_not_answer_for_an_alternative_at_the_surface(run, levtype):
+    run.save([0])
+    run.save([0], {"param": 129, "level": 500})
+    only = "param:167/129|param:129+levelist:500"
+    missing = run.refuses(levtype | {"date": day(0), "only": only})
+    assert {(one.key["param"], one.key.get("levelist")) for one in missing} == {("129", None)}
+
+
+@open_bug(2848)
+def test_no_alternative_need_use_a_listed_level_type(run):
+    run.save([0], {"param": 130, "level": 500})
+    request = {"levtype": "sfc/pl", "date": day(0), "only": "param:130+levelist:500"}
+    assert len(run.extract(request)) == 1
 
 
 def test_an_alternative_is_due_only_at_the_levels_that_a_profile_takes(run):

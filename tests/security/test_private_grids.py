@@ -9,6 +9,7 @@ import pytest
 import xarray as xr
 
 import cubelake
+from tests.as_a_user import grib
 from tests.lake import Simulation
 from tests.security.test_issuers import token_from
 
@@ -108,7 +109,7 @@ def test_other_areas_are_refused_though_the_grids_file_is_hidden(cluster, column
 
 def test_a_run_whose_keys_its_writer_has_never_seen_can_share_a_hidden_grid(make_cluster):
     lake, edges = make_cluster(nodes=1, copies=1).connect(), [-90.0, -30, -10, 10, 40, 90]
-    lake.ingest(Simulation().steps([0]))
+    lake.ingest(grib(20000101))
     lake.ingest(bounded("a", edges, east := np.arange(0.0, 360, 30)), project="p1")
     writer = member(lake, "write", "p2", "kestrel")
     assert writer.ingest(bounded("b", edges, east), project="p2").fields == 1

@@ -34,6 +34,7 @@ class Alternatives:
         exact = {name: own for name, own in self._plain.items() if not own.spans}
         asked = Request({name: _values_of(own) for name, own in listed.items()} | exact)
         table = sorting.table
+        self._stored = {name: table.column(name) for keys in request.only for name in keys}
         self._met = {name: terms_met(asked, name, table, np.arange(table.size)) for name in listed}
 
     def answer(self, rows: Ints) -> None:
@@ -62,7 +63,13 @@ class Alternatives:
         for names, due in self._due.items():
             columns = (self._met[name].at(rows) for name in names)
             for at, *met in zip(range(len(rows)), *columns, strict=True) if due else ():
-                yield from ((at, names, own) for own in product(*met) if own in due)
+                for own in product(*met):
+                    if own in due and self._lacks_other_keys(rows[at : at + 1], due[own]):
+                        yield at, names, own
+
+    def _lacks_other_keys(self, row: Ints, keys: dict[str, KeyValues]) -> bool:
+        """A field with a key that only other alternatives have is none of this one's."""
+        return all(self._stored[name].at(row) == [None] for name in self._stored.keys() - keys)
 
 
 def _terms_of(
