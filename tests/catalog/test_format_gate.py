@@ -55,7 +55,7 @@ def test_a_later_field_needs_the_newest_format_if_it_is_set_and_is_left_out_befo
 
 @pytest.mark.parametrize(
     ("version", "record"),
-    [(7, ["Drain", "a", True]), (2, ["Drain", "a", True, "more"]), (2, ["Unheard", 1])],
+    [(7, ["Drain", "a", True]), (2, ["Drop", 1, "more"]), (2, ["Unheard", 1])],
 )
 def test_an_entry_that_is_not_wholly_understood_is_refused(version, record):
     with pytest.raises(CubelakeError, match="this release"):
