@@ -6,7 +6,8 @@ import time
 import pytest
 
 from cubelake.errors import Conflict, Unavailable
-from tests.as_a_user import day, grib, lake
+from tests.as_a_user import day, grib, lake, open_bug
+from tests.cluster.failures.test_restores import copy_aside, restore
 from tests.compatibility.test_mixed_releases import release, restart
 from tests.lake import eventually
 
@@ -16,6 +17,10 @@ STEPS = [grib(day(number)) for number in range(4)]
 
 def lasts_a_year(receipt):
     return min(step.expires for step in receipt.steps) > time.time() + 360 * 86400
+
+
+def formats(client):
+    return {client.status(site)["catalog"]["format"] for site in client.sites}
 
 
 def end_maintenance(client, site):
@@ -83,6 +88,24 @@ def test_a_closed_site_applies_a_takeover_of_format_5_before_the_lake_moves(rele
         awaited = ["kestrel to apply a takeover"]
         eventually(lambda: orca.status("orca")["catalog"]["upgrade_waits_for"] == awaited)
         end_maintenance(kestrel, "kestrel")
-        eventually(lambda: {orca.status(one)["catalog"]["format"] for one in orca.sites} == {6})
+        eventually(lambda: formats(orca) == {6})
         got = orca.download({"param": 167, "date": [day(0), day(1)]}, partial=True)
     assert got.messages() == retaken[:1]
+
+
+@open_bug(2742, is_race=True)
+def test_a_site_that_is_restored_to_format_5_applies_its_takeovers(release, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", release(5)["PYTHONPATH"])
+    with lake(sites=["kestrel", "orca"], nodes=1, copies=1, gateways=1) as c:
+        c.connect("kestrel").ingest(STEPS[0], site="kestrel", attempt=1)
+        copy_aside(c)
+        orca = c.up().connect("orca")
+        orca.ingest(retaken := grib(day(0), seed=1), site="orca", attempt=2)
+        monkeypatch.undo()
+        restart(c, c.names())
+        eventually(lambda: formats(orca) == {6})
+        restore(c, *(path.name for path in c.folder.glob("data/kestrel*")))
+        c.up()
+        eventually(lambda: formats(orca) == {6})
+        time.sleep(5)
+        assert orca.download({"param": 167, "date": day(0)}).messages() == [retaken]
