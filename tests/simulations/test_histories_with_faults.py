@@ -115,6 +115,14 @@ def test_a_copy_is_refused_if_its_unnumbered_source_has_become_mixed():
     )
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/2763-a-closed-sites-copy-keeps-a-mark.md")
+def test_a_step_is_not_mixed_by_equal_bytes_that_a_closed_site_has():
+    assert_agree(
+        f"ingest {STEP} site=lynx attempt=0; cut site=orca;"
+        f"ingest {STEP} params=165 site=orca attempt=2 again; close site=orca; heal"
+    )
+
+
 def test_a_part_can_only_repeat_a_step_that_has_another_stream_name():
     saved = f"ingest {STEP} site=orca attempt=1 named"
     assert_agree(f"{saved}; part {STEP} site=orca attempt=1 part=0")

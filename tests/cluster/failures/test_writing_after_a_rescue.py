@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from cubelake import Conflict
 from tests import as_a_user
 from tests.as_a_user import grib
 from tests.cluster.failures.test_after_a_rescue import DAY, lose_entries
@@ -75,3 +76,25 @@ def test_a_step_that_was_corrected_since_the_rescue_has_one_expiry(rescued):
     extended = lake.extend({"expver": "0004", "param": 167}, "1y")
     (other,) = lake.ingest(grib(DATE, expver="0004", param=165), project="-").steps
     assert other.expires == extended.expires
+
+
+def test_a_subscriber_by_name_is_refused_once_it_would_miss_a_correction(make_cluster, run_cli):
+    cluster = make_cluster(sites=["kestrel", "orca"], settings={"sealing": False})
+    lake = cluster.connect("kestrel")
+    lake.ingest([grib(as_a_user.day(n)) for n in (0, 1)], stream="ctl")
+    lake.copy({"expver": "0001", "date": DATE}, to="orca")
+    index = settled_index(lake)
+    lake.ingest(grib(DATE, expver="0002"))
+    lose_entries(cluster, index)
+    run_cli("rescue", cluster.config_path, GATEWAY, "--accept-loss", cluster.folder / "found")
+    lake = cluster.up().connect("kestrel")
+    lake.maintenance("kestrel", end=True)
+
+    def heard(run):
+        return [event.kind for event in lake.subscribe(run, timeout=0)]
+
+    assert heard("ctl") == ["step", "step"]
+    lake.ingest(grib(as_a_user.day(1), seed=1), replace=True, project="-")
+    with pytest.raises(Conflict, match="selector `source`"):
+        heard("ctl")
+    assert heard({"source": "ctl"}) == ["step", "step", "withdrawn", "step"]

@@ -143,6 +143,7 @@ class SiteSource(msgspec.Struct):
     first_of_format_6: int = 0  # of its changes, if it has any
     fitted_by: float = 0.0  # in full: when the selector came to fit it, unless it did at once
     checksums: dict[int, Checksum] = {}  # by number, of the saves at `Look.saved_twice`
+    goes_on: bool = False  # whether steps have been saved under its next name since a rescue
 
 
 class Focus(msgspec.Struct):

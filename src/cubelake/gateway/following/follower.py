@@ -264,8 +264,13 @@ class Follower:
     def _refuse_if_ended(self, logs: list[Log]) -> None:
         if self.lookout.named_site in self.lookout.silence.sites:
             raise self._unavailable()
-        if self._followed.name and logs and all(k.is_heard and k.source.terminated for k in logs):
-            raise Conflict(termination_notice(logs[0].source.name, logs[0].last_before_rescue))
+        if not ((name := self._followed.name) and logs and all(log.is_heard for log in logs)):
+            return
+        if moved := next((log for log in logs if log.source.goes_on), None):
+            notice = termination_notice(name, moved.last_before_rescue)
+            raise Conflict(f"{notice}. To hear those too, subscribe with the selector `source`")
+        if all(log.source.terminated for log in logs):
+            raise Conflict(termination_notice(name, logs[0].last_before_rescue))
 
     def _unavailable(self) -> Unavailable:
         if not (silence := self.lookout.silence).sites:

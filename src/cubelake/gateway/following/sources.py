@@ -71,6 +71,18 @@ def checksums_at(view: View, name: str, moments: Moments) -> dict[int, Checksum]
     }
 
 
+def _read_whole(view: View, name: str) -> WholeLog:
+    log, is_read = view.whole_log(name)
+    while not is_read:
+        log, is_read = view.whole_log(name)
+    return log
+
+
+def _has_saves(view: View, name: str) -> bool:
+    """Copies do not count, since they are told where they were first saved."""
+    return view.last_change(name) > 0 and Act.SAVE in _read_whole(view, name)["act"]
+
+
 class Selection:
     """The fields that a subscriber follows."""
 
@@ -128,9 +140,7 @@ class SourceReader:
     def read(self, name: str, heard: Bookmark, limit: int) -> SiteSource:
         """Returns the first changes that are unheard. Only in full are they sorted by attempt."""
         view, source = self._view, self._describe(name, heard)
-        log, is_read = view.whole_log(name) if self._in_full else (None, True)
-        while not is_read:
-            log, is_read = view.whole_log(name)
+        log = _read_whole(view, name) if self._in_full else None
         unheard = heard.unheard(source.last if log else min(source.last, heard.furthest + limit))
         numbers = (log.in_order(unheard) if log else unheard)[:limit]
         if len(numbers) or log:
@@ -160,6 +170,7 @@ class SourceReader:
             seen=[(run, view.record(run).seen) for run in runs],
             written_at=sorted({site for run in runs for site in view.record(run).sites}),
             began=view.stamps(name).first,
+            goes_on=terminated and any(_has_saves(view, n) for n in view.continuations(name)[1:]),
         )
 
 
