@@ -21,6 +21,7 @@ from checks.upgrade import (
     wait_for_the_format,
 )
 from tests.lake import eventually
+from tests.security.test_restored_sites import wait_until_none_is_new
 
 NEW, OLD = SITES
 LAST = max(RELEASES)
@@ -132,3 +133,24 @@ def test_neither_a_rollback_nor_a_rescue_moves_the_format(make_cluster, release,
     assert cluster.connect(NEW).ingest(field("0001", 1)).steps[0].status == "saved"
     assert formats_of(lake) == {LAST}
     check_run(lake, "0001", 2)
+
+
+def test_a_backup_from_before_the_upgrade_opens_no_private_run(make_cluster, release, tmp_path):
+    cluster = lake_of(make_cluster, release(LAST))
+    token = cluster.connect(NEW).issue_token("outsider", "read")["token"]
+    wait_until_none_is_new(cluster)
+    cluster.stop(*cluster.names())
+    for folder in (folders := list(cluster.folder.glob(f"data/{NEW}*"))):
+        shutil.copytree(folder, tmp_path / folder.name)
+    cluster.start(*cluster.names())
+    wait_for_the_format(cluster)
+    cluster.connect(OLD).ingest(field("0001", 0), project="p1")
+    cluster.stop(*cluster.names())
+    for folder in folders:
+        shutil.rmtree(folder)
+        shutil.copytree(tmp_path / folder.name, folder)
+    cluster.start(*cluster.names(NEW))
+    (lake := cluster.connect(NEW)).ingest(field("0001", 1))
+    own = request("0001", 2) | {"site": NEW}
+    assert lake.download(own, partial=True).messages()
+    assert not lake.with_token(token).download(own, partial=True).messages()

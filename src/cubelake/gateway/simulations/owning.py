@@ -136,7 +136,8 @@ class Registry:
         if not self._catalog.ready:
             return
         view = self._catalog.view
-        running = self._nodes.connected() if self._could_forget_projects() else set()
+        can_note = view.format >= 6 and self._could_forget_projects()
+        running = self._nodes.connected() if can_note else set()
         has_news = bool(running - view.acquainted_with) and self._gateways.leads()
         if (view.is_new or has_news) and self._is_acquainted():
             await self._catalog.propose(EndNewness(sorted(running)))
@@ -144,9 +145,7 @@ class Registry:
     def _could_forget_projects(self) -> bool:
         """Whether a restore could have taken the site back to before the lake's first project."""
         view, settings = self._catalog.view, self._gateways.config.settings
-        return view.format >= 6 and not (
-            self.is_alone or settings.never_restored or view.projects_known
-        )
+        return not (self.is_alone or settings.never_restored or view.projects_known)
 
     def _may_be_restored(self) -> bool:
         nodes = self._nodes.all.values()  # One that is silent counts as it was last heard.

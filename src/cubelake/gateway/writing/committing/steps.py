@@ -8,7 +8,12 @@ import numpy as np
 
 from cubelake.catalog.records import Append, Lengthen
 from cubelake.catalog.simulations.changes import step_key
-from cubelake.catalog.simulations.numbering import has_step, numbers_of, side_stream_name
+from cubelake.catalog.simulations.numbering import (
+    continued_by,
+    has_step,
+    numbers_of,
+    side_stream_name,
+)
 from cubelake.catalog.state.extents import EXTENT, add_extent
 from cubelake.catalog.state.hiding_codes import ranges_of
 from cubelake.catalog.state.spans import FEW, HIDDEN
@@ -20,6 +25,7 @@ from cubelake.gateway.simulations.comparing import Key
 from cubelake.gateway.writing.checksums import checksum_of
 from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField, key_of
 from cubelake.model.moments import Moment, Moments, time_key
+from cubelake.model.run_names import simulation_name
 from cubelake.protocol.api import StepReceipt
 from cubelake.simulations.attempts import member_of
 
@@ -64,6 +70,8 @@ def number_steps(
     steps: dict[Step, list[UploadedField]] = {}
     for asked, by_moment in sorted(groups.items()):
         name = _unterminated(view, asked, terms)
+        if terms.stream and terms.writer and (owner := continued_by(asked)) != asked:
+            _refuse_another_run(view, owner, itertools.chain(*by_moment.values()))
         chosen: Stream | None = None
         added = Counter[str]()
         for moment, members in sorted(by_moment.items()):
@@ -89,6 +97,17 @@ def _unterminated(view: View, asked: str, terms: Terms) -> str:
     if is_ended(view, asked, terms):
         raise Conflict(termination_notice(asked, view.last_before_rescue(asked)))
     return view.continuations(asked)[-1]
+
+
+def _refuse_another_run(view: View, owner: str, fields: Iterable[UploadedField]) -> None:
+    """Whatever is saved under a name like that of a side stream counts as its owner's."""
+    runs = {name for stream in view.streams_in(owner) for name in stream.default_names}
+    for one in fields if runs else ():
+        if simulation_name(view.variable(one.variable)) not in runs:
+            raise Conflict(
+                f"the name {one.stream!r} would make {key_of(view, one)} a part of {owner!r}."
+                " Nothing was saved: give a `stream` that does not end in `.side` and a number"
+            )
 
 
 def _stream_for(view: View, name: str, first: UploadedField) -> Stream:
