@@ -187,6 +187,14 @@ def test_times_that_were_multiplied_in_float32_are_round(lake):
     assert times == [f"{hour:02}00" for hour in range(24)]
 
 
+def test_exact_stamps_in_the_middle_of_periods_stay_in_float32(lake):
+    data = tas((876_576.125 + np.arange(4) / 4).astype(np.float32))
+    data.time.attrs["units"] = "hours since 1900-01-01"
+    lake.ingest(saved(data), set={"model": "middles"})
+    times = sorted(key["time"] for key in lake.keys({"model": "middles"}))
+    assert times == ["000730", "002230", "003730", "005230"]
+
+
 def test_times_that_float32_holds_exactly_stay(lake):
     minutes = 8766 * 1440 + 721 + 5 * np.arange(4)
     data = tas(minutes.astype(np.float32))

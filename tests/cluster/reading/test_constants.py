@@ -16,3 +16,13 @@ def test_all_lists_the_withdrawn_fields_of_a_date_that_still_has_a_constant(shar
 
     assert gaps(day(1)) == {("withdrawn", "165/167")}
     assert gaps(day(0)) == set()
+
+
+def test_each_run_is_judged_by_its_own_constants(shared_cluster):
+    lake, day_one = shared_cluster.connect(), {"date": day(0)}
+    for expver in "con2", "con3":
+        lake.ingest([grib(day(n), expver=expver) for n in range(4)], "orca")
+    lake.ingest(grib(day(0), param=172, expver="con2"), "orca")
+    lake.withdraw(day_one | {"expver": "con2", "param": 167}, "wrong")
+    found = lake.download(day_one | {"expver": "con2/con3", "param": "all"}, partial=True)
+    assert [(gap.reason, gap.key["expver"]) for gap in found.missing] == [("withdrawn", "con2")]

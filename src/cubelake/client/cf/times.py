@@ -362,12 +362,16 @@ def _seconds(
     return times
 
 
+def _are_even(seconds: Floats) -> bool:
+    return len(np.unique(np.diff(np.rint(seconds), axis=0))) <= 1
+
+
 def _as_meant(seconds: Floats, units: str, calendar: Calendar) -> Floats:
     """The round times that float32 has stored as these, if there are such.
 
-    A product in float32 can be one off the nearest, but whole minutes are taken at their word.
+    A product in float32 can be one off the nearest. That counts only if it makes the times even.
     """
-    are_minutes = (np.rint(seconds) % 60 == 0).all()
+    look_meant = (np.rint(seconds) % 60 == 0).all() or _are_even(seconds)
     zero, one = cftime.date2num(cftime.num2date([0, 1], units, calendar.name), UNITS, calendar.name)
     stored = ((seconds - zero) / (one - zero)).astype(np.float32)
     error = np.abs(np.spacing(stored)).astype(np.float64) * (one - zero)
@@ -375,7 +379,8 @@ def _as_meant(seconds: Floats, units: str, calendar: Calendar) -> Floats:
         for step in _ROUND_TIMES:
             meant: Floats = np.rint(seconds / step) * step
             nearest = ((meant - zero) / (one - zero)).astype(np.float32)
-            is_stored = (stored if are_minutes else np.nextafter(stored, nearest)) == nearest
+            is_product = not look_meant and _are_even(meant)
+            is_stored = (np.nextafter(stored, nearest) if is_product else stored) == nearest
             if (is_stored & (2 * error < step)).all():
                 return meant
     return seconds

@@ -30,7 +30,7 @@ from cubelake.query.completeness.left_out import LeftOut
 from cubelake.query.completeness.members import Families, holes, inferred_keys, with_all_for
 from cubelake.query.completeness.proof import Kind, Proof, overlap_in_part, shape_of
 from cubelake.query.completeness.reasons import Place
-from cubelake.query.completeness.runs import Reaching, run_extents
+from cubelake.query.completeness.runs import WITHIN_A_RUN, Reaching, run_extents
 from cubelake.query.completeness.timetable import Timetable
 from cubelake.query.completeness.unbroken import is_unbroken
 from cubelake.query.completeness.undeclared import undeclared_keys
@@ -231,24 +231,31 @@ class _PartJudge:
         if expired is not None:  # Otherwise the stocks tell it.
             lapsed = self.lapsed.codes, self.lapsed_beside.codes
             traits = (*traits[:-1], combine(self.table.size, traits[-1], *lapsed))
-        has_series = False
+        constants, series = np.zeros((2, self.table.size), bool)  # the rows that have answered
         for case in self.sorting.cases(self.rows[~idle[self.rows]], *traits):
             if self._decide_case(case):
                 answered.update(self.sorting.combinations(case[:, 0]))
                 named.answer(case.ravel())
-                has_series = has_series or not self._is_constant(case)
+                (constants if self._is_constant(case) else series)[case.ravel()] = True
         # `all` means what is stored. What else it could mean only explains an empty answer.
-        rows, only_constants = self.rows[idle[self.rows]], bool(answered) and not has_series
+        rows, only_constants = self.rows[idle[self.rows]], np.zeros(self.table.size, np.int64)
+        if len(rows) and constants.any():
+            runs = self.table.alike(set(self.table.names) - WITHIN_A_RUN)
+            only_constants += np.isin(runs, runs[constants]) & ~np.isin(runs, runs[series])
         explains = np.zeros(self.table.size, np.int64)
         if len(rows) and not answered.issuperset(self.sorting.combinations(rows)):
             _, some, back = np.unique(self.sorting.slots[rows], True, True)
             met = [set(self.sorting.combinations(rows[at : at + 1])) for at in some]
             explains[rows] = np.array([not own <= answered for own in met])[back]
         explains[rows] |= named.could_answer(rows)
-        for case in self.sorting.cases(rows, explains, *traits) if len(rows) else ():
+        for case in (
+            self.sorting.cases(rows, explains + 2 * only_constants, *traits) if len(rows) else ()
+        ):
             for candidate in self._rivals(case):
                 telling = explains[case[0, 0]] and self._would_explain(candidate, case)
-                telling = telling or (only_constants and self._has_lost_steps(candidate))
+                telling = telling or (
+                    only_constants[case[0, 0]] and self._has_lost_steps(candidate)
+                )
                 only_holes = not (telling or self._sighted(candidate))
                 if self._account_for(candidate, case, only_holes=only_holes):
                     answered.update(self.sorting.combinations(case[:, 0]))
