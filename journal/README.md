@@ -209,3 +209,4 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Reading in the gateways and the client](reading-in-gateways.md) | Why a lone full basin had become slower, where a point's CPU goes, and four ideas that gained nothing |
 | [What the fixes of format 6 cost](cost-of-format-6.md) | Reading and ingest beside 0.4, and which calls now wait or are refused |
 | [The checks under format 6](checks-under-format-6.md) | Five changes to fault checks that were weaker, how each was narrowed, and what is still weaker |
+| [What the last testers found](testing-format-6.md) | New testers still find bugs, a third of them made by earlier fixes. It links [all the promises](promise-check/all-promises.md), and what checked each |
