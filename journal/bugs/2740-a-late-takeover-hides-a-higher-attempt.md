@@ -8,7 +8,8 @@
 
 **Cause.** A replay is accepted behind a cut, and the order named the field's version, which a replay keeps.
 
-**Fix.** The order carries its attempt. A site spares what was repeated there since it was compared, if that now belongs to the same attempt or a higher one. The two sites' fields are then rivals, as for any two uploads that did not see each other. Refusing replays behind a cut would have stopped every job that resends after a failure.
+**Fix.** The order carries its attempt, and a correction's carries a rank just above that of its keys. A site that is told of it spares the fields that by then belong to so high an attempt. The two sites' fields are then rivals, as for any two uploads that did not see each other.
+The first fix spared only what was repeated at a site that the takeover had compared. A tester showed the same loss for a copy at a third site, and for a correction. Refusing replays behind a cut would have stopped every job that resends after a failure.
 
 **Cost.** None.
 

@@ -87,7 +87,7 @@ class Order(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=
     as_of: tuple[tuple[str, int], ...] = ()  # each site's last entry that its caller saw
     answers: OrderName | None = None  # if a site gave it unasked. See late_withdrawals.py.
     eras: tuple[int, ...] = ()  # of the entries in `as_of`, from format 6 on
-    attempt: tuple[float, float] | None = None  # the rank of a takeover's, from format 6 on
+    attempt: tuple[float, float] | None = None  # the lowest rank that it spares, from format 6 on
 
     @property
     def name(self) -> OrderName:

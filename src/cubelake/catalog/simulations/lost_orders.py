@@ -2,7 +2,8 @@
 
 Its entry numbers are of another history, so the site goes by the time. An upload after a
 restore is in an era that began after the order was given.
-A takeover that was merely held up spares what its own attempt, or a higher one, has sent again.
+An order that was merely held up spares the fields that have passed to an attempt which it did not
+outrank, at whatever site.
 """
 
 from collections.abc import Iterator
@@ -40,12 +41,9 @@ def spared_by(
     """Yields fields that the order must not supersede. The record is from before it came."""
     is_regained = is_told and order.site == state.tables.site
     yield from _repeated_since(state, last_known_to(state, order, is_regained=is_regained), named)
-    if order.attempt:
-        unseen = _repeated_since(
-            state, dict(order.as_of).get(state.tables.site, state.index), named
-        )
-        for one in field_attempts.among(state, record, unseen):
-            if (are_as_high := one.last >= complex(*order.attempt)).any():
+    if is_told and order.attempt:
+        for one in field_attempts.among(state, record, named):
+            if (are_as_high := (one.last >= complex(*order.attempt)) & (one.last.imag >= 0)).any():
                 yield one.only(are_as_high).selection
 
 

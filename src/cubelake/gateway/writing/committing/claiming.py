@@ -100,6 +100,10 @@ class RunUpload:
                     found[step].append(one._replace(rank=one.rank or self._rank_of_step(step)))
         return found
 
+    def rank_of(self, key: Key) -> Rank:
+        """Returns the highest claim on one of its keys, before the upload."""
+        return self._ranks[key]
+
     def in_steps_of_its_attempt(self) -> Iterator[UploadedField]:
         """Yields the fields of the steps that this site serves from the upload's attempt."""
         # Before format 5, attempt 0 made no claims.

@@ -158,7 +158,7 @@ class Replacer:
             Order("superseded", self._named(versions), reason, attempt=rank).having_seen(marks)
             for versions, reason, rank in (
                 (replaced, by_attempt, rank_from(upload.attempt.rank)),
-                (corrected, REPLACED, None),
+                (corrected, REPLACED, self._rank_above(upload, corrected)),
             )
             if versions
         )
@@ -177,6 +177,13 @@ class Replacer:
             elsewhere = ((key, version) for (key, _), version in others.versions.items())
             urgent = (outranks and is_news) or not (replaced | corrected).isdisjoint(elsewhere)
             found.facts.append(AddFacts(facts, self._site, self._now, urgent))
+
+    def _rank_above(self, upload: RunUpload, corrected: Versions) -> Rank | None:
+        """An attempt that reaches it has come after the correction."""
+        if not corrected or self._view.format < 6 or self._others.in_doubt:
+            return None
+        major, minor = max(upload.rank_of(key) for key, _ in corrected)
+        return major, minor + 0.5
 
     def _named(self, versions: Versions) -> tuple[Fields, ...]:
         return fields_of((self._view.variable(n), at, one) for (n, at), one in sorted(versions))
