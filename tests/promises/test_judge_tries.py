@@ -20,12 +20,18 @@ def correction(*turns):
     return replace(call, refusals=refusals)
 
 
+def saved_at(site):
+    return r.Mend(start=-2, end=-1, run=0, kind="save", day=0, site=site)
+
+
 def down(site, start, end):
     return r.Fault(kind="kill-site", targets=[site], start=start, end=end, outage=True)
 
 
 def test_no_outage_excuses_a_try_that_hangs():
-    assert TOO_LONG in progress_rules(down("orca", 0, 139), correction(0, 10, 140))
+    assert TOO_LONG in progress_rules(
+        saved_at("orca"), down("orca", 0, 139), correction(0, 10, 140)
+    )
 
 
 def test_each_refused_try_of_a_change_needs_a_cause():
@@ -41,20 +47,28 @@ def test_a_call_that_was_running_when_a_disk_hung_is_timed_too():
 
 
 def test_a_correction_may_wait_for_a_site_that_stays_down_and_for_nothing_else():
-    patient = correction(*range(0, 141, 20))
-    assert TOO_LONG not in progress_rules(down("orca", 0, 139), patient)
-    assert TOO_LONG not in progress_rules(down("orca", 0, 70), down("kestrel", 72, 139), patient)
+    patient, held = correction(*range(0, 141, 20)), [saved_at("orca"), saved_at("kestrel")]
+    assert TOO_LONG not in progress_rules(*held, down("orca", 0, 139), patient)
+    in_turn = down("orca", 0, 70), down("kestrel", 72, 139)
+    assert TOO_LONG not in progress_rules(*held, *in_turn, patient)
     for site, is_needed in ("lynx", True), ("kestrel", False):
         cut = r.Fault("cut-link", ["orca", site], 0, 139, outage=True)
-        assert (TOO_LONG not in progress_rules(cut, patient)) == is_needed
+        assert (TOO_LONG not in progress_rules(*held, cut, patient)) == is_needed
     for faults in (
         [down("orca", 0, 129)],
         [down("orca", 0, 60), down("orca", 75, 139)],
         [replace(down("orca", 0, 139), outage=False)],
     ):
-        assert TOO_LONG in progress_rules(*faults, patient)
+        assert TOO_LONG in progress_rules(*held, *faults, patient)
     for call in correction(1, 140), correction(0, 40, 70, 100, 130), replace(patient, kind="save"):
-        assert TOO_LONG in progress_rules(down("orca", 0, 139), call)
+        assert TOO_LONG in progress_rules(*held, down("orca", 0, 139), call)
+
+
+def test_a_correction_may_not_wait_for_a_site_that_never_had_its_run():
+    patient, away = correction(*range(0, 141, 20)), down("orca", 0, 139)
+    for other in saved_at("kestrel"), replace(saved_at("orca"), run=1):
+        assert TOO_LONG in progress_rules(other, away, patient)
+    assert TOO_LONG not in progress_rules(away, replace(patient, kind="free"))
 
 
 @pytest.mark.parametrize("kind", ["hung-disk", "failing-disk"])
@@ -67,6 +81,7 @@ def test_a_write_that_meets_a_power_cut_is_not_put_down_to_a_disk_that_is_back(k
         assert HUNG_DISK not in rules(disk, cut, call)
         assert HUNG_DISK not in rules(disk, gateways, call)
         assert HUNG_DISK in rules(disk, replace(gateways, outage=False), call)
+        assert HUNG_DISK in rules(disk, replace(gateways, targets=gateways.targets[:2]), call)
         assert HUNG_DISK in rules(disk, replace(cut, targets=["far"]), call)
         assert HUNG_DISK in rules(disk, cut, replace(call, start=22))
         assert HUNG_DISK in rules(disk, cut, replace(call, refused_at=[31.5]))
@@ -86,3 +101,14 @@ def test_a_hung_disk_may_hide_what_two_rolled_back_disks_lack(kind):
     for other in "orca-gateway-1", "orca-node-1":
         assert HUNG_DISK in rules(replace(back, targets=[*nodes[:2], other]), hung, read)
     assert HUNG_DISK in rules(back, replace(hung, targets=["orca", "orca-node-2-disk-1"]), read)
+
+
+@pytest.mark.parametrize("kind", ["old-machine", "snapshot-rollback"])
+def test_a_rollback_excuses_no_step_that_was_saved_before_the_backup(kind):
+    nodes = ["orca", "orca-node-2", "orca-node-3"]
+    back, hung = r.Fault(kind, nodes, 20, 26, True, True), fault("hung-disk", start=28, end=70)
+    read = download(46, [], gap(FIRST, "unreachable"), gap(SECOND, "unreachable"))
+    resent = replace(write(46, "replayed"), error="unavailable", receipt=[])
+    for call in read, resent:
+        assert HUNG_DISK in rules(back, hung, call)
+        assert HUNG_DISK not in rules(replace(back, start=9), hung, call)

@@ -5,7 +5,8 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from checks.promises.judge.findings import Finding, Promise
-from checks.promises.judge.history import REPAIR_WITHIN, History
+from checks.promises.judge.gaps import Gap
+from checks.promises.judge.history import REPAIR_WITHIN, History, Step
 from checks.promises.judge.progress import IN_REACH, is_served, only_site, time_outside
 from checks.promises.judge.refusals import BAD_DISKS
 from checks.promises.record import DISK_DEADLINE, Call, Fault, Inspection, Look, Read, Write
@@ -63,7 +64,7 @@ def _met_a_stopped_site(history: History, fault: Fault, call: Call, served: bool
         (one.start, one.end)
         for one in history.all(Fault)
         if one.outage and one.kind.startswith(STOPS) and one.may_be_inside(fault.targets[0])
-        if one.kind.endswith("-site") or any("-gateway-" in name for name in one.targets)
+        if one.kind.endswith("-site") or sum("-gateway-" in name for name in one.targets) > 1
         if fault.end < one.start < call.end
     ]
     refusals = call.refused_at if isinstance(call, Write) else []
@@ -98,8 +99,24 @@ def _needs_third_disk(history: History, fault: Fault, call: Call) -> bool:
         loss.targets[:1] == fault.targets[:1]
         and _took_two_others(loss, fault)
         and first_sent < loss.end <= fault.start < loss.end + REPAIR_WITHIN
+        and (loss.kind in LOSSES or _may_lack(history, loss, call))
         for loss in history.all(Fault)
     )
+
+
+def _may_lack(history: History, rollback: Fault, call: Call) -> bool:
+    """Disks that went back still have every step that was saved before their backup."""
+
+    def is_since(step: Step) -> bool:
+        return rollback.start < step.visible and step.sent < rollback.end
+
+    if isinstance(call, Write):
+        return any(is_since(history.step(call.stream, one)) for one in call.sequences)
+    assert isinstance(call, Read)
+    asked, site = history.asked(call.selection), rollback.targets[0]
+    gaps = [gap for gap in map(Gap.of, call.missing) if gap.names_silent(site) and gap.counted]
+    refused = [step for key, step in asked.items() if any(gap.covers(key) for gap in gaps)]
+    return all(map(is_since, refused)) and any(map(is_since, asked.values()))
 
 
 def _took_two_others(loss: Fault, hang: Fault) -> bool:

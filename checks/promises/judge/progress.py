@@ -42,8 +42,10 @@ LONGEST_WAIT = 120.0  # for one call, and for a step that is sent again and agai
 IN_REACH = 10.0
 LONGEST_TRY = 30.0  # of such a call
 # These changes need every site that may hold the run.
-OF_ALL_SITES = {"withdrawal", "reinstatement", "publication", "replace", "free", "reinstate"}
-OF_ALL_SITES |= {"try replace", "try withdraw", "correct", "withdraw"}
+CORRECTIONS = {"replace", "try replace", "correct"}
+OF_ALL_SITES = {"withdrawal", "reinstatement", "publication", "free", "reinstate"}
+OF_ALL_SITES |= {"try withdraw", "withdraw", *CORRECTIONS}
+SAVING = {"save", "replace", "correct", "copy", "same part"}
 LEAST_SHARE = 0.5  # of each sort of call, that must be served, unless a fault forbids it
 
 
@@ -93,7 +95,7 @@ def _had_to_wait(history: History, call: Call) -> bool:
         (fault.start, fault.end)
         for fault in history.all(Fault)
         if fault.outage and fault.kind not in FILLING
-        if any(fault.may_part(change.site, other) for other in history.run.sites)
+        if any(fault.may_part(change.site, other) for other in _sites_needed(history, change))
     ]
     tries = pairwise([call.start, *(one.end for one in call.refusals), call.end])
     return (
@@ -101,6 +103,15 @@ def _had_to_wait(history: History, call: Call) -> bool:
         and all(end - start <= LONGEST_TRY for start, end in tries)
         and time_outside(call.start, call.end, away) <= IN_REACH
     )
+
+
+def _sites_needed(history: History, change: Change | Mend | EnsembleChange) -> set[str]:
+    """A correction needs only its own site, and those that may have held its run."""
+    if isinstance(change, Change) or change.kind not in CORRECTIONS:
+        return set(history.run.sites)
+    calls = history.all(Mend) if isinstance(change, Mend) else history.all(EnsembleChange)
+    earlier = (one for one in calls if one.run == change.run and one.start < change.start)
+    return {change.site, *(one.site for one in earlier if one.kind in SAVING)}
 
 
 def time_outside(start: float, end: float, spans: list[tuple[float, float]]) -> float:
