@@ -10,7 +10,7 @@
 
 **Fix.** From format 6 on, a name shares its steps' expiries with those under which it went on after a rescue.
 
-Sharing a member's expiry under all its names was tried three times, and taken back. By recursion, 100 names took 2.3 s an upload, and 520 stopped the gateway. Without it, the promise check failed, since it gives a run's two grids their own lifetimes. Kept to one grid, it still gave 28 days to a variable that a tester had saved for 3 s under a name of its own. Writers rely on that, and a shared expiry would fill their quotas. So names that writers chose keep their own lifetimes, and the judge lists the expired part, as between sites.
+Sharing a member's expiry under all its names was tried three times, and taken back. By recursion, 100 names took 2.3 s an upload, and 520 stopped the gateway. Without it, the promise check failed, since it gives a run's two grids their own lifetimes. Kept to one grid, it still gave 28 days to a variable that a tester had saved for 3 s under a name of its own. Writers rely on that, and a shared expiry would fill their quotas. So names that writers chose keep their own lifetimes, and the judge lists the expired part, as between sites. At first that refused `all` for good in a rolling run whose constants had their own name, so a site's constants no longer count as the rest of a step.
 
 **Cost.** `param=all` is incomplete for a step of which one name's part has expired. Give `source`, list the parameters, or pass `partial=True`.
 

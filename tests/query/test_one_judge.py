@@ -280,11 +280,19 @@ def test_by_valid_time_a_forecast_that_another_member_or_level_has_is_due(name, 
 def test_the_half_of_a_step_that_has_expired_elsewhere_is_missing(times, later_days, place):
     days = every("2000-01-01", 1 + later_days)
     lake = Lake().add(variable(), days[1:], days[:1])
-    lake.add(variable(param=151), days[:1], **place)
+    lake.add(variable(param=151), days[:1] if "site" in place else days, **place)
     missing = lake.ask(f"param=all, {times}")[1].missing
     gone = [(gap.key["param"], gap.key["date"]) for gap in missing if gap.reason == "expired"]
     assert gone == [("167", "20000101")]
     assert counts(lake, "param=151, date=20000101") == []
+
+
+def test_constants_under_their_own_name_are_not_the_rest_of_an_expired_step():
+    days = every("2000-01-01", 4)
+    lake = Lake().add(variable(), days[2:], days[:2])
+    lake.add(variable(param=172), days[:1], source="invariants")
+    for params in "all", "167/172":
+        assert counts(lake, f"param={params}, date=all") == []
 
 
 def test_a_step_is_whole_if_all_of_it_was_copied_before_it_expired():

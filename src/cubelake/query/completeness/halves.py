@@ -14,7 +14,7 @@ import numpy as np
 from cubelake.query.completeness.reasons import Place
 from cubelake.query.completeness.runs import WITHIN_A_RUN
 from cubelake.query.match.candidates import RowCodes
-from cubelake.query.match.table import Column, SeriesTable, combine, encode
+from cubelake.query.match.table import Column, SeriesTable, Stock, combine, encode
 from cubelake.query.match.timelines import Timelines, among
 
 
@@ -39,18 +39,26 @@ def expired_halves(sorting: RowCodes, timelines: Timelines, lapsed: Column[bytes
     kinds = combine(len(wanted), runs[wanted], codes[wanted], streams.codes[wanted])
     of_run = defaultdict(list)
     for row in wanted[np.unique(kinds, return_index=True)[1]].tolist():
-        of_run[int(runs[row])].append((streams.codes[row], stocks[codes[row]].timeline))
+        of_run[int(runs[row])].append((streams.codes[row], stocks[codes[row]]))
+
+    def has_one_step(stock: Stock) -> bool:
+        return bool(timelines.schedule((stock.cadence,)).only_step)
+
+    def is_constant_beside(one: Stock, own: Stock) -> bool:
+        """A site's constants have a name of their own so that they outlast its series."""
+        return one.site == own.site and has_one_step(one) and not has_one_step(own)
 
     @cache
-    def beside_the_rest(run: int, stream: int, gone: bytes) -> bytes:
-        rest = timelines.union(tuple(own for other, own in of_run[run] if other != stream))
+    def beside_the_rest(run: int, stream: int, own: Stock, gone: bytes) -> bytes:
+        others = (one for other, one in of_run[run] if other != stream and one.timeline)
+        rest = timelines.union(tuple(k.timeline for k in others if not is_constant_beside(k, own)))
         moments = timelines.moments(gone)
         return moments[among(moments, rest)].pack()
 
     found = [b""] * table.size
     for row in np.flatnonzero(has_gone).tolist():
-        gone = lapsed.values[lapsed.codes[row]]
-        found[row] = beside_the_rest(int(runs[row]), int(streams.codes[row]), gone)
+        own, gone = stocks[codes[row]], lapsed.values[lapsed.codes[row]]
+        found[row] = beside_the_rest(int(runs[row]), int(streams.codes[row]), own, gone)
     return encode(found)
 
 
