@@ -1,6 +1,6 @@
 # 2743. An unreadable journal ends every scrub
 
-**Status.** Fixed.
+**Status.** Fixed for the scrub. Such a disk still cannot be mended.
 
 **Found by.** A model testing the operator's tools.
 
@@ -10,6 +10,6 @@
 
 **Fix.** The pass goes on, and raises that error at its end, for status.
 
-**Cost.** None.
+**Cost.** None. The damage is found and counted, but a node mends nothing while its journal fails, since it must first note there that the volume stays. The other copies serve until the disk is replaced.
 
 **Tests.** `test_a_journal_that_cannot_be_read_is_reported_and_ends_no_pass` in `tests/node/test_scrub_passes.py`.

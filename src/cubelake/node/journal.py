@@ -69,6 +69,7 @@ class Journal:
         self.era = 0, 0  # the latest: its first known index, and its name
         self.claim: StoreClaim | None = None
         self._moved_at = -math.inf  # when that replaced another store's
+        self._stamped: list[str] = []  # as from `_files`, unless they are a copy
         self.resets = 0
         self.failure: str | None = None  # of the last attempt to save a record
         self._opened_as = self._path.resolve(), folder.stat().st_dev
@@ -164,6 +165,17 @@ class Journal:
         if self.failure:
             with self._lock, contextlib.suppress(Unavailable):
                 self.save(0, self.floor, FLOOR)
+
+    def renew_stamp(self) -> None:
+        """A change of the files' owner, mode or links would look like a copy at the next start."""
+        with contextlib.suppress(Unavailable):
+            stamped, found = self._stamped, self._files()
+            if stamped and found != stamped and found[::2] == stamped[::2]:  # The inodes are equal.
+                resets = self.resets
+                self._stamped = []  # Records that were put back in place must keep their sign.
+                self.verify()
+                if self.resets == resets:
+                    self._stamp()
 
     def trim(self, index: int, era: int = 0) -> None:
         with self._lock:
@@ -269,7 +281,7 @@ class Journal:
                 runtime().fsync(file.fileno())
             files = "" if self.restored else " ".join(self._files())
             self._run("INSERT OR REPLACE INTO stamp VALUES (1, ?)", files)
-            self._is_stamped = True
+            self._is_stamped, self._stamped = True, files.split()
 
     def _run(self, query: str, *values: object) -> list[Any]:
         with self._lock:

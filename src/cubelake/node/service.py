@@ -243,6 +243,8 @@ class DiskService:
             self.disk.measure_spare()
         if self._journal:
             self._journal.probe()
+            if not self.watchdog.went_back:
+                self._journal.renew_stamp()
 
     def stop(self) -> None:
         self.background.cancel()
