@@ -1,6 +1,6 @@
 # 2742. An upgrade forgets a takeover
 
-**Status.** Fixed. Open for a site that is later restored from a backup of before the takeover, which is in format 5.
+**Status.** Fixed, but for a site that is restored from a backup that was taken while it was closed in format 5.
 
 **Found by.** A model testing the operator's tools.
 
@@ -8,9 +8,9 @@
 
 **Cause.** A takeover of format 5 is a mere claim, and in format 6 only an order hides a field. The rule went by the format of the site that took the news.
 
-**Fix.** No site moves to format 6 while any site with fields of a run lacks a takeover of it that another knows of. A site that finds another one moved follows at once, since it could not take that one's facts otherwise. That was not enough: a returning site could no longer learn what a withdrawn field's bytes had been, and kept its own as `mixed`. The uploading site now tells it the digests that format 5 kept. Applying the old rule by each claim's age was considered, but claims do not record their format, and the gateway's comparison before them differs too.
-Such a restored site could fetch the claims before it follows. But it would then take the claims of format 6 by the old rule too, and hide rivals that must stay. So the older attempt returns there, as a rival.
+**Fix.** No site moves to format 6 while any site with fields of a run lacks a takeover of it that another knows of. That was not enough: a returning site could no longer learn what a withdrawn field's bytes had been, and kept its own as `mixed`. The uploading site now tells it the digests that format 5 kept. Applying the old rule by each claim's age was considered, but claims do not record their format, and the gateway's comparison before them differs too.
+A site can also be restored to format 5 after the others have moved. So each site notes at its move how far its records had come, and the restored one fetches that much before it follows. Fetching more would apply the old rule to claims of format 6, and hide rivals that must stay.
 
 **Cost.** A closed site that lacks a takeover, or any later hiding in a run with attempts, keeps the lake in format 5 until its maintenance ends. Status names it.
 
-**Tests.** `test_a_closed_site_applies_a_takeover_of_format_5_before_the_lake_moves` in `tests/compatibility/test_maintenance_across_an_upgrade.py`. `test_a_site_that_is_restored_to_format_5_applies_its_takeovers` there is expected to fail.
+**Tests.** `test_a_closed_site_applies_a_takeover_of_format_5_before_the_lake_moves` in `tests/compatibility/test_maintenance_across_an_upgrade.py`. `test_a_site_that_is_restored_to_format_5_applies_its_takeovers` is beside it.

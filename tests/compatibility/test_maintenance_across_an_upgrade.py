@@ -6,7 +6,7 @@ import time
 import pytest
 
 from cubelake.errors import Conflict, Unavailable
-from tests.as_a_user import day, grib, lake, open_bug
+from tests.as_a_user import day, grib, lake
 from tests.cluster.failures.test_restores import copy_aside, restore
 from tests.compatibility.test_mixed_releases import release, restart
 from tests.lake import eventually
@@ -93,7 +93,6 @@ def test_a_closed_site_applies_a_takeover_of_format_5_before_the_lake_moves(rele
     assert got.messages() == retaken[:1]
 
 
-@open_bug(2742, is_race=True)
 def test_a_site_that_is_restored_to_format_5_applies_its_takeovers(release, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", release(5)["PYTHONPATH"])
     with lake(sites=["kestrel", "orca"], nodes=1, copies=1, gateways=1) as c:
@@ -101,11 +100,12 @@ def test_a_site_that_is_restored_to_format_5_applies_its_takeovers(release, monk
         copy_aside(c)
         orca = c.up().connect("orca")
         orca.ingest(retaken := grib(day(0), seed=1), site="orca", attempt=2)
+        orca.ingest(STEPS[1], site="orca", attempt=2)
         monkeypatch.undo()
         restart(c, c.names())
         eventually(lambda: formats(orca) == {6})
+        orca.withdraw({"expver": "0001", "date": day(1)}, "a fact that format 5 cannot hold")
         restore(c, *(path.name for path in c.folder.glob("data/kestrel*")))
         c.up()
         eventually(lambda: formats(orca) == {6})
-        time.sleep(5)
         assert orca.download({"param": 167, "date": day(0)}).messages() == [retaken]

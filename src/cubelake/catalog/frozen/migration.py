@@ -65,6 +65,11 @@ def upgrade(state: State, newer: int) -> None:
         scheduling.keep_earlier_spacings(state)
         tables.format_before = tables.format if tables.runs else 0
         tables.sent, tables.repeats, tables.jobs, tables.makers, tables.mixable = {}, [], {}, {}, {}
+    if tables.format < 6 <= newer:
+        records = (one for own in tables.runs.values() for one in own.values())
+        tables.seen_in_format_5 = {
+            one.run: one.seen for one in records if one.urgent and one.claims
+        }
     tables.format = max(tables.format, newer)
     _drop_unmoved_cursors(tables)
 

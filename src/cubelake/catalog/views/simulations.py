@@ -133,6 +133,10 @@ class SimulationView(FieldView):
         """The stamp of the last urgent fact that was stated here. For a snapshot it is unknown."""
         return self._tables.last_stamp if self.as_of is None and self.format >= 3 else math.inf
 
+    @property
+    def seen_in_format_5(self) -> dict[RunName, Versions]:
+        return self._tables.seen_in_format_5
+
     def kept_digests(self, default_name: str) -> bytes:
         return self._tables.kept_digests.get(default_name, b"")
 

@@ -12,7 +12,9 @@ from typing import NamedTuple
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Upgrade
 from cubelake.catalog.view import View
+from cubelake.errors import Unavailable
 from cubelake.flow.tasks import answers_from
+from cubelake.gateway.maintenance.run_records import pass_record_until
 from cubelake.gateway.other_sites.asking import Asker
 from cubelake.membership.gateways import GatewayLink, Gateways
 from cubelake.membership.node_link import NodeLink
@@ -72,6 +74,13 @@ class ListTakeovers(Call[list[Takeovers] | None]):
         return 6
 
 
+class ListOlderFacts(Call[list[tuple[RunName, Versions]]]):
+    """Asks a site that has moved how far its records with attempts had come by then."""
+
+    def needs_format(self) -> int:
+        return 6
+
+
 def _takeovers_in(view: View) -> Iterator[Takeovers]:
     for record in map(view.record, view.records_changed_since(-1)):
         claims = attempts.replacing(attempts.claims_in(record.claims))
@@ -96,7 +105,10 @@ class Upgrader:
     def __init__(self, catalog: Replica, nodes: Nodes, gateways: Gateways, asker: Asker) -> None:
         self._catalog, self._nodes, self._gateways, self._asker = catalog, nodes, gateways, asker
         self._behind, self._next_look = list[str](), 0.0
-        self.handlers: Handlers = {ListTakeovers: self._list_takeovers}
+        self.handlers: Handlers = {
+            ListTakeovers: self._list_takeovers,
+            ListOlderFacts: self._list_older_facts,
+        }
 
     def waits_for(self) -> list[str]:
         if self._catalog.format >= NEWEST_FORMAT:
@@ -121,11 +133,31 @@ class Upgrader:
             return False
         sites = [self._gateways.site, *self._asker.others]
         told = await answers_from(sites, lambda site: self._asker.ask(site, ListTakeovers(), 5.0))
-        if None in told.values():
-            return True
+        if moved := [site for site, own in told.items() if own is None]:
+            return await self._catch_up_with(moved[0])
         self._behind = _sites_behind({site: own or [] for site, own in told.items()})
         self._next_look = runtime().monotonic() + LOOK_EVERY * bool(self._behind)
         return len(told) == len(sites) and not self._behind
+
+    async def _catch_up_with(self, site: str) -> bool:
+        """This site lacks takeovers only if it was restored. While closed it can take no news."""
+        here, ask = self._gateways.site, self._asker.ask
+        if site == here or self._catalog.view.maintenance.stage in ("stopping", "closed"):
+            return True
+        try:
+            for run, seen in await ask(site, ListOlderFacts(), 5.0):
+                view = self._catalog.view
+                if view.streams_by_default_name(run.name) and view.record(run).lacks(seen):
+                    await pass_record_until(ask, site, here, run, seen)
+        except Unavailable:
+            self._behind = [here]
+            return False
+        return True
+
+    async def _list_older_facts(
+        self, call: ListOlderFacts, body: memoryview
+    ) -> list[tuple[RunName, Versions]]:
+        return list((await self._catalog.current()).seen_in_format_5.items())
 
     async def _list_takeovers(
         self, call: ListTakeovers, body: memoryview
