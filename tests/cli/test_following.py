@@ -169,6 +169,18 @@ def test_each_forecast_of_a_pipe_may_begin_without_its_totals(shared_cluster, tm
     assert len(list(shared_cluster.connect().keys({"expver": "f030"}, partial=True))) == 15
 
 
+def test_the_next_forecasts_first_step_does_not_excuse_a_short_one(shared_cluster, tmp_path):
+    fields = [(0, 167), *itertools.product((6, 12, 18), (167, 151))]
+    first, second = (
+        [grib(date, 0, step, param, "f032") for step, param in fields]
+        for date in (20000101, 20000102)
+    )
+    with following(shared_cluster, "--fields", "2", folder=tmp_path) as job:
+        job.communicate(b"".join(first[:-1] + second))
+    assert job.returncode == 1
+    assert [file.read_bytes() for file in tmp_path.iterdir()] == [first[-2]]
+
+
 def test_a_short_step_lies_in_a_file_until_it_is_written_again(shared_cluster, tmp_path):
     run = Simulation("f031")
     with following(shared_cluster, "--fields", "2", folder=tmp_path) as job:

@@ -50,6 +50,18 @@ def test_a_superseded_first_step_stays_missing_when_the_forecast_goes_on(lake):
     assert again.missing == first.missing
 
 
+def test_a_forecasts_superseded_last_steps_stay_missing_when_the_next_goes_on(lake):
+    run = {"expver": "sup9"}
+    steps = [(20000101, step) for step in range(0, 13, 3)] + [(20000102, 0)]
+    lake.ingest([grib(date, step=step, **run) for date, step in steps], "orca", attempt=1)
+    lake.restart(run | {"date": 20000101, "step": "9/to/12"}, 2)
+    request = run | {"date": "all", "step": "all", "param": "2t"}
+    first = lake.download(request, partial=True)
+    assert {gap.reason for gap in first.missing} == {"superseded"}
+    lake.ingest(grib(20000102, step=3, **run), "orca", attempt=2)
+    assert lake.download(request, partial=True, as_of=first.snapshot).missing == first.missing
+
+
 def test_a_later_declaration_changes_no_snapshot(lake):
     selector = {"expver": "decl", "param": "2t"}
     request = selector | {"date": "all", "time": "all"}

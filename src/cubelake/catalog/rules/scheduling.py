@@ -279,7 +279,8 @@ def before_going_on(
         now = Schedule.unpack(packed)
         if shown.empty:
             return packed
-        if is_spaced or (shown.first, shown.stride) != (now.first, now.stride):
+        is_kept = is_spaced or (is_amended and now.stride)  # Going on changed none of its steps.
+        if is_kept or (shown.first, shown.stride) != (now.first, now.stride):
             return now.until(shown.last).pack()
         leads = unpack_set(now.packed_leads)  # The record also counts superseded steps.
         leads = leads[leads <= shown.lead_bounds[1]]

@@ -45,11 +45,15 @@ class ShortSteps(Generic[S]):
 
     def to_save(self, ended: S, *, may_be_short: bool) -> Iterator[S]:
         """Yields the held steps that this one explains, and then itself unless it is held."""
+        recent, lead = self._recent[ended.series], ended.moment[1]
+        # Many variables have no step 0, so a forecast's first step is nobody's neighbour.
+        begins_anew = lead < self._leads.get(ended.series, lead)
+        self._leads[ended.series] = lead
         for step, doubt in [own for own in self.held.items() if own[0].series == ended.series]:
             if step.moment == ended.moment and step.variables <= ended.variables:
                 del self.held[step]  # A restarted job has written it again.
                 step.discard()
-            elif doubt.neighbours_to_come:
+            elif doubt.neighbours_to_come and not begins_anew:
                 doubt.neighbours_to_come -= 1
                 doubt.lacking &= ended.variables
                 if not doubt.lacking:
@@ -57,10 +61,8 @@ class ShortSteps(Generic[S]):
                     del self.held[step]
                 elif not doubt.neighbours_to_come:
                     step.put_aside()
-        recent, lead = self._recent[ended.series], ended.moment[1]
-        if lead < self._leads.get(ended.series, lead):
-            recent.clear()  # A new forecast has begun, and many variables have no step 0.
-        self._leads[ended.series] = lead
+        if begins_anew:
+            recent.clear()
         is_smaller = may_be_short and recent and ended.variables < recent[-1]
         lacking = set.intersection(*recent) - ended.variables if is_smaller else set()
         recent.append(ended.variables)

@@ -400,7 +400,7 @@ class _PartJudge:
             has_room = len({text for _, text in self.declarations}) < MOST_COMMANDS
             if len(coverage.holes) and coverage.lacking and has_room and not self.silent:
                 declaration = declaration_for(series, variable, coverage.holes, covered)
-            elif only_holes and not (series.ends or self.silent):
+            elif only_holes and not (series.ends or self.silent or any(halves)):
                 declaration = IRREGULAR  # The variable has stopped, or was withdrawn.
             self.coverages[facts] = coverage, declaration
             if coverage.delivers or coverage.lacking or coverage.expired:
