@@ -100,3 +100,24 @@ The suite removed it before each test, but a child that started within such a te
 `test_identical_reruns_in_parts_are_not_kept_aside` failed once. While it ran, the node put aside four volumes of the test before it, whose refused parts had been freed already.
 Their files had no blocks, but the test added up the lengths of files that are kept aside. It now counts their blocks, as it does for volumes.
 We did not trace why those empty files were kept and not deleted. Nobody independent has read this change.
+
+## A search of the newest tests
+
+After [one new test failed by chance](bugs/2800-a-test-waited-for-a-lucky-placement.md), we read the newest tests that use processes, threads, a browser or the clock, and provoked them. The machine's load was 45 to 130 on 32 cores throughout.
+
+| Provocation | What it found |
+| --- | --- |
+| The test pauses for 1.5 to 7 s after a third of its calls | Nothing, in about 440 cases |
+| One of its servers is stopped for up to 1.2 s, about every second | Nothing, in about 320 cases |
+| A list of the loops that end when something happens to hold | No other set-up that waits for a placement |
+| A list of the tests that use the lake's unseeded dice in their own process, in five folders | Two. Each passed 500 times |
+
+Reading found six tests that took something for granted. None was seen to fail. Each now waits for its condition, and keeps its pauses and limits.
+
+| Taken for granted | Tests |
+| --- | --- |
+| A site that has just started has recorded that it heard all the others | Three in `tests/security/test_restored_sites.py` |
+| Nodes listen 5 s after their start, so that a rescue finds one | `test_cursor_after_a_rescue.py` |
+| A healed link is dialled again within 4 or 8 s | Two in `test_events_across_sites.py` |
+
+Some tests must assert on time or memory. In three runs each, the nearest to their limits were 279 of 400 MiB for two long windows, which hardly varies, and 1.6 to 3.3 of 8 s for the points beside an ensemble's subscribers, which does.
