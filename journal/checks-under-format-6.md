@@ -118,3 +118,11 @@ The old test of the third had one try of 139 s. That still fails, since no clien
 
 From 100 on, a quarter of the seeds have two disks a node, a quarter the mirrored workload, and a third cached copies. The lower seeds play what they did, since tests pin them.
 On real processes only mirrored seeds get cached copies, since the census has no room for those of large fields. No seed ingests NetCDF.
+
+### The model's last changes
+
+| The manual | The model now | Verdict |
+| --- | --- | --- |
+| "A site takes the restart before it compares the two" | It has one order at a heal, where it allowed both | Stricter |
+| "A step may be split between two sites, or two stream names" | The part that expired under another name is due, unless the rest is only a constant. So a step must expire whole only under one name | Stricter for `all`, and **weaker** for expiry |
+| `lake.step` is refused for a step that is saved "under the same stream name" | It must be taken under another name, where it had to be refused | One outcome as before, but the manual came to it after the lake |

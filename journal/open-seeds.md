@@ -79,8 +79,16 @@ A sound lake has failed these rules. The judge has [since been mended](checks-un
 | 178e7131 | 5300301 to 5300320, with `--mirrored` and link faults alone | 0 |
 | 178e7131 | 5300501 to 5300524, with `--cached --mirrored` | 0 |
 | 178e7131 | 5300601 to 5300606, with `--cached --mirrored` and link faults alone | 0 |
+| 4f2ffb59 | 6400001, 6400002, 6400101 with `--disks 3`, and 6400201 to 6400204 with `--mirrored`, of 60 s | 0 |
+| 4f2ffb59 | 6400501 to 6400524, of 25 s | 0 |
+| 4f2ffb59 | 6400601 to 6400635, of 25 s, with `--mirrored` | 0 |
+| 4f2ffb59 | 6400701 to 6400720, of 25 s, with `--cached --mirrored` | 0 |
+| 4f2ffb59 | 6400801 to 6400810, of 25 s, with `--disks 2` | 0 |
+| 4f2ffb59 | 6400901 to 6400908, of 25 s, with `--cached` | 0 |
 
-The final source, 178e7131, had 104 seeds. They were of only 25 s, and most were of the cheaper mirrored workload, since the machine was full. Seeds that were still running when a batch was stopped are not counted.
+4f2ffb59 had 104 seeds. A plain one of 60 s took five minutes on the full machine, so the rest were shortened.
+
+178e7131 had 104 seeds. They were of only 25 s, and most were of the cheaper mirrored workload, since the machine was full. Seeds that were still running when a batch was stopped are not counted.
 
 The 108 seeds of 0e9a9f9b were short, with 723 faults and 115,973 calls in all. The first eight of each batch had 40 s, or 60 s with `--mirrored`. The rest had 25 s or 30 s, since the machine was full.
 

@@ -11,13 +11,20 @@ from checks.histories.model import Held, Run
 
 
 def expired_halves(run: Run) -> list[Held]:
-    """Fields that have expired at one site, while another has some of their step."""
-    shown, readable = run.shown(), run.readable()
+    """Fields that have expired while another site or stream name has some of their step."""
+    live, readable = run.live(), run.readable()
+    steps = Counter(key[:2] for key in {one.key for one in run.held})
+
+    def is_rest_of(one: Held, other: Held) -> bool:
+        """A constant under another name at the same site is the rest of a constant only."""
+        is_constant = one.site == other.site and steps[other.key[:2]] == 1 < steps[one.key[:2]]
+        return other.place != one.place and other.key.step == one.key.step and not is_constant
+
     return [
         one
         for one in run.held
         if one.state == "expired" and one.key not in readable
-        if any(site != one.site and key[::2] == one.key[::2] for site, key in shown)
+        if any(is_rest_of(one, other) for other in live)
     ]
 
 
@@ -29,7 +36,7 @@ def surely_missing(run: Run) -> set[Key]:
     daily = {key for key, said in run.declared.items() if said in ("daily", "dated")}
     daily = set() if run.is_forecast else daily
     days = [key.day for key in readable if series[key[:2]] > 1 or key in daily] or [0]
-    missing = {  # a step that is split between sites
+    missing = {  # a step that is split between sites or names
         one.key for one in expired_halves(run) if _is_last(run, one)
     }
     expired = {one.key for one in run.held if one.least <= run.now}

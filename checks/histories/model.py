@@ -65,6 +65,11 @@ class Held:
     def attempt(self) -> float | None:
         return self.rank if self.is_numbered else None
 
+    @property
+    def place(self) -> tuple[str, bool]:
+        """Its site and stream name, within which a step has one expiry."""
+        return self.site, self.is_named
+
     def mixes(self, other: "Held") -> bool:
         """Whether it makes the other `mixed`, if both can be read."""
         is_beside = self.key != other.key and self.key.step == other.key.step

@@ -308,13 +308,14 @@ def _check_shown(run: Run, seen: Shown) -> None:
 
 
 def _check_whole_steps(before: Run, run: Run) -> None:
-    """A member's step expires as a whole at each site. Across sites, see `due.expired_halves`."""
+    """A member's step expires as a whole under each site's name. See also `due.expired_halves`."""
     for site in SITES:
         had = {one.key for one in before.live([site])}
         added = {
             key for one in before.mirrors if one.call.site == site for key in one.call.keys
         } - had
-        left = {one.key for one in run.live([site])} - added
-        gone = had - left
-        if halves := [key for key in gone if any(key[::2] == other[::2] for other in left)]:
+        left = [one for one in run.live([site]) if one.key not in added]
+        gone = [one for one in before.live([site]) if all(o.key != one.key for o in left)]
+        steps = {(one.key.step, one.is_named) for one in left}
+        if halves := {one.key for one in gone if (one.key.step, one.is_named) in steps}:
             raise Disagreement("half of a step expires", f"{site}: {sorted(halves)}")

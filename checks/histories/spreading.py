@@ -34,9 +34,6 @@ def heal(run: Run, call: Call) -> None:
         hears_a_user = any(closed in run.side_of(one) for one in others)
         if link not in run.untold and (hears_a_user or len(others) == len(run.serving) - 1):
             run.unaccounted.discard(link)
-    is_restarting = any(c.kind == "restart" and len(c.known_at) < len(SITES) for c in run.claims)
-    if is_restarting and run.either():
-        _compare(run)  # This and the restart both take "seconds", so either may come first.
 
 
 def spread(run: Run) -> None:

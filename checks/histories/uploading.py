@@ -75,7 +75,8 @@ class _Step:
         lower = {o.key for o in self.live if o.key in copied and (self.number or 0) < o.mixed_by}
         if lower & surely or (lower & maybe and self.run.either()):
             raise Refused("Conflict")
-        is_saved = any(self.call.attempt in (None, one.attempt) for one in self.here)
+        own = (one for one in self.here if one.is_named == self.call.named)
+        is_saved = any(self.call.attempt in (None, one.attempt) for one in own)
         if self.call.kind == "step" and is_saved and self.new - {one.key for one in self.live}:
             raise Refused("Conflict")
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The reference model, which allows either outcome.
+**Found by.** The reference model, which allowed either outcome.
 
 **How it showed.** An attempt restarts a range while a site is silent, and then sends the bytes that this site has. When the link returns, the site's copy may be spared or hidden.
 
@@ -12,4 +12,4 @@
 
 **Cost.** A round trip or two before a comparison, if the records differ.
 
-**Tests.** `a_restart_is_taken_before_bytes_that_were_sent_after_it_are_compared` in `tests/simulation/cut_scenes.py`, which holds back the news. `heal` in `checks/histories/spreading.py` still allows both orders.
+**Tests.** `a_restart_is_taken_before_bytes_that_were_sent_after_it_are_compared` in `tests/simulation/cut_scenes.py`, which holds back the news. The reference model allows only this order.

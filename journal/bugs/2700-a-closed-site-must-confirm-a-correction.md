@@ -10,6 +10,8 @@
 
 **Fix.** The manual now says that such a correction counts as an extension. Acknowledging it anyway would be unsafe: Lynx could end its maintenance by hearing Kestrel alone, and let its part of the step expire.
 
+We tried to give the model this rule, and took it back. The manual says that the call "may or may not count", which is two outcomes. The ledger also had to excuse the replaced field, and the call's dry run succeeds though the call is refused.
+
 **Cost.** None.
 
 **Tests.** `a_correction_that_lengthens_a_closed_sites_field_needs_every_site_in_service` in `tests/simulation/correction_scenes.py`. `test_a_correction_succeeds_beside_a_closed_writer_and_a_silent_bystander` in `tests/simulations/test_histories_with_faults.py` is expected to fail until the model has the rule.

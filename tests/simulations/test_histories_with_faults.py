@@ -176,3 +176,22 @@ def test_the_ledger_misses_a_field_unless_it_was_named_or_has_expired():
     for calls in ([], ["extend", "wait"], ["restart members=2 attempt=2"], ["withdraw"]):
         with pytest.raises(Disagreement, match="an acknowledged field is gone"):
             keep(*calls)
+
+
+def test_a_step_may_be_added_to_under_another_name_and_lacks_the_part_that_expires():
+    assert_agree(
+        f"ingest {STEP} params=166 site=lynx named; step {STEP} params=165 site=lynx expires=1;wait"
+    )
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/2810-the-model-fails-two-sound-histories.md")
+@pytest.mark.parametrize(
+    "history",
+    [
+        "ingest {0} site=lynx expires=1; cut; ingest {0} site=kestrel again; wait; heal",
+        "ingest {0} site=lynx; wait; cut site=orca; ingest {0} site=orca expires=2 again;"
+        "ingest {0} site=lynx attempt=2; wait",
+    ],
+)
+def test_equal_bytes_with_two_expiries_agree_behind_a_cut(history):
+    assert_agree(history.format("members=2 params=167 days=3"), seed=8004)
