@@ -120,13 +120,16 @@ def _operate(
     schedule = Schedule(rig, record.Recorder(records, "faults"), seed, kinds)
     schedule.run(seconds - 2 * HEAD_START)
     clients.join()
-    if seed < VARIED_FROM or random.Random(f"{seed}/operator").random() < 0.5:
+    has_operator = seed < VARIED_FROM or random.Random(f"{seed}/operator").random() < 0.5
+    if has_operator:
         delays = outages.accept_clocks(rig)
     else:
-        faults, delays = [one for one in record.load(records) if isinstance(one, record.Fault)], {}
+        faults = [one for one in record.load(records) if isinstance(one, record.Fault)]
         outages.wait_out_delays(faults, rig.servers.blackouts)
     sweep(target, records)
     inspect_disks(rig, records, setup, RECOVERY)
+    if not has_operator:  # Each site's own delay is judged all the same.
+        delays = outages.accept_clocks(rig)
     watch.stop()
     schedule.run_last()
     return watch, delays
