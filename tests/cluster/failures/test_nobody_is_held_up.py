@@ -210,7 +210,7 @@ def test_an_ensemble_s_subscribers_hold_up_no_point(make_cluster):
         events = [pool.submit(first_event, *own) for own in zip(tokens, levels[1:], strict=False)]
         while not all(event.done() for event in events):
             _, began = used()
-            attempt(lambda: admin.extract(point))
+            assert len(admin.extract(point)) == 10
             waits.append(used()[1] - began)
             time.sleep(0.05)
     on_the_loop, in_all = used() - before
