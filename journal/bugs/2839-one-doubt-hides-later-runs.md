@@ -8,7 +8,7 @@
 
 **Cause.** The fix of 1854 made such doubts ordinary. The record of a doubt stays for good, and counted as a sign that the lake has a project.
 
-**Fix.** That record no longer counts. A run that is still in doubt does.
+**Fix.** That record no longer counts. A run that is still in doubt does. The first fix also dropped the record which says that the lake has projects, since it has the same owner. A site behind a cut could then open a private run, which `test_an_open_run_does_not_open_a_projects_run_that_shares_its_name` showed.
 
 **Cost.** None.
 

@@ -112,6 +112,11 @@ class RunRecord(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
     scopes: Scopes = {}  # of the claims
     spent: dict[str, Spent] = {}  # by the site that made the claims
 
+    @property
+    def reserves_for_any_project(self) -> bool:
+        """The record of an admin's run in doubt has that owner too, but reserves nothing."""
+        return self.run.project == ANY_PROJECT.project and (self.reserved or self.agreed)
+
     def lacks(self, versions: Versions) -> bool:
         return is_behind(self.seen, versions)
 

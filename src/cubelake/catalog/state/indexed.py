@@ -80,6 +80,8 @@ class State:
         for restarted in tables.restarts:
             self.restarts_of[restarted.restart.name].append(restarted)
         self.recorded_projects = {run.project for run in tables.runs_changed}  # It only grows.
+        recorded = (one for own in tables.runs.values() for one in own.values())
+        self.was_told_of_projects = any(one.reserves_for_any_project for one in recorded)
         self.restarted = RestartedRuns(one for own in tables.runs.values() for one in own.values())
         self.by_project: dict[str, set[str]] = {}
         self.unpublished: dict[str, set[str]] = {}  # by project
@@ -201,6 +203,7 @@ class State:
         if record:
             others[run.project], tables.runs_changed[run] = record, self.index
             self.recorded_projects.add(run.project)
+            self.was_told_of_projects |= record.reserves_for_any_project
             self.restarted.note(record)
         if others:
             tables.runs[run.name] = others

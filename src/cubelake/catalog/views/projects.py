@@ -78,7 +78,9 @@ class ProjectView(SimulationView):
 
         The record of an admin's run that was once in doubt stays, and shows no project.
         """
-        recorded = self._state.recorded_projects - {doubt.stand_in(None)}
+        recorded = self._state.recorded_projects
+        if not self._state.was_told_of_projects:
+            recorded = recorded - {doubt.stand_in(None)}
         return sorted({*self._state.by_project, *recorded} - {""})
 
     @property
