@@ -8,7 +8,7 @@
 
 **Cause.** `caught_up` was the earliest of the times at which each source was last asked. Neither source had the step when it was asked.
 
-**Fix.** A source says whether it has released anything since the mirror last asked. `caught_up` then waits until every other source has been asked again. Asking all sources twice each time would still miss a step that moves twice.
+**Fix.** A source says whether it has released anything since the mirror last asked, or has had a step that came and expired meanwhile. `caught_up` then waits until every other source has been asked again. The first fix left out the expiry. Counting every expiry would hold `caught_up` back at a rolling archive, and asking all sources twice would still miss a step that moves twice.
 
 **Cost.** `caught_up` first appears, and moves after any release at a source, about half a second later. A source that releases more often than another can be asked holds it back meanwhile.
 

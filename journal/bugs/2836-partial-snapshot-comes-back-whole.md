@@ -8,8 +8,8 @@
 
 **Cause.** A snapshot's schedule was drawn again from the steps that were not superseded, though the recorded one counts those too. So the variable seemed never to have had a step 0.
 
-**Fix.** Where a run has only gone on since the snapshot, its schedule keeps the recorded steps. A lone forecast keeps them up to the last that it had then. The first fix cut every run's steps so, and lost superseded last steps.
+**Fix.** Where a run has only gone on since the snapshot, its schedule keeps the recorded steps. A lone forecast keeps them up to the last that the site had saved then. Two earlier fixes cut them at the last step that was not superseded, first for every run and then for a lone forecast. Both lost superseded last steps.
 
 **Cost.** None.
 
-**Tests.** `test_a_superseded_first_step_stays_missing_when_the_forecast_goes_on` and the test after it, in `tests/cluster/reading/test_snapshots.py`.
+**Tests.** `test_a_superseded_first_step_stays_missing_when_the_forecast_goes_on` and the two tests after it, in `tests/cluster/reading/test_snapshots.py`.

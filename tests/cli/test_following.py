@@ -9,7 +9,7 @@ import eccodes
 import pytest
 
 from cubelake.errors import Incomplete
-from tests.as_a_user import grib
+from tests.as_a_user import grib, open_bug
 from tests.lake import Simulation, eventually
 
 
@@ -179,6 +179,16 @@ def test_the_next_forecasts_first_step_does_not_excuse_a_short_one(shared_cluste
         job.communicate(b"".join(first[:-1] + second))
     assert job.returncode == 1
     assert [file.read_bytes() for file in tmp_path.iterdir()] == [first[-2]]
+
+
+@open_bug(2855)
+def test_the_last_forecast_may_have_the_small_steps_of_the_others(shared_cluster, tmp_path):
+    fields = (0, 167), (0, 151), (3, 167), (6, 167), (6, 151)
+    dates = 20000101, 20000102, 20000103
+    output = [grib(date, 0, step, param, "f033") for date in dates for step, param in fields]
+    with following(shared_cluster, "--fields", "2", folder=tmp_path) as job:
+        job.communicate(b"".join(output))
+    assert job.returncode == 0
 
 
 def test_a_short_step_lies_in_a_file_until_it_is_written_again(shared_cluster, tmp_path):

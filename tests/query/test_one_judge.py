@@ -295,6 +295,15 @@ def test_constants_under_their_own_name_are_not_the_rest_of_an_expired_step():
         assert counts(lake, f"param={params}, date=all") == []
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/2854-copied-constants-refuse-all.md")
+def test_nor_is_their_copy_at_another_site():
+    days = every("2000-01-01", 4)
+    lake = Lake().add(variable(), days[2:], days[:2])
+    for place in {}, {"site": "lynx"}:
+        lake.add(variable(param=172), days[:1], source="invariants", **place)
+    assert counts(lake, "param=all, date=all") == []
+
+
 def test_a_step_is_whole_if_all_of_it_was_copied_before_it_expired():
     lake, day = Lake(), every("2000-01-01", 1)
     for param in 151, 167:

@@ -558,19 +558,21 @@ def bad_orders_are_refused_and_a_dated_one_ends(cluster):
     eventually(lambda: not lynx.mirrors(), 20)
 
 
-@scene()
-def a_step_that_moves_between_sources_is_copied_before_the_mirror_has_caught_up(cluster):
+@scene("released", "expired")
+def a_step_that_moves_between_sources_is_copied_before_the_mirror_has_caught_up(cluster, how):
     kestrel, orca, lynx = start(cluster)
     orca.ingest(RUN.steps([0]))
     lynx.mirror(WHOLE, "lynx")
     catch_up(lynx)
     cluster.links.cut("lynx", "orca")
-    orca.ingest(RUN.steps([1]))
+    orca.ingest(RUN.steps([1]), expires="30s" if how == "expired" else "1y")
     acknowledged = time.time()
     time.sleep(8)
     cluster.links.cut("lynx", "kestrel")
     kestrel.copy(RUN.request([1], site="orca"), "kestrel")
-    orca.release(RUN.request([1]), "orca")
+    if how == "released":
+        orca.release(RUN.request([1]), "orca")
+    eventually(lambda: held(orca, "orca") == fields(RUN, [0]), 60)
     cluster.links.heal("lynx", "orca")
     time.sleep(30)
     assert lynx.mirrors("lynx")[0].caught_up < acknowledged

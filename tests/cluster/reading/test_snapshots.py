@@ -62,6 +62,18 @@ def test_a_forecasts_superseded_last_steps_stay_missing_when_the_next_goes_on(la
     assert lake.download(request, partial=True, as_of=first.snapshot).missing == first.missing
 
 
+def test_a_step_that_was_one_sites_last_stays_missing_when_that_site_goes_on(lake):
+    run = {"expver": "sup3"}
+    for site, steps in ("orca", [0, 3]), ("lynx", [6]):
+        lake.ingest([grib(20000101, step=step, **run) for step in steps], site, attempt=1)
+    lake.restart(run | {"date": 20000101, "step": 3}, 2)
+    request = run | {"date": 20000101, "step": "all", "param": "2t"}
+    first = lake.download(request, partial=True)
+    assert [gap.key["step"] for gap in first.missing] == ["3"]
+    lake.ingest(grib(20000101, step=9, **run), "orca", attempt=2)
+    assert lake.download(request, partial=True, as_of=first.snapshot).missing == first.missing
+
+
 def test_a_later_declaration_changes_no_snapshot(lake):
     selector = {"expver": "decl", "param": "2t"}
     request = selector | {"date": "all", "time": "all"}

@@ -275,7 +275,7 @@ def before_going_on(
     """
 
     @functools.cache
-    def earlier(packed: bytes, shown: Schedule, is_spaced: bool) -> bytes:
+    def earlier(packed: bytes, shown: Schedule, saved: Schedule, is_spaced: bool) -> bytes:
         now = Schedule.unpack(packed)
         if shown.empty:
             return packed
@@ -283,7 +283,7 @@ def before_going_on(
         if is_kept or (shown.first, shown.stride) != (now.first, now.stride):
             return now.until(shown.last).pack()
         leads = unpack_set(now.packed_leads)  # The record also counts superseded steps.
-        leads = leads[leads <= shown.lead_bounds[1]]
+        leads = leads[leads <= saved.lead_bounds[1]]
         own = pack_set(leads) if is_amended and len(leads) else shown.packed_leads
         return replace(shown, declared=now.declared, packed_leads=own).pack()
 
@@ -293,19 +293,25 @@ def before_going_on(
         cut = functools.cache(lambda packed: Schedule.unpack(packed).until(last).pack())
         return {number: cut(packed) for number, packed in recorded.items()}
     shown = from_steps(recorded, streams)
-    return {n: earlier(packed, shown[n], n in spaced) for n, packed in recorded.items()}
+    saved = from_steps(recorded, streams, superseded=True) if is_amended else shown
+    return {n: earlier(packed, shown[n], saved[n], n in spaced) for n, packed in recorded.items()}
 
 
 def from_steps(
-    variables: Iterable[int], streams: Iterable[Stream], *, only_live: bool = False
+    variables: Iterable[int],
+    streams: Iterable[Stream],
+    *,
+    only_live: bool = False,
+    superseded: bool = False,
 ) -> dict[int, Schedule]:
-    """What the steps that were not superseded show."""
+    """What the steps show. Superseded ones count only if that is asked for."""
     found = dict.fromkeys(variables, Schedule())
     for stream in streams:
         current, every = stream.without_withdrawals(), stream.all_steps()
         every = every[stream.are_live(every)] if only_live else every
         for alike in current.alike(n for n in stream.schema.variables.tolist() if n in found):
-            steps = current.steps_of(alike[0], current.unhidden(alike[0], every))
+            counted = every if superseded else current.unhidden(alike[0], every)
+            steps = current.steps_of(alike[0], counted)
             shown = Schedule.of(stream.moments(steps))
             after = {one: one.with_steps(shown) for one in {found[number] for number in alike}}
             found |= {number: after[found[number]] for number in alike}

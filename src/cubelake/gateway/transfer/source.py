@@ -162,10 +162,20 @@ def list_steps(view: View, call: ListSteps) -> Listed:
 
 
 def _may_have_released(view: View, since: int) -> bool:
+    """A step that has come and expired since counts too, as a copy of it may live elsewhere."""
+
+    def has_released(stream: Stream) -> bool:
+        later = stream.hidings[stream.count_hidings_by(since) :]
+        return any(hiding.kind == "released" for hiding in later)
+
+    def has_lost_new_steps(stream: Stream) -> bool:
+        last = stream.last_at(since)  # It is too high if no earlier step is kept.
+        new = np.arange(last, stream.last) + 1
+        return last < stream.first_kept or not stream.are_live(new).all()
+
     return since < 0 or any(
-        hiding.kind == "released"
+        has_released(stream) or (stream.expired_at > since and has_lost_new_steps(stream))
         for stream in view.streams_changed_since(since)
-        for hiding in stream.hidings[stream.count_hidings_by(since) :]
     )
 
 
