@@ -6,7 +6,7 @@ from datetime import datetime
 import pytest
 
 import cubelake
-from tests.as_a_user import grib
+from tests.as_a_user import grib, open_bug
 from tests.cluster.reading.test_completeness import POINT, field, missing, times
 from tests.lake import Simulation, eventually
 
@@ -71,6 +71,23 @@ def test_a_step_that_was_one_sites_last_stays_missing_when_that_site_goes_on(lak
     first = lake.download(request, partial=True)
     assert [gap.key["step"] for gap in first.missing] == ["3"]
     lake.ingest(grib(20000101, step=9, **run), "orca", attempt=2)
+    assert lake.download(request, partial=True, as_of=first.snapshot).missing == first.missing
+
+
+@open_bug(2856)
+def test_a_step_that_is_saved_and_restarted_later_is_not_due_in_a_snapshot(lake):
+    def save(site, date, steps, attempt=1):
+        lake.ingest([grib(date, step=step, **run) for step in steps], site, attempt=attempt)
+
+    run = {"expver": "sup4"}
+    save("orca", 20000101, [0])
+    save("lynx", 20000101, [3, 6, 9])
+    save("orca", 20000103, [0])
+    request = run | {"date": "all", "step": "all", "param": "2t"}
+    first = lake.download(request, partial=True)
+    save("lynx", 20000101, [12])
+    lake.restart(run | {"date": 20000101, "step": 12}, 2)
+    save("lynx", 20000103, [12], attempt=2)
     assert lake.download(request, partial=True, as_of=first.snapshot).missing == first.missing
 
 
