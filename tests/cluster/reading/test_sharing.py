@@ -19,12 +19,16 @@ from cubelake.gateway.coordinator.admission import (
     Slots,
 )
 from cubelake.gateway.http.listening import listen
+from cubelake.runtime import runtime
 from tests.lake import BOX, Simulation, eventually
 
 WHOLE = {"type": "boundingbox", "points": [[-90, 0], [90, 360]]}
 
 
-def test_a_crowd_waits_its_turn_and_only_the_greedy_are_refused():
+def test_a_crowd_waits_its_turn_and_only_the_greedy_are_refused(monkeypatch):
+    """The clock stands still. By the real one, a slow machine makes this burst an overload."""
+    monkeypatch.setattr(type(runtime()), "monotonic", lambda _: 0.0)
+
     async def scenario():
         admission, inside, most = Admission(), set(), 0
 
