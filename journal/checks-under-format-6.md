@@ -126,3 +126,20 @@ On real processes only mirrored seeds get cached copies, since the census has no
 | "A site takes the restart before it compares the two" | It has one order at a heal, where it allowed both | Stricter |
 | "A step may be split between two sites, or two stream names" | The part that expired under another name is due, unless the rest is only a constant. So a step must expire whole only under one name | Stricter for `all`, and **weaker** for expiry |
 | `lake.step` is refused for a step that is saved "under the same stream name" | It must be taken under another name, where it had to be refused | One outcome as before, but the manual came to it after the lake |
+
+### Changes since 4f2ffb59
+
+These were read by someone who did not write them. Commits that only add tests or demands, or take a mark of expected failure away, are left out.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 865db7a1 | It narrows the three mends above, each of which had still passed a faulty record | Stricter than those |
+| b617df88 | The test makes the copy that lacks fields, where it waited for one, and demands that the copy is refused | Stricter. The copy is no longer a real earlier image |
+| 2427b646 | Six tests wait for links, nodes or the catalog before they go on | **Weaker**, by new waits of up to 90 s. Two had given the sites 4 s and 8 s after a heal, which now begin once the link is up |
+| dd3b9772 | Four tests of a restored site tell it that the other site is stopped before they write. A scene that is expected to fail restores from a snapshot, where it used files | **Weaker** in the letter: a restored site used to save with no operator, which a new rule refuses. New scenes demand that refusal, and the right result after it |
+| fd8ef8ec | A shared set-up now lets its upload end in `Unavailable`, also for the older scenes | **Weaker** there by an excuse. Their assertions are the same |
+| 3f93251a | An expected failure must pass, with a harder history and without its rest | Stricter |
+| 53f45dea | A partial read beside a bad reference gives the rest, where it was refused. A whole one is still refused | As strict under the new rule |
+| 43bfc68a | A test of an extension's cost saves levels, where it saved members | As strict, on another workload |
+| fcc95059 | An expected failure has two scenes, and loses its mark once either passes | As strict |
+| 5c4676e2, 7fc8a631 | A plant takes a new argument, and the archive of format 5 is opened too | As strict, and stricter |
