@@ -1,6 +1,6 @@
 # 1872. An upgrade misjudges the gaps of a run that moved
 
-**Status.** Fixed for the gaps that were hidden. Open for the run that is refused.
+**Status.** Fixed for the gaps that were hidden, if the run returned for good. Open for the run that is refused.
 
 **Found by.** A model testing the operator's tools.
 
@@ -8,9 +8,9 @@
 
 **Cause.** `keep_earlier_spacings` in `catalog/frozen/scheduling.py` declares the earlier interval from one site's steps alone.
 
-**Fix.** The stored entry must keep its effect, so `Schedule.merged` corrects it: an inherited spacing ends on the day from which another site went on more densely. A copy has its original's first date, so it ends none.
+**Fix.** The stored entry must keep its effect, so `Schedule.merged` corrects it: an inherited spacing ends on the day from which another site went on more densely. That site's dates must lie within the spacing's. Without that condition, a copy made in format 4 or a correction gave a whole run false gaps. So the gaps stay hidden if the run later moved to that site again.
 The refusal has no such fix. Each site's record is then exactly that of a run in format 5 which has lost three of every four early steps, and calling that whole would be a wrong answer. Declaring the run's schedule ends it.
 
-**Cost.** If another site is later sent part of the sparse dates anew, together with dense ones, those dates are listed with gaps until the schedule is declared.
+**Cost.** None.
 
 **Tests.** `tests/compatibility/test_runs_that_moved.py`, in which `test_a_whole_run_stays_whole` is expected to fail.

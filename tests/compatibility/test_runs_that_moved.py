@@ -27,6 +27,7 @@ def upgraded(make_module_cluster, release):
     lake.ingest([grib(day(n), at, expver="0002") for n in range(10, 15) for at in TIMES], NEW)
     lake.ingest([grib(day(n), expver="0003") for n in range(5)], NEW)
     lake.ingest([grib(day(n), at, expver="0003") for n in range(5, 10) for at in TIMES], NEW)
+    lake.copy({"expver": "0003", "date": [*map(day, range(3, 7))]}, OLD)
     eventually(lambda: (gaps(lake, "0001"), gaps(lake, "0002")) == (0, len(LOST)))
     restart(cluster, cluster.names())
     wait_for_the_format(cluster)
@@ -43,6 +44,7 @@ def test_a_run_that_returned_keeps_its_gaps(upgraded):
 
 
 def test_copies_of_a_run_that_became_denser_add_no_gap(upgraded):
-    for days in range(3, 7), range(10):
+    assert gaps(upgraded, "0003") == 0
+    for days in range(2, 4), range(10):
         upgraded.copy({"expver": "0003", "date": [*map(day, days)]}, OLD)
         assert gaps(upgraded, "0003") == 0

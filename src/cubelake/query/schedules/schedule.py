@@ -91,16 +91,19 @@ class Schedule(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True)
     def _declared_beside(self, records: list["Schedule"]) -> Declarations:
         """An inherited spacing is one site's guess, which ends where another went on more densely.
 
-        A copy begins where its original does, so it ends none.
+        That other must lie within it. One that reaches the dense dates may hold copies or
+        corrections of the sparse ones.
         """
         declared = self.declared
         for other in records if declared.inherited else ():
             ends = (days_of(one).bounds[1] + 1 for one in other.declared.inherited.in_order)
             if not other.empty and (day := max([other.first // DAY, *ends])) > self.first // DAY:
-                declared = declared.inherited_until(day, other._is_denser_than)
+                declared = declared.inherited_until(day, other._is_denser_within)
         return declared
 
-    def _is_denser_than(self, outputs: list[Output]) -> bool:
+    def _is_denser_within(self, outputs: list[Output]) -> bool:
+        if self.last // DAY > outputs[0].spans[0][1]:
+            return False
         times = distinct(np.concatenate([(one.time or Axis()).listed for one in outputs]))
         if 0 < self.stride < gcd(outputs[0].seconds, _stride(times)):
             return True
