@@ -26,7 +26,8 @@ def replace_at_orca_unheard(cluster, others, **terms):
             cluster.links.cut(site, "orca")
         return propose(catalog, record)
 
-    with mock.patch.object(Replica, "propose", cut_at_the_commit), suppress(Unavailable):
+    unconfirmed = [Unavailable] if "replace" in terms else []
+    with mock.patch.object(Replica, "propose", cut_at_the_commit), suppress(*unconfirmed):
         cluster.connect("orca").ingest([grib(day(at), seed=1) for at in (0, 1)], "orca", **terms)
 
 
