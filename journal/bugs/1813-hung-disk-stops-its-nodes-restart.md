@@ -12,4 +12,4 @@
 
 **Cost.** A stop takes up to 2 s longer.
 
-**Tests.** `test_a_node_that_cannot_end_lets_go_of_its_sound_disks` in `tests/node/test_hung_disks.py`.
+**Tests.** `test_a_node_that_cannot_end_lets_go_of_its_sound_disks` in `tests/node/test_hung_disks.py`. SIGKILL has none: only a frozen file system keeps a killed process's files open, and freezing one needs root.

@@ -13,4 +13,4 @@ A site can also be restored to format 5 after the others have moved. So each sit
 
 **Cost.** A closed site that lacks a takeover, or any later hiding in a run with attempts, keeps the lake in format 5 until its maintenance ends. Status names it.
 
-**Tests.** `test_a_closed_site_applies_a_takeover_of_format_5_before_the_lake_moves` in `tests/compatibility/test_maintenance_across_an_upgrade.py`. `test_a_site_that_is_restored_to_format_5_applies_its_takeovers` is beside it.
+**Tests.** `test_a_closed_site_applies_a_takeover_of_format_5_before_the_lake_moves` in `tests/compatibility/test_maintenance_across_an_upgrade.py`. `test_a_site_that_is_restored_to_format_5_applies_its_takeovers` is beside it. The second test of `tests/compatibility/test_backups_of_format_5.py` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** None. The damage is found and counted, but a node mends nothing while its journal fails, since it must first note there that the volume stays. The other copies serve until the disk is replaced.
 
-**Tests.** `test_a_journal_that_cannot_be_read_is_reported_and_ends_no_pass` in `tests/node/test_scrub_passes.py`.
+**Tests.** `test_a_journal_that_cannot_be_read_is_reported_and_ends_no_pass` in `tests/node/test_scrub_passes.py`. `test_a_repair_can_begin_while_the_journal_cannot_be_read` in `tests/node/test_upkeep.py` is expected to fail.

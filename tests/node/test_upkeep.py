@@ -5,9 +5,11 @@ import shutil
 
 import pytest
 
+from cubelake.errors import Unavailable
 from cubelake.node.calls import Delete, InspectShard
 from cubelake.node.service import Commons, DiskService
 from cubelake.runtime import Runtime
+from tests.as_a_user import open_bug
 from tests.lake import Simulation
 
 DAY = 86400.0
@@ -65,3 +67,17 @@ def test_a_shard_that_was_vouched_for_outlasts_a_late_deletion(node):
     assert node.disk.has_shard(stripe)
     asyncio.run(ask(Delete([stripe], 1000, "replaced")))
     assert not node.disk.has_shard(stripe)
+
+
+@open_bug(2743)
+def test_a_repair_can_begin_while_the_journal_cannot_be_read(node, monkeypatch):
+    stripe, run = min(filter(node.disk.has_shard, node.disk.numbers())), node.journal._run
+
+    def fail_to_read(query, *values):
+        if query.startswith("SELECT"):
+            raise Unavailable("disk I/O error")
+        return run(query, *values)
+
+    monkeypatch.setattr(node.journal, "_run", fail_to_read)
+    inspect = node.handlers()[InspectShard]
+    assert asyncio.run(inspect(InspectShard(stripe, True, entry=1000), memoryview(b""))).info
