@@ -9,6 +9,7 @@ from cubelake.errors import Unavailable
 from cubelake.gateway.writing.copying import Copying
 from cubelake.membership.node_link import LAG_SECONDS
 from tests.gateway.placement.paper_site import PaperSite
+from tests.gateway.test_overload import run  # noqa: F401
 
 
 @pytest.mark.parametrize(
@@ -16,7 +17,10 @@ from tests.gateway.placement.paper_site import PaperSite
     [(False, True, False), (False, False, True), (True, True, True)],
 )
 def test_a_late_node_is_left_only_if_it_finishes_nothing_and_can_be_spared(
-    is_busy, has_spare, is_whole
+    run,  # noqa: F811
+    is_busy,
+    has_spare,
+    is_whole,
 ):
     nodes = list(PaperSite(3).nodes.all.values())
 
@@ -28,7 +32,7 @@ def test_a_late_node_is_left_only_if_it_finishes_nothing_and_can_be_spared(
     async def main():
         return await Copying(nodes, write).is_whole(lambda late: has_spare and late == nodes[:1])
 
-    assert asyncio.run(main()) == is_whole
+    assert run(main()) == is_whole
 
 
 def test_a_second_copy_that_fails_leaves_no_error_for_the_log(caplog):
