@@ -107,10 +107,15 @@ After [one new test failed by chance](bugs/2800-a-test-waited-for-a-lucky-placem
 
 | Provocation | What it found |
 | --- | --- |
-| The test pauses for 1.5 to 7 s after a third of its calls | Nothing, in about 440 cases |
-| One of its servers is stopped for up to 1.2 s, about every second | Nothing, in about 320 cases |
+| The test pauses for 1.5 to 7 s after a third of its calls | Nothing, in about 470 cases |
+| One of its servers is stopped for up to 1.2 s, about every second | Nothing, in about 350 cases |
 | A list of the loops that end when something happens to hold | No other set-up that waits for a placement |
 | A list of the tests that use the lake's unseeded dice in their own process, in five folders | Two. Each passed 500 times |
+| A test that reads the lake's real clock in its own process is stalled for 10 to 300 ms every few ms of CPU | One of 126 cases, in one of two runs |
+| A test of asyncio code is stalled for 0.3 to 0.6 s, up to three times | Nothing more, in four runs of 167 cases |
+
+Two older tests ran the lake's timers on the real clock. `test_a_crowd_waits_its_turn_and_only_the_greedy_are_refused` failed in a full run: its 2,100 requests queued for so long that the gate rightly took the burst for an overload. A clock that ran eight times as fast repeated that, and one that ran 30 times as fast did not.
+`test_a_late_node_is_left_only_if_it_finishes_nothing_and_can_be_spared` is the one that the stalls found: they made a busy node look idle. Both now have a clock of their own, and the same assertions. So the first no longer shows that such a burst is served quickly.
 
 Reading found six tests that took something for granted. None was seen to fail. Each now waits for its condition, and keeps its pauses and limits.
 
