@@ -1,6 +1,6 @@
 # The checks under format 6
 
-A reader who wrote none of them judged five changes to fault checks against [the rules for attempts](../docs/attempts.md). [Later changes](#later-changes), [the reference model](#the-reference-model) and [a last reading](#a-last-reading) have their own sections.
+A reader who wrote none of them judged five changes to fault checks against [the rules for attempts](../docs/attempts.md). [Later changes](#later-changes), [the reference model](#the-reference-model) and [a last reading](#a-last-reading) have their own sections. So has [a second reader](#a-second-reader).
 A new excuse, rest or longer limit counts as weaker, however good its reason. By that rule all five were weaker. One is restored in full, and four in part.
 
 | Commit | What it let pass | What replaced it | Now |
@@ -125,7 +125,7 @@ On real processes only mirrored seeds get cached copies, since the census has no
 | --- | --- | --- |
 | "A site takes the restart before it compares the two" | It has one order at a heal, where it allowed both | Stricter |
 | "A step may be split between two sites, or two stream names" | The part that expired under another name is due, unless the rest is only a constant. So a step must expire whole only under one name | Stricter for `all`, and **weaker** for expiry |
-| `lake.step` is refused for a step that is saved "under the same stream name" | It must be taken under another name, where it had to be refused | One outcome as before, but the manual came to it after the lake |
+| `lake.step` is refused for a step that is saved "under the same stream name" | It must be taken under another name, where it had to be refused | The manual came to it after the lake, so both were taken back ([2898](bugs/2898-a-saved-step-takes-a-second-part.md)) |
 
 ### Changes since 4f2ffb59
 
@@ -137,9 +137,29 @@ These were read by someone who did not write them. Commits that only add tests o
 | b617df88 | The test makes the copy that lacks fields, where it waited for one, and demands that the copy is refused | Stricter. The copy is no longer a real earlier image |
 | 2427b646 | Six tests wait for links, nodes or the catalog before they go on | **Weaker**, by new waits of up to 90 s. Two had given the sites 4 s and 8 s after a heal, which now begin once the link is up |
 | dd3b9772 | Four tests of a restored site tell it that the other site is stopped before they write. A scene that is expected to fail restores from a snapshot, where it used files | **Weaker** in the letter: a restored site used to save with no operator, which a new rule refuses. New scenes demand that refusal, and the right result after it |
-| fd8ef8ec | A shared set-up now lets its upload end in `Unavailable`, also for the older scenes | **Weaker** there by an excuse. Their assertions are the same |
+| fd8ef8ec | A shared set-up now lets its upload end in `Unavailable`, also for the older scenes | It was weaker there by an excuse, which 8d80fd78 took back |
 | 3f93251a | An expected failure must pass, with a harder history and without its rest | Stricter |
 | 53f45dea | A partial read beside a bad reference gives the rest, where it was refused. A whole one is still refused | As strict under the new rule |
 | 43bfc68a | A test of an extension's cost saves levels, where it saved members | As strict, on another workload |
 | fcc95059 | An expected failure has two scenes, and loses its mark once either passes | As strict |
 | 5c4676e2, 7fc8a631 | A plant takes a new argument, and the archive of format 5 is opened too | As strict, and stricter |
+
+## A second reader
+
+This reader wrote none of the commits since 4f2ffb59, and agrees with the table above. For each weaker one, it looked for a faulty lake that now passed. Nobody else has read its own repairs, except 865db7a1.
+
+| Commit | Verdict | What came of it |
+| --- | --- | --- |
+| 532f4d60 | **Weaker.** Three faulty records passed: a step that the backup had was refused after a rollback, a correction waited for a site that never had its run, and a read waited while one of two gateways ran | 865db7a1 fails all three. What is left are still three excuses, so the judge is **still weaker** than at 4f2ffb59 |
+| 1c3775e6 | More kinds of run, but **weaker** in seeds with no operator. No site's own delay was judged, and the sweep begins later | e2bb1bb8 judges the delays. The later sweep stays |
+| 4e4dc90a | Stricter on the whole. But a refused point counted as prompt, and a subscriber has 600 s, where it had 120 s for a sixth of the fields, and alone | 68e6c952 demands each answer. The **longer limit** stays |
+| f7b3c507 | Stricter at a heal and for `all`. **Weaker** for half a step that expires under another name. For `lake.step` the model followed the lake, by way of a new phrase in the manual | That phrase and rule are taken back. The rule for expiry stays, since the manual had it at 4f2ffb59 |
+| 2427b646, dd3b9772 | **Weaker**, as above | Not restored. We wrote no faulty lake for them |
+| 6223d2c0 | A new scene, whose wait also applied to the old one | Only the new one waits |
+| 1cc618cc | Stricter: its one outcome was among those allowed before. But the lake chose it | |
+| 05e5d038 | Stricter | |
+| b617df88 | Stricter. It fails on source without the fix | |
+| 43bfc68a, 2b98a9c8 | As strict. The workloads that they replaced still pass | |
+
+An outside recorder's judge was changed in ten places after its verdicts had been read. One was as strict, and eight were narrowed, which changed the verdict on none of 24 records.
+The tenth had made its model follow the lake, and hid [2899](bugs/2899-a-correction-keeps-a-field-withdrawn.md).

@@ -75,8 +75,7 @@ class _Step:
         lower = {o.key for o in self.live if o.key in copied and (self.number or 0) < o.mixed_by}
         if lower & surely or (lower & maybe and self.run.either()):
             raise Refused("Conflict")
-        own = (one for one in self.here if one.is_named == self.call.named)
-        is_saved = any(self.call.attempt in (None, one.attempt) for one in own)
+        is_saved = any(self.call.attempt in (None, one.attempt) for one in self.here)
         if self.call.kind == "step" and is_saved and self.new - {one.key for one in self.live}:
             raise Refused("Conflict")
 

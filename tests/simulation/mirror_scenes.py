@@ -572,7 +572,8 @@ def a_step_that_moves_between_sources_is_copied_before_the_mirror_has_caught_up(
     kestrel.copy(RUN.request([1], site="orca"), "kestrel")
     if how == "released":
         orca.release(RUN.request([1]), "orca")
-    eventually(lambda: held(orca, "orca") == fields(RUN, [0]), 60)
+    else:
+        eventually(lambda: held(orca, "orca") == fields(RUN, [0]), 60)
     cluster.links.heal("lynx", "orca")
     time.sleep(30)
     assert lynx.mirrors("lynx")[0].caught_up < acknowledged

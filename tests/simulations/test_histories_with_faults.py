@@ -179,9 +179,13 @@ def test_the_ledger_misses_a_field_unless_it_was_named_or_has_expired():
 
 
 def test_a_step_may_be_added_to_under_another_name_and_lacks_the_part_that_expires():
-    assert_agree(
-        f"ingest {STEP} params=166 site=lynx named; step {STEP} params=165 site=lynx expires=1;wait"
-    )
+    saved = f"ingest {STEP} params=166 site=lynx named"
+    assert_agree(f"{saved}; ingest {STEP} params=165 site=lynx expires=1; wait")
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/2898-a-saved-step-takes-a-second-part.md")
+def test_a_whole_step_is_refused_beside_one_that_has_another_stream_name():
+    assert_agree(f"ingest {STEP} params=166 site=lynx named; step {STEP} params=165 site=lynx")
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/2810-the-model-fails-two-sound-histories.md")
