@@ -142,6 +142,8 @@ These were read by someone who did not write them. Commits that only add tests o
 | 53f45dea | A partial read beside a bad reference gives the rest, where it was refused. A whole one is still refused | As strict under the new rule |
 | 43bfc68a | A test of an extension's cost saves levels, where it saved members | As strict, on another workload |
 | fcc95059 | An expected failure has two scenes, and loses its mark once either passes | As strict |
+| 68f6c4d0, ff64af1f | Two tests get a clock that stands still or skips its waits. Their assertions are the same | As strict for the rules. **Weaker** in that the code's own speed no longer counts |
+| 68e6c952, e2bb1bb8 | Each timed point must be answered, and a site's delay is also measured in seeds with no operator | Stricter |
 | 5c4676e2, 7fc8a631 | A plant takes a new argument, and the archive of format 5 is opened too | As strict, and stricter |
 
 ## A second reader

@@ -85,6 +85,7 @@ A sound lake has failed these rules. The judge has [since been mended](checks-un
 | 4f2ffb59 | 6400701 to 6400720, of 25 s, with `--cached --mirrored` | 0 |
 | 4f2ffb59 | 6400801 to 6400810, of 25 s, with `--disks 2` | 0 |
 | 4f2ffb59 | 6400901 to 6400908, of 25 s, with `--cached` | 0 |
+| 68f6c4d0 | 6420001 to 6420024, of 25 s, which chose their own disks, cached copies and mirrors | 0 |
 
 4f2ffb59 had 104 seeds. A plain one of 60 s took five minutes on the full machine, so the rest were shortened.
 
