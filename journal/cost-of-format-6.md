@@ -38,7 +38,23 @@ The same was run again after the fixes of requests, subscribers and load.
 | The lake's CPU for it, ms | 98, 105, 103 | 97, 90, 100 | 0.95 |
 
 A point now costs about 8 ms more CPU, outside the old range in every run. We have not traced which fix that is due to.
-The archive had two years, not the main job's 30. Later commits, uploads that replace fields, subscribers, mirrors and maintenance were not timed.
+
+It was run a third time after the last fixes. The host was busier, so all runs vary more.
+
+| Each run | 00f00b94 | 8d80fd78 | Ratio of the medians |
+| --- | --- | --- | --- |
+| Fields ingested a second | 247, 393, 254 | 225, 230, 409 | 0.91 |
+| A step's acknowledgement, p50 in ms | 28.2, 17.4, 28.2 | 31.5, 30.8, 16.7 | 1.09 |
+| The same, p99 | 74, 63, 69 | 74, 87, 47 | 1.08 |
+| The lake's CPU for a field, ms | 6.6, 3.9, 5.7 | 6.3, 6.3, 4.0 | 1.11 |
+| A cold point, ms | 12.3, 22.0, 20.1 | 22.8, 14.8, 18.0 | 0.90 |
+| Its disk reads | 38, 270, 268 | 273, 38, 269 | 1.00 |
+| The lake's CPU for it, ms | 28.9, 41.8, 39.6 | 47.4, 32.3, 43.5 | 1.10 |
+| A cold basin, ms | 26.9, 41.9, 36.9 | 39.2, 35.6, 40.4 | 1.06 |
+| The lake's CPU for it, ms | 87, 122, 111 | 127, 120, 119 | 1.08 |
+
+The disk reads show that the archive was in one of two states, on both commits. Between runs in the same state, a point takes about 12% more CPU.
+The archive had two years, not the main job's 30. Uploads that replace fields, subscribers, mirrors and maintenance were not timed.
 
 ## Availability and space
 
@@ -53,5 +69,9 @@ The archive had two years, not the main job's 30. Later commits, uploads that re
 - Any silent source stops a mirror's `caught_up`.
 - Only an admin of every site can restart an open run while a site has been silent since it began.
 - Steps stay past their expiry while a correction is unconfirmed, or a site that left maintenance with `--stopped` has heard no other. Corrections of a run that was at a retired site stay until they are withdrawn.
+- A site that is restored from files saves and expires nothing while another is silent. A change of owner or mode on its stopped nodes' folders looks the same.
+- A closed site that lacks a takeover of format 5 keeps the lake in that format.
+- `param=all` is refused for a step of which the part under another stream name has expired.
+- While a known writer is silent, each numbered upload asks the other sites once more.
 - Only 0.4 upgrades without a stop, and several changes to saved runs wait for the upgrade's end.
 - A lake of format 2 or 3 now reaches format 5 before its disks note an era. So a known disk that has fields and notes no era needs proof only from format 6 on.
