@@ -23,7 +23,7 @@ from cubelake.security.tokens import KNOWN_TOKENS, Identity, check_project
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
-FETCH_EVERY = 60.0  # so a key that the provider withdraws opens nothing for longer than this
+FETCH_EVERY = 55.0  # With the next two, a key that is withdrawn opens nothing after a minute.
 LEAST_PAUSE = 1.0  # between fetches, however many tokens name an unknown key
 FETCH_WAIT = 3.0
 
