@@ -154,3 +154,18 @@ def test_a_backup_from_before_the_upgrade_opens_no_private_run(make_cluster, rel
     own = request("0001", 2) | {"site": NEW}
     assert lake.download(own, partial=True).messages()
     assert not lake.with_token(token).download(own, partial=True).messages()
+
+
+def test_a_stored_run_with_a_side_streams_name_goes_on_and_stays_private(make_cluster, release):
+    cluster, terms = lake_of(make_cluster, release(LAST)), {"project": "p1"}
+    eventually(lambda: formats_of(cluster.connect()) == {LAST})
+    cluster.connect(NEW).ingest(field("0002", 0), stream="ctl.side1", **terms)
+    restart(cluster, cluster.names())
+    wait_for_the_format(cluster)
+    lake = cluster.connect(NEW)
+    lake.ingest(field("0001", 0), stream="ctl", **terms)
+    lake.ingest(field("0002", 1), stream="ctl.side1", **terms)
+    assert lake.publish({"source": "ctl"}).simulations == ["ctl"]
+    outsider = lake.with_token(lake.issue_token("outsider", "read")["token"])
+    assert outsider.download(request("0001", 1)).messages()
+    assert not outsider.download(request("0002", 2), partial=True).messages()

@@ -8,6 +8,7 @@ import pytest
 import cubelake
 from cubelake.catalog.log.rebuilding import replay
 from cubelake.catalog.stores import open_store
+from tests.as_a_user import grib
 from tests.lake import Simulation, eventually
 from tests.security.test_issuers import token_from
 
@@ -50,6 +51,36 @@ def test_a_site_that_is_restored_from_before_the_first_project_opens_no_run(make
     lake.maintenance("kestrel", end=True, stopped=["orca"])
     lake.ingest(run.steps([1]))
     assert not ana.download(run.request([1]), partial=True)
+
+
+def test_a_restored_site_opens_no_run_of_which_another_has_only_the_record(make_cluster, tmp_path):
+    cluster, run = make_cluster(sites=["kestrel", "orca"], nodes=1, copies=1), Simulation()
+    ana, _ = token_from(lake := cluster.connect("kestrel"), "ana", "read")
+    names, orca = cluster.names("kestrel"), cluster.connect("orca")
+    wait_until_none_is_new(cluster)
+    cluster.stop(*names)
+    for folder in (folders := list(cluster.folder.glob("data/kestrel*"))):
+        shutil.copytree(folder, tmp_path / folder.name)
+    cluster.start(*names)
+    lake.ingest(run.steps([0]), project="p1")
+
+    def projects_at(site):
+        records = stored_tables(cluster, site).runs.values()
+        return {name for own in records for name, record in own.items() if record.sites}
+
+    eventually(lambda: "p1" in projects_at("orca"))
+    orca.ingest([grib(20000101, expver=f"x{n:03}") for n in range(200)], project="-")
+    cluster.stop(*cluster.names())
+    for folder in folders:
+        shutil.rmtree(folder)
+        shutil.copytree(tmp_path / folder.name, folder)
+    cluster.start(*names)
+    lake.maintenance("kestrel", end=True, stopped=["orca"])
+    lake.ingest(run.steps([1]))
+    cluster.start(*cluster.names("orca"))  # It sends the records of its later runs first.
+    eventually(lambda: "p1" in projects_at("kestrel"), 60)
+    lake.ingest(run.steps([2]), project="p1")
+    assert not ana.download(run.request([1, 2]), partial=True)
 
 
 def test_a_new_run_is_open_after_a_gateways_restart_while_another_site_is_down(make_cluster):

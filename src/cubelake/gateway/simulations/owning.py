@@ -245,4 +245,7 @@ class Registry:
         await self._catalog.current()
         await self._learn([RunRecord(run, reserved=True) for run in call.runs])
         found = await self._find_owners(FindOwners([run.name for run in call.runs]), body)
+        view = self._catalog.view  # A restored site may not have regained a record that is here.
+        if any(not own and view.former_projects(name) for name, own in call.runs):
+            return False
         return all(found[name].project in ("", own) for name, own in call.runs if name in found)

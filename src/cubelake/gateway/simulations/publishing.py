@@ -96,6 +96,10 @@ class Publisher:
             return _under(view, {name for run in call.runs for name in view.names_of(*run)})
         view = view.narrowed(call.steps.projects)
         chosen = selecting.select(view, call.steps)
+        if names := call.steps.request and call.steps.request.streams:
+            # `source` also takes a name that merely looks as if a rescue had given it.
+            meant = {own for name in names for own in view.continuations(name)}
+            chosen = [one for one in chosen if meant & {one.stream.source, one.stream.name}]
         found = _under(view, {one.stream.source for one in chosen})
         found.keys, found.whole = selecting.count(view, chosen).keys, _is_whole(view, chosen)
         return found

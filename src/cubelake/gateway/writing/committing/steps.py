@@ -71,7 +71,7 @@ def number_steps(
     for asked, by_moment in sorted(groups.items()):
         name = _unterminated(view, asked, terms)
         if terms.stream and terms.writer and (owner := continued_by(asked)) != asked:
-            _refuse_another_run(view, owner, itertools.chain(*by_moment.values()))
+            _refuse_another_run(view, owner, asked, itertools.chain(*by_moment.values()))
         chosen: Stream | None = None
         added = Counter[str]()
         for moment, members in sorted(by_moment.items()):
@@ -99,10 +99,11 @@ def _unterminated(view: View, asked: str, terms: Terms) -> str:
     return view.continuations(asked)[-1]
 
 
-def _refuse_another_run(view: View, owner: str, fields: Iterable[UploadedField]) -> None:
+def _refuse_another_run(view: View, owner: str, name: str, fields: Iterable[UploadedField]) -> None:
     """Whatever is saved under a name like that of a side stream counts as its owner's."""
-    runs = {name for stream in view.streams_in(owner) for name in stream.default_names}
-    for one in fields if runs else ():
+    streams = *view.streams_in(owner), *view.streams_in(name)
+    runs = {run for stream in streams for run in stream.default_names}
+    for one in fields:
         if simulation_name(view.variable(one.variable)) not in runs:
             raise Conflict(
                 f"the name {one.stream!r} would make {key_of(view, one)} a part of {owner!r}."

@@ -1,0 +1,15 @@
+# 2860. Publishing a `source` opens another run
+
+**Status.** Fixed.
+
+**Found by.** A model testing the fixes of rights.
+
+**How it showed.** A project had the private runs `ctl` and `ctl.side1`, the second at another site or saved first. Publishing `source=ctl` opened both.
+
+**Cause.** Since the fix of 2654, `source` also takes the names that a rescue gives a run, and it knows them only by their form.
+
+**Fix.** Publishing takes such a name only where a rescue has given it. [2850](2850-a-side-streams-name-joins-two-runs.md) now refuses the name for any new run.
+
+**Cost.** Other calls by `source` still take a run that an earlier release has saved under such a name. Select it by its keys.
+
+**Tests.** `test_a_stored_run_with_a_side_streams_name_goes_on_and_stays_private` in `tests/compatibility/test_mixed_releases.py`.
