@@ -117,7 +117,7 @@ After [one new test failed by chance](bugs/2800-a-test-waited-for-a-lucky-placem
 Two older tests ran the lake's timers on the real clock. `test_a_crowd_waits_its_turn_and_only_the_greedy_are_refused` failed in a full run: its 2,100 requests queued for so long that the gate rightly took the burst for an overload. A clock that ran eight times as fast repeated that, and one that ran 30 times as fast did not.
 `test_a_late_node_is_left_only_if_it_finishes_nothing_and_can_be_spared` is the one that the stalls found: they made a busy node look idle. Both now have a clock of their own, and the same assertions. So the first no longer shows that such a burst is served quickly.
 
-Reading found six tests that took something for granted. None was seen to fail. Each now waits for its condition, and keeps its pauses and limits.
+Reading found six tests that took something for granted. None was seen to fail. The first three now wait for their condition. The others got such waits too, and lost them again: a wait lengthens the time that the lake is given, which weakens a fault test.
 
 | Taken for granted | Tests |
 | --- | --- |

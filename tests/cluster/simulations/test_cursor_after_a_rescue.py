@@ -36,7 +36,6 @@ def test_a_cursor_repeats_nothing_after_a_rescue():
         ):
             shutil.rmtree(folder)
         c.start(*c.names("kestrel"), wait=False)
-        c.wait_ready(*c.names("kestrel", "node"))
         time.sleep(5)
         rescue = ["rescue", c.config_path, "kestrel-gateway-1", "--accept-loss", c.folder / "found"]
         subprocess.run([sys.executable, "-m", "cubelake", *rescue], check=True, capture_output=True)

@@ -12,11 +12,6 @@ import pytest
 
 import cubelake
 from tests.as_a_user import CELL, POINT, attempt, day, decode, grib, lake, show
-from tests.lake import eventually
-
-
-def are_linked(*sites):
-    return all(link["up"] for site in sites for link in site.status()["links"])
 
 
 def test_equal_bytes_are_told_once_though_a_copy_has_expired():
@@ -29,7 +24,6 @@ def test_equal_bytes_are_told_once_though_a_copy_has_expired():
         lynx.ingest(grib(day(1)))
         time.sleep(11)
         c.links.heal("orca", "lynx")
-        eventually(lambda: are_linked(orca, lynx))
         time.sleep(4)
         heard = [
             (e.kind, e.key["date"], e.site, e.expired)
@@ -133,7 +127,6 @@ def test_an_unnumbered_step_follows_an_attempt_s_earlier_ones():
         time.sleep(6)
         lynx.ingest([grib(day(3))])
         cluster.links.heal("orca", "lynx")
-        eventually(lambda: are_linked(orca, lynx))
         time.sleep(8)
         events = [
             (event.kind, int(event.key["date"]) % 100)
