@@ -8,6 +8,7 @@ from msgspec.structs import replace
 import cubelake
 from cubelake.config import Grant, save_config
 from cubelake.security import tokens
+from tests.as_a_user import open_bug
 from tests.lake import eventually
 from tests.provider import GRANTS, SCOPE, Provider
 from tests.security.test_issuers import token_from, works
@@ -106,3 +107,29 @@ def test_a_token_that_names_no_grant_ends_once_its_issuer_has_left_the_group(
         assert works(orca.with_token(provider.token("ada")))
         assert not works(orca.with_token(older))
         eventually(lambda: not works(lynx.with_token(older)))
+
+
+@pytest.fixture
+def ended_older_token(make_cluster, tmp_path):
+    """A lake, and an admin token that names no grant and whose issuer has left the admins."""
+    with Provider(tmp_path) as provider:
+        provider.serve(cluster := make_cluster(sites=["orca", "lynx"], nodes=1, copies=1))
+        lake, secret = cluster.connect("orca"), cluster.config.secret()
+        issued = lake.with_token(provider.token("ada")).issue_token("deputy", "admin")["token"]
+        older = tokens.sign(secret, replace(tokens.verify(secret, issued, 0), earned=()))
+        assert works(lake.with_token(older))
+        provider.admin("PUT", "user/ada", {"team": "analysts", "scope": ["openid", SCOPE]})
+        time.sleep(2)  # The provider dates its tokens by the second.
+        assert works(lake.with_token(provider.token("ada")))
+        assert not works(lake.with_token(older))
+        yield cluster, older
+
+
+@open_bug(2858)
+def test_a_grant_to_another_group_revives_no_token(ended_older_token):
+    cluster, older = ended_older_token
+    cluster.stop(*cluster.names())
+    config = cluster.config
+    config.sign_in.grants.append(Grant(claim="team", value="operators", role="admin"))
+    save_config(config, cluster.config_path)
+    assert not works(cluster.up().connect("orca").with_token(older))
