@@ -135,7 +135,7 @@ These were read by someone who did not write them. Commits that only add tests o
 | --- | --- | --- |
 | 865db7a1 | It narrows the three mends above, each of which had still passed a faulty record | Stricter than those |
 | b617df88 | The test makes the copy that lacks fields, where it waited for one, and demands that the copy is refused | Stricter. The copy is no longer a real earlier image |
-| 2427b646 | Six tests wait for links, nodes or the catalog before they go on | **Weaker**, by new waits of up to 90 s. Two had given the sites 4 s and 8 s after a heal, which now begin once the link is up |
+| 2427b646 | Six tests wait for links, nodes or the catalog before they go on | **Weaker**, by new waits of up to 90 s. Two had given the sites 4 s and 8 s after a heal, which then began once the link was up. The waits in those two and in one more fault test were later taken back (53b60b1b). Three in `test_restored_sites.py` stay |
 | dd3b9772 | Four tests of a restored site tell it that the other site is stopped before they write. A scene that is expected to fail restores from a snapshot, where it used files | **Weaker** in the letter: a restored site used to save with no operator, which a new rule refuses. New scenes demand that refusal, and the right result after it |
 | fd8ef8ec | A shared set-up now lets its upload end in `Unavailable`, also for the older scenes | It was weaker there by an excuse, which 8d80fd78 took back |
 | 3f93251a | An expected failure must pass, with a harder history and without its rest | Stricter |
@@ -156,7 +156,7 @@ This reader wrote none of the commits since 4f2ffb59, and agrees with the table 
 | 1c3775e6 | More kinds of run, but **weaker** in seeds with no operator. No site's own delay was judged, and the sweep begins later | e2bb1bb8 judges the delays. The later sweep stays |
 | 4e4dc90a | Stricter on the whole. But a refused point counted as prompt, and a subscriber has 600 s, where it had 120 s for a sixth of the fields, and alone | 68e6c952 demands each answer. The **longer limit** stays |
 | f7b3c507 | Stricter at a heal and for `all`. **Weaker** for half a step that expires under another name. For `lake.step` the model followed the lake, by way of a new phrase in the manual | That phrase and rule are taken back. The rule for expiry stays, since the manual had it at 4f2ffb59 |
-| 2427b646, dd3b9772 | **Weaker**, as above | Not restored. We wrote no faulty lake for them |
+| 2427b646, dd3b9772 | **Weaker**, as above | Not restored, but for the waits above. We wrote no faulty lake for them |
 | 6223d2c0 | A new scene, whose wait also applied to the old one | Only the new one waits |
 | 1cc618cc | Stricter: its one outcome was among those allowed before. But the lake chose it | |
 | 05e5d038 | Stricter | |
