@@ -8,6 +8,8 @@ import itertools
 from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple
 
+from msgspec.structs import replace
+
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import AddFacts, Commit
 from cubelake.catalog.state.hiding_codes import sequences_in
@@ -106,6 +108,12 @@ class Restarter:
             await self._record(facts, previews, silent)
             await self._catalog.until_visible()
             silent.update(await self._spreader.spread(runs))
+        if in_doubt and not order.dry_run:
+            # If the run's project has been settled meanwhile, its record may lack these facts.
+            found, _ = await self._find(request, caller.sees if caller else None)
+            if any(one.run not in runs for one in found):
+                again = await self.restart(order, caller)
+                return replace(again, hidden=again.hidden or changes)
         names = sorted({run.name for run in runs})
         return Restarted(here, order.attempt, names, changes, sorted(silent))
 

@@ -1,0 +1,36 @@
+"""Calls that meet the end of a doubt about a run's project. See scenes.py."""
+
+import asyncio
+import functools
+import time
+
+from cubelake.gateway.simulations.restarting import Restarter
+from tests.lake import Simulation
+from tests.simulation.scenes import scene_in
+from tests.simulation.site_scenes import RUN, start
+
+SCENES = {}
+scene = functools.partial(scene_in, SCENES)
+
+
+@scene()
+def a_restart_holds_though_the_doubt_ends_before_it_is_recorded(cluster):
+    orca, lynx = start(cluster, ["orca", "lynx"])
+    lynx.ingest(Simulation("0009", nside=2).steps([0]), project="p")
+    time.sleep(5)
+    cluster.links.cut("orca", "lynx")
+    time.sleep(5)
+    orca.ingest(RUN.steps([0]), attempt=1)
+    real = Restarter._record
+
+    async def record_once_the_doubt_has_ended(self, *arguments):
+        cluster.links.heal("orca", "lynx")
+        while self._catalog.view.runs_in_doubt():
+            await asyncio.sleep(0.1)
+        await real(self, *arguments)
+
+    Restarter._record = record_once_the_doubt_has_ended
+    receipt = orca.restart({"expver": RUN.expver}, 2)
+    assert sum(one.fields for one in receipt.hidden) == 2
+    found = orca.download(RUN.request([0]), partial=True)
+    assert {gap.reason for gap in found.missing} == {"superseded"} and not found.messages()
