@@ -32,7 +32,7 @@ The last column says how an independent tester checked each on real processes. *
 | D1 | Two disks, or one failure domain, may lose their data before repair ends with no field lost. | promises.md | Record |
 | D2 | A disk that hangs, fails or fills does not affect its node's other disks. | disks.md | Record |
 | D3 | A disk is added or replaced without a restart, and moved within its site without copying. | disks.md | Record |
-| D4 | A node or catalog refuses to start where a synced write could be lost, as in memory or on NFS. | disks.md | Neither |
+| D4 | A node or catalog refuses to start where a synced write could be lost, as in memory or on NFS. | disks.md | Script |
 | D5 | Another lake's disk, or a copy of one in use, is `REFUSED` and left untouched. | disks.md | Script |
 | D6 | Surplus data is kept aside for three days, and `cleanup --restore` or `--save` gets it back. | disks.md | Script |
 | D7 | Clean-up stops once a day's exceeds both 16 volumes and a quarter of the disk. | disks.md | Neither |
@@ -56,10 +56,10 @@ The last column says how an independent tester checked each on real processes. *
 | C5 | If a holder stays away after a power cut, every call fails with its name. | catalog.md | Script |
 | C6 | With `never_restored`, a site starts by itself with any one machine missing. | catalog.md | Script |
 | C7 | One etcd member may restart with any disk while the catalog serves. | etcd.md | Record |
-| C8 | A SQLite catalog on a full disk still opens, and the site serves reads. | etcd.md | Neither |
+| C8 | A SQLite catalog on a full disk still opens, and the site serves reads. | etcd.md | Script |
 | C9 | A site that lost its catalog and two holders refuses every call, naming `cubelake rescue`. | catalog.md | Script |
-| C10 | An old catalog store and its replacement cannot both write. | architecture.md | Neither |
-| C11 | `deploy` refuses to move a catalog, and an interrupted `catalog move` can be repeated. | catalog.md | Neither |
+| C10 | An old catalog store and its replacement cannot both write. | architecture.md | Script |
+| C11 | `deploy` refuses to move a catalog, and an interrupted `catalog move` can be repeated. | catalog.md | Script |
 
 ## Values, keys and places
 
@@ -71,13 +71,13 @@ The last column says how an independent tester checked each on real processes. *
 | V4 | A result's time is ecCodes' valid time, except in the listed cases. | keys.md | Script |
 | V5 | `--set` changes any key but `gridspec` and `undated`, and never the bytes. | keys.md | Script |
 | V6 | A point takes the nearest cell on the sphere, and results keep order and duplicates. | features.md | Script |
-| V7 | A point or shape off a regional grid is refused or listed as `uncovered`; only a box or frame crops. | features.md | Neither |
-| V8 | `nearest: valid` takes the nearest cell with values in each series' first field. | features.md | Neither |
+| V7 | A point or shape off a regional grid is refused or listed as `uncovered`; only a box or frame crops. | features.md | Script |
+| V8 | `nearest: valid` takes the nearest cell with values in each series' first field. | features.md | Script |
 | V9 | An area takes the cells whose centres are inside or within 1e-9°, also across the date line. | features.md | Script |
 | V10 | GeoJSON, shapefiles and GeoPackages may be in any reference system that PROJ knows. | features.md | Script |
 | V11 | Interpolation is marked, never extrapolates, and takes the nearest cell for codes. | features.md | Script |
-| V12 | Coordinates agree with ecCodes 2.50, except in eight listed cases. | features.md | Neither |
-| V13 | A grid file must match its fields, and a request is refused if two sites' files disagree. | features.md | Neither |
+| V12 | Coordinates agree with ecCodes 2.50, except in eight listed cases. | features.md | Script |
+| V13 | A grid file must match its fields, and a request is refused if two sites' files disagree. | features.md | Script |
 
 ## NetCDF, Zarr and calendars
 
@@ -90,7 +90,7 @@ The last column says how an independent tester checked each on real processes. *
 | N5 | Other units or time methods for saved keys get `Conflict`, and no series or statistic mixes them. | netcdf.md | Script |
 | N6 | A period is chosen by its start, and results give the file's own time with bounds. | netcdf.md | Script |
 | N7 | A saved period sent with another time stamp gets `Conflict`. | netcdf.md | Script |
-| N8 | Regular, Gaussian, rotated, HEALPix, projected, curvilinear and unstructured grids are recognised. | netcdf.md | Neither |
+| N8 | Regular, Gaussian, rotated, HEALPix, projected, curvilinear and unstructured grids are recognised. | netcdf.md | Script |
 | N9 | A run has any one CF calendar, and a field with an impossible date or another calendar is refused. | calendars.md | Script |
 | N10 | A requested date that a non-Gregorian calendar lacks is skipped, and is not missing. | calendars.md | Script |
 | N11 | Statistics take the calendar's own months, seasons and years. | calendars.md | Script |
@@ -103,7 +103,7 @@ The last column says how an independent tester checked each on real processes. *
 | R1 | A request that lacks any field raises `Incomplete`, or with `partial` is marked and lists the gaps. | missing-data.md | Record |
 | R2 | Each gap has the right reason and a key that is a valid request, and an empty answer is incomplete. | missing-data.md | Record |
 | R3 | A request means the same as a dict or as MARS, JSON or YAML text. | requests.md | Script |
-| R4 | MARS text means what it does in metkit 1.22 or is refused, except in the listed cases. | requests.md | Neither |
+| R4 | MARS text means what it does in metkit 1.22 or is refused, except in the listed cases. | requests.md | Script |
 | R5 | A key may be left out while one value is stored; otherwise the error lists the choices. | requests.md | Record |
 | R6 | An unknown key is an error, and an unknown value is missing data. | requests.md | Script |
 | R7 | `valid` selects by valid time, and reports steps and times that forecasts lack. | requests.md | Script |
@@ -129,11 +129,11 @@ The last column says how an independent tester checked each on real processes. *
 | T4 | A statistic that lacks a step, member or model is refused or marked as not whole. | reductions.md | Script |
 | T5 | `whole_only` drops broken periods, but hides no missing field. | reductions.md | Script |
 | T6 | No spell or running window crosses a gap or a step that was not asked for. | reductions.md | Script |
-| T7 | A percentile threshold is xclim's `percentile_doy`, and nothing is whole if its baseline lacks a day. | reductions.md | Neither |
+| T7 | A percentile threshold is xclim's `percentile_doy`, and nothing is whole if its baseline lacks a day. | reductions.md | Script |
 | T8 | An area statistic weighs cells by size, skips missing ones, and reports `share`. | reductions.md | Record |
 | T9 | `ensemble-mean` takes the control and all members, but no spread or deterministic run. | reductions.md | Script |
 | T10 | A meaningless statistic, or one over fields that overlap in time, is refused with the reason. | reductions.md | Script |
-| T11 | Running totals are subtracted first, and rain that falls by more than its packing explains is refused. | reductions.md | Neither |
+| T11 | Running totals are subtracted first, and rain that falls by more than its packing explains is refused. | reductions.md | Script |
 | T12 | A zonal mean has a result for each row, from south to north. | reductions.md | Script |
 | T13 | Conservative box means keep the global integral to one part in 10⁷. | features.md | Script |
 
@@ -205,22 +205,22 @@ The last column says how an independent tester checked each on real processes. *
 | I3 | If anything is missing, no file is written without `--partial`, and partial GRIB gets a `.missing.txt`. | command-line.md | Record |
 | I4 | `ingest --follow` saves its last step only if it has the `--fields` count. That step, or an earlier short one, otherwise goes into a file. | command-line.md | Script |
 | I5 | Threads and forked children may share a `Lake`, and all errors derive from `CubelakeError`. | python.md | Script |
-| I6 | Without a C compiler, the client gives the same values. | python.md | Neither |
-| I7 | The client moves to another gateway if its own fails, and reads then go to other sites. | python.md | Neither |
-| I8 | An ambiguous or garbled station table, or an invalid coordinate, is refused. | python.md | Neither |
-| I9 | `save` marks a partial answer in every format, and replaces a file only once the new one is whole. | python.md | Neither |
+| I6 | Without a C compiler, the client gives the same values. | python.md | Script |
+| I7 | The client moves to another gateway if its own fails, and reads then go to other sites. | python.md | Script |
+| I8 | An ambiguous or garbled station table, or an invalid coordinate, is refused. | python.md | Script |
+| I9 | `save` marks a partial answer in every format, and replaces a file only once the new one is whole. | python.md | Script |
 | I10 | In a Dataset, a combination without a field is NaN, with `NAME_present` false. | xarray.md | Script |
 | I11 | The lazy view always reads the snapshot at which it was opened, and a gap raises `Incomplete`. | xarray.md | Record |
 | I12 | The view's nearest `sel` finds `extract`'s cell, and its means equal xarray's up to rounding. | xarray.md | Script |
-| I13 | NetCDF answers follow CF-1.11, and CDO reads them. | xarray.md | Neither |
+| I13 | NetCDF answers follow CF-1.11, and CDO reads them. | xarray.md | Script |
 | I14 | polytope-client and earthkit-data scripts need only the gateway's address and a token. | polytope.md | Record |
 | I15 | Polytope refuses an incomplete answer with its missing keys, unless `partial` is given. | polytope.md | Record |
 | I16 | EDR's five queries choose cells as features do, and an incomplete one gets 409 with `missing`. | edr.md | Record |
 | I17 | Every HTTP format keeps each value exactly, and an error always has its own status. | http-api.md | Record |
 | I18 | `X-Partial`, `X-Missing`, `X-Inferred`, `X-Unheard` and `X-Snapshot` describe each formatted answer. | http-api.md | Record |
-| I19 | `/openapi.json` describes every route's parameters, bodies and answers. | http-api.md | Neither |
-| I20 | The web page refuses missing data in red, or marks the plot and its downloads. | web-page.md | Neither |
-| I21 | The page's Copy gives a link, Python or a command, without the token. | web-page.md | Neither |
+| I19 | `/openapi.json` describes every route's parameters, bodies and answers. | http-api.md | Script |
+| I20 | The web page refuses missing data in red, or marks the plot and its downloads. | web-page.md | Script |
+| I21 | The page's Copy gives a link, Python or a command, without the token. | web-page.md | Script |
 
 ## Access and security
 
@@ -241,26 +241,26 @@ The last column says how an independent tester checked each on real processes. *
 | X13 | A Polytope result's URL opens that result alone. | security.md | Script |
 | X14 | A pickled lazy view holds a token that only reads, for at most a day. | xarray.md | Script |
 | X15 | `usage` shows only runs that the caller may read, and other analysts only to admins. | mirrors.md | Record |
-| X16 | A signed-in user with no grant gets 403, and changing a project needs one grant with role and project. | sign-in.md | Neither |
-| X17 | A provider's withdrawn key is refused within a minute, and tokens work while the provider is down. | sign-in.md | Neither |
+| X16 | A signed-in user with no grant gets 403, and changing a project needs one grant with role and project. | sign-in.md | Script |
+| X17 | A provider's withdrawn key is refused within a minute, and tokens work while the provider is down. | sign-in.md | Script |
 
 ## The operator's tools
 
 | Id | Promise | Page | Checked by |
 | --- | --- | --- | --- |
-| O1 | `deploy` keeps the secret, certificates and ports, restarts nothing, and works from an older backup. | operations.md | Neither |
-| O2 | Only `site create` creates a site, and it refuses one that may have held data. | operations.md | Neither |
+| O1 | `deploy` keeps the secret, certificates and ports, restarts nothing, and works from an older backup. | operations.md | Script |
+| O2 | Only `site create` creates a site, and it refuses one that may have held data. | operations.md | Script |
 | O3 | A site that finds none of its data answers 503 instead of appearing empty. | disks.md | Script |
-| O4 | A gateway that missed a change of sites or `sign_in`, or was removed, answers 503. | operations.md | Neither |
+| O4 | A gateway that missed a change of sites or `sign_in`, or was removed, answers 503. | operations.md | Script |
 | O5 | After `drain` and `settle`, a node holds nothing that the site needs. | tutorial-operator.md | Script |
 | O6 | `settle` passes only when every site has all its disks, members and copies. | monitoring.md | Record |
-| O7 | Tokens work at a new site at once, and revocations follow within seconds. | operations.md | Neither |
+| O7 | Tokens work at a new site at once, and revocations follow within seconds. | operations.md | Script |
 | O8 | `rescue` alone changes nothing, and loses nothing if all gateways still hold the catalog. | catalog.md | Script |
 | O9 | A rescue writes every unlisted field as GRIB, and keeps readable steps for at least three days. | catalog.md | Script |
-| O10 | From 0.4 a lake upgrades one machine at a time, while reads and plain ingest go on. | CHANGELOG.md | Neither |
-| O11 | Lakes of formats 1 to 5 open, and sites move to 6 only once every process reads it. | formats.md | Neither |
-| O12 | A deploy and rolling restart renew certificates, and `status` warns 60 days ahead. | security.md | Neither |
-| O13 | `status` puts whatever needs attention in capitals, and each such word has an alert. | monitoring.md | Neither |
+| O10 | From 0.4 a lake upgrades one machine at a time, while reads and plain ingest go on. | CHANGELOG.md | Script |
+| O11 | Lakes of formats 1 to 5 open, and sites move to 6 only once every process reads it. | formats.md | Script |
+| O12 | A deploy and rolling restart renew certificates, and `status` warns 60 days ahead. | security.md | Script |
+| O13 | `status` puts whatever needs attention in capitals, and each such word has an alert. | monitoring.md | Script |
 | O14 | `/v1/health` passes only when that gateway can serve. | monitoring.md | Script |
 | O15 | A gateway logs each request as a JSON line, with its outcome and `X-Request-Id`. | monitoring.md | Script |
 
@@ -269,10 +269,10 @@ The last column says how an independent tester checked each on real processes. *
 | Id | Promise | Page | Checked by |
 | --- | --- | --- | --- |
 | L1 | A request beyond a listed limit, such as 100,000 points, gets 413 with the limit in its message. | limits.md | Script |
-| L2 | An overloaded lake refuses the excess at once with 429 and `Retry-After`, large answers first. | limits.md | Neither |
+| L2 | An overloaded lake refuses the excess at once with 429 and `Retry-After`, large answers first. | limits.md | Script |
 | L3 | A slow link or one slow machine does not count as overload. | limits.md | Script |
-| L4 | No request waits for ever behind newer ones. | CHANGELOG.md | Neither |
-| L5 | A point never waits for a map, and a large request beyond 2.5 GiB of memory gets 413. | limits.md | Neither |
+| L4 | No request waits for ever behind newer ones. | CHANGELOG.md | Script |
+| L5 | A point never waits for a map, and a large request beyond 2.5 GiB of memory gets 413. | limits.md | Script |
 | L6 | The least served analyst goes next at a disk, and ingest and upkeep each get an eighth of its time. | limits.md | Neither |
 | L7 | A client that reads nothing for 5 s is disconnected when other answers wait. | limits.md | Neither |
 | L8 | A lost client's calls are cancelled at every site. | architecture.md | Neither |

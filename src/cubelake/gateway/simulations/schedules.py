@@ -23,7 +23,7 @@ from cubelake.query.schedules.steps import unpack_set
 from cubelake.query.schedules.wording import describe
 from cubelake.query.selection import Axis, KeyValues
 from cubelake.security import tokens
-from cubelake.simulations import schedules
+from cubelake.simulations import doubt, schedules
 from cubelake.simulations.record import RunName, RunRecord
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
@@ -74,6 +74,11 @@ class Declarer:
                 await self._spreader.add(RunRecord(run, schedule=schedules.pack([order])))
             )
             declared.schedules += describe(run.name, (_after(order, one) for one in by_run[run]))
+        if any(doubt.is_stand_in(run.project) for run in orders):
+            # If the run's project has been settled meanwhile, its record may lack the order.
+            found = await self._find(steps)
+            if any(one.run not in orders for own in found.values() for one in own):
+                return await self.declare(steps, text, caller)
         declared.waiting = sorted(untold)
         return declared
 
