@@ -10,7 +10,7 @@
 - By reading, stamps stay in the future after a jump of the clocks, so a restored site may use one twice.
 - With `site`, a mask that is ambiguous while all sites answer is taken from another site once one is dead.
 - `publish`, `reinstate` and takeovers may have the race of [2863](2863-restart-lost-as-a-doubt-ends.md). A correction that is retried may list nothing as hidden.
-- Once, under load, a point was refused for lack of a grid file just after its project's run had been copied.
+- An answer that is partial for a silent site's known rival comes back whole with `as_of`. A tester's script repeats it, also on version 0.4.
 - A dry run skips the comparison of cell areas, and so does a client of 0.4.
 - On the web page, running totals in two calendars from 31 January get one field too many.
 - Behind nginx's default `Host`, EDR's links name the gateway's own address.

@@ -76,6 +76,14 @@ def test_a_writer_finds_the_version_of_a_hidden_file_for_a_grid_that_it_has(clus
     assert len(writer.download(FILES | grid).messages()) == 3
 
 
+def test_a_private_runs_copy_brings_its_grid_file(cluster):
+    lake, point = cluster.connect("kestrel"), {"type": "timeseries", "points": [[-28, 2]]}
+    lake.ingest(run_on_a_grid("copied", -30), project="p1")
+    writer = member(cluster.connect("orca"), "write", "p1", "orca")
+    writer.copy({"model": "copied"}, "orca")
+    assert len(writer.extract({"model": "copied", "site": "orca"}, feature=point)) == 1
+
+
 def bounded(name, edges, east):
     places = {"lat": [-70.0, -25, 0, 35, 70], "lon": east}
     data = xr.Dataset({"tas": (("lat", "lon"), np.ones((5, len(east))))}, places)

@@ -144,10 +144,11 @@ class Drawer:
         """Raises Conflict if this site has another one."""
         if await self._grid_files.adopt(site, grid, project):
             return
-        call = ListSteps(StepQuery(stream_of(grid.name)), None)
+        projects = (project,) if project else ()  # Outsiders do not see a private run's file.
+        call = ListSteps(StepQuery(stream_of(grid.name), projects=projects), None)
         if offer := (await self._routes.ask(site, call, expected=2.0)).offer:
             await self._learn(file := {site: offer})
-            terms = Terms(FOR_GOOD, projects=(project,) if project else ())
+            terms = Terms(FOR_GOOD, projects=projects)
             await self._round(file, terms, analyst, Copied(self._routes.here), is_awaited)
 
     async def _declare(self, offers: Offers) -> None:
