@@ -27,9 +27,9 @@ from cubelake.catalog.stores.base import Checkpoint
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.gateway.assembly import Gateway
+from cubelake.gateway.ingest.committing.owners import Owners
+from cubelake.gateway.ingest.fields import Terms, UploadedField
 from cubelake.gateway.reading.planning.plan import Planner
-from cubelake.gateway.writing.committing.owners import Owners
-from cubelake.gateway.writing.fields import Terms, UploadedField
 from cubelake.local import LocalCluster
 from cubelake.local.control import fetch_from_gateway
 from cubelake.query import parse_request

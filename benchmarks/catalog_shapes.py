@@ -13,11 +13,11 @@ from cubelake.catalog import records
 from cubelake.catalog.rules import apply as rules
 from cubelake.catalog.state.indexed import State
 from cubelake.config import Settings
-from cubelake.gateway.writing.placing.lanes import FEW_LANES, MOST_LANES
+from cubelake.gateway.ingest.placing.lanes import FEW_LANES, MOST_LANES
 from cubelake.kernel.layers import LAYER_ROWS
-from cubelake.layout.depth import shared_lane_bytes
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moments, time_key
+from cubelake.placement.depth import shared_lane_bytes
 from cubelake.protocol.formats import NEWEST_FORMAT
 
 FIELD_BYTES = 100_000_000

@@ -17,7 +17,7 @@ from typing import Any
 import click
 import numpy as np
 
-from cubelake.layout import DiskHealth, SealedLayout, SiteHealth, sealed
+from cubelake.placement import DiskHealth, SealedLayout, SiteHealth, sealed
 
 Disks = tuple[str, ...]
 EARLIER: Any = sealed if hasattr(sealed, "next_home") else None
@@ -58,7 +58,7 @@ class Site:
             home = EARLIER.next_home(sized, turned=True)
             disks = EARLIER.choose_shard_disks(health, CODE, shard * CODE.data, home, seed)
         else:
-            from cubelake.layout import ring
+            from cubelake.placement import ring
 
             series = ring.Series(
                 family // FAMILIES, family, deep + shallow, ring.STRIPES_A_HARD_DISK
@@ -115,7 +115,7 @@ def rebuild(site: Site, lost: set[str]) -> float:
     if EARLIER:
         load = EARLIER.Takers()
     else:
-        from cubelake.layout.rebuilding import RebuildLoad
+        from cubelake.placement.rebuilding import RebuildLoad
 
         load = RebuildLoad()
     stripes = [one for one in itertools.chain(*site.stripes_of.values()) if lost.intersection(one)]

@@ -9,15 +9,15 @@ from typing import Any
 from checks.promises.judge import Promise
 from cubelake import query
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.simulations import obeying, overtaking
+from cubelake.catalog.runs import apply_orders, overtaking
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
-from cubelake.gateway.following import merging
-from cubelake.gateway.following.follower import Follower
 from cubelake.gateway.operations.access import Access
 from cubelake.gateway.reading.site_reads import SiteReads
+from cubelake.gateway.subscriptions import merging
+from cubelake.gateway.subscriptions.follower import Follower
 from cubelake.query.completeness import verdict
-from cubelake.simulations import attempts
+from cubelake.runs import attempts
 
 
 def expire_kept_steps_early() -> None:
@@ -100,7 +100,7 @@ def keep_the_old_run() -> None:
 
 def keep_withdrawn_steps() -> None:
     """A withdrawal is confirmed, and changes nothing."""
-    obeying.obey = lambda state, before, news, epoch, *, is_told: []
+    apply_orders.obey = lambda state, before, news, epoch, *, is_told: []
 
 
 def ignore_as_of() -> None:

@@ -15,16 +15,16 @@ from checks.promises import bugs
 from checks.simulation.machine.install import rebind
 from checks.simulation.machine.scheduler import current
 from cubelake.catalog.accounts import OpenAccount
-from cubelake.catalog.log import belief
-from cubelake.catalog.simulations import hiding
+from cubelake.catalog.log import recovery_quorum
+from cubelake.catalog.runs import hiding
 from cubelake.catalog.state.stream import Stream
 from cubelake.config import SiteConfig
-from cubelake.gateway.transfer.mirrors import Progress, Running
+from cubelake.gateway.ingest.committing.replacing import Replacer
+from cubelake.gateway.ingest.ingest import Ingest
+from cubelake.gateway.replication.mirrors import Progress, Running
 from cubelake.gateway.upkeep.decisions import Stray, fate_of_stray
 from cubelake.gateway.upkeep.sealing.repair import StripeRepairer
 from cubelake.gateway.upkeep.strays import Strays
-from cubelake.gateway.writing.committing.replacing import Replacer
-from cubelake.gateway.writing.ingest import Ingest
 from cubelake.membership import clocks
 from cubelake.membership.link import Link
 from cubelake.node.calls import ShardInfo
@@ -49,7 +49,7 @@ def overlapping_repairs() -> None:
 
 def rollback() -> None:
     """An older copy of the catalog is believed before the nodes with later entries answer."""
-    rebind(belief.doubt, lambda *_, **__: None)
+    rebind(recovery_quorum.doubt, lambda *_, **__: None)
 
 
 def last_copy_deletion() -> None:
@@ -106,7 +106,7 @@ def clocks_vote_by_process() -> None:
 
 def snapshots_are_believed() -> None:
     """A journal that keeps its inodes vouches for the catalog that went back with it."""
-    rebind(belief.doubt_after_restart, lambda waiting: None)
+    rebind(recovery_quorum.doubt_after_restart, lambda waiting: None)
 
 
 def keep_lower_attempts() -> None:

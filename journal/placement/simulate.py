@@ -11,8 +11,8 @@ from concurrent.futures import ProcessPoolExecutor
 
 from msgspec.structs import replace
 
-from cubelake.gateway.writing import placement
-from cubelake.gateway.writing.placement import Predecessor, _dice
+from cubelake.gateway.ingest import placement
+from cubelake.gateway.ingest.placement import Predecessor, _dice
 from tests.placement.paper_site import VOLUME, VOLUME_STEPS, PaperSite
 
 NODES, FILL, SERIES, SERIES_VOLUMES = 100, 0.8, 8, 32

@@ -8,9 +8,9 @@ from collections import Counter, deque
 
 import numpy as np
 
-from cubelake.layout import DiskHealth, Health, Sealed
-from cubelake.layout.placement import rendezvous
-from cubelake.layout.sealed import Code, Takers, choose_shard_disks
+from cubelake.placement import DiskHealth, Health, Sealed
+from cubelake.placement.replica_sets import rendezvous
+from cubelake.placement.sealed import Code, Takers, choose_shard_disks
 
 NODES, STRIPES, SHARD, CODE = 100, 291_000, 3.75e9, Code(10, 3)  # of 32 GiB each
 DISK, TOGETHER, TICK = 200e12, 16, 2.0

@@ -12,9 +12,9 @@ from cubelake.catalog.state import checkpoints
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.summaries.listing import list_streams, tally
 from cubelake.catalog.view import View
+from cubelake.gateway.ingest.committing.steps import appends_for
+from cubelake.gateway.ingest.fields import UploadedField
 from cubelake.gateway.reading.planning.plan import Planner
-from cubelake.gateway.writing.committing.steps import appends_for
-from cubelake.gateway.writing.fields import UploadedField
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moments, time_key
 from cubelake.model.slices import expand

@@ -7,7 +7,7 @@ import zlib
 
 import pytest
 
-from cubelake.catalog.log.belief import Quorum, ReplicaStanding, doubt
+from cubelake.catalog.log.recovery_quorum import Quorum, ReplicaStanding, doubt
 from cubelake.errors import Conflict, Unavailable
 from cubelake.node.journal import BALLAST_BYTES, ENTRY, Journal
 

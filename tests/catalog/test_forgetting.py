@@ -5,19 +5,19 @@ import pytest
 from cubelake.catalog import records
 from cubelake.catalog.rules import forgetting
 from cubelake.catalog.rules.apply import apply
-from cubelake.catalog.simulations.bookmarks import Bookmark
+from cubelake.catalog.runs.bookmarks import Bookmark
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
-from cubelake.gateway.other_sites.heard import Heard
-from cubelake.gateway.other_sites.summarizing import Summarize, Summary
+from cubelake.gateway.federation.heard import Heard
+from cubelake.gateway.federation.summarizing import Summarize, Summary
+from cubelake.gateway.ingest.committing.steps import appends_for
+from cubelake.gateway.ingest.fields import UploadedField
 from cubelake.gateway.upkeep.catalog.spent_claims import remembered
-from cubelake.gateway.writing.committing.steps import appends_for
-from cubelake.gateway.writing.fields import UploadedField
 from cubelake.model.field import Variable
 from cubelake.protocol.api import StreamListing
 from cubelake.query import parse_request
-from cubelake.simulations import spent
-from cubelake.simulations.attempts import claims_in
+from cubelake.runs import spent
+from cubelake.runs.attempts import claims_in
 from tests.simulations import paper
 from tests.simulations.test_long_histories import lines_run
 

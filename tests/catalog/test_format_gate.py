@@ -11,7 +11,7 @@ from cubelake.catalog.older_formats import as_written_in, format_needed
 from cubelake.catalog.state import checkpoints
 from cubelake.catalog.state.tables import Tables
 from cubelake.errors import CubelakeError, Unavailable
-from cubelake.gateway.simulations.calls import StepCounts
+from cubelake.gateway.runs.calls import StepCounts
 from cubelake.node.calls import Pulse
 from cubelake.transport.call import encode_call, without_format
 from tests.catalog.test_replica import LogReplicas, gateway

@@ -10,21 +10,21 @@ import pytest
 from cubelake.catalog import records
 from cubelake.catalog.frozen.migration import supersedes
 from cubelake.catalog.rules.apply import apply
-from cubelake.catalog.simulations.bookmarks import Bookmark
+from cubelake.catalog.runs.bookmarks import Bookmark
 from cubelake.catalog.state.hiding_codes import ranges_of
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.summaries.listing import list_streams, tally
 from cubelake.catalog.view import View
+from cubelake.gateway.ingest.committing.steps import appends_for, number_steps
+from cubelake.gateway.ingest.fields import Terms, UploadedField
 from cubelake.gateway.reading.planning.plan import Planner
-from cubelake.gateway.simulations.calls import StepQuery
-from cubelake.gateway.simulations.selecting import select
-from cubelake.gateway.writing.committing.steps import appends_for, number_steps
-from cubelake.gateway.writing.fields import Terms, UploadedField
+from cubelake.gateway.runs.calls import StepQuery
+from cubelake.gateway.runs.selecting import select
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moments, time_key
 from cubelake.model.slices import expand
 from cubelake.query import parse_request
-from cubelake.simulations.record import RunName, news_since
+from cubelake.runs.record import RunName, news_since
 
 DAY, NAME = 86400, "0001"
 VARIABLES = [

@@ -5,15 +5,15 @@ import asyncio
 import pytest
 
 from cubelake.catalog.eras import Mark
-from cubelake.catalog.log.belief import ReplicaStanding
 from cubelake.catalog.log.holders import choose_holders
 from cubelake.catalog.log.log_replicas import LogReplicas
+from cubelake.catalog.log.recovery_quorum import ReplicaStanding
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
 from cubelake.config import MemberConfig, NodeConfig, Settings, SiteConfig
 from cubelake.errors import Unavailable
 from cubelake.flow.hedging import HedgeBudget
-from cubelake.gateway.writing.deposits import permit
+from cubelake.gateway.ingest.deposits import permit
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.membership.register import Enrolled

@@ -7,8 +7,8 @@ import pytest
 from cubelake.catalog import records as r
 from cubelake.catalog.rules import apply as rules
 from cubelake.catalog.state.indexed import State
-from cubelake.gateway.writing.committing.steps import appends_for
-from cubelake.gateway.writing.fields import UploadedField
+from cubelake.gateway.ingest.committing.steps import appends_for
+from cubelake.gateway.ingest.fields import UploadedField
 from cubelake.model.field import Variable
 from cubelake.model.slices import expand
 from cubelake.query import parse_request

@@ -10,9 +10,9 @@ from cubelake.catalog import records
 from cubelake.catalog.rules.apply import apply
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
+from cubelake.gateway.ingest.committing.steps import appends_for
+from cubelake.gateway.ingest.fields import UploadedField
 from cubelake.gateway.reading.planning.plan import Planner
-from cubelake.gateway.writing.committing.steps import appends_for
-from cubelake.gateway.writing.fields import UploadedField
 from cubelake.query import Schedule, judge, parse_request
 from cubelake.query.parse.schedules import declarations_for, read_schedule
 from tests.query.lake import every, forecast, variable

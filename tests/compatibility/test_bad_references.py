@@ -7,7 +7,7 @@ import pytest
 from cubelake import grib
 from cubelake.catalog.state import rescued
 from cubelake.errors import BadGrib
-from cubelake.gateway.writing.upload import prepare
+from cubelake.gateway.ingest.upload import prepare
 from cubelake.node.table import digest
 from tests.compatibility.store_bad_references import ARCHIVE, BAD, DAYS, PACKINGS, message
 from tests.compatibility.test_rereading import is_done

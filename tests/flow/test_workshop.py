@@ -5,9 +5,9 @@ import threading
 import pytest
 
 from cubelake.errors import Outgrown, TooLarge
+from cubelake.flow.compute_pool import Workshop, analyst
 from cubelake.flow.effort import ALLOWANCE, charge, within
 from cubelake.flow.turnstile import Turnstile
-from cubelake.flow.workshop import Workshop, analyst
 
 
 def where(effort):

@@ -5,15 +5,15 @@ from random import Random
 from cubelake.catalog import records
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
-from cubelake.gateway.writing.committing.owners import Owners
-from cubelake.gateway.writing.committing.steps import appends_for, number_steps
-from cubelake.gateway.writing.fields import Terms, UploadedField
+from cubelake.gateway.ingest.committing.owners import Owners
+from cubelake.gateway.ingest.committing.steps import appends_for, number_steps
+from cubelake.gateway.ingest.fields import Terms, UploadedField
 from cubelake.model.field import Variable
 from cubelake.model.moments import DAY, Moments
 from cubelake.query import Schedule
 from cubelake.query.parse.schedules import declarations_for, read_schedule
+from cubelake.runs.record import RunName, RunRecord
 from cubelake.sealed.head import WHOLE_GRID
-from cubelake.simulations.record import RunName, RunRecord
 from tests.gateway.holders import Holder
 from tests.simulations.paper import NAME
 

@@ -4,11 +4,11 @@ import itertools
 from collections import defaultdict
 
 from cubelake.catalog import records
-from cubelake.catalog.simulations import same_bytes
-from cubelake.gateway.following.naming import hash_of
+from cubelake.catalog.runs import same_bytes
+from cubelake.gateway.subscriptions.naming import hash_of
 from cubelake.model.moments import DAY
-from cubelake.simulations.orders import Order, fields_of
-from cubelake.simulations.record import FieldSelection, RunRecord
+from cubelake.runs.orders import Order, fields_of
+from cubelake.runs.record import FieldSelection, RunRecord
 from tests.simulations import paper
 from tests.simulations.paper import NAME, RUN
 

@@ -4,8 +4,8 @@ import asyncio
 from types import SimpleNamespace
 
 from cubelake.config import Settings
-from cubelake.gateway.writing.fields import Terms
-from cubelake.gateway.writing.upload import Upload
+from cubelake.gateway.ingest.fields import Terms
+from cubelake.gateway.ingest.upload import Upload
 
 
 def test_a_deposit_is_not_examined_once_its_upload_has_failed():

@@ -3,8 +3,8 @@
 from types import SimpleNamespace
 
 from cubelake.catalog.state.upload_rows import Staged
+from cubelake.gateway.ingest.committing.staged import step_name
 from cubelake.gateway.upkeep.decisions import expiry
-from cubelake.gateway.writing.committing.staged import step_name
 
 
 def test_a_part_of_one_member_keeps_those_of_the_steps_other_members():

@@ -1,6 +1,6 @@
 """When a mirror may say that it has caught up."""
 
-from cubelake.gateway.transfer.caught_up import CaughtUp
+from cubelake.gateway.replication.caught_up import CaughtUp
 from tests.as_a_user import open_bug
 
 

@@ -7,9 +7,9 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from cubelake.errors import Conflict
-from cubelake.gateway.simulations.calls import StepQuery
-from cubelake.gateway.transfer import copying
-from cubelake.gateway.transfer.target import Drawer
+from cubelake.gateway.replication import copying
+from cubelake.gateway.replication.target import Drawer
+from cubelake.gateway.runs.calls import StepQuery
 from cubelake.protocol.api import Copied
 
 

@@ -6,7 +6,7 @@ import gc
 import pytest
 
 from cubelake.errors import Unavailable
-from cubelake.gateway.writing.copying import Copying
+from cubelake.gateway.ingest.copying import Copying
 from cubelake.membership.node_link import LAG_SECONDS
 from tests.gateway.placement.paper_site import PaperSite
 from tests.gateway.test_overload import run  # noqa: F401

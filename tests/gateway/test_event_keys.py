@@ -6,15 +6,15 @@ import random
 import pytest
 
 from cubelake.catalog.records import Expire, Upgrade
-from cubelake.catalog.simulations.bookmarks import Bookmark
+from cubelake.catalog.runs.bookmarks import Bookmark
 from cubelake.errors import BadRequest, Unavailable
-from cubelake.gateway.following.calls import Followed, Look
-from cubelake.gateway.following.merging import Silence, merge
-from cubelake.gateway.following.position import Position
-from cubelake.gateway.following.site_log import Log
-from cubelake.gateway.following.sources import SourceReader
 from cubelake.gateway.reading.calls import OpenResult
-from cubelake.gateway.simulations.calls import Amend, StepQuery
+from cubelake.gateway.runs.calls import Amend, StepQuery
+from cubelake.gateway.subscriptions.calls import Followed, Look
+from cubelake.gateway.subscriptions.merging import Silence, merge
+from cubelake.gateway.subscriptions.position import Position
+from cubelake.gateway.subscriptions.site_log import Log
+from cubelake.gateway.subscriptions.sources import SourceReader
 from cubelake.model.field import Variable
 from cubelake.query import parse_request
 from cubelake.transport.call import encode_call, without_format

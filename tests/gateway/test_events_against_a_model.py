@@ -9,13 +9,13 @@ import pytest
 
 from cubelake.catalog.records import Expire
 from cubelake.catalog.rules.apply import apply
-from cubelake.catalog.simulations import stamps
-from cubelake.catalog.simulations.bookmarks import Bookmark
-from cubelake.gateway.following.calls import Followed
-from cubelake.gateway.following.merging import Silence, merge
-from cubelake.gateway.following.position import Position
-from cubelake.gateway.following.site_log import Log
-from cubelake.gateway.following.sources import SourceReader, names_of
+from cubelake.catalog.runs import stamps
+from cubelake.catalog.runs.bookmarks import Bookmark
+from cubelake.gateway.subscriptions.calls import Followed
+from cubelake.gateway.subscriptions.merging import Silence, merge
+from cubelake.gateway.subscriptions.position import Position
+from cubelake.gateway.subscriptions.site_log import Log
+from cubelake.gateway.subscriptions.sources import SourceReader, names_of
 from cubelake.model.field import Variable
 from cubelake.query import VariableIndex, parse_request
 from tests.gateway.holders import Holder, agree

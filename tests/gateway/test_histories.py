@@ -8,7 +8,7 @@ from cubelake.gateway.reading.planning.plan import Planner
 from cubelake.protocol.answer import SiteResult
 from cubelake.protocol.api import SiteCost
 from cubelake.query import parse_request
-from cubelake.simulations.record import RunName
+from cubelake.runs.record import RunName
 from tests.simulations.paper import NAME, RUN, Site, date
 
 

@@ -2,8 +2,8 @@
 
 import pytest
 
-from cubelake.gateway.other_sites.holders import Holders
-from cubelake.gateway.other_sites.summarizing import StreamReach
+from cubelake.gateway.federation.holders import Holders
+from cubelake.gateway.federation.summarizing import StreamReach
 from cubelake.model.field import Variable
 from cubelake.model.run_names import simulation_name
 from cubelake.query import VariableIndex, parse_request

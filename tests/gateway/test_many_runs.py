@@ -12,19 +12,19 @@ import msgspec
 import pytest
 
 from cubelake.catalog.records import MoveCursor
-from cubelake.catalog.simulations.bookmarks import Bookmark
+from cubelake.catalog.runs.bookmarks import Bookmark
 from cubelake.config import Settings
 from cubelake.errors import BadRequest, Conflict, Unavailable
-from cubelake.gateway.following import choosing
-from cubelake.gateway.following.calls import Followed, Look
-from cubelake.gateway.following.follower import Follower
-from cubelake.gateway.following.heads import Heads
-from cubelake.gateway.following.lookout import Lookout
-from cubelake.gateway.following.position import Position, Trail
+from cubelake.gateway.subscriptions import choosing
+from cubelake.gateway.subscriptions.calls import Followed, Look
+from cubelake.gateway.subscriptions.follower import Follower
+from cubelake.gateway.subscriptions.heads import Heads
+from cubelake.gateway.subscriptions.poller import Lookout
+from cubelake.gateway.subscriptions.position import Position, Trail
 from cubelake.model.field import Variable
 from cubelake.protocol.positions import LINK
 from cubelake.query import parse_request
-from cubelake.simulations.record import RunName
+from cubelake.runs.record import RunName
 from cubelake.transport.call import reply_decoder
 from tests.gateway import holders
 from tests.simulations import paper
@@ -63,7 +63,7 @@ class Lake(Routes):
         return reply_decoder(type(call)).decode(msgspec.msgpack.encode(reply))
 
     def poll(self, after, most=1000, cursor=None, site=None):
-        with mock.patch("cubelake.gateway.following.logs.Heads", iter(self.heads).__next__):
+        with mock.patch("cubelake.gateway.subscriptions.logs.Heads", iter(self.heads).__next__):
             super().__init__(self.holders)  # Its turnstiles serve only one event loop.
         reader = SimpleNamespace(subject="ana", sees=None)
         summaries = mock.Mock(last_known=mock.AsyncMock(return_value=[]), last_heard=lambda _: 0.0)
@@ -161,7 +161,7 @@ def hear(lake, dice, after, heard):
 
 @pytest.mark.parametrize("seed", range(4))
 def test_each_run_is_told_as_if_no_site_had_left_any_out(seed, monkeypatch):
-    monkeypatch.setattr("cubelake.gateway.following.position.SHORT", 0)
+    monkeypatch.setattr("cubelake.gateway.subscriptions.position.SHORT", 0)
     dice, lake = random.Random(seed), Lake(24, ("orca", "lynx", "kestrel"))
     heard, ends = {2: defaultdict(list), 99: defaultdict(list)}, {2: 0, 99: 0}
     for _ in range(4):

@@ -3,16 +3,16 @@
 import pytest
 
 from cubelake.catalog.records import BeginEra, Upgrade
-from cubelake.catalog.simulations.bookmarks import Bookmark
-from cubelake.catalog.simulations.same_bytes import Notes
+from cubelake.catalog.runs.bookmarks import Bookmark
+from cubelake.catalog.runs.same_bytes import Notes
 from cubelake.errors import BadRequest
-from cubelake.gateway.following.calls import Followed
-from cubelake.gateway.following.counting import Count
-from cubelake.gateway.following.merging import Silence, merge
-from cubelake.gateway.following.naming import hash_of
-from cubelake.gateway.following.position import Position
-from cubelake.gateway.following.site_log import Log
-from cubelake.gateway.following.sources import SourceReader
+from cubelake.gateway.subscriptions.calls import Followed
+from cubelake.gateway.subscriptions.counting import Count
+from cubelake.gateway.subscriptions.merging import Silence, merge
+from cubelake.gateway.subscriptions.naming import hash_of
+from cubelake.gateway.subscriptions.position import Position
+from cubelake.gateway.subscriptions.site_log import Log
+from cubelake.gateway.subscriptions.sources import SourceReader
 from cubelake.query import parse_request
 from cubelake.query.events import split_selector
 from tests.gateway.holders import Holder, agree

@@ -9,16 +9,16 @@ from dataclasses import dataclass
 import pytest
 
 from cubelake.catalog.records import AddFacts, Expire, NoteRivals, Upgrade
-from cubelake.catalog.simulations.bookmarks import Bookmark
+from cubelake.catalog.runs.bookmarks import Bookmark
 from cubelake.errors import BadRequest, Conflict, TooLarge
-from cubelake.gateway.following.calls import Entry, Followed, SiteSource
-from cubelake.gateway.following.merging import Silence, merge
-from cubelake.gateway.following.position import Position
-from cubelake.gateway.following.site_log import Log
-from cubelake.gateway.following.sources import SourceReader
+from cubelake.gateway.subscriptions.calls import Entry, Followed, SiteSource
+from cubelake.gateway.subscriptions.merging import Silence, merge
+from cubelake.gateway.subscriptions.position import Position
+from cubelake.gateway.subscriptions.site_log import Log
+from cubelake.gateway.subscriptions.sources import SourceReader
 from cubelake.model.moments import DAY, Moments
-from cubelake.simulations.attempts import claims_in
-from cubelake.simulations.record import FieldSelection, RunRecord, Withdrawal, news_since
+from cubelake.runs.attempts import claims_in
+from cubelake.runs.record import FieldSelection, RunRecord, Withdrawal, news_since
 from tests.gateway.holders import Holder, agree
 from tests.simulations.paper import NAME, RUN, VARIABLES, date
 

@@ -7,11 +7,11 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from cubelake.errors import NotFound, Unavailable
-from cubelake.gateway.simulations.calls import Run
-from cubelake.gateway.simulations.comparing import Elsewhere
-from cubelake.gateway.transfer import copying, link, target
-from cubelake.gateway.writing.committing import originals
-from cubelake.gateway.writing.fields import UploadedField
+from cubelake.gateway.ingest.committing import originals
+from cubelake.gateway.ingest.fields import UploadedField
+from cubelake.gateway.replication import copying, link, target
+from cubelake.gateway.runs.calls import Run
+from cubelake.gateway.runs.comparing import Elsewhere
 from cubelake.model.moments import DAY
 from tests.simulations.paper import NAME, Site
 

@@ -7,7 +7,7 @@ from unittest.mock import AsyncMock
 import pytest
 
 from cubelake.errors import Unavailable
-from cubelake.gateway.writing.committing.restoring import Restorer
+from cubelake.gateway.ingest.committing.restoring import Restorer
 from cubelake.node.table import ENTRY_WIDTH
 from cubelake.transport import Reply
 

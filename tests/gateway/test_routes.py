@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from cubelake.errors import Unavailable
-from cubelake.gateway.other_sites.routes import Route, Routes
+from cubelake.gateway.federation.routes import Route, Routes
 from cubelake.host.process import Background
 from cubelake.local import LocalCluster
 from cubelake.membership.gateways import GatewayLink, Gateways, Greet, Presence

@@ -7,8 +7,8 @@ import time
 import pytest
 
 from cubelake.config import load_config
+from cubelake.deploy import init_federation, read_description
 from cubelake.membership.editions import Editions
-from cubelake.security.federation import init_federation, read_description
 
 KESTREL = "kestrel: {gateways: [g.test], copies: 1, nodes: [%s]}"
 ORCA = ", orca: {gateways: [o.test], copies: 1, nodes: [o.test]}"

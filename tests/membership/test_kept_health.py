@@ -5,8 +5,8 @@ from dataclasses import replace
 
 from cubelake.catalog import records
 from cubelake.catalog.rules import apply as rules
-from cubelake.layout.health import WAITED_FOR
 from cubelake.membership.health_table import HealthTable
+from cubelake.placement.health import WAITED_FOR
 from cubelake.runtime import Runtime
 from tests.gateway.placement.paper_site import PaperSite, report
 

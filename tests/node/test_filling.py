@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from cubelake.gateway.writing.fields import Terms
+from cubelake.gateway.ingest.fields import Terms
 from cubelake.node.calls import Fill, SourceNode
 from cubelake.node.copies.repairing import CopyRepairer
 from cubelake.node.storage.disk import Disk

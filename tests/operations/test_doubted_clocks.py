@@ -8,9 +8,9 @@ import pytest
 
 from checks.promises.faults.clocks import Clocks
 from cubelake.config import save_config
+from cubelake.deploy import init_federation, read_description
 from cubelake.errors import Unauthorized
 from cubelake.security import tokens
-from cubelake.security.federation import init_federation, read_description
 from tests.lake import Simulation, eventually
 
 RUN = Simulation()

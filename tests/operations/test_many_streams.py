@@ -1,4 +1,4 @@
-from cubelake.gateway.other_sites.summarizing import CHANGES_A_CALL
+from cubelake.gateway.federation.summarizing import CHANGES_A_CALL
 from tests.lake import Simulation
 
 

@@ -4,7 +4,7 @@ import contextlib
 import time
 
 from cubelake.config import save_config
-from cubelake.security.federation.changes import revisions_after
+from cubelake.deploy.changes import revisions_after
 from tests.lake import Simulation, eventually, is_mended
 from tests.operations.test_out_of_step import FIRST, SECOND, download, restart_with_own_config
 

@@ -6,8 +6,8 @@ from cubelake import Timeouts
 from cubelake.catalog import records
 from cubelake.catalog.entries import encode_entry
 from cubelake.catalog.stores import open_store
-from cubelake.gateway.writing.committing.steps import appends_for
-from cubelake.gateway.writing.fields import UploadedField
+from cubelake.gateway.ingest.committing.steps import appends_for
+from cubelake.gateway.ingest.fields import UploadedField
 from tests.as_a_user import open_bug
 from tests.cluster.failures.test_rescue import GATEWAY, RUN, settled_index
 from tests.membership.test_clocks import DAY, Site

@@ -4,10 +4,10 @@ import contextlib
 import time
 
 from cubelake.config import load_config, save_config
+from cubelake.deploy.changes import revisions_after
 from cubelake.errors import Unavailable
 from cubelake.host.file_systems import IN_LOCAL_CLUSTER
 from cubelake.local.control import call_gateway
-from cubelake.security.federation.changes import revisions_after
 from tests.lake import eventually
 
 WATCHED_FOR = 8.0

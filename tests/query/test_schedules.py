@@ -15,7 +15,7 @@ from cubelake.query.parse.schedules import read_schedule
 from cubelake.query.schedules import steps
 from cubelake.query.schedules.wording import describe
 from cubelake.query.selection import KeyValues
-from cubelake.simulations import schedules
+from cubelake.runs import schedules
 from tests.query.lake import Lake, as_moments, every, forecast, monthly, seconds, variable
 from tests.query.test_completeness import HOURS, JANUARY, RUNS, YEARLY, missing
 

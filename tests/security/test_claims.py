@@ -7,10 +7,10 @@ import msgspec
 import pytest
 
 from cubelake.config import Grant, SignInConfig
+from cubelake.deploy import init_federation
+from cubelake.deploy.description import Description
 from cubelake.errors import BadRequest, Forbidden, Unauthorized
 from cubelake.security import claims
-from cubelake.security.federation import init_federation
-from cubelake.security.federation.description import Description
 from tests.provider import new_key, sign
 
 KEY = new_key("one")

@@ -10,9 +10,9 @@ import msgspec
 import pytest
 
 from cubelake.config import NodeConfig, TlsConfig, load_config, save_config
+from cubelake.deploy import init_federation, read_description
 from cubelake.errors import BadRequest, Unauthorized
 from cubelake.security import tls, tokens
-from cubelake.security.federation import init_federation, read_description
 from cubelake.security.keys import Keys
 from cubelake.security.sessions import Tls, _ffi, _lib
 

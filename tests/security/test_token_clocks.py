@@ -5,8 +5,8 @@ from types import SimpleNamespace
 import pytest
 
 from cubelake.errors import BadRequest, Unauthorized, Unavailable
+from cubelake.gateway.ingest.ingest import Ingest
 from cubelake.gateway.operations.access import Access
-from cubelake.gateway.writing.ingest import Ingest
 from cubelake.membership.clocks import SiteClock
 from cubelake.security import tokens
 

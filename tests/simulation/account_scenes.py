@@ -8,8 +8,8 @@ import time
 import pytest
 
 from cubelake.errors import Conflict, Unavailable
+from cubelake.gateway.ingest.committing.commit import Committer
 from cubelake.gateway.maintenance import account_digests, closing
-from cubelake.gateway.writing.committing.commit import Committer
 from tests.lake import PARAMS, Simulation
 from tests.simulation.maintenance_scenes import SELECTOR, day, everything, heard
 from tests.simulation.scenes import scene_in

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from cubelake.errors import Conflict, Incomplete
-from cubelake.gateway.transfer import feeds, source
+from cubelake.gateway.replication import feeds, source
 from tests.client.test_grid_files import BOX, LATITUDE, LONGITUDE, field
 from tests.lake import eventually
 from tests.simulation.mirror_scenes import (

@@ -7,7 +7,7 @@ from unittest import mock
 import pytest
 
 from cubelake.errors import Conflict, Unavailable
-from cubelake.gateway.simulations.spreading import Spreader
+from cubelake.gateway.runs.spreading import Spreader
 from tests.lake import Simulation
 from tests.simulation.scenes import scene_in
 from tests.simulation.site_scenes import start

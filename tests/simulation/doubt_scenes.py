@@ -4,8 +4,8 @@ import asyncio
 import functools
 import time
 
-from cubelake.gateway.simulations.restarting import Restarter
-from cubelake.gateway.simulations.spreading import Spreader
+from cubelake.gateway.runs.restarting import Restarter
+from cubelake.gateway.runs.spreading import Spreader
 from tests.lake import Simulation
 from tests.simulation.scenes import scene_in
 from tests.simulation.site_scenes import RUN, start

@@ -18,7 +18,7 @@ from cubelake.gateway import assembly
 from cubelake.gateway.operations import rescue
 from cubelake.gateway.upkeep.catalog import overdue
 from cubelake.gateway.upkeep.catalog.spent_claims import SpentClaims
-from cubelake.simulations.attempts import claims_in
+from cubelake.runs.attempts import claims_in
 from tests.cluster.failures.test_recovery import forget_catalog
 from tests.cluster.failures.test_rescue import forget_entries
 from tests.lake import Simulation

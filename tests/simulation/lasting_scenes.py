@@ -11,7 +11,7 @@ import cubelake
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Commit
 from cubelake.errors import Unavailable
-from cubelake.gateway.transfer.target import Drawer
+from cubelake.gateway.replication.target import Drawer
 from tests.lake import Simulation, eventually
 from tests.simulation.drain_scenes import also_with_late_reloads, deploy
 from tests.simulation.mirror_scenes import TWO, WHOLE, catch_up, fields, held, user

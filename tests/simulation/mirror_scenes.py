@@ -17,9 +17,9 @@ from checks.simulation.machine.network import End
 from checks.simulation.machine.scheduler import current, world
 from cubelake.client.net.gateways import Endpoints
 from cubelake.errors import BadRequest, Forbidden, Incomplete, NotFound, Unavailable
-from cubelake.gateway.simulations import selecting
-from cubelake.gateway.transfer import link
-from cubelake.gateway.transfer.link import Link
+from cubelake.gateway.replication import link
+from cubelake.gateway.replication.link import Link
+from cubelake.gateway.runs import selecting
 from tests.lake import PARAMS, Simulation, eventually
 from tests.simulation.scenes import scene_in
 from tests.simulation.site_scenes import RIVAL, RUN, start, trouble, waits_of

@@ -16,7 +16,7 @@ from checks.simulation import runtime
 from cubelake.cli.operating.settle import settle
 from cubelake.config import save_config
 from cubelake.errors import StorageFull, Unavailable
-from cubelake.layout import health
+from cubelake.placement import health
 from tests.lake import PARAMS, Simulation
 from tests.simulation.scenes import scene_in
 

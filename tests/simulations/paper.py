@@ -6,28 +6,28 @@ from cubelake.catalog.state.hiding_codes import KINDS, SHOWN, WITHDRAWN
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
-from cubelake.gateway.simulations import selecting
-from cubelake.gateway.simulations.calls import Place, StepQuery
-from cubelake.gateway.simulations.comparing import Elsewhere
-from cubelake.gateway.simulations.outlasting import REPLACED
-from cubelake.gateway.simulations.restart_ranges import facts_for, read_selector
-from cubelake.gateway.versions.calls import SelectHoldings
-from cubelake.gateway.versions.holdings import selected
-from cubelake.gateway.writing.committing.owners import Owners
-from cubelake.gateway.writing.committing.replacing import Replacement, Replacer
-from cubelake.gateway.writing.committing.steps import appends_for, number_steps
-from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField
+from cubelake.gateway.ingest.committing.owners import Owners
+from cubelake.gateway.ingest.committing.replacing import Replacement, Replacer
+from cubelake.gateway.ingest.committing.steps import appends_for, number_steps
+from cubelake.gateway.ingest.fields import Sorting, Terms, UploadedField
+from cubelake.gateway.runs import selecting
+from cubelake.gateway.runs.calls import Place, StepQuery
+from cubelake.gateway.runs.comparing import Elsewhere
+from cubelake.gateway.runs.correction_expiry import REPLACED
+from cubelake.gateway.runs.restart_ranges import facts_for, read_selector
+from cubelake.gateway.runs.versions.calls import SelectHoldings
+from cubelake.gateway.runs.versions.holdings import selected
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import DAY, Moments, time_key
 from cubelake.protocol.formats import NEWEST_FORMAT
 from cubelake.query import parse_request
-from cubelake.simulations import attempts
-from cubelake.simulations.attempts import claims_in
-from cubelake.simulations.copies import Copies, Keys
-from cubelake.simulations.orders import Order, code_of
-from cubelake.simulations.ranking import Ranking
-from cubelake.simulations.record import RunName, RunRecord, Withdrawal, news_since
-from cubelake.simulations.scopes import Scope, variable_code
+from cubelake.runs import attempts
+from cubelake.runs.attempts import claims_in
+from cubelake.runs.copies import Copies, Keys
+from cubelake.runs.orders import Order, code_of
+from cubelake.runs.ranking import Ranking
+from cubelake.runs.record import RunName, RunRecord, Withdrawal, news_since
+from cubelake.runs.scopes import Scope, variable_code
 
 NAME = "0001"
 RUN = RunName(NAME)

@@ -7,20 +7,20 @@ from types import SimpleNamespace
 
 from cubelake.catalog import records
 from cubelake.config import Settings
-from cubelake.gateway.simulations.amending import Target
-from cubelake.gateway.simulations.calls import StepQuery
-from cubelake.gateway.simulations.lost_fields import LostFields
-from cubelake.gateway.simulations.mixed_steps import MixedSteps
-from cubelake.gateway.simulations.spreading import Spreader
-from cubelake.gateway.transfer.keeping import MirrorExpiries
-from cubelake.gateway.versions.gathering import Gatherer
-from cubelake.gateway.versions.holdings import HoldingsServer
-from cubelake.gateway.versions.releasing import Releaser
-from cubelake.gateway.versions.whole_steps import RestServer
-from cubelake.gateway.versions.withdrawing import Withdrawer
-from cubelake.gateway.writing.committing.originals import note_copies
-from cubelake.gateway.writing.committing.steps import appends_for, number_steps
-from cubelake.gateway.writing.fields import Terms, UploadedField
+from cubelake.gateway.ingest.committing.originals import note_copies
+from cubelake.gateway.ingest.committing.steps import appends_for, number_steps
+from cubelake.gateway.ingest.fields import Terms, UploadedField
+from cubelake.gateway.runs.amending import Target
+from cubelake.gateway.runs.calls import StepQuery
+from cubelake.gateway.runs.lost_fields import LostFields
+from cubelake.gateway.runs.mirror_expiry import MirrorExpiries
+from cubelake.gateway.runs.mixed_steps import MixedSteps
+from cubelake.gateway.runs.spreading import Spreader
+from cubelake.gateway.runs.versions.gathering import Gatherer
+from cubelake.gateway.runs.versions.holdings import HoldingsServer
+from cubelake.gateway.runs.versions.releasing import Releaser
+from cubelake.gateway.runs.versions.whole_steps import RestServer
+from cubelake.gateway.runs.versions.withdrawing import Withdrawer
 from cubelake.model.moments import DAY
 from cubelake.protocol.api import Reinstatement, Released, Withdrawal
 from cubelake.query import parse_request

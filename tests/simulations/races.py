@@ -23,11 +23,11 @@ from checks.simulation.machine.scheduler import Process, Thread, world
 from checks.simulation.rig import Cluster
 from checks.simulation.servers import Logs
 from cubelake.errors import Unavailable
+from cubelake.gateway.ingest.committing.commit import Committer
+from cubelake.gateway.ingest.committing.parts import Parts
 from cubelake.gateway.reading.site_reads import SiteReads
-from cubelake.gateway.simulations.spreading import Spreader
-from cubelake.gateway.versions.withdrawing import Withdrawer
-from cubelake.gateway.writing.committing.commit import Committer
-from cubelake.gateway.writing.committing.parts import Parts
+from cubelake.gateway.runs.spreading import Spreader
+from cubelake.gateway.runs.versions.withdrawing import Withdrawer
 
 FIRST, RERUN, THIRD = {165: 1, 167: 1}, {165: 1, 167: 2}, {165: 3, 167: 3}  # versions by parameter
 RACES = {}

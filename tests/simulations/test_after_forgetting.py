@@ -5,12 +5,12 @@ from types import SimpleNamespace
 
 from cubelake.catalog import records
 from cubelake.errors import CubelakeError
-from cubelake.gateway.simulations.owning import FindOwners, Holder, Holders, Registry
-from cubelake.gateway.writing.committing.owners import find_owners
-from cubelake.gateway.writing.fields import Terms, UploadedField
+from cubelake.gateway.ingest.committing.owners import find_owners
+from cubelake.gateway.ingest.fields import Terms, UploadedField
+from cubelake.gateway.runs.owning import FindOwners, Holder, Holders, Registry
 from cubelake.query.parse.schedules import read_schedule
-from cubelake.simulations import schedules
-from cubelake.simulations.record import RunName, RunRecord
+from cubelake.runs import schedules
+from cubelake.runs.record import RunName, RunRecord
 from tests.simulations.paper import NAME, RUN, VARIABLES, Site
 from tests.simulations.test_between_sites import Catalog
 

@@ -10,8 +10,8 @@ from cubelake.catalog.records import Learn, StagePart
 from cubelake.catalog.state.indexed import State
 from cubelake.errors import Conflict
 from cubelake.model.field import Variable
-from cubelake.simulations.attempts import claims_in
-from cubelake.simulations.record import RunName, RunRecord
+from cubelake.runs.attempts import claims_in
+from cubelake.runs.record import RunName, RunRecord
 from tests.simulations.paper import NAME, RUN, Site
 
 DAYS, MEMBERS = range(1, 9), (0, 1)

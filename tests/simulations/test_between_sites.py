@@ -15,30 +15,30 @@ from cubelake.gateway.coordinator.histories import Lag
 from cubelake.gateway.coordinator.judging import Judge
 from cubelake.gateway.coordinator.shared import Shared
 from cubelake.gateway.coordinator.site_stream import SiteOrder
-from cubelake.gateway.following.calls import Followed
-from cubelake.gateway.following.follower import Follower
-from cubelake.gateway.following.logs import Logs
-from cubelake.gateway.following.lookout import Lookout
-from cubelake.gateway.following.position import Position
+from cubelake.gateway.ingest.committing.commit import Committer, Order
+from cubelake.gateway.ingest.committing.owners import Owners
+from cubelake.gateway.ingest.committing.parts import Parts
+from cubelake.gateway.ingest.committing.replacing import Replacer
+from cubelake.gateway.ingest.fields import Sorting, Terms, UploadedField
 from cubelake.gateway.reading.calls import ResultHistory, RunHistory
-from cubelake.gateway.simulations.calls import (
+from cubelake.gateway.runs.calls import (
     Compared,
     Place,
     Run,
     Span,
 )
-from cubelake.gateway.simulations.comparing import Elsewhere
-from cubelake.gateway.simulations.occupants import occupants_of
-from cubelake.gateway.simulations.reconciling import Reconciler
-from cubelake.gateway.simulations.spreading import Spreader
-from cubelake.gateway.writing.committing.commit import Committer, Order
-from cubelake.gateway.writing.committing.owners import Owners
-from cubelake.gateway.writing.committing.parts import Parts
-from cubelake.gateway.writing.committing.replacing import Replacer
-from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField
+from cubelake.gateway.runs.comparing import Elsewhere
+from cubelake.gateway.runs.occupants import occupants_of
+from cubelake.gateway.runs.reconciling import Reconciler
+from cubelake.gateway.runs.spreading import Spreader
+from cubelake.gateway.subscriptions.calls import Followed
+from cubelake.gateway.subscriptions.follower import Follower
+from cubelake.gateway.subscriptions.logs import Logs
+from cubelake.gateway.subscriptions.poller import Lookout
+from cubelake.gateway.subscriptions.position import Position
 from cubelake.model.moments import DAY, Moments
 from cubelake.query import parse_request
-from cubelake.simulations.attempts import member_of
+from cubelake.runs.attempts import member_of
 from tests.gateway.holders import Holder
 from tests.simulations.paper import NAME, RUN, VARIABLES, Site, date
 from tests.simulations.paper_lake import Lake

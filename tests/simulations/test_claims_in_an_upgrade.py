@@ -8,8 +8,8 @@ import pytest
 from cubelake.catalog.older_formats import format_needed
 from cubelake.catalog.records import Learn, Upgrade
 from cubelake.errors import Conflict, Unavailable
-from cubelake.gateway.simulations.learning import Learner
-from cubelake.simulations.record import news_since
+from cubelake.gateway.runs.learning import Learner
+from cubelake.runs.record import news_since
 from tests.simulations.paper import Site
 from tests.simulations.test_between_sites import Catalog
 

@@ -8,27 +8,27 @@ from msgspec.structs import replace
 
 from cubelake.catalog import records
 from cubelake.errors import Unavailable
-from cubelake.gateway.simulations.calls import Place, Run, StepQuery
-from cubelake.gateway.simulations.comparing import Elsewhere
-from cubelake.gateway.transfer import source
-from cubelake.gateway.transfer.calls import ListSteps
-from cubelake.gateway.transfer.link import FIRST_WIDTH, WIDEST, Pace
-from cubelake.gateway.transfer.planning import commits_of
-from cubelake.gateway.versions import table
-from cubelake.gateway.versions.calls import SelectHoldings
-from cubelake.gateway.versions.choosing import to_withdraw
-from cubelake.gateway.versions.holdings import selected
-from cubelake.gateway.writing.committing.originals import (
+from cubelake.gateway.ingest.committing.originals import (
     Original,
     lack_hidings,
     note_copies,
     still_stand,
 )
-from cubelake.gateway.writing.committing.steps import appends_for, number_steps
-from cubelake.gateway.writing.fields import Terms, UploadedField, by_run
+from cubelake.gateway.ingest.committing.steps import appends_for, number_steps
+from cubelake.gateway.ingest.fields import Terms, UploadedField, by_run
+from cubelake.gateway.replication import source
+from cubelake.gateway.replication.calls import ListSteps
+from cubelake.gateway.replication.link import FIRST_WIDTH, WIDEST, Pace
+from cubelake.gateway.replication.planning import commits_of
+from cubelake.gateway.runs.calls import Place, Run, StepQuery
+from cubelake.gateway.runs.comparing import Elsewhere
+from cubelake.gateway.runs.versions import table
+from cubelake.gateway.runs.versions.calls import SelectHoldings
+from cubelake.gateway.runs.versions.choosing import to_withdraw
+from cubelake.gateway.runs.versions.holdings import selected
 from cubelake.model.moments import DAY
-from cubelake.simulations.orders import Order
-from cubelake.simulations.record import RunRecord
+from cubelake.runs.orders import Order
+from cubelake.runs.record import RunRecord
 from tests.simulations.paper import NAME, RUN, Site
 
 KEY = 0, (DAY, 0)

@@ -8,11 +8,11 @@ import pytest
 
 from cubelake.config import Settings
 from cubelake.errors import Overloaded
-from cubelake.gateway.following.calls import AwaitChange, Followed, Look
-from cubelake.gateway.following.crowd import BYTES_A_PLACE, PLACES_EACH, Crowd
-from cubelake.gateway.following.follower import Follower
-from cubelake.gateway.following.lookout import Lookout
-from cubelake.gateway.following.position import Position
+from cubelake.gateway.subscriptions.calls import AwaitChange, Followed, Look
+from cubelake.gateway.subscriptions.crowd import BYTES_A_PLACE, PLACES_EACH, Crowd
+from cubelake.gateway.subscriptions.follower import Follower
+from cubelake.gateway.subscriptions.poller import Lookout
+from cubelake.gateway.subscriptions.position import Position
 from tests.simulations.paper import NAME, Site, date
 from tests.simulations.test_between_sites import Routes
 

@@ -7,9 +7,9 @@ import pytest
 
 from cubelake.catalog import records
 from cubelake.errors import BadRequest
-from cubelake.gateway.simulations.owning import Holders
-from cubelake.gateway.writing.committing.owners import find_owners
-from cubelake.gateway.writing.fields import Terms, UploadedField
+from cubelake.gateway.ingest.committing.owners import find_owners
+from cubelake.gateway.ingest.fields import Terms, UploadedField
+from cubelake.gateway.runs.owning import Holders
 from tests.simulations.paper import NAME, VARIABLES, Site
 from tests.simulations.test_between_sites import Catalog
 

@@ -9,19 +9,19 @@ from cubelake.catalog import records
 from cubelake.catalog.rules import commits
 from cubelake.catalog.state.stream import Stream
 from cubelake.errors import Conflict
-from cubelake.gateway.simulations.outlasting import Keys, Outlaster
-from cubelake.gateway.writing.committing.commit import Committer
-from cubelake.gateway.writing.committing.steps import (
+from cubelake.gateway.ingest.committing.commit import Committer
+from cubelake.gateway.ingest.committing.steps import (
     add_checksums_and_sizes,
     appends_for,
     number_steps,
 )
-from cubelake.gateway.writing.fields import (
+from cubelake.gateway.ingest.fields import (
     Terms,
     UploadedField,
     refuse_unverified,
     sort_out,
 )
+from cubelake.gateway.runs.correction_expiry import Keys, Outlaster
 from cubelake.model.moments import DAY, Moments
 from tests.simulations.paper import NAME, VARIABLES, Site
 

@@ -8,11 +8,11 @@ import sys
 import pytest
 
 from cubelake.catalog.records import Commit, Lengthen
-from cubelake.catalog.simulations.bookmarks import Bookmark
-from cubelake.gateway.following.calls import Followed
-from cubelake.gateway.following.sources import SourceReader, names_of
+from cubelake.catalog.runs.bookmarks import Bookmark
 from cubelake.gateway.reading.planning.history import history_of
 from cubelake.gateway.reading.planning.plan import Planner
+from cubelake.gateway.subscriptions.calls import Followed
+from cubelake.gateway.subscriptions.sources import SourceReader, names_of
 from cubelake.model.field import Variable
 from cubelake.query import parse_request
 from tests.simulations.paper import NAME, Site, date

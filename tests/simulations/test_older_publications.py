@@ -1,12 +1,12 @@
 """What format 4 published by name, and whose runs it forgot, is in the records of format 5."""
 
 from cubelake.catalog import records
-from cubelake.catalog.simulations.publications import SingleRun
-from cubelake.gateway.writing.committing.steps import appends_for, number_steps
-from cubelake.gateway.writing.fields import Terms, UploadedField
+from cubelake.catalog.runs.publications import SingleRun
+from cubelake.gateway.ingest.committing.steps import appends_for, number_steps
+from cubelake.gateway.ingest.fields import Terms, UploadedField
 from cubelake.model.field import Variable
 from cubelake.model.moments import DAY
-from cubelake.simulations.record import RunName, RunRecord
+from cubelake.runs.record import RunName, RunRecord
 from tests.simulations.paper import NAME, Site
 
 FORECAST = Variable(

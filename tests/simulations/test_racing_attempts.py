@@ -7,12 +7,12 @@ import pytest
 
 from cubelake.catalog.records import Open
 from cubelake.errors import Conflict, Unavailable
-from cubelake.gateway.simulations.comparing import Comparer
-from cubelake.gateway.simulations.outlasting import Outlaster
-from cubelake.gateway.simulations.spreading import Spreader
-from cubelake.gateway.writing.committing.commit import Committer, Order
-from cubelake.gateway.writing.committing.owners import Owners
-from cubelake.gateway.writing.fields import Terms, UploadedField
+from cubelake.gateway.ingest.committing.commit import Committer, Order
+from cubelake.gateway.ingest.committing.owners import Owners
+from cubelake.gateway.ingest.fields import Terms, UploadedField
+from cubelake.gateway.runs.comparing import Comparer
+from cubelake.gateway.runs.correction_expiry import Outlaster
+from cubelake.gateway.runs.spreading import Spreader
 from cubelake.model.moments import DAY
 from tests.simulations.paper import NAME, Site
 from tests.simulations.test_between_sites import Catalog, Reader

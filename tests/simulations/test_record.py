@@ -8,9 +8,9 @@ import numpy as np
 import pytest
 
 from cubelake.model.moments import DAY, Moments
-from cubelake.simulations import attempts
-from cubelake.simulations.attempts import claims_in
-from cubelake.simulations.record import (
+from cubelake.runs import attempts
+from cubelake.runs.attempts import claims_in
+from cubelake.runs.record import (
     FieldSelection,
     RunName,
     RunRecord,

@@ -6,7 +6,7 @@ from collections import defaultdict
 import pytest
 
 from cubelake.catalog import records
-from cubelake.catalog.simulations.bookmarks import Bookmark
+from cubelake.catalog.runs.bookmarks import Bookmark
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
 from cubelake.model.field import Variable

@@ -3,7 +3,7 @@
 import pytest
 
 from cubelake.catalog.records import NoteSameBytes, SameBytes
-from cubelake.gateway.following.naming import hash_of
+from cubelake.gateway.subscriptions.naming import hash_of
 from cubelake.model.moments import Moments
 from tests.simulations.paper import NAME, VARIABLES, Site
 from tests.simulations.test_model_histories import assert_agree

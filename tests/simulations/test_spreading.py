@@ -6,9 +6,9 @@ from types import SimpleNamespace
 import msgspec
 
 from cubelake.catalog.records import Learn
-from cubelake.gateway.simulations.spreading import Spreader, TakeNews, encode_record
-from cubelake.simulations.orders import Order
-from cubelake.simulations.record import RunName, RunRecord
+from cubelake.gateway.runs.spreading import Spreader, TakeNews, encode_record
+from cubelake.runs.orders import Order
+from cubelake.runs.record import RunName, RunRecord
 from tests.simulations.paper import RUN, Site
 
 

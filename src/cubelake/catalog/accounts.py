@@ -8,13 +8,13 @@ from msgspec.structs import replace
 from cubelake.catalog import records as r
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.rules.returning import carry_out
-from cubelake.catalog.simulations.recording import foresee_news, take_news
+from cubelake.catalog.runs.recording import foresee_news, take_news
 from cubelake.catalog.state import checkpoints
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.maintenance import Account, Maintenance
 from cubelake.catalog.state.tables import Tables
 from cubelake.catalog.view import View
-from cubelake.simulations.record import RunRecord, Versions, in_turns, is_news, news_since
+from cubelake.runs.record import RunRecord, Versions, in_turns, is_news, news_since
 
 
 async def pack_account(catalog: Replica, digests: bytes) -> bytes:

@@ -16,9 +16,9 @@ from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moment
 from cubelake.model.slices import Address
 from cubelake.node.calls import ShardInfo
+from cubelake.runs.record import FieldSelection, RunName, RunRecord, SentFields
+from cubelake.runs.versions import Version
 from cubelake.security.tokens import Identity
-from cubelake.simulations.record import FieldSelection, RunName, RunRecord, SentFields
-from cubelake.simulations.versions import Version
 
 # Rows of `StagePart.fields` and of `Append.extents`. See state/extents.py.
 STAGED_FIELD = np.dtype([(n, "<i8") for n in ("variable", "volume", "column", "position", "size")])
@@ -176,7 +176,7 @@ class Append(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     moments: bytes
     expires: list[float]
     extents: bytes  # rows of APPENDED_EXTENT, by variable and sequence
-    checksums: list[int] = []  # of each step's fields. See gateway/writing/checksums.py.
+    checksums: list[int] = []  # of each step's fields. See gateway/runs/checksums.py.
     sizes: list[int] = []  # each step's bytes of GRIB
     # The fields whose very bytes another site served: a step, and its variables unless it is all.
     mirrored: list[tuple[int, frozenset[int] | None]] = []
@@ -392,7 +392,7 @@ class Commit(Record):
     mirror: MirrorBasis | None = None  # It must still hold. See rules/mirroring.py.
     mirrors_seen: int | None = None  # Its steps have the expiry of every order up to this entry.
     correction: Correction | None = None
-    senders: tuple[SentFields, ...] = ()  # of its copies. See simulations/field_attempts.py.
+    senders: tuple[SentFields, ...] = ()  # of its copies. See runs/field_attempts.py.
     uncompared: tuple[NoteRivals, ...] = ()  # steps in which silent sites hold its keys
     unasked: tuple[str, ...] = ()  # the sites that were silent
 

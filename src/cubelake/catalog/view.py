@@ -9,12 +9,12 @@ import numpy as np
 from cubelake.catalog.eras import Era
 from cubelake.catalog.records import Correction, MirrorBasis, MoveCursor, NoteRivals, Reach
 from cubelake.catalog.rules import filling, mirroring
-from cubelake.catalog.simulations import (
+from cubelake.catalog.runs import (
     cursors,
     elsewhere,
 )
-from cubelake.catalog.simulations.bookmarks import CursorPart
-from cubelake.catalog.simulations.publications import SingleRun, runs_in
+from cubelake.catalog.runs.bookmarks import CursorPart
+from cubelake.catalog.runs.publications import SingleRun, runs_in
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.maintenance import Account, Backlog, Hold, Maintenance
 from cubelake.catalog.state.simulation_rows import MirrorRow

@@ -9,60 +9,69 @@ from typing import cast
 from msgspec.structs import replace
 
 from cubelake.catalog.log.creating import CreationOrder
+from cubelake.catalog.log.fencing import Tenure
 from cubelake.catalog.log.forwarding import Forwarder
 from cubelake.catalog.log.lockout import Lockout
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.log.siblings import STORE_READ_EVERY, Siblings
-from cubelake.catalog.log.tenure import Tenure
 from cubelake.config import load_config
 from cubelake.errors import BadRequest, Conflict, Unavailable
+from cubelake.flow.compute_pool import Workshop
 from cubelake.flow.threads import Threads
-from cubelake.flow.workshop import Workshop
 from cubelake.gateway.coordinator.admission import Admission
 from cubelake.gateway.coordinator.judging import Judge
 from cubelake.gateway.coordinator.shared import Shared
-from cubelake.gateway.following.crowd import Crowd
-from cubelake.gateway.following.cursors import Cursors
-from cubelake.gateway.following.logs import Logs
+from cubelake.gateway.federation.asking import Asker
+from cubelake.gateway.federation.nearest import Nearest
+from cubelake.gateway.federation.routes import Routes
+from cubelake.gateway.federation.summaries import Summaries
+from cubelake.gateway.federation.summarizing import Summarizer
+from cubelake.gateway.federation.summary_store import SummaryKeeper
+from cubelake.gateway.ingest.committing.commit import Committer
+from cubelake.gateway.ingest.committing.restoring import Restorer
+from cubelake.gateway.ingest.ingest import Ingest
+from cubelake.gateway.ingest.placing.volumes import Volumes
 from cubelake.gateway.listing.directory import Directory
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.maintenance.absent_catalog import AbsentCatalog
 from cubelake.gateway.maintenance.closing import Closer, only_while_serving
 from cubelake.gateway.maintenance.relying import Accounts
+from cubelake.gateway.metrics import Metrics
 from cubelake.gateway.operations.access import Access
-from cubelake.gateway.operations.metrics import Metrics
 from cubelake.gateway.operations.status import Reporter
 from cubelake.gateway.operations.token_list import SPREAD_EVERY, TokenLister
-from cubelake.gateway.other_sites.asking import Asker
-from cubelake.gateway.other_sites.keeping import SummaryKeeper
-from cubelake.gateway.other_sites.nearest import Nearest
-from cubelake.gateway.other_sites.routes import Routes
-from cubelake.gateway.other_sites.summaries import Summaries
-from cubelake.gateway.other_sites.summarizing import Summarizer
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.reading.site_reads import SiteReads
-from cubelake.gateway.simulations.amending import Amender
-from cubelake.gateway.simulations.answering import Answerer
-from cubelake.gateway.simulations.comparing import Comparer
-from cubelake.gateway.simulations.learning import Learner
-from cubelake.gateway.simulations.lost_fields import LostFields
-from cubelake.gateway.simulations.mixed_steps import MixedSteps
-from cubelake.gateway.simulations.outlasting import Confirmer, Outlaster
-from cubelake.gateway.simulations.owning import Registry
-from cubelake.gateway.simulations.publishing import Publisher
-from cubelake.gateway.simulations.reconciling import Reconciler
-from cubelake.gateway.simulations.relearning import Relearner
-from cubelake.gateway.simulations.restarting import Restarter
-from cubelake.gateway.simulations.schedules import Declarer
-from cubelake.gateway.simulations.spreading import Spreader
+from cubelake.gateway.replication.copying import Copier
+from cubelake.gateway.replication.feeds import Means
+from cubelake.gateway.replication.grid_files import GridFileComparer
+from cubelake.gateway.replication.mirrors import RECORD_EVERY, Mirrors
+from cubelake.gateway.replication.source import CopySource
+from cubelake.gateway.replication.target import Drawer
+from cubelake.gateway.runs.amending import Amender
+from cubelake.gateway.runs.answering import Answerer
+from cubelake.gateway.runs.comparing import Comparer
+from cubelake.gateway.runs.correction_expiry import Confirmer, Outlaster
+from cubelake.gateway.runs.learning import Learner
+from cubelake.gateway.runs.lost_fields import LostFields
+from cubelake.gateway.runs.mirror_expiry import MirrorExpiries
+from cubelake.gateway.runs.mixed_steps import MixedSteps
+from cubelake.gateway.runs.owning import Registry
+from cubelake.gateway.runs.publishing import Publisher
+from cubelake.gateway.runs.reconciling import Reconciler
+from cubelake.gateway.runs.relearning import Relearner
+from cubelake.gateway.runs.restarting import Restarter
+from cubelake.gateway.runs.schedules import Declarer
+from cubelake.gateway.runs.spreading import Spreader
+from cubelake.gateway.runs.versions.gathering import Gatherer
+from cubelake.gateway.runs.versions.holdings import HoldingsServer
+from cubelake.gateway.runs.versions.releasing import Releaser
+from cubelake.gateway.runs.versions.whole_steps import RestServer
+from cubelake.gateway.runs.versions.withdrawing import Withdrawer
 from cubelake.gateway.storage import open_storage
-from cubelake.gateway.transfer.copying import Copier
-from cubelake.gateway.transfer.feeds import Means
-from cubelake.gateway.transfer.grid_files import GridFileComparer
-from cubelake.gateway.transfer.keeping import MirrorExpiries
-from cubelake.gateway.transfer.mirrors import RECORD_EVERY, Mirrors
-from cubelake.gateway.transfer.source import CopySource
-from cubelake.gateway.transfer.target import Drawer
+from cubelake.gateway.subscriptions.crowd import Crowd
+from cubelake.gateway.subscriptions.cursors import Cursors
+from cubelake.gateway.subscriptions.logs import Logs
 from cubelake.gateway.upkeep.catalog.editions import record_edition
 from cubelake.gateway.upkeep.catalog.enrolment import enrol_disks
 from cubelake.gateway.upkeep.catalog.forgetting import forget_spent_streams
@@ -77,15 +86,6 @@ from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.sealing.orders import SealNow
 from cubelake.gateway.usage.counting import SAVE_EVERY, Tally
 from cubelake.gateway.usage.reporting import UsageReporter
-from cubelake.gateway.versions.gathering import Gatherer
-from cubelake.gateway.versions.holdings import HoldingsServer
-from cubelake.gateway.versions.releasing import Releaser
-from cubelake.gateway.versions.whole_steps import RestServer
-from cubelake.gateway.versions.withdrawing import Withdrawer
-from cubelake.gateway.writing.committing.commit import Committer
-from cubelake.gateway.writing.committing.restoring import Restorer
-from cubelake.gateway.writing.ingest import Ingest
-from cubelake.gateway.writing.placing.volumes import Volumes
 from cubelake.host.process import Background, until_tick
 from cubelake.membership.gateways import Gateways, Greet, Presence, Recollect
 from cubelake.membership.isolation import Isolation

@@ -8,13 +8,13 @@ import numpy as np
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.storage_view import StorageView
 from cubelake.kernel.slices import count_fields
-from cubelake.layout import Layout, ReplicatedLayout, SealedLayout
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Ints
 from cubelake.model.slices import SLOT_POSITIONS, VOLUME
 from cubelake.node.calls import Holders, Origin
+from cubelake.placement import Layout, ReplicatedLayout, SealedLayout
 from cubelake.runtime import runtime
 
 ORIGINS = 2  # of a stripe's nodes, any of which can give all of it

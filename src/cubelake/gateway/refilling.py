@@ -8,7 +8,7 @@ from collections.abc import Mapping
 from dataclasses import replace
 
 from cubelake.catalog.view import View
-from cubelake.layout import SiteHealth
+from cubelake.placement import SiteHealth
 
 SAMPLED_VOLUMES = 500  # of a lost disk, for the size of all
 

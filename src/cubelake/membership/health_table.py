@@ -2,10 +2,10 @@
 
 from collections.abc import Collection, Container, Mapping
 
-from cubelake.layout import DiskHealth, SiteHealth
-from cubelake.layout.health import WAITED_FOR
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.register import Register
+from cubelake.placement import DiskHealth, SiteHealth
+from cubelake.placement.health import WAITED_FOR
 
 
 class HealthTable:

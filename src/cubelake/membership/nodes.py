@@ -18,7 +18,6 @@ from cubelake.flow.machine_waits import MachineWaits
 from cubelake.flow.silence import Silences
 from cubelake.flow.stragglers import Stragglers
 from cubelake.host.process import Background
-from cubelake.layout import SiteHealth
 from cubelake.membership.belonging import FORKED, UNPROVEN
 from cubelake.membership.clocks import SiteClock
 from cubelake.membership.health_table import HealthTable
@@ -29,6 +28,7 @@ from cubelake.membership.node_link import NodeLink, UsualDisk
 from cubelake.membership.recognition import POLL, Recogniser
 from cubelake.membership.register import Claim, Enrolled, Register, assign_disks, new_disk_name
 from cubelake.node.calls import NO_HISTORY, Pulse, StoreClaim, Vitals
+from cubelake.placement import SiteHealth
 from cubelake.runtime import runtime
 from cubelake.spreading import Breadth, domains_of_nodes
 from cubelake.transport import Credentials
@@ -78,7 +78,7 @@ class Nodes:
         self.all: dict[str, NodeLink] = {}  # by the disk's name in the config
         self.copies = self.least_copies = 1  # of a field
         self.log_copies = self.log_quorum = 1  # of an entry of the catalog's log
-        self.claim: StoreClaim | None = None  # that heartbeats make. See catalog/log/tenure.py.
+        self.claim: StoreClaim | None = None  # that heartbeats make. See catalog/log/fencing.py.
         self.successors_claim: StoreClaim | None = None  # that they make instead, after a move
         self.gone_since: dict[str, float] = {}  # by disk, as of the last heartbeat
         self.arrived = asyncio.Event()  # a node has come up; whoever waits for that clears it

@@ -40,7 +40,7 @@ def all_disks_of(node: str) -> str:
 
 
 class StoreClaim(NamedTuple):
-    """Which store a site's catalog is in. See catalog/log/tenure.py."""
+    """Which store a site's catalog is in. See catalog/log/fencing.py."""
 
     term: int  # It begins at 1, and rises whenever another store takes over.
     store: str

@@ -14,7 +14,7 @@ import msgspec
 
 from cubelake.errors import BadRequest, Forbidden, Unauthorized
 from cubelake.host.files import write_private
-from cubelake.simulations import doubt
+from cubelake.runs import doubt
 
 Role = Literal["read", "write", "admin"]
 ROLES: tuple[Role, ...] = get_args(Role)  # each may do all that the earlier ones may

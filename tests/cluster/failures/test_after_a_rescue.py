@@ -20,7 +20,7 @@ from cubelake.gateway.operations.rescue import Findings, install
 from cubelake.grib.messages.sections import only_field
 from cubelake.protocol.formats import NEWEST_FORMAT
 from cubelake.protocol.moves import MoveOrder
-from cubelake.simulations.record import of_unknown_project
+from cubelake.runs.record import of_unknown_project
 from tests.cluster.failures.test_recovery import ONE, RUN, THREE, TWO, forget_catalog
 from tests.cluster.failures.test_rescue import GATEWAY, forget_entries, lose_disks, settled_index
 from tests.lake import Simulation, eventually, volume_files

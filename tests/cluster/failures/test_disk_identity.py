@@ -7,8 +7,8 @@ import shutil
 import pytest
 
 import cubelake
-from cubelake.gateway.writing.committing.commit import Terms
-from cubelake.gateway.writing.upload import Upload
+from cubelake.gateway.ingest.committing.commit import Terms
+from cubelake.gateway.ingest.upload import Upload
 from tests.cluster.failures.test_unlucky_timing import body, gateway_here, until
 from tests.lake import COPIES, Simulation, eventually, is_mended, volume_files
 

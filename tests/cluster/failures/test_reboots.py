@@ -3,7 +3,7 @@
 import time
 
 from cubelake.config import Settings
-from cubelake.layout.health import ENDANGERS_AFTER
+from cubelake.placement.health import ENDANGERS_AFTER
 from tests.lake import Simulation, eventually
 
 RUN, DAYS = Simulation(nside=32), range(8)

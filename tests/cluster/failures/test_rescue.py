@@ -13,10 +13,10 @@ from cubelake.catalog import records
 from cubelake.catalog.entries import encode_entry
 from cubelake.catalog.stores import open_store
 from cubelake.config import save_config
-from cubelake.gateway.writing.committing.steps import appends_for
-from cubelake.gateway.writing.fields import UploadedField
+from cubelake.deploy.changes import departures_after, revisions_after
+from cubelake.gateway.ingest.committing.steps import appends_for
+from cubelake.gateway.ingest.fields import UploadedField
 from cubelake.grib.messages.gaps import RESCUE_LABEL
-from cubelake.security.federation.changes import departures_after, revisions_after
 from tests.cluster.failures.test_recovery import FOUR, ONE, RUN, THREE, TWO, forget_catalog
 from tests.lake import PARAMS, Simulation, eventually, is_mended, volume_files
 

@@ -11,7 +11,7 @@ import pytest
 import cubelake
 from cubelake.catalog.records import Open
 from cubelake.gateway.assembly import Gateway
-from cubelake.gateway.writing.fields import Terms
+from cubelake.gateway.ingest.fields import Terms
 from cubelake.membership.gateways import Greet
 from cubelake.node.calls import Delete
 from tests.lake import Simulation, eventually, is_mended, stored_bytes, volume_files

@@ -16,10 +16,10 @@ from cubelake.frontends.edr import routes as edr
 from cubelake.frontends.openapi import routes as openapi
 from cubelake.frontends.polytope import routes as polytope
 from cubelake.frontends.web import routes as page
-from cubelake.gateway.following.calls import Followed, Look
+from cubelake.gateway.federation.summarizing import Summarize
 from cubelake.gateway.http.app import make_app
-from cubelake.gateway.other_sites.summarizing import Summarize
 from cubelake.gateway.reading.calls import OpenResult
+from cubelake.gateway.subscriptions.calls import Followed, Look
 from cubelake.protocol.api import Access
 from cubelake.query import parse_request
 from cubelake.transport import Credentials, Peer

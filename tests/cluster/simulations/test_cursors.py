@@ -5,7 +5,7 @@ import pytest
 import cubelake
 from cubelake.catalog.records import MoveCursor, Upgrade
 from cubelake.catalog.rules.apply import apply
-from cubelake.catalog.simulations import cursors
+from cubelake.catalog.runs import cursors
 from cubelake.catalog.state.indexed import State
 from tests.lake import Simulation
 

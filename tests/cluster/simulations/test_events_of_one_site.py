@@ -4,7 +4,7 @@ import itertools
 
 import numpy as np
 
-from cubelake.gateway.following.sources import merged_as
+from cubelake.gateway.subscriptions.sources import merged_as
 from tests.as_a_user import day, grib, lake
 
 

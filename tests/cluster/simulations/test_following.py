@@ -6,8 +6,8 @@ from types import SimpleNamespace
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
 from cubelake.config import Settings
-from cubelake.gateway.following.calls import AwaitChange, Followed
-from cubelake.gateway.following.logs import Logs
+from cubelake.gateway.subscriptions.calls import AwaitChange, Followed
+from cubelake.gateway.subscriptions.logs import Logs
 
 
 def test_a_subscriber_that_comes_during_the_idle_pause_ends_it():

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from cubelake.gateway.following.calls import Followed, Look
+from cubelake.gateway.subscriptions.calls import Followed, Look
 from cubelake.query import parse_request
 from cubelake.transport import Credentials, Peer
 from tests.lake import Simulation, eventually

@@ -6,9 +6,9 @@ import time
 import pytest
 
 import cubelake
-from cubelake.gateway.simulations.access import is_owner, owners_of
+from cubelake.gateway.runs.access import is_owner, owners_of
+from cubelake.runs.record import RunName, RunRecord, merge
 from cubelake.security.tokens import Identity
-from cubelake.simulations.record import RunName, RunRecord, merge
 from tests.lake import Simulation, eventually
 
 

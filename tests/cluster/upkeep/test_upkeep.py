@@ -7,7 +7,7 @@ import pytest
 
 from cubelake.catalog.records import Abandon, Close, Expire
 from cubelake.errors import Unavailable
-from cubelake.gateway.writing.fields import Terms
+from cubelake.gateway.ingest.fields import Terms
 from cubelake.node.calls import Fill, Inventory, Release
 from cubelake.node.storage.disk import Disk
 from cubelake.security.tokens import Identity

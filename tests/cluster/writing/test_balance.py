@@ -8,8 +8,8 @@ import pytest
 
 from cubelake.client.write.affinity import LONGEST_STAY, Affinity
 from cubelake.client.write.upload import OutgoingUpload
-from cubelake.gateway.writing import balance
-from cubelake.gateway.writing.fields import Terms
+from cubelake.gateway.ingest import balance
+from cubelake.gateway.ingest.fields import Terms
 from cubelake.runtime import Runtime, runtime
 from tests.cluster.failures.test_unlucky_timing import body, gateway_here, until
 from tests.lake import Simulation

@@ -7,8 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import cubelake
-from cubelake.gateway.writing import upload
-from cubelake.gateway.writing.fields import Terms
+from cubelake.gateway.ingest import upload
+from cubelake.gateway.ingest.fields import Terms
 from cubelake.grib import describe
 from cubelake.node.copies.uncached import LARGE_BYTES
 from cubelake.protocol import deposits

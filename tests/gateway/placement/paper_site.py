@@ -8,9 +8,9 @@ from cubelake.catalog.rules import apply as rules
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
 from cubelake.config import NodeConfig, Settings
+from cubelake.gateway.ingest.placing.placement import choose_nodes
 from cubelake.gateway.locator import Located
 from cubelake.gateway.reading.fetching.routing import route
-from cubelake.gateway.writing.placing.placement import choose_nodes
 from cubelake.membership.nodes import Nodes
 from cubelake.membership.register import Register
 from cubelake.node.calls import Read, Vitals

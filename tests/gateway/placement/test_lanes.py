@@ -3,7 +3,7 @@ from collections import Counter
 
 import pytest
 
-from cubelake.gateway.writing.placing.lanes import MOST_LANES, Lanes, LastSaved
+from cubelake.gateway.ingest.placing.lanes import MOST_LANES, Lanes, LastSaved
 
 SHARED = 429
 LANE = 64

@@ -3,8 +3,8 @@
 import random
 from collections import Counter
 
-from cubelake.layout import DiskHealth, SiteHealth
-from cubelake.layout.placement import Policy, choose_disks
+from cubelake.placement import DiskHealth, SiteHealth
+from cubelake.placement.replica_sets import Policy, choose_disks
 
 DISKS = {
     f"{m}/{d}": DiskHealth(

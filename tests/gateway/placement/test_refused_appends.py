@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from cubelake.errors import StorageFull
-from cubelake.gateway.writing.upload import Upload
+from cubelake.gateway.ingest.upload import Upload
 from cubelake.transport import Peer
 from tests.gateway.placement.paper_site import PaperSite
 

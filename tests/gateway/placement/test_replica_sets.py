@@ -8,14 +8,14 @@ import pytest
 from msgspec.structs import replace
 
 from cubelake.errors import StorageFull, Unavailable
+from cubelake.gateway.ingest.placing.volumes import quickest
 from cubelake.gateway.locator import Located
 from cubelake.gateway.reading.fetching.routing import share_among_copies
 from cubelake.gateway.upkeep.decisions import growth
-from cubelake.gateway.writing.placing.volumes import quickest
-from cubelake.layout import ReplicatedLayout
-from cubelake.layout.placement import Predecessor
 from cubelake.model.slices import VOLUME as IN_VOLUME
 from cubelake.model.slices import expand
+from cubelake.placement import ReplicatedLayout
+from cubelake.placement.replica_sets import Predecessor
 from cubelake.runtime import Runtime
 from tests.gateway.placement.paper_site import VOLUME, VOLUME_STEPS, PaperSite, report
 

@@ -11,11 +11,11 @@ from cubelake.catalog.state.volume_rows import Stripe, Volume
 from cubelake.gateway.upkeep.decisions import is_short, safety
 from cubelake.gateway.upkeep.sealing import balance, plan
 from cubelake.gateway.upkeep.sealing.plan import Decay, Unit
-from cubelake.layout import DiskHealth, ReplicatedLayout, SealedLayout, SiteHealth
-from cubelake.layout.rebuilding import RebuildLoad
-from cubelake.layout.ring import Series, choose_shard_disks
-from cubelake.layout.sealed import StripeCode, code_for, site_code, underfilled
 from cubelake.node.storage.removal import USUAL_VOLUMES
+from cubelake.placement import DiskHealth, ReplicatedLayout, SealedLayout, SiteHealth
+from cubelake.placement.rebuilding import RebuildLoad
+from cubelake.placement.ring import Series, choose_shard_disks
+from cubelake.placement.sealed import StripeCode, code_for, site_code, underfilled
 
 
 def site(count, domains=None, **changes):

@@ -11,8 +11,8 @@ import yaml
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import BeginStripe, Drain
 from cubelake.errors import Conflict, Incomplete
+from cubelake.gateway.ingest.fields import Terms
 from cubelake.gateway.upkeep.worklist import RETRY_PAUSE
-from cubelake.gateway.writing.fields import Terms
 from cubelake.node.calls import BuildStripe
 from cubelake.transport import Peer
 from tests.cluster.failures.test_unlucky_timing import body, gateway_here, until

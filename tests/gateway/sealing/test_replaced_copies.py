@@ -2,8 +2,8 @@
 
 import asyncio
 
+from cubelake.gateway.ingest.fields import Terms
 from cubelake.gateway.upkeep.strays import Strays
-from cubelake.gateway.writing.fields import Terms
 from tests.cluster.failures.test_unlucky_timing import body, gateway_here, until
 from tests.lake import Simulation
 

@@ -9,8 +9,8 @@ import pytest
 from cubelake.catalog.state.volume_rows import Stripe, Volume
 from cubelake.gateway.upkeep.losses import LossRecord
 from cubelake.gateway.upkeep.sealing import repair
-from cubelake.layout import SealedLayout
 from cubelake.node.calls import ShardReport
+from cubelake.placement import SealedLayout
 from tests.gateway.sealing.test_decisions import REBOOTING, site
 
 DISKS = ("n0", "n1", "n2", "n3")

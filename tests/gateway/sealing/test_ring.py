@@ -13,11 +13,11 @@ from cubelake.gateway.upkeep.sealing.assigning import Round
 from cubelake.gateway.upkeep.sealing.backlog import Backlog
 from cubelake.gateway.upkeep.sealing.plan import Unit
 from cubelake.host.process import Failures
-from cubelake.layout import DiskHealth, SealedLayout, SiteHealth
-from cubelake.layout.rebuilding import RebuildLoad
-from cubelake.layout.ring import STRIPES_A_HARD_DISK, Series, choose_shard_disks
-from cubelake.layout.sealed import site_code
 from cubelake.membership.node_link import UsualDisk
+from cubelake.placement import DiskHealth, SealedLayout, SiteHealth
+from cubelake.placement.rebuilding import RebuildLoad
+from cubelake.placement.ring import STRIPES_A_HARD_DISK, Series, choose_shard_disks
+from cubelake.placement.sealed import site_code
 from tests.gateway.placement.paper_site import VOLUME, PaperSite
 
 DOWN = {"up": False, "writable": False}

@@ -4,7 +4,7 @@ from cubelake.catalog import records as r
 from cubelake.catalog.frozen import migration, publishing, sparing
 from cubelake.catalog.frozen.old_schedule import OldSchedule
 from cubelake.catalog.rules import scheduling
-from cubelake.catalog.simulations import hiding
+from cubelake.catalog.runs import hiding
 from cubelake.catalog.state.indexed import State
 
 

@@ -7,12 +7,12 @@ import xxhash
 from cubelake.catalog.frozen import findings, half_steps
 from cubelake.catalog.frozen.findings import Contest
 from cubelake.catalog.records import Learn
-from cubelake.catalog.simulations import hiding, overtaking
+from cubelake.catalog.runs import hiding, overtaking
 from cubelake.catalog.state.indexed import State
 from cubelake.model.field import Identity
 from cubelake.model.moments import Moment
-from cubelake.simulations.attempts import Attempt, Claims
-from cubelake.simulations.record import RunRecord
+from cubelake.runs.attempts import Attempt, Claims
+from cubelake.runs.record import RunRecord
 
 _LABELLED = np.dtype([("label", "<u8"), ("digest", "V16")])
 _MOST_KEPT = 100_000 * _LABELLED.itemsize  # bytes

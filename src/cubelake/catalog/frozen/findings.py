@@ -9,14 +9,14 @@ from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from cubelake.catalog.frozen import takeovers
-from cubelake.catalog.simulations import hiding, overtaking
+from cubelake.catalog.runs import hiding, overtaking
 from cubelake.catalog.state.hiding_codes import ranges_of, sequences_in
 from cubelake.catalog.state.indexed import State
 from cubelake.model.moments import Moments
-from cubelake.simulations import attempts
-from cubelake.simulations.attempts import Attempt, Claims, claims_in
-from cubelake.simulations.record import FieldSelection, RunName, RunRecord
-from cubelake.simulations.scopes import Scope, Scopes, by_scope_and_attempt, variable_code
+from cubelake.runs import attempts
+from cubelake.runs.attempts import Attempt, Claims, claims_in
+from cubelake.runs.record import FieldSelection, RunName, RunRecord
+from cubelake.runs.scopes import Scope, Scopes, by_scope_and_attempt, variable_code
 
 
 class Contest(NamedTuple):

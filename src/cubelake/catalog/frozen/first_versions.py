@@ -1,7 +1,7 @@
 """Gives versions to the fields that were saved before format 5."""
 
 from cubelake.catalog.records import CopiedFields
-from cubelake.catalog.simulations.versioning import name_steps
+from cubelake.catalog.runs.versioning import name_steps
 from cubelake.catalog.state.hiding_codes import sequences_in
 from cubelake.catalog.state.indexed import State
 

@@ -13,17 +13,17 @@ from collections.abc import Iterable, Iterator
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog.simulations import field_attempts
+from cubelake.catalog.runs import field_attempts
 from cubelake.catalog.state.hiding_codes import ranges_of, sequences_in
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.leftovers import Leftover
 from cubelake.catalog.state.stream import Stream
 from cubelake.model.arrays import Flags, Ints
-from cubelake.simulations import attempts
-from cubelake.simulations.attempts import NO_NUMBER, Attempt, Claims, Ranks, Times, claims_in
-from cubelake.simulations.ranking import Ranking
-from cubelake.simulations.record import FieldSelection, RunRecord
-from cubelake.simulations.scopes import Scope, by_scope_and_attempt
+from cubelake.runs import attempts
+from cubelake.runs.attempts import NO_NUMBER, Attempt, Claims, Ranks, Times, claims_in
+from cubelake.runs.ranking import Ranking
+from cubelake.runs.record import FieldSelection, RunRecord
+from cubelake.runs.scopes import Scope, by_scope_and_attempt
 
 
 def note_leftovers(state: State, record: RunRecord, new: Claims) -> None:

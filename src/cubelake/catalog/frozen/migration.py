@@ -22,9 +22,9 @@ from cubelake.catalog.frozen import (
 )
 from cubelake.catalog.records import Restart
 from cubelake.catalog.rules.scheduling import note_restart
-from cubelake.catalog.simulations import epochs, hiding, numbering
-from cubelake.catalog.simulations.stamps import Stamps
-from cubelake.catalog.simulations.step_expiry import share_expiries
+from cubelake.catalog.runs import epochs, hiding, numbering
+from cubelake.catalog.runs.stamps import Stamps
+from cubelake.catalog.runs.step_expiry import share_expiries
 from cubelake.catalog.state.hiding_codes import ranges_of
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.simulation_rows import Restarted, SimulationRow
@@ -34,9 +34,9 @@ from cubelake.model.calendars import CALENDAR_KEY
 from cubelake.model.field import GRID_FILE_KEY, Variable, key_text
 from cubelake.model.moments import Moment, Moments, time_key
 from cubelake.model.run_names import run_name, simulation_name
-from cubelake.simulations import attempts
-from cubelake.simulations.attempts import MEMBER_KEY, Attempt, end_of
-from cubelake.simulations.record import (
+from cubelake.runs import attempts
+from cubelake.runs.attempts import MEMBER_KEY, Attempt, end_of
+from cubelake.runs.record import (
     ANY_PROJECT,
     FieldSelection,
     RunName,

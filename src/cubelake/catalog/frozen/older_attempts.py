@@ -8,15 +8,15 @@ import numpy as np
 from cubelake.catalog.frozen import scheduling
 from cubelake.catalog.frozen.sparing import sent_before
 from cubelake.catalog.rules.scheduling import note_restart
-from cubelake.catalog.simulations import field_attempts, overtaking
+from cubelake.catalog.runs import field_attempts, overtaking
 from cubelake.catalog.state.hiding_codes import ranges_of
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Stream
 from cubelake.model.field import key_text
 from cubelake.model.moments import time_key
-from cubelake.simulations import attempts
-from cubelake.simulations.attempts import Claims, claims_in
-from cubelake.simulations.record import FieldSelection, RunRecord
+from cubelake.runs import attempts
+from cubelake.runs.attempts import Claims, claims_in
+from cubelake.runs.record import FieldSelection, RunRecord
 
 
 def overtaken(

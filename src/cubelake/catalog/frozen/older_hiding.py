@@ -9,14 +9,14 @@ from collections import defaultdict
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog.simulations import epochs
-from cubelake.catalog.simulations.field_states import (
+from cubelake.catalog.runs import epochs
+from cubelake.catalog.runs.field_states import (
     NO_STEPS,
     change_fields,
     steps_in,
     variables_in,
 )
-from cubelake.catalog.simulations.numbering import numbers_of
+from cubelake.catalog.runs.numbering import numbers_of
 from cubelake.catalog.state.hiding_codes import (
     KINDS,
     SHOWN,
@@ -31,8 +31,8 @@ from cubelake.catalog.state.stream import Stream
 from cubelake.model.arrays import distinct, without
 from cubelake.model.field import GRID_FILE_KEY
 from cubelake.model.run_names import simulation_name
-from cubelake.simulations import attempts
-from cubelake.simulations.record import FieldSelection
+from cubelake.runs import attempts
+from cubelake.runs.record import FieldSelection
 
 
 def migrate(state: State) -> None:

@@ -3,11 +3,11 @@
 from msgspec.structs import replace
 
 from cubelake.catalog.records import Owner
-from cubelake.catalog.simulations.publications import change_owner, open_names, runs_in
+from cubelake.catalog.runs.publications import change_owner, open_names, runs_in
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Stream
-from cubelake.simulations import doubt
-from cubelake.simulations.record import RunName, RunRecord
+from cubelake.runs import doubt
+from cubelake.runs.record import RunName, RunRecord
 
 
 def is_born_published(state: State, stream: Stream, owner: Owner) -> bool:

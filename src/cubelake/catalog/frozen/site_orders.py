@@ -9,9 +9,9 @@ from collections.abc import Iterable, Iterator
 import numpy as np
 
 from cubelake.catalog.eras import Mark
-from cubelake.catalog.simulations import numbering, stamps
-from cubelake.catalog.simulations.field_states import change_fields
-from cubelake.catalog.simulations.hiding import (
+from cubelake.catalog.runs import numbering, stamps
+from cubelake.catalog.runs.field_states import change_fields
+from cubelake.catalog.runs.hiding import (
     SAVED_AGAIN,
     are_saved,
     free,
@@ -35,9 +35,9 @@ from cubelake.catalog.state.spans import SUPERSEDED as SUPERSEDED_STREAM
 from cubelake.catalog.state.stream import Stream
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.moments import Moments
-from cubelake.simulations import copies
-from cubelake.simulations.orders import code_of
-from cubelake.simulations.record import FieldSelection, RunName, Withdrawal
+from cubelake.runs import copies
+from cubelake.runs.orders import code_of
+from cubelake.runs.record import FieldSelection, RunName, Withdrawal
 
 
 def obey(state: State, order: Withdrawal, epoch: complex) -> None:

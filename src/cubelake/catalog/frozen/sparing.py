@@ -10,9 +10,9 @@ from cubelake.catalog.records import NoteSent
 from cubelake.catalog.state.hiding_codes import ranges_of, sequences_in
 from cubelake.catalog.state.tables import Tables
 from cubelake.model.arrays import distinct
-from cubelake.simulations import attempts
-from cubelake.simulations.attempts import Attempt, Claims
-from cubelake.simulations.record import FieldSelection
+from cubelake.runs import attempts
+from cubelake.runs.attempts import Attempt, Claims
+from cubelake.runs.record import FieldSelection
 
 JOBS_KEPT = 10_000
 

@@ -10,17 +10,17 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cubelake.catalog.simulations.field_attempts import ends, streams_reached, variables_of_run
-from cubelake.catalog.simulations.overtaking import apart_from, hide_for_attempt, supersede_expired
+from cubelake.catalog.runs.field_attempts import ends, streams_reached, variables_of_run
+from cubelake.catalog.runs.overtaking import apart_from, hide_for_attempt, supersede_expired
 from cubelake.catalog.state.hiding_codes import WITHDRAWN, ranges_of
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Stream
 from cubelake.model.arrays import Flags, Ints
-from cubelake.simulations import attempts
-from cubelake.simulations.attempts import NO_NUMBER, Claims, Ranks, claims_in
-from cubelake.simulations.ranking import Ranking
-from cubelake.simulations.record import FieldSelection, RunRecord
-from cubelake.simulations.scopes import Scope, Scopes
+from cubelake.runs import attempts
+from cubelake.runs.attempts import NO_NUMBER, Claims, Ranks, claims_in
+from cubelake.runs.ranking import Ranking
+from cubelake.runs.record import FieldSelection, RunRecord
+from cubelake.runs.scopes import Scope, Scopes
 
 
 class _Reached(NamedTuple):

@@ -2,7 +2,7 @@
 
 The log itself names its holders, and each entry goes to those that the entries before it name.
 So while a holder keeps running, a gateway that starts needs no other node:
-see belief.py, and journal/log-holders.md.
+see recovery_quorum.py, and journal/log-holders.md.
 The other disks take turns to keep spare copies, in case every holder is set back to a snapshot.
 """
 
@@ -10,7 +10,7 @@ import itertools
 from collections import Counter, defaultdict
 from collections.abc import Callable, Container, Mapping, Sequence
 
-from cubelake.catalog.log.belief import Quorum
+from cubelake.catalog.log.recovery_quorum import Quorum
 from cubelake.catalog.storage_view import StorageView
 from cubelake.config import SiteConfig
 from cubelake.membership.node_link import NodeLink

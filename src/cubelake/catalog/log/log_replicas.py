@@ -10,20 +10,26 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from cubelake.catalog.eras import Mark
-from cubelake.catalog.log.belief import Quorum, ReplicaStanding, doubt, list_names, rests_on_copies
 from cubelake.catalog.log.holders import HOLDERS, SpareKeepers, choose_holders, holders_of
+from cubelake.catalog.log.recovery_quorum import (
+    Quorum,
+    ReplicaStanding,
+    doubt,
+    list_names,
+    rests_on_copies,
+)
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.storage_view import StorageView
 from cubelake.catalog.stores.base import Checkpoint
 from cubelake.config import Settings, SiteConfig
 from cubelake.errors import Conflict, Unavailable
 from cubelake.flow.tasks import abandon
-from cubelake.layout.health import WAITED_FOR
 from cubelake.membership.belonging import FORKED
 from cubelake.membership.link import look_for_restarts
 from cubelake.membership.node_link import NodeLink, lag_limit
 from cubelake.membership.nodes import Nodes
 from cubelake.node.calls import JOURNAL_FAILED, DumpLog, LogDump, Recall, SaveLog, Trim
+from cubelake.placement.health import WAITED_FOR
 from cubelake.spreading import Breadth, spread
 
 SAVE_WAIT = 10.0

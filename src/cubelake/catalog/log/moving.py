@@ -1,6 +1,6 @@
 """A gateway's part in `cubelake catalog move`."""
 
-from cubelake.catalog.log.belief import list_names
+from cubelake.catalog.log.recovery_quorum import list_names
 from cubelake.catalog.log.replica import Replica
 from cubelake.errors import Conflict, Unavailable
 from cubelake.protocol.moves import MoveOrder

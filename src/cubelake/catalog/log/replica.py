@@ -20,12 +20,12 @@ from cubelake.catalog import records
 from cubelake.catalog.entries import decode_entry, encode_entry, join_entries
 from cubelake.catalog.eras import Mark, new_era
 from cubelake.catalog.log.batches import SHARED_ENTRY_BYTES, Batch, Batches, unowned_entry
-from cubelake.catalog.log.belief import ReplicaStanding
 from cubelake.catalog.log.creating import CreationOrder
+from cubelake.catalog.log.fencing import Tenure
 from cubelake.catalog.log.lockout import Lockout
 from cubelake.catalog.log.log_replicas import LogReplicas
 from cubelake.catalog.log.rebuilding import rebuild_store, replay, snapshot
-from cubelake.catalog.log.tenure import Tenure
+from cubelake.catalog.log.recovery_quorum import ReplicaStanding
 from cubelake.catalog.log.waiting import Waiter, WaitingLine, answer_all, still_waiting
 from cubelake.catalog.older_formats import format_needed, upgrades_to_serve
 from cubelake.catalog.records import Record

@@ -21,7 +21,7 @@ from cubelake.catalog.rules import (
     volumes,
 )
 from cubelake.catalog.rules.forgetting import forget, forget_if_misdescribed
-from cubelake.catalog.simulations import cursors, elsewhere, mixing, projects, recording, same_bytes
+from cubelake.catalog.runs import cursors, elsewhere, mixing, projects, recording, same_bytes
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.variable_rows import Known
 from cubelake.errors import CubelakeError

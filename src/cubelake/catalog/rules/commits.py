@@ -11,13 +11,13 @@ from cubelake.catalog import records as r
 from cubelake.catalog.frozen import migration
 from cubelake.catalog.rules import corrections, filling, mirroring, revising, scheduling, staging
 from cubelake.catalog.rules.forgetting import forgotten_steps
-from cubelake.catalog.simulations import (
+from cubelake.catalog.runs import (
+    apply_orders,
     elsewhere,
     epochs,
     hiding,
     lost_orders,
     numbering,
-    obeying,
     overlaps,
     projects,
     recording,
@@ -25,9 +25,9 @@ from cubelake.catalog.simulations import (
     stamps,
     versioning,
 )
-from cubelake.catalog.simulations.field_states import variables_in
-from cubelake.catalog.simulations.step_expiry import share_expiries
-from cubelake.catalog.simulations.twins import twins_of
+from cubelake.catalog.runs.field_states import variables_in
+from cubelake.catalog.runs.step_expiry import share_expiries
+from cubelake.catalog.runs.twins import twins_of
 from cubelake.catalog.state.extents import FIRST, IN_VOLUME, LENGTH, SPACING
 from cubelake.catalog.state.hiding_codes import sequences_in
 from cubelake.catalog.state.indexed import State
@@ -36,7 +36,7 @@ from cubelake.catalog.state.tables import Tables
 from cubelake.model.arrays import distinct
 from cubelake.model.field import UNDATED_AXES, UNDATED_KEY
 from cubelake.model.moments import Moment, Moments
-from cubelake.simulations.record import FieldSelection
+from cubelake.runs.record import FieldSelection
 
 UPLOADS_KEPT = 10_000  # even if their steps have expired. Streams know the uploads of all others.
 GIVEN_UP = "lost, and then saved again"
@@ -113,7 +113,7 @@ def commit(state: State, record: r.Commit) -> bool:
     if tables.format >= 2:  # A stored log may begin with entries of format 1.
         _add_to_simulations(state, record, parts, newcomers)
     for append in record.appends:
-        for facts in obeying.saved_again(state, append):
+        for facts in apply_orders.saved_again(state, append):
             recording.add_facts(state, r.AddFacts(facts, tables.site, record.at))
     for rivals in record.uncompared:
         elsewhere.note_rivals(tables, rivals)

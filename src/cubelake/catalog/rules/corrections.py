@@ -1,14 +1,14 @@
 """A correction does not expire until every site has said how long it kept the old fields.
 
 Those may have been extended after the correction asked for their expiries, and a cut may keep that
-news away for any time. See gateway/simulations/outlasting.py.
+news away for any time. See gateway/runs/correction_expiry.py.
 """
 
 import numpy as np
 
-from cubelake.catalog.simulations.field_states import steps_in
-from cubelake.catalog.simulations.hiding import by_stream
-from cubelake.catalog.simulations.step_expiry import share_expiries
+from cubelake.catalog.runs.field_states import steps_in
+from cubelake.catalog.runs.hiding import by_stream
+from cubelake.catalog.runs.step_expiry import share_expiries
 from cubelake.catalog.state.indexed import State
 
 RESPITE = 30.0  # seconds for which a step that is due is kept, again and again

@@ -14,10 +14,10 @@ import xxhash
 from msgspec.structs import replace
 
 from cubelake.catalog.rules import scheduling
-from cubelake.catalog.simulations import cursors
-from cubelake.catalog.simulations.altered import WITHDRAWALS
-from cubelake.catalog.simulations.numbering import LOG_ROW
-from cubelake.catalog.simulations.publications import open_names
+from cubelake.catalog.runs import cursors
+from cubelake.catalog.runs.altered import WITHDRAWALS
+from cubelake.catalog.runs.numbering import LOG_ROW
+from cubelake.catalog.runs.publications import open_names
 from cubelake.catalog.state.extents import IN_VOLUME
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.simulation_rows import Lapsed, SimulationRow
@@ -31,7 +31,7 @@ from cubelake.model.quantities import quantity_of
 from cubelake.model.slices import table_of
 from cubelake.query import Request, VariableIndex
 from cubelake.query.parse.spelling import canonical_key
-from cubelake.simulations.record import RunName
+from cubelake.runs.record import RunName
 
 SPENT_KEPT = 1000  # streams with no live step, whose keys still read as `expired`
 FORGOTTEN_AT_ONCE = 250

@@ -6,7 +6,7 @@ from operator import attrgetter
 from msgspec.structs import replace
 
 from cubelake.catalog.records import EndMirror, KeepMirrored, MirrorBasis, NoteMirrored, OrderMirror
-from cubelake.catalog.simulations.numbering import streams_of
+from cubelake.catalog.runs.numbering import streams_of
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.simulation_rows import MirrorRow
 from cubelake.catalog.state.tables import Tables

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from cubelake.catalog import records as r
 from cubelake.catalog.rules import commits
-from cubelake.catalog.simulations import cursors, elsewhere, obeying
+from cubelake.catalog.runs import apply_orders, cursors, elsewhere
 from cubelake.catalog.state.hiding_codes import ranges_of
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.maintenance import Hold
@@ -51,7 +51,7 @@ def _lengthen_freed(state: State, stream: Stream, steps: Ints, expires: float) -
     """They were readable when they were extended, so `free` came later, and still counts."""
     names = stream.default_names or [stream.source]
     records = (one for name in names for one in state.tables.runs.get(name, {}).values())
-    free_at = max((order.free_at for order in obeying.orders_in(records)), default=0.0)
+    free_at = max((order.free_at for order in apply_orders.orders_in(records)), default=0.0)
     stream.lengthen(steps, min(expires, free_at))
     stream.freed = stream.freed | {at: max(stream.freed[at], expires) for at in steps.tolist()}
     state.note_change(stream)

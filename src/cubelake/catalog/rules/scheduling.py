@@ -22,8 +22,8 @@ from cubelake.query import Schedule
 from cubelake.query.parse.schedules import fits
 from cubelake.query.schedules.declared import Declarations
 from cubelake.query.schedules.steps import pack_set, unpack_set
-from cubelake.simulations.record import RunName
-from cubelake.simulations.schedules import Order, orders_in, pack
+from cubelake.runs.record import RunName
+from cubelake.runs.schedules import Order, orders_in, pack
 
 FEW_DECLARATIONS = 64  # A variable that has more drops those whose days have expired.
 LONG_RUN = 10_000  # steps

@@ -18,7 +18,7 @@ import msgspec
 import numpy as np
 
 from cubelake.model.arrays import Ints, aranges
-from cubelake.simulations.orders import OrderName
+from cubelake.runs.orders import OrderName
 
 Ranges = tuple[tuple[int, int], ...]  # of sequences: first and last, ascending
 Variables = frozenset[int] | None  # None for whole steps

@@ -29,8 +29,8 @@ from cubelake.model.moments import Moment
 from cubelake.model.slices import Address, FieldList, expand, gather, table_of
 from cubelake.node.calls import Vitals, digest_volumes
 from cubelake.query import VariableIndex
-from cubelake.simulations.orders import OrderName
-from cubelake.simulations.record import RunName, RunRecord
+from cubelake.runs.orders import OrderName
+from cubelake.runs.record import RunName, RunRecord
 
 REMEMBERED_MOMENTS = 1000
 Choice = Callable[[Stream, Ints, Ints], Flags]  # among fields, by their variables and sequences

@@ -3,8 +3,8 @@
 import msgspec
 
 from cubelake.catalog.state.hiding_codes import Ranges
-from cubelake.simulations.attempts import Attempt
-from cubelake.simulations.record import FieldSelection
+from cubelake.runs.attempts import Attempt
+from cubelake.runs.record import FieldSelection
 
 
 class Leftover(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):

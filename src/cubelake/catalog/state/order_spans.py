@@ -6,8 +6,8 @@ import numpy as np
 from cachetools import LRUCache
 
 from cubelake.model.moments import Moment
-from cubelake.simulations.orders import Order
-from cubelake.simulations.record import RunName, RunRecord
+from cubelake.runs.orders import Order
+from cubelake.runs.record import RunName, RunRecord
 
 RECORDS_KEPT = 1000
 NO_SPANS = np.zeros((0, 2), complex)

@@ -4,8 +4,8 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 
 from cubelake.model.run_names import words_for, words_in
-from cubelake.simulations import attempts
-from cubelake.simulations.record import RunName, RunRecord
+from cubelake.runs import attempts
+from cubelake.runs.record import RunName, RunRecord
 
 
 class RestartedRuns:

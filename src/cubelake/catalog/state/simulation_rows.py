@@ -3,7 +3,7 @@
 import msgspec
 
 from cubelake.catalog.records import OrderMirror, Restart, SameBytes
-from cubelake.catalog.simulations.bookmarks import CursorPart
+from cubelake.catalog.runs.bookmarks import CursorPart
 from cubelake.model.moments import Moment
 
 Cursors = dict[tuple[str, str], int | CursorPart]  # by stream and name
@@ -12,7 +12,7 @@ Cursors = dict[tuple[str, str], int | CursorPart]  # by stream and name
 class SimulationRow(
     msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True
 ):
-    """All that the site has saved under one name. See simulations/numbering.py."""
+    """All that the site has saved under one name. See runs/numbering.py."""
 
     name: str
     streams: tuple[str, ...] = ()  # a forgotten one leaves an empty name

@@ -13,7 +13,7 @@ import numpy as np
 
 from cubelake.catalog.state.stream import Stream
 from cubelake.model.arrays import Ints
-from cubelake.simulations.orders import OrderName
+from cubelake.runs.orders import OrderName
 
 Bound = tuple[float, float]  # a moment, or one with an infinite part
 ALL_TIME = (-math.inf, -math.inf), (math.inf, math.inf)

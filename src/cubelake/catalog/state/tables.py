@@ -28,8 +28,8 @@ from cubelake.membership.editions import Edition
 from cubelake.membership.register import Enrolled
 from cubelake.model.field import GridSpec
 from cubelake.protocol.formats import FIRST_FORMAT
+from cubelake.runs.record import FieldSelection, RunName, RunRecord, Versions
 from cubelake.security.tokens import Identity
-from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Versions
 
 
 class Tables(msgspec.Struct, forbid_unknown_fields=True):

@@ -12,7 +12,7 @@ from cubelake.catalog.view import View
 from cubelake.model.arrays import distinct, without
 from cubelake.model.moments import Moment, time_key
 from cubelake.protocol.api import StreamListing
-from cubelake.simulations.attempts import Times
+from cubelake.runs.attempts import Times
 
 StreamKeys = tuple[dict[str, list[str]], dict[str, str]]
 

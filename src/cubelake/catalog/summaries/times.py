@@ -10,7 +10,7 @@ from cubelake.catalog.state.stream import EXPIRED, Stream
 from cubelake.model.arrays import Ints
 from cubelake.model.moments import Moment, Moments
 from cubelake.model.slices import table_of
-from cubelake.simulations.attempts import Times
+from cubelake.runs.attempts import Times
 
 MOST_BREAKS = 16
 

@@ -8,13 +8,13 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from cubelake.catalog.rules import forgetting, scheduling
-from cubelake.catalog.simulations import (
+from cubelake.catalog.runs import (
+    apply_orders,
     hiding,
-    obeying,
     projects,
     twins,
 )
-from cubelake.catalog.simulations.numbering import continued_by
+from cubelake.catalog.runs.numbering import continued_by
 from cubelake.catalog.state.indexed import Saved
 from cubelake.catalog.state.spans import Streams
 from cubelake.catalog.state.stream import Stream
@@ -23,8 +23,8 @@ from cubelake.catalog.views.streams import StreamView
 from cubelake.model.field import GridSpec, Identity, Variable
 from cubelake.model.moments import Moment
 from cubelake.query import Request
+from cubelake.runs.record import FieldSelection
 from cubelake.security.tokens import is_member
-from cubelake.simulations.record import FieldSelection
 
 
 class Match(NamedTuple):
@@ -138,8 +138,8 @@ class FieldView(StreamView):
     def readable_among(self, selections: list[FieldSelection]) -> list[FieldSelection]:
         return hiding.readable_among(self._state, selections)
 
-    def variable_codes(self) -> obeying.VariableCodes:
-        return obeying.VariableCodes(self._tables)
+    def variable_codes(self) -> apply_orders.VariableCodes:
+        return apply_orders.VariableCodes(self._tables)
 
     def stream_of(self, selection: FieldSelection) -> Stream:
         return self._tables.streams[selection.stream]

@@ -4,19 +4,19 @@ import math
 from collections.abc import Mapping
 
 from cubelake.catalog.records import Owner
-from cubelake.catalog.simulations import (
+from cubelake.catalog.runs import (
     numbering,
     projects,
     recording,
 )
-from cubelake.catalog.simulations.publications import SingleRun, runs_in
+from cubelake.catalog.runs.publications import SingleRun, runs_in
 from cubelake.catalog.state.spans import NO_STREAMS
 from cubelake.catalog.views.simulations import SimulationView
 from cubelake.geometry import needs_coordinates
 from cubelake.model.field import GRID_STREAM_PREFIX
 from cubelake.model.run_names import simulation_name
-from cubelake.simulations import doubt
-from cubelake.simulations.record import RunName
+from cubelake.runs import doubt
+from cubelake.runs.record import RunName
 
 
 class ProjectView(SimulationView):

@@ -11,20 +11,20 @@ from msgspec.structs import replace
 from cubelake.catalog.frozen import migration
 from cubelake.catalog.frozen.findings import Contest
 from cubelake.catalog.rules import forgetting
-from cubelake.catalog.simulations import (
+from cubelake.catalog.runs import (
+    apply_orders,
     changes,
     field_attempts,
     fresh_starts,
     numbering,
-    obeying,
     overtaking,
     recording,
 )
-from cubelake.catalog.simulations.changes import Change
-from cubelake.catalog.simulations.field_attempts import Ranked
-from cubelake.catalog.simulations.overtaking import Comparison
-from cubelake.catalog.simulations.stamps import Stamps
-from cubelake.catalog.simulations.whole_log import WholeLog
+from cubelake.catalog.runs.changes import Change
+from cubelake.catalog.runs.field_attempts import Ranked
+from cubelake.catalog.runs.overtaking import Comparison
+from cubelake.catalog.runs.stamps import Stamps
+from cubelake.catalog.runs.whole_log import WholeLog
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.simulation_rows import SimulationRow
 from cubelake.catalog.state.spans import NO_STREAMS, Streams
@@ -35,10 +35,10 @@ from cubelake.model.field import Variable
 from cubelake.model.moments import Moment
 from cubelake.model.run_names import simulation_name
 from cubelake.query import Request
-from cubelake.simulations.attempts import claims_in
-from cubelake.simulations.orders import Kind, Order
-from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Versions, given_between
-from cubelake.simulations.scopes import VariableSet
+from cubelake.runs.attempts import claims_in
+from cubelake.runs.orders import Kind, Order
+from cubelake.runs.record import FieldSelection, RunName, RunRecord, Versions, given_between
+from cubelake.runs.scopes import VariableSet
 
 CHANGES_KEPT = 1_000_000  # of the logs that subscribers merge, at about 100 bytes each
 
@@ -90,25 +90,27 @@ class SimulationView(FieldView):
 
     def orders(self, default_name: str) -> Iterator[Order]:
         """Those about a run, whichever project it was taken to be of."""
-        return obeying.orders_in(self._tables.runs.get(default_name, {}).values())
+        return apply_orders.orders_in(self._tables.runs.get(default_name, {}).values())
 
     def orders_given(
         self, run: RunName, first: Moment, last: Moment
     ) -> Iterator[tuple[int, Order]]:
-        return obeying.given_here(self._state, self.record(run), first, last)
+        return apply_orders.given_here(self._state, self.record(run), first, last)
 
     def orders_applied(self, run: RunName, entry: int) -> Versions:
-        return obeying.applied(self._tables, run, entry)
+        return apply_orders.applied(self._tables, run, entry)
 
     def ordered_since(self, run: RunName, entry: int, kind: Kind) -> list[FieldSelection]:
         """The fields that users' orders have named after that entry, even to no effect."""
         record, applied = self.record(run), self.orders_applied(run, entry)
         later = itertools.chain(*given_between(record.orders, applied, record.seen).values())
         meant = (one for one in later if one.kind == kind and one.rank and not one.answers)
-        return obeying.held_of(self._state, run.name, (own for one in meant for own in one.fields))
+        return apply_orders.held_of(
+            self._state, run.name, (own for one in meant for own in one.fields)
+        )
 
     def streams_of_run(self, name: str) -> Streams:
-        return obeying.streams_of_run(self._state, name)
+        return apply_orders.streams_of_run(self._state, name)
 
     def record_changed(self, run: RunName) -> int:
         """The entry that last changed the record, or 0."""

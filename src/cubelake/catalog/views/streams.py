@@ -5,14 +5,14 @@ from collections.abc import Iterable
 import numpy as np
 
 from cubelake.catalog.eras import Mark
-from cubelake.catalog.simulations.projects import grid_files_behind
+from cubelake.catalog.runs.projects import grid_files_behind
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import Streams
 from cubelake.catalog.state.stream import EXPIRED, Stream
 from cubelake.catalog.storage_view import StorageView
 from cubelake.model.field import GRID_STREAM_PREFIX
+from cubelake.runs.orders import OrderName
 from cubelake.security.tokens import Projects, is_member
-from cubelake.simulations.orders import OrderName
 
 
 class StreamView(StorageView):

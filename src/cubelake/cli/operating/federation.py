@@ -36,8 +36,8 @@ def init(hosts: Path, folder: Path) -> None:
               - {host: k2.example.org, data: /mnt/lake}
               - {host: k3.example.org, disks: [/mnt/a, /mnt/b]}
     """
+    from cubelake.deploy import init_federation, read_description
     from cubelake.security.certificates import AUTHORITY
-    from cubelake.security.federation import init_federation, read_description
 
     description = read_description(hosts)
     made = init_federation(description, folder)

@@ -8,12 +8,12 @@ from msgspec.structs import replace
 
 from cubelake.cli.options import folder_argument
 from cubelake.config import LakeConfig, TlsConfig
+from cubelake.deploy.bundles import Federation, next_config, write_federation
+from cubelake.deploy.description import Description, read_description
+from cubelake.deploy.earlier import running_config
 from cubelake.errors import BadRequest, NotFound, Unavailable
 from cubelake.local.control import call_gateway
 from cubelake.protocol.moves import MOVE_PATH, MOVED_TO, MoveOrder
-from cubelake.security.federation.bundles import Federation, next_config, write_federation
-from cubelake.security.federation.description import Description, read_description
-from cubelake.security.federation.earlier import running_config
 from cubelake.security.keys import derive
 
 ANSWER_WAIT, STOPPED_WAIT = 60.0, 5.0

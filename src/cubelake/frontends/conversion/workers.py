@@ -2,7 +2,7 @@
 
 from cubelake.config import LakeConfig
 from cubelake.errors import Unavailable
-from cubelake.flow.workshop import IDLE_LIFE, in_child
+from cubelake.flow.compute_pool import IDLE_LIFE, in_child
 from cubelake.frontends.conversion.orders import Assignment, Product
 from cubelake.host.pool import ChildEnded, Invocation, ProcessPool
 from cubelake.security.tls import TlsFiles

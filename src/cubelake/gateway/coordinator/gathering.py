@@ -10,7 +10,7 @@ from typing import Any
 
 from cubelake.flow.tasks import abandon, all_of, until_all_end
 from cubelake.gateway.coordinator.site_stream import SiteOrder
-from cubelake.gateway.other_sites.summaries import Summaries
+from cubelake.gateway.federation.summaries import Summaries
 from cubelake.protocol.snapshot import has_later_orders
 
 Ask = Callable[[str], Coroutine[Any, Any, bool]]  # It returns whether the site answered.

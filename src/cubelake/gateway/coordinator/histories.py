@@ -18,9 +18,9 @@ from cubelake.model.run_names import is_operational_forecast, simulation_keys, s
 from cubelake.protocol.answer import SeriesRows, SiteResult
 from cubelake.protocol.snapshot import silent_since
 from cubelake.query import Request
-from cubelake.simulations import attempts, doubt
-from cubelake.simulations.record import RunName
-from cubelake.simulations.scopes import RestartRange, Scope
+from cubelake.runs import attempts, doubt
+from cubelake.runs.record import RunName
+from cubelake.runs.scopes import RestartRange, Scope
 
 _MAY_BE_MIXED = "it may have restarted this run. To go on without it, list the others in `site`"
 _MAY_BE_HIGHER = "it may hold other versions of these steps, and they cannot be compared yet"

@@ -13,10 +13,10 @@ from msgspec.structs import replace
 
 from cubelake import query
 from cubelake.errors import BadRequest, Missing
-from cubelake.flow.workshop import Workshop
+from cubelake.flow.compute_pool import Workshop
 from cubelake.gateway.coordinator import moves
 from cubelake.gateway.coordinator.histories import doubts, seams, without_lapsed_copies
-from cubelake.gateway.other_sites.summaries import Summaries
+from cubelake.gateway.federation.summaries import Summaries
 from cubelake.gateway.reading.calls import ResultHistory
 from cubelake.model.reduction import UNCOVERED
 from cubelake.protocol.answer import Omission, SiteResult

@@ -8,7 +8,7 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from cubelake.gateway.reading.calls import Reread, ResultHistory
-from cubelake.simulations.record import RunName, is_behind, latest
+from cubelake.runs.record import RunName, is_behind, latest
 
 
 class Lacking(NamedTuple):

@@ -17,14 +17,14 @@ from cubelake.gateway.reading.calls import (
     Digests,
     RunHistory,
 )
-from cubelake.gateway.simulations.reconciling import note_rivals
-from cubelake.gateway.simulations.spreading import relay
+from cubelake.gateway.runs.reconciling import note_rivals
+from cubelake.gateway.runs.spreading import relay
 from cubelake.model.arrays import Ints
 from cubelake.model.field import Variable, key_text
 from cubelake.model.moments import Moment, Moments
 from cubelake.model.run_names import simulation_name
 from cubelake.protocol.answer import SeriesRows
-from cubelake.simulations import doubt
+from cubelake.runs import doubt
 
 LARGE_ODD = 0x5851F42D4C957F2D
 DigestPair = tuple[bytes | None, bytes | None]

@@ -4,11 +4,11 @@ from dataclasses import dataclass, field
 
 from cachetools import LRUCache
 
-from cubelake.flow.workshop import Workshop
+from cubelake.flow.compute_pool import Workshop
 from cubelake.gateway.coordinator.admission import Admission
 from cubelake.gateway.coordinator.judging import Judge
-from cubelake.gateway.other_sites.nearest import Nearest
-from cubelake.gateway.other_sites.routes import Routes
+from cubelake.gateway.federation.nearest import Nearest
+from cubelake.gateway.federation.routes import Routes
 from cubelake.model.arrays import Ints
 from cubelake.model.field import Identity
 

@@ -14,7 +14,7 @@ from cubelake.flow.tasks import abandon
 from cubelake.gateway.coordinator.admission import Admission, Client, Quota
 from cubelake.gateway.coordinator.read_ahead import ReadAhead
 from cubelake.gateway.coordinator.window import USUAL_WINDOW, WIDEST_WINDOW, LinkWindow
-from cubelake.gateway.other_sites.routes import Route, Routes
+from cubelake.gateway.federation.routes import Route, Routes
 from cubelake.gateway.reading.batches import BATCH_BYTES
 from cubelake.gateway.reading.calls import (
     FIRST_WINDOW,

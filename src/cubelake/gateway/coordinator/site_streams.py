@@ -19,7 +19,7 @@ from cubelake.gateway.coordinator.moves import Known
 from cubelake.gateway.coordinator.orders import Lacking, lacking_orders
 from cubelake.gateway.coordinator.shared import Shared
 from cubelake.gateway.coordinator.site_stream import FetchedCells, SiteOrder, SiteStream
-from cubelake.gateway.other_sites.routes import Routes
+from cubelake.gateway.federation.routes import Routes
 from cubelake.gateway.reading.arrival import arrival
 from cubelake.gateway.reading.calls import (
     STRAYS,
@@ -29,7 +29,7 @@ from cubelake.gateway.reading.calls import (
     Reread,
     ResultHistory,
 )
-from cubelake.gateway.simulations.spreading import relay
+from cubelake.gateway.runs.spreading import relay
 from cubelake.model.reduction import UNCOVERED
 from cubelake.protocol.snapshot import (
     has_later_orders,

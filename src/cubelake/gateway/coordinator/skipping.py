@@ -8,7 +8,7 @@ import numpy as np
 from cubelake.gateway.coordinator.site_stream import SiteStream
 from cubelake.model.slices import rows_of
 from cubelake.protocol.answer import Omission
-from cubelake.simulations.orders import code_of
+from cubelake.runs.orders import code_of
 
 
 def wrongly_skipped(

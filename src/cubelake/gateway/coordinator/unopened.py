@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 
-from cubelake.catalog.simulations.publications import SingleRun
+from cubelake.catalog.runs.publications import SingleRun
 from cubelake.errors import Missing
 from cubelake.gateway.reading.calls import ClosedRun, Opened
 from cubelake.gateway.reading.packing import unpack

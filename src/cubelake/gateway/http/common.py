@@ -10,7 +10,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from cubelake.errors import BadRequest, CubelakeError, TooLarge, Unauthorized, Unavailable
-from cubelake.flow.workshop import analyst
+from cubelake.flow.compute_pool import analyst
 from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.http.anonymous import AnonymousConnections
 from cubelake.gateway.http.bodies import decode_json

@@ -11,10 +11,6 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from cubelake.errors import BadRequest, CubelakeError, Missing, Unavailable
-from cubelake.gateway.following.calls import Followed
-from cubelake.gateway.following.follower import EVENTS_A_CALL, RETRY_PAUSE, Follower
-from cubelake.gateway.following.lookout import Lookout
-from cubelake.gateway.following.position import Position
 from cubelake.gateway.http.bodies import decode_json
 from cubelake.gateway.http.common import (
     GATEWAY,
@@ -28,7 +24,11 @@ from cubelake.gateway.http.common import (
     reply,
 )
 from cubelake.gateway.http.reads import NO_TURN, body_turn, is_quick_to_parse
-from cubelake.gateway.writing.ingest import check_name
+from cubelake.gateway.ingest.ingest import check_name
+from cubelake.gateway.subscriptions.calls import Followed
+from cubelake.gateway.subscriptions.follower import EVENTS_A_CALL, RETRY_PAUSE, Follower
+from cubelake.gateway.subscriptions.poller import Lookout
+from cubelake.gateway.subscriptions.position import Position
 from cubelake.protocol.api import CursorMove, Event, Events, Query
 from cubelake.protocol.positions import LINK, LINKS_HEADER
 from cubelake.query import jsonable, parse_request

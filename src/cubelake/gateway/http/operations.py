@@ -21,8 +21,8 @@ from cubelake.gateway.http.common import (
     reply,
     welcome,
 )
+from cubelake.gateway.metrics import render_without_catalog
 from cubelake.gateway.operations.access import revocation_name
-from cubelake.gateway.operations.metrics import render_without_catalog
 from cubelake.gateway.operations.status import project_use
 from cubelake.gateway.upkeep.catalog.drains import ordered_drains
 from cubelake.gateway.upkeep.catalog.timekeeping import accept_clocks

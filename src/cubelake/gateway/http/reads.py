@@ -10,8 +10,8 @@ import xxhash
 from aiohttp import web
 
 from cubelake.errors import BadRequest, CubelakeError, Missing, Outgrown, Unavailable
+from cubelake.flow.compute_pool import analyst
 from cubelake.flow.effort import sizes_for
-from cubelake.flow.workshop import analyst
 from cubelake.gateway.coordinator.answer import Answer
 from cubelake.gateway.coordinator.reduced_answer import ReducedAnswer
 from cubelake.gateway.coordinator.site_stream import SiteOrder

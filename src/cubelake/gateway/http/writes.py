@@ -21,9 +21,9 @@ from cubelake.gateway.http.common import (
     read_query,
     reply,
 )
-from cubelake.gateway.simulations.amending import Target
-from cubelake.gateway.simulations.calls import StepQuery
-from cubelake.gateway.writing.fields import Terms
+from cubelake.gateway.ingest.fields import Terms
+from cubelake.gateway.runs.amending import Target
+from cubelake.gateway.runs.calls import StepQuery
 from cubelake.model.field import UNDATED_KEY
 from cubelake.protocol.api import (
     IDEMPOTENCY_KEY,

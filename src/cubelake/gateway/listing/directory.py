@@ -4,10 +4,10 @@ from dataclasses import dataclass, field
 
 from cubelake.errors import CubelakeError, Incomplete, Missing, NotFound
 from cubelake.flow.threads import Threads
+from cubelake.gateway.federation.summaries import StreamSummary, Summaries
 from cubelake.gateway.listing.parts import GroupSteps, parts_of
 from cubelake.gateway.listing.search import matches
 from cubelake.gateway.listing.summaries import AccessBySite, grouped, summarize
-from cubelake.gateway.other_sites.summaries import StreamSummary, Summaries
 from cubelake.protocol.simulations import Simulations, SiteState
 from cubelake.security.tokens import Projects
 

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from cubelake.catalog.summaries.times import TimeExtent
-from cubelake.gateway.other_sites.summaries import PackedVariables, StreamSummary, unpack_variables
+from cubelake.gateway.federation.summaries import PackedVariables, StreamSummary, unpack_variables
 from cubelake.model.calendars import GREGORIAN, Calendar
 from cubelake.model.dating import Dating, dating_of
 from cubelake.model.field import GRID_FILE_KEY, Variable

@@ -13,16 +13,16 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.flow.tasks import all_of
-from cubelake.gateway.following.sources import runs_in
+from cubelake.gateway.federation.asking import Asker
 from cubelake.gateway.maintenance.account_digests import AbsentFields
 from cubelake.gateway.maintenance.backlogs import CHANGES_A_RECORD
 from cubelake.gateway.maintenance.calls import LogAccount, LogBacklog
-from cubelake.gateway.other_sites.asking import Asker
 from cubelake.gateway.reading.fetching.reader import FieldReader
-from cubelake.gateway.simulations import sparing
+from cubelake.gateway.runs import sparing
+from cubelake.gateway.subscriptions.sources import runs_in
 from cubelake.host.process import Pacer
+from cubelake.runs.record import RunRecord
 from cubelake.runtime import runtime
-from cubelake.simulations.record import RunRecord
 
 
 def in_maintenance(site: str) -> Unavailable:

@@ -14,7 +14,7 @@ from cubelake.catalog.records import (
 from cubelake.catalog.rules.backlogs import is_outdated, merged
 from cubelake.catalog.state.maintenance import Account, Backlog
 from cubelake.gateway.maintenance.calls import Backlogs, FetchDeferred
-from cubelake.gateway.simulations.spreading import Ask
+from cubelake.gateway.runs.spreading import Ask
 
 CHANGES_A_RECORD = 64
 

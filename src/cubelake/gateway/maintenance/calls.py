@@ -4,7 +4,7 @@ import msgspec
 
 from cubelake.catalog.records import AccountRecord, BacklogRecord, Deferrable
 from cubelake.catalog.state.maintenance import Backlog
-from cubelake.simulations.record import RunName
+from cubelake.runs.record import RunName
 from cubelake.transport import Call
 
 Backlogs = list[tuple[str, int, Backlog]]  # each with its site and period

@@ -20,14 +20,14 @@ from cubelake.catalog.records import (
 from cubelake.catalog.state.maintenance import Maintenance
 from cubelake.errors import BadRequest, Conflict, Unavailable
 from cubelake.flow.tasks import answers_from, note_seen
+from cubelake.gateway.federation.asking import Asker
+from cubelake.gateway.federation.routes import Routes
 from cubelake.gateway.maintenance.absent_catalog import in_maintenance
 from cubelake.gateway.maintenance.account_digests import read_digests
 from cubelake.gateway.maintenance.calls import FetchPeriod, LogAccount, LogBacklog
 from cubelake.gateway.maintenance.held_cursors import unless_cursor_is_held
 from cubelake.gateway.maintenance.returning import Returner
 from cubelake.gateway.maintenance.run_records import pass_records
-from cubelake.gateway.other_sites.asking import Asker
-from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.protocol.maintenance import MaintenanceReceipt
 from cubelake.runtime import runtime

@@ -6,8 +6,8 @@ from typing import Any
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
-from cubelake.gateway.following.calls import ForgetCursor, Look, SaveCursor
-from cubelake.gateway.following.sources import names_of
+from cubelake.gateway.subscriptions.calls import ForgetCursor, Look, SaveCursor
+from cubelake.gateway.subscriptions.sources import names_of
 from cubelake.protocol.maintenance import awaiting_text
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers

@@ -15,6 +15,8 @@ from cubelake.catalog.state.maintenance import Account
 from cubelake.catalog.view import View
 from cubelake.errors import BadRequest, Unavailable
 from cubelake.flow.tasks import answers_from, note_seen
+from cubelake.gateway.federation.asking import Asker
+from cubelake.gateway.federation.routes import Routes
 from cubelake.gateway.maintenance.absent_catalog import AbsentCatalog
 from cubelake.gateway.maintenance.backlogs import catch_up, keep
 from cubelake.gateway.maintenance.calls import (
@@ -28,11 +30,9 @@ from cubelake.gateway.maintenance.calls import (
     LogBacklog,
 )
 from cubelake.gateway.maintenance.stand_in import StandIn
-from cubelake.gateway.other_sites.asking import Asker
-from cubelake.gateway.other_sites.routes import Routes
 from cubelake.membership.gateways import GatewayLink, Gateways
+from cubelake.runs.record import RunName
 from cubelake.runtime import runtime
-from cubelake.simulations.record import RunName
 from cubelake.transport.server import Handlers
 
 ANSWER_WAIT = 2.0

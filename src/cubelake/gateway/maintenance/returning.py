@@ -13,6 +13,8 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.rules.backlogs import CursorName, cursor_of
 from cubelake.errors import Unavailable
 from cubelake.flow.tasks import all_of, answers_from
+from cubelake.gateway.federation.asking import Asker
+from cubelake.gateway.federation.routes import Routes
 from cubelake.gateway.maintenance import backlogs
 from cubelake.gateway.maintenance.calls import (
     Backlogs,
@@ -22,10 +24,8 @@ from cubelake.gateway.maintenance.calls import (
     LogAccount,
 )
 from cubelake.gateway.maintenance.run_records import pass_record_until, pass_records
-from cubelake.gateway.other_sites.asking import Asker
-from cubelake.gateway.other_sites.routes import Routes
-from cubelake.gateway.simulations.answering import known_writers
-from cubelake.gateway.simulations.outlasting import MatchExpiries, released_while_held, runs_of
+from cubelake.gateway.runs.answering import known_writers
+from cubelake.gateway.runs.correction_expiry import MatchExpiries, released_while_held, runs_of
 from cubelake.transport import Call
 
 RECORDS_AT_ONCE = 256

@@ -6,14 +6,14 @@ import msgspec
 
 from cubelake.catalog.accounts import news_until
 from cubelake.gateway.maintenance.calls import ListRecords
-from cubelake.gateway.simulations.spreading import (
+from cubelake.gateway.runs.spreading import (
     RECORDS_A_CALL,
     Ask,
     FetchNews,
     encode_record,
     relay,
 )
-from cubelake.simulations.record import RunName, RunRecord, Versions, is_behind
+from cubelake.runs.record import RunName, RunRecord, Versions, is_behind
 from cubelake.transport import Call
 
 

@@ -10,19 +10,25 @@ from msgspec.structs import replace
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.view import View
-from cubelake.gateway.following.calls import AwaitChange, CompareSteps, ForgetCursor, Look, Looked
+from cubelake.gateway.federation.routes import Routes
 from cubelake.gateway.maintenance.absent_catalog import AbsentCatalog
 from cubelake.gateway.maintenance.held_cursors import unless_cursor_is_held
-from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.reading.arrival import arrival
 from cubelake.gateway.reading.calls import Opened, OpenResult
 from cubelake.gateway.reading.packing import unpack
-from cubelake.gateway.simulations.calls import Amend, Compare, Compared, StepCounts
-from cubelake.gateway.simulations.outlasting import MatchExpiries
-from cubelake.gateway.simulations.spreading import FetchNews, TakeNews
-from cubelake.gateway.transfer.calls import Listed, ListSteps
-from cubelake.gateway.transfer.source import list_steps
-from cubelake.gateway.versions.calls import FindHoldings, Holdings, SelectHoldings
+from cubelake.gateway.replication.calls import Listed, ListSteps
+from cubelake.gateway.replication.source import list_steps
+from cubelake.gateway.runs.calls import Amend, Compare, Compared, StepCounts
+from cubelake.gateway.runs.correction_expiry import MatchExpiries
+from cubelake.gateway.runs.spreading import FetchNews, TakeNews
+from cubelake.gateway.runs.versions.calls import FindHoldings, Holdings, SelectHoldings
+from cubelake.gateway.subscriptions.calls import (
+    AwaitChange,
+    CompareSteps,
+    ForgetCursor,
+    Look,
+    Looked,
+)
 from cubelake.protocol.snapshot import NOT_HEARD, with_filling_in
 from cubelake.query.completeness.gaps import MAINTENANCE, Gap
 from cubelake.transport import Reply

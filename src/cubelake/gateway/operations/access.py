@@ -19,7 +19,7 @@ from cubelake.catalog.records import Revoke
 from cubelake.config import LakeConfig
 from cubelake.errors import Forbidden, Unauthorized, Unavailable
 from cubelake.flow.tasks import answers_from
-from cubelake.gateway.other_sites.routes import Routes
+from cubelake.gateway.federation.routes import Routes
 from cubelake.host.process import Background
 from cubelake.membership.gateways import GatewayLink, Gateways
 from cubelake.membership.nodes import Nodes

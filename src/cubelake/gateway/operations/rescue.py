@@ -49,8 +49,8 @@ from cubelake.model.slices import expand, slices_at, table_of
 from cubelake.node import table
 from cubelake.node.calls import Contents, Fetch, Inventory, LogDump
 from cubelake.node.table import AT_COLUMN, AT_POSITION, ENTRY_WIDTH, LENGTH
+from cubelake.runs.record import RunRecord, of_unknown_project
 from cubelake.runtime import runtime
-from cubelake.simulations.record import RunRecord, of_unknown_project
 from cubelake.transport import Credentials, Peer, Reply
 
 CALL_WAIT = 30.0

@@ -9,13 +9,13 @@ from cubelake.catalog.supervisor.coordinator import statuses, supervisors_of
 from cubelake.catalog.view import View
 from cubelake.config import Settings, SiteConfig
 from cubelake.errors import Unavailable
+from cubelake.gateway.ingest.committing.staged import project_staged_for, waiting_bytes
 from cubelake.gateway.upkeep.janitor import Janitor
-from cubelake.gateway.writing.committing.staged import project_staged_for, waiting_bytes
 from cubelake.host.process import Background
-from cubelake.layout.sealed import site_code
 from cubelake.membership.gateways import PARTNERS, GatewayLink, Gateways, Presence
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
+from cubelake.placement.sealed import site_code
 from cubelake.protocol.maintenance import MaintenanceStatus
 from cubelake.protocol.status import (
     CatalogStatus,

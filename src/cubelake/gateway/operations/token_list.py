@@ -6,8 +6,8 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import NoteToken
 from cubelake.errors import Forbidden
 from cubelake.flow.tasks import answers_from
+from cubelake.gateway.federation.routes import Routes
 from cubelake.gateway.operations.access import Access
-from cubelake.gateway.other_sites.routes import Routes
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes
 from cubelake.protocol.access import ListedToken, TokenList

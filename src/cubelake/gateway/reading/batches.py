@@ -13,8 +13,8 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.view import View
 from cubelake.config import Settings
 from cubelake.errors import BadRequest, NodesSilent, TooLarge, Unavailable
+from cubelake.flow.compute_pool import Workshop
 from cubelake.flow.effort import ALLOWANCE, charge
-from cubelake.flow.workshop import Workshop
 from cubelake.gateway.locator import Located
 from cubelake.gateway.reading.by_stripe import ByStripe
 from cubelake.gateway.reading.calls import FIRST_WINDOW, STRAYS, OpenResult, ShortBatch

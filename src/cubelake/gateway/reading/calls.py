@@ -16,9 +16,9 @@ from cubelake.protocol.tiles import FIRST_TILES
 from cubelake.query import Request
 from cubelake.query.completeness.gaps import Gap
 from cubelake.query.completeness.reasons import Gone
+from cubelake.runs.record import RunName, Versions
+from cubelake.runs.scopes import Scopes
 from cubelake.security.tokens import Projects
-from cubelake.simulations.record import RunName, Versions
-from cubelake.simulations.scopes import Scopes
 from cubelake.transport import Call
 
 Want = Literal["values", "messages", "keys", "cost"]

@@ -13,10 +13,10 @@ import numpy as np
 from cubelake import kernel
 from cubelake.config import Settings, SiteConfig
 from cubelake.errors import Unavailable
+from cubelake.flow.compute_pool import Workshop
 from cubelake.flow.fair_queue import FairQueue
 from cubelake.flow.tasks import all_of, note_seen
 from cubelake.flow.threads import Threads
-from cubelake.flow.workshop import Workshop
 from cubelake.gateway.reading.batches import Batch, Batches, GridRead, check_work
 from cubelake.gateway.reading.calls import OpenResult, ReductionInputs
 from cubelake.gateway.reading.fetching.fanout import Fetched

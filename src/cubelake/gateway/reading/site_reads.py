@@ -19,10 +19,10 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.view import View
 from cubelake.config import Settings, SiteConfig
 from cubelake.errors import Conflict, Overloaded, Unavailable
+from cubelake.flow.compute_pool import Workshop, analyst
 from cubelake.flow.fair_queue import FairQueue
 from cubelake.flow.tasks import all_of
 from cubelake.flow.turnstile import Turnstile
-from cubelake.flow.workshop import Workshop, analyst
 from cubelake.gateway.reading.arrival import arrival
 from cubelake.gateway.reading.batches import Batch, Batcher, Batches, RowRange
 from cubelake.gateway.reading.calls import (
@@ -57,8 +57,8 @@ from cubelake.model.arrays import Buffer
 from cubelake.model.moments import Moments
 from cubelake.model.slices import cut
 from cubelake.protocol.answer import Cells, Messages, Values, frame_head
+from cubelake.runs.record import is_behind
 from cubelake.runtime import runtime
-from cubelake.simulations.record import is_behind
 from cubelake.transport import Reply
 from cubelake.transport.server import CUT_OFF, Handlers
 

@@ -12,9 +12,9 @@ import xxhash
 
 from cubelake.catalog.records import Abandon, Close, Drop, Expire, Place, Record
 from cubelake.catalog.view import View
-from cubelake.gateway.writing.committing.staged import place_of
-from cubelake.layout import Layout, ReplicatedLayout, SiteHealth
+from cubelake.gateway.ingest.committing.staged import place_of
 from cubelake.node.calls import Delete, Fill, Release
+from cubelake.placement import Layout, ReplicatedLayout, SiteHealth
 
 STEPS_MOVED_TOGETHER = 2048
 EXPIRING_A_RECORD = 50  # streams, unless more are due at the very same time

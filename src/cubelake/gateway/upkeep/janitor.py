@@ -30,11 +30,11 @@ from cubelake.gateway.upkeep.sealing.sealer import Sealer
 from cubelake.gateway.upkeep.standings import Standings
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.host.process import Background, Pacer
-from cubelake.layout import SiteHealth
-from cubelake.layout.health import WAITED_FOR
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
+from cubelake.placement import SiteHealth
+from cubelake.placement.health import WAITED_FOR
 from cubelake.protocol.status import Losses, SealProgress
 from cubelake.runtime import runtime
 

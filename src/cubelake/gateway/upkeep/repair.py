@@ -18,11 +18,11 @@ from cubelake.gateway.upkeep.scheduler import Scheduler
 from cubelake.gateway.upkeep.sealing.repair import StripeRepairer
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.gateway.upkeep.survey import LossSurvey
-from cubelake.layout import ReplicatedLayout, SealedLayout
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.node.calls import Fill
+from cubelake.placement import ReplicatedLayout, SealedLayout
 from cubelake.runtime import runtime
 from cubelake.spreading import spread
 

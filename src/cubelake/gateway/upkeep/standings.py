@@ -3,8 +3,8 @@
 from typing import NamedTuple
 
 from cubelake.catalog.view import View
-from cubelake.layout import DiskHealth, SiteHealth
 from cubelake.membership.nodes import Nodes
+from cubelake.placement import DiskHealth, SiteHealth
 
 
 class DiskStanding(NamedTuple):

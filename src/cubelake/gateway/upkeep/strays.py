@@ -23,11 +23,11 @@ from cubelake.gateway.upkeep.decisions import Stray, fate_of_stray, spare_copy_d
 from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.scheduler import Scheduler
 from cubelake.gateway.upkeep.sealing.inspection import inspect, sound_shards
-from cubelake.layout import Layout
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.membership.recognition import hold_same_fields
 from cubelake.node.calls import Delete, Verify
+from cubelake.placement import Layout
 from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)

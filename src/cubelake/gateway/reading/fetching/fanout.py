@@ -16,7 +16,7 @@ from cubelake.flow.machine_waits import SLOWER
 from cubelake.flow.overload import Backlog
 from cubelake.flow.tasks import all_of, until_all_end
 from cubelake.gateway.locator import Locator
-from cubelake.gateway.operations.metrics import Metrics
+from cubelake.gateway.metrics import Metrics
 from cubelake.gateway.reading.fetching.routing import helpers_fields, route, share_among_copies
 from cubelake.kernel.slices import count_fields
 from cubelake.membership.node_link import NodeLink

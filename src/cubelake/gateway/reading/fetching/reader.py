@@ -12,7 +12,7 @@ from cubelake.flow.overload import Backlog, Spell
 from cubelake.flow.ration import PATIENCE, Ration, lot_of
 from cubelake.flow.siding import Siding
 from cubelake.gateway.locator import Locator
-from cubelake.gateway.operations.metrics import Metrics
+from cubelake.gateway.metrics import Metrics
 from cubelake.gateway.reading.fetching.cached import CachedReads
 from cubelake.gateway.reading.fetching.fanout import Fanout, Fetched
 from cubelake.gateway.reading.fetching.spanning import read_across

@@ -12,8 +12,8 @@ from msgspec.structs import replace
 
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.records import SameBytes
-from cubelake.catalog.simulations.obeying import record_for
-from cubelake.catalog.simulations.same_bytes import Notes, hash_for
+from cubelake.catalog.runs.apply_orders import record_for
+from cubelake.catalog.runs.same_bytes import Notes, hash_for
 from cubelake.catalog.state.hiding_codes import KINDS, SHOWN, Hiding, sequences_in
 from cubelake.catalog.state.leftovers import why_mixed
 from cubelake.catalog.state.stream import EXPIRED, Stream
@@ -29,10 +29,10 @@ from cubelake.query.completeness.compact import TimeBox, boxes, merge_missing
 from cubelake.query.completeness.reasons import MOST_NOTES, Gone
 from cubelake.query.match.timelines import among, united
 from cubelake.query.selection import column
-from cubelake.simulations import attempts
-from cubelake.simulations.orders import Order, OrderName, code_of
-from cubelake.simulations.record import RunName, given_between
-from cubelake.simulations.scopes import Scope, scopes_of
+from cubelake.runs import attempts
+from cubelake.runs.orders import Order, OrderName, code_of
+from cubelake.runs.record import RunName, given_between
+from cubelake.runs.scopes import Scope, scopes_of
 
 MOST_LISTED = 100  # steps of a rival, and expired series of a snapshot
 SINCE_THE_SNAPSHOT = "since the snapshot"

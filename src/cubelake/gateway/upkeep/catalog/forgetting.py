@@ -2,7 +2,7 @@
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Forget
-from cubelake.gateway.other_sites.summaries import Summaries
+from cubelake.gateway.federation.summaries import Summaries
 from cubelake.membership.gateways import Gateways
 
 

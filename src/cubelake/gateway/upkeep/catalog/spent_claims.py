@@ -1,16 +1,16 @@
-"""Drops this site's claims on steps that the whole lake has forgotten. See simulations/spent.py."""
+"""Drops this site's claims on steps that the whole lake has forgotten. See runs/spent.py."""
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import AddFacts
 from cubelake.catalog.view import View
 from cubelake.flow.tasks import all_of
-from cubelake.gateway.other_sites.asking import Asker
+from cubelake.gateway.federation.asking import Asker
 from cubelake.host.process import Pacer
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes
-from cubelake.simulations import spent
-from cubelake.simulations.record import RunName
-from cubelake.simulations.spent import Remembered
+from cubelake.runs import spent
+from cubelake.runs.record import RunName
+from cubelake.runs.spent import Remembered
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 

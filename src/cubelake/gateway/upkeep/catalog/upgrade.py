@@ -14,15 +14,15 @@ from cubelake.catalog.records import Upgrade
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.flow.tasks import answers_from
+from cubelake.gateway.federation.asking import Asker
 from cubelake.gateway.maintenance.run_records import pass_record_until
-from cubelake.gateway.other_sites.asking import Asker
 from cubelake.membership.gateways import GatewayLink, Gateways
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.protocol.formats import NEWEST_FORMAT, OLDEST_FORMAT
+from cubelake.runs import attempts
+from cubelake.runs.record import RunName, Versions, is_behind, latest
 from cubelake.runtime import runtime
-from cubelake.simulations import attempts
-from cubelake.simulations.record import RunName, Versions, is_behind, latest
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 

@@ -12,18 +12,18 @@ from cubelake.gateway.upkeep.sealing import plan, room
 from cubelake.gateway.upkeep.sealing.backlog import ALONE_FROM, Backlog
 from cubelake.gateway.upkeep.sealing.job import SealJob, scratch_bytes
 from cubelake.gateway.upkeep.sealing.plan import Unit
-from cubelake.layout import SealedLayout
-from cubelake.layout.depth import WORTH_A_STRIPE
-from cubelake.layout.ring import (
+from cubelake.membership.nodes import Nodes
+from cubelake.model.run_names import simulation_keys
+from cubelake.node.calls import SEALING_ROOM
+from cubelake.placement import SealedLayout
+from cubelake.placement.depth import WORTH_A_STRIPE
+from cubelake.placement.ring import (
     STRIPES_A_FLASH_DISK,
     STRIPES_A_HARD_DISK,
     Series,
     choose_shard_disks,
 )
-from cubelake.layout.sealed import StripeCode, site_code
-from cubelake.membership.nodes import Nodes
-from cubelake.model.run_names import simulation_keys
-from cubelake.node.calls import SEALING_ROOM
+from cubelake.placement.sealed import StripeCode, site_code
 
 JOBS_A_NODE = 2
 

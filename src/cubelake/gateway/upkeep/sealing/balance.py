@@ -4,8 +4,8 @@ from collections import Counter
 from collections.abc import Iterator
 
 from cubelake.catalog.view import View
-from cubelake.layout import SealedLayout, SiteHealth
-from cubelake.layout.sealed import underfilled
+from cubelake.placement import SealedLayout, SiteHealth
+from cubelake.placement.sealed import underfilled
 
 MOVES_A_DISK = 8  # onto it or off it, in one round
 GIVERS = 4  # the fullest disks, whose stripes are looked through

@@ -12,11 +12,11 @@ from cubelake.gateway.locator import Locator
 from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.sealing.inspection import inspect
 from cubelake.host.process import Pacer
-from cubelake.layout import SealedLayout
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.slices import COUNT, table_of
 from cubelake.node.calls import BuildStripe, Holders, Origin, StripeMember
+from cubelake.placement import SealedLayout
 
 log = logging.getLogger(__name__)
 

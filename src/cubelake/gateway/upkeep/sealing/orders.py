@@ -4,7 +4,7 @@ import asyncio
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.flow.tasks import answers_from
-from cubelake.gateway.other_sites.routes import Routes
+from cubelake.gateway.federation.routes import Routes
 from cubelake.membership.gateways import Gateways
 from cubelake.protocol.status import SealProgress
 from cubelake.transport import Call

@@ -3,8 +3,8 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from cubelake.layout.depth import DEEP_STEPS, WORTH_A_STRIPE
 from cubelake.node.calls import SHARD_ROOM
+from cubelake.placement.depth import DEEP_STEPS, WORTH_A_STRIPE
 
 MOST_VOLUMES = 1024  # of a stripe
 MOST_FIELDS = 1 << 16  # to which small volumes are merged

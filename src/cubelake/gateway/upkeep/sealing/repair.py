@@ -17,10 +17,10 @@ from cubelake.gateway.upkeep.losses import LossRecord
 from cubelake.gateway.upkeep.sealing.backlog import Backlog
 from cubelake.gateway.upkeep.sealing.inspection import inspect
 from cubelake.gateway.upkeep.strays import Strays
-from cubelake.layout import SealedLayout, SiteHealth
-from cubelake.layout.rebuilding import RebuildLoad
 from cubelake.membership.nodes import Nodes
 from cubelake.node.calls import FillShard, ShardReport
+from cubelake.placement import SealedLayout, SiteHealth
+from cubelake.placement.rebuilding import RebuildLoad
 
 log = logging.getLogger(__name__)
 

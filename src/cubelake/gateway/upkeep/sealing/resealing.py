@@ -9,9 +9,9 @@ from cubelake.gateway.upkeep.sealing import plan
 from cubelake.gateway.upkeep.sealing.assigning import Round
 from cubelake.gateway.upkeep.sealing.backlog import STUCK_FROM, Backlog
 from cubelake.gateway.upkeep.sealing.plan import Decay, Unit
-from cubelake.layout import SealedLayout
-from cubelake.layout.health import WAITED_FOR
 from cubelake.membership.nodes import Nodes
+from cubelake.placement import SealedLayout
+from cubelake.placement.health import WAITED_FOR
 from cubelake.runtime import runtime
 
 STRIPES_A_LOOK = 64

@@ -14,9 +14,9 @@ from dataclasses import replace
 from cubelake.catalog.view import View
 from cubelake.gateway.upkeep.sealing.job import SealJob, scratch_bytes
 from cubelake.gateway.upkeep.sealing.plan import Unit
-from cubelake.layout import SiteHealth
-from cubelake.layout.sealed import StripeCode
 from cubelake.node.calls import SEALING_ROOM
+from cubelake.placement import SiteHealth
+from cubelake.placement.sealed import StripeCode
 
 
 def held_now(view: View, units: Iterable[Unit], emptying: int | None) -> Counter[str]:

@@ -1,0 +1,91 @@
+"""Versions that two sites saved unseen by each other, and that turned out to have the same bytes.
+
+Subscribers hear of only one of them. The note outlasts both, which can then no longer be compared.
+"""
+
+import functools
+from collections import defaultdict
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from cubelake.catalog.records import NoteSameBytes, SameBytes
+from cubelake.catalog.runs.numbering import streams_of
+from cubelake.catalog.state.hiding_codes import sequences_in
+from cubelake.catalog.state.indexed import State
+from cubelake.model.moments import Moments
+from cubelake.runs.orders import code_of
+from cubelake.runs.versions import Version
+
+Pair = tuple[int, Version, Version]  # a variable's hash, the version here, and the other
+
+
+def hash_for(code: int) -> int:
+    """Turns a variable's code, as orders have it, into the hash by which subscribers know it."""
+    return int.from_bytes(code.to_bytes(8, "big"), "little")
+
+
+def is_named(origin: tuple[str | int, ...], noted: tuple[str | int, ...]) -> bool:
+    """Whether a note names that origin. One of format 5 names its log in every era."""
+    return origin[: len(noted)] == noted
+
+
+def grouped(pairs: Iterable[Pair], catalog_format: int) -> tuple[SameBytes, ...]:
+    end = 3 if catalog_format >= 6 else 2
+    steps = defaultdict[tuple[Version, Version], set[int]](set)
+    for variable, own, other in pairs:
+        if own != other and not (own.origin.untraced or other.origin.untraced):
+            steps[own, other].add(variable)
+    return joined(
+        SameBytes(
+            frozenset(variables), own[:end], other[:end], Moments.of([(number, theirs)]).pack()
+        )
+        for ((own, number), (other, theirs)), variables in steps.items()
+    )
+
+
+def joined(*groups: Iterable[SameBytes]) -> tuple[SameBytes, ...]:
+    """Returns one note for each set of variables and pair of logs."""
+    numbers = defaultdict[SameBytes, set[tuple[int, int]]](set)
+    for one in (one for group in groups for one in group):
+        numbers[replace(one, numbers=b"")].update(Moments.unpack(one.numbers).pairs())
+    return tuple(
+        replace(one, numbers=Moments.of(sorted(own)).pack()) for one, own in numbers.items()
+    )
+
+
+class Notes:
+    """Looks versions up, and unpacks each note only once."""
+
+    def __init__(self) -> None:
+        self._pairs = functools.cache(lambda packed: set(Moments.unpack(packed).pairs()))
+
+    def are_equal(self, known: Iterable[SameBytes], variable: int, *versions: Version) -> bool:
+        """Whether two versions of a field are one, or are noted to have the same bytes."""
+        return versions[0] == versions[1] or any(
+            (own.number, other.number) in self._pairs(one.numbers)
+            for one in known
+            for own, other in (versions, versions[::-1])
+            if is_named(own.origin, one.own) and is_named(other.origin, one.other)
+            if variable in one.variables
+        )
+
+
+def note(state: State, record: NoteSameBytes) -> None:
+    """Leaves out what an attempt has hidden meanwhile: subscribers have taken that for a rival."""
+    if row := state.tables.simulations.get(record.name):
+        known = joined(row.same_bytes, *(_unhidden(state, row.name, one) for one in record.found))
+        state.put_simulation(record.name, replace(row, same_bytes=known))
+
+
+def _unhidden(state: State, name: str, found: SameBytes) -> list[SameBytes]:
+    hidden, knowns = set[int](), state.tables.variables
+    for stream in streams_of(state, name):
+        for hiding in (one for one in stream.hidings if one.attempt is not None):
+            codes = {one: code_of(knowns[one].variable) for one in sorted(hiding.variables or ())}
+            noted = [one for one, code in codes.items() if hash_for(code) in found.variables]
+            for alike in stream.alike(noted) if noted else ():
+                for origin, _, numbers in stream.versions_of(alike[0], sequences_in(hiding.steps)):
+                    hidden.update(numbers.tolist() if is_named(origin, found.own) else ())
+    pairs = [pair for pair in Moments.unpack(found.numbers).pairs() if pair[0] not in hidden]
+    return [replace(found, numbers=Moments.of(pairs).pack())] if pairs else []

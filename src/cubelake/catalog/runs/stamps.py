@@ -1,0 +1,85 @@
+"""When a simulation's changes were saved, to order them among other sites'.
+
+A run that only this site has keeps the times of its first and latest changes. The others come
+before all that a second site does with it. From then on, in format 4, every time is kept.
+"""
+
+import bisect
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from cubelake.catalog.runs.numbering import ONE_ROW
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.simulation_rows import SimulationRow
+from cubelake.catalog.state.tables import Tables
+from cubelake.model.arrays import Ints
+
+# The first and last changes of one entry, the site's time, and whether it was behind another site.
+STAMP = np.dtype([("first", "<i4"), ("last", "<i4"), ("at", "<f8"), ("behind", "?")])
+STAMPS_KEPT = 32
+
+
+class Stamps:
+    def __init__(self, packed: bytes) -> None:
+        self._rows = np.frombuffer(packed, STAMP)
+        self._firsts = self._rows["first"]
+
+    @property
+    def first(self) -> float:
+        """When the first change was saved, or 0 if the simulation is older than its stamps."""
+        return self.of(1)[0] or 0.0
+
+    def of(self, number: int) -> tuple[float | None, bool]:
+        """When a change was saved, if that is known, and whether it was behind."""
+        if place := self._begun_by(number):
+            _, last, at, behind = self._rows.item(place - 1)
+            if number <= last:
+                return at, bool(behind)
+        return None, False
+
+    def not_before(self, number: int) -> float:
+        """A time at or after which a change was saved: that of the last stamp up to it, or 0."""
+        place = self._begun_by(number)
+        return self._rows.item(place - 1)[2] if place else 0.0
+
+    def by(self, number: int) -> float | None:
+        """A time by which a change had been saved: that of the next one with a stamp."""
+        place = self._begun_by(number - 1)
+        return self._rows.item(place)[2] if place < len(self._rows) else None
+
+    def nearest(self, numbers: Ints, *, early: bool) -> NDArray[np.float64]:
+        """Each change's time. With no stamp, it is the one before if `early`, or else the next."""
+        places = np.searchsorted(self._rows["first"], numbers, "right")
+        if not early:
+            places = np.minimum(np.searchsorted(self._rows["last"], numbers) + 1, len(self._rows))
+        return np.append(0.0, self._rows["at"])[places]
+
+    def outside(self, after: int, through: int) -> bytes:
+        """Returns the stamps that say anything of the changes before and after that range."""
+        early = self._begun_by(after)
+        late = max(self._begun_by(through) - 1, early)
+        return self._rows[:early].tobytes() + self._rows[late:].tobytes()
+
+    def _begun_by(self, number: int) -> int:
+        return bisect.bisect_right(self._firsts, number)
+
+
+def stamp(state: State, name: str, after: int, at: float, *, behind: bool = False) -> None:
+    """Notes that the simulation's changes after that number were saved at this time."""
+    simulation, size = state.tables.simulations[name], STAMP.itemsize
+    if at and simulation.last > after:
+        row = np.array((after + 1, simulation.last, at, behind), STAMP)
+        packed = simulation.stamps + row.tobytes()
+        if len(packed) > STAMPS_KEPT * size and not _keeps_all(state.tables, simulation):
+            packed = packed[:size] + packed[2 * size :]
+        state.put_simulation(name, replace(simulation, stamps=packed))
+
+
+def _keeps_all(tables: Tables, simulation: SimulationRow) -> bool:
+    """Whether another site has had the run that the last change is of."""
+    _, _, place, _, _ = ONE_ROW.unpack_from(simulation.log, -ONE_ROW.size)
+    names = tables.streams[simulation.streams[place]].default_names if tables.format >= 4 else ()
+    records = (record for name in names for record in tables.runs.get(name, {}).values())
+    return any(record.sites - {tables.site} for record in records)

@@ -1,0 +1,6 @@
+"""From a short list of hosts to everything that a federation's machines need."""
+
+from cubelake.deploy.bundles import Federation, init_federation
+from cubelake.deploy.description import Description, read_description
+
+__all__ = ["Description", "Federation", "init_federation", "read_description"]

@@ -1,0 +1,376 @@
+"""Which project an upload's simulations belong to, and whether its writer may add to them."""
+
+from collections import Counter
+from collections.abc import Callable, Collection, Iterable
+from dataclasses import dataclass, field, replace
+
+from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.records import OPEN, Owner, Ownership
+from cubelake.catalog.runs.publications import SingleRun, was_left_out
+from cubelake.catalog.view import View
+from cubelake.errors import BadRequest, Conflict, Forbidden, OverQuota, Unavailable
+from cubelake.gateway.federation.summaries import Summaries
+from cubelake.gateway.ingest.committing.staged import waiting_bytes
+from cubelake.gateway.ingest.fields import Terms, UploadedField, by_run
+from cubelake.gateway.runs.access import SUBJECT, owners_of
+from cubelake.gateway.runs.calls import Run
+from cubelake.gateway.runs.owning import Holders, Registry, check_may_begin
+from cubelake.model.field import GRID_FILE_KEY, Variable
+from cubelake.model.run_names import exact_name, simulation_name
+from cubelake.runs import doubt
+from cubelake.runs.first_writers import signature
+from cubelake.runs.record import RunName, RunRecord, of_unknown_project
+from cubelake.security.tokens import NO_PROJECT, Projects, is_member
+
+RunsByName = dict[str, set[SingleRun]]  # in each stream of an upload
+# The same for any bytes, dates and project, so that it tells an outsider no more than it must.
+NOT_YOURS = "this token may not write under that name or those keys: choose others"
+NOT_OPEN = (
+    f"that name or those keys are a project's, or may be, so {NO_PROJECT!r} cannot open them. Name"
+    " that project, or choose others. Upload open runs apart from private ones"
+)
+AWAITS_OTHER_SITES = (
+    "that name or those keys may be a project's at a site that has not been heard since this one"
+    " started. Nothing was saved: send it again once that site answers"
+)
+MAY_BE_LOST = "may be a project's run that a rescue has lost"
+UNSURE = (
+    "is open here, but a site that cannot be asked may have these keys for one of your projects."
+    " Nothing was saved: name the `project`, or wait for that site. To add to open data meanwhile,"
+    f" give the project {NO_PROJECT!r}"
+)
+
+
+@dataclass(frozen=True)
+class Owners:
+    by_name: dict[str, Owner] = field(default_factory=dict)  # of each stream asked for
+    by_keys: dict[str, str] = field(default_factory=dict)  # the project of each default name
+    begins: list[RunName] = field(default_factory=list)  # projects' runs that no site has shown
+    elsewhere: Collection[str] = ()  # the default names that other sites have shown
+    is_unsure: bool = False  # whether a site could not be asked
+
+    def project_of(self, one: UploadedField) -> str:
+        return self.by_name.get(one.stream, OPEN).project
+
+    def by_run(self, view: View, fields: list[UploadedField]) -> dict[Run, list[UploadedField]]:
+        runs = by_run(view, fields).items()
+        return {run._replace(project=self.by_keys.get(run.name, "")): own for run, own in runs}
+
+    def first_writers(self, view: View, terms: Terms) -> list[RunRecord]:
+        """Returns facts that record the owners of open runs, and of those that may turn out so."""
+        facts = []
+        for name, project in self.by_keys.items():
+            record = view.record(RunName(name))
+            owners = owners_of(record)
+            if terms.writer and not (owners or name in self.elsewhere):
+                owners = frozenset([SUBJECT + terms.writer.subject])
+                owners |= signature(view.site) if self.is_unsure else set()
+            if owners - record.writers and (not project or doubt.is_stand_in(project)):
+                facts.append(RunRecord(record.run, writers=owners))
+        return facts
+
+    def check(self, view: View) -> None:
+        """Raises Unavailable if another writer has begun or published a name meanwhile."""
+        for run in self.begins:
+            check_may_begin(view, run)
+        named = ((view.owner_by_name(name), own) for name, own in self.by_name.items())
+        if any(now not in (None, own) for now, own in named) or any(
+            view.project_by_keys(name) not in (None, own) for name, own in self.by_keys.items()
+        ):
+            raise Unavailable("another writer has just begun or published that run; send it again")
+
+    def charge(
+        self, view: View, site: str, new: list[UploadedField], counts: Callable[[str], bool]
+    ) -> dict[str, int]:
+        """The bytes that each project gains. Raises OverQuota.
+
+        `counts` says of each waiting step whether its parts' room is taken.
+        """
+        charges: Counter[str] = Counter()
+        for one in new if any(self.by_keys.values()) else ():
+            charges[self.project_of(one)] += one.size
+        for project, more in charges.items():
+            _check_quota(view, site, project, more, counts)
+        return dict(charges)
+
+    def for_commit(
+        self, steps: dict[tuple[str, int], list[UploadedField]], charges: dict[str, int]
+    ) -> Ownership | None:
+        """`steps`: the new fields, by the stream and sequence that they are to have."""
+        owned = {name: self.by_name.get(own[0].stream, OPEN) for (name, _), own in steps.items()}
+        owned = {name: owner for name, owner in owned.items() if owner.project}
+        return Ownership(owned, self.by_keys, charges) if self.by_keys else None
+
+
+def _check_quota(
+    view: View, site: str, owner: str, more: int, counts: Callable[[str], bool]
+) -> None:
+    """A run in doubt counts for each project that it may turn out to be."""
+    is_in_doubt = doubt.is_stand_in(owner)
+    for project in doubt.projects_of(owner) if is_in_doubt else [owner]:
+        if (quota := view.quotas.get(project)) is None:
+            continue
+        doubted = (one for one in view.count_by_project() if doubt.is_stand_in(one))
+        own = [project, *(one for one in doubted if project in doubt.projects_of(one))]
+        waiting = waiting_bytes(view, project, counts)
+        if (use := sum(map(view.use_of, own)) + waiting) + more > quota:
+            raise OverQuota(
+                f"{project} keeps {use:,} bytes at {site}, and {more:,} more would pass its quota"
+                f" of {quota:,}. They were not saved: wait for steps to expire, or ask the site's"
+                " admin for more"
+                + f". {waiting:,} of them are parts that wait for others" * bool(waiting)
+                + ". If the run is not that project's, name its own" * is_in_doubt
+            )
+
+
+async def find_owners(
+    catalog: Replica,
+    registry: Registry,
+    summaries: Summaries,
+    fields: list[UploadedField],
+    terms: Terms,
+) -> Owners:
+    """This site's catalog decides, and asks the others about what it cannot know."""
+    view = catalog.view
+    samples = list({(one.stream, one.variable): one for one in fields}.values())
+    known = all(view.owner_by_name(one.stream) and view.streams_of(one.variable) for one in samples)
+    is_all_open = known and not (terms.project or view.has_projects)
+    if is_all_open and (registry.is_alone or _goes_on_openly(view, samples, terms)):
+        return Owners()
+    runs = _runs_by_name(view, fields)
+    if not known:
+        await catalog.sync()
+    if terms.project and not terms.dry_run:
+        await _settle_doubts(catalog, registry, runs, terms.project, terms.projects)
+    owners = await _ask_and_choose(catalog.view, registry, summaries, runs, terms)
+    _refuse_to_open_other_keys(catalog.view, samples, owners)
+    for run in owners.begins:
+        await registry.prepare(run)
+    owners.check(catalog.view)
+    return owners
+
+
+def _refuse_to_open_other_keys(view: View, samples: list[UploadedField], owners: Owners) -> None:
+    def is_new(one: UploadedField) -> bool:
+        return not (view.streams_of(one.variable) and view.owner_by_name(one.stream))
+
+    new = (one for one in samples if owners.project_of(one) and is_new(one))
+    for one in (one for one in new if owners.by_name[one.stream].published):
+        variable = view.variable(one.variable)
+        record = view.record(RunName(simulation_name(variable), owners.project_of(one)))
+        if was_left_out(own := exact_name(variable), record):
+            raise Conflict(
+                f"{own} have the default name of a published run, {record.run.name!r}, and would"
+                " be open with it. Nothing was saved: give them another `expver`"
+            )
+
+
+def refuse_an_outsider(
+    view: View, variables: Iterable[Variable], streams: Iterable[str], terms: Terms
+) -> None:
+    """Comes before an upload is described or compared, which would tell of a project's run."""
+    if terms.projects is None or not view.has_projects:
+        return
+    names = {simulation_name(one) for one in variables if GRID_FILE_KEY not in one.key}
+    taken = {view.project_by_keys(name) or "" for name in names}
+    taken.update((view.owner_by_name(name) or OPEN).project for name in streams)
+    unknown = doubt.stand_in(None)
+    if unknown in taken and view.projects_known == [unknown]:
+        raise Unavailable(AWAITS_OTHER_SITES)
+    _require_member(taken, terms)
+
+
+def _require_member(projects: set[str], terms: Terms) -> None:
+    if not all(is_member(terms.projects, project) for project in projects):
+        raise Forbidden(NOT_OPEN if terms.waives_projects else NOT_YOURS)
+
+
+def refuse_if_taken(taken: dict[str, str], terms: Terms) -> None:
+    """Refuses open keys that another site has for a project, though no record here says so yet."""
+    for name, project in taken.items():
+        _choose({"", project}, terms, name)
+
+
+def opened_by(view: View, fields: list[UploadedField], terms: Terms, owners: Owners) -> list[str]:
+    """The streams that a project's member is about to begin with no project, perhaps by a slip."""
+    samples = {one.stream: one for one in fields} if terms.projects else {}
+    return sorted(
+        name
+        for name, one in samples.items()
+        if not (owners.project_of(one) or view.owner_by_name(name))
+        and GRID_FILE_KEY not in view.variable(one.variable).key
+    )
+
+
+async def _ask_and_choose(
+    view: View, registry: Registry, summaries: Summaries, runs: RunsByName, terms: Terms
+) -> Owners:
+    """Keys that turn out to be open are reserved as such, so that the writer need not ask again."""
+    asked = [name for name in _default_names(*runs.values()) if _must_ask(view, name, terms)]
+    holders = await registry.owners_elsewhere(asked)
+    owners = _Chooser(view, terms, holders, summaries).choose(runs)
+    for name, project in owners.by_keys.items():
+        is_lost = _may_be_lost_run(view, name, terms)
+        # A doubt ends by a guess, once no other site turns out to have the run.
+        is_guess = doubt.is_stand_in(project) and view.project_by_keys(name) is None
+        must_say = is_lost if is_guess else not project and (is_lost or terms.projects)
+        if must_say and not holders.has_open(view, name):
+            why = MAY_BE_LOST if is_lost else "this token is in a project"
+            raise BadRequest(
+                f"{name!r} would be open to all, for good, and {why}. Nothing was saved:"
+                f" name the `project`, or give {NO_PROJECT!r} for none"
+            )
+    if holders.silent or terms.dry_run or (terms.projects == () and not terms.waives_projects):
+        return owners
+    free = (one for one in asked if not (owners.by_keys[one] or any(holders.projects_of(one))))
+    if await registry.reserve([*map(RunName, free)]):
+        return owners
+    return _Chooser(view, terms, replace(holders, silent=True), summaries).choose(runs)
+
+
+def _may_be_lost_run(view: View, name: str, terms: Terms) -> bool:
+    is_admins = terms.projects is None and view.may_lack_runs
+    was_found = view.record(of_unknown_project(name)).reserved and not terms.running
+    return (is_admins or was_found or terms.has_rescued) and not terms.means_open
+
+
+def _runs_by_name(view: View, fields: list[UploadedField]) -> RunsByName:
+    """A grid file has none."""
+    samples = [*{(one.stream, one.variable, one.moment[0]): one for one in fields}.values()]
+    found: RunsByName = {name: set() for name in sorted({one.stream for one in samples})}
+    for run, own in by_run(view, samples).items():
+        for name in {one.stream for one in own}:
+            found[name].add(SingleRun(run.name, run.base))
+    return found
+
+
+def _default_names(*runs: set[SingleRun]) -> list[str]:
+    return sorted({run.name for own in runs for run in own})
+
+
+async def _settle_doubts(
+    catalog: Replica, registry: Registry, runs: RunsByName, named: str, own: Projects
+) -> None:
+    """A writer who names the project of steps that were saved in doubt ends that doubt."""
+    for default in _default_names(*runs.values()):
+        here = catalog.view.project_by_keys(default) or ""
+        if doubt.may_become(here, named) and is_member(own, here):
+            await registry.prepare(run := RunName(default, named))
+            check_may_begin(catalog.view, run)
+            await registry.settle(run)
+            if catalog.view.project_by_keys(default) == here:
+                raise Unavailable("the run's owner was being settled; send it again")
+
+
+def _goes_on_openly(view: View, samples: list[UploadedField], terms: Terms) -> bool:
+    """It goes by the names that saved streams have, since working them out is slow."""
+    names = {name for one in samples for name in view.streams_of(one.variable)[0].default_names}
+    return not any(_must_ask(view, one, terms) for one in names)
+
+
+def _must_ask(view: View, default: str, terms: Terms) -> bool:
+    if (project := view.project_by_keys(default)) != "":
+        return project is None
+    return not _is_meant_open(view, default, terms) or _is_contested(view, default)
+
+
+def _is_contested(view: View, default: str) -> bool:
+    """Whether a project has used these open keys too, as it can behind a cut."""
+    return any(view.recorded_owners(default))
+
+
+def _is_meant_open(view: View, default: str, terms: Terms) -> bool:
+    """Whether this writer can only mean open data by these keys. If not, it may mean a project."""
+    return terms.projects == () or view.is_surely_open(default)
+
+
+class _Chooser:
+    """Gives each stream of an upload its owner, from what this site knows and others have said."""
+
+    def __init__(self, view: View, terms: Terms, holders: Holders, summaries: Summaries) -> None:
+        self._view, self._terms, self._holders, self._summaries = view, terms, holders, summaries
+        self.owners = Owners(elsewhere=holders.found.keys(), is_unsure=holders.silent)
+
+    def choose(self, runs: RunsByName) -> Owners:
+        for name, own in runs.items():
+            project = self._project_of(name, defaults := _default_names(own))
+            shown = bool(project) and _is_published(self._view, name, project, own)
+            self.owners.by_name[name] = self._view.owner_by_name(name) or Owner(project, shown)
+            self.owners.by_keys.update(dict.fromkeys(defaults, project))
+        return self.owners
+
+    def _project_of(self, name: str, defaults: list[str]) -> str:
+        named, heard = self._view.owner_by_name(name), self._summaries.owner_of(name)
+        here = {
+            one for one in (named and named.project, *map(self._here, defaults)) if one is not None
+        }
+        taken = here.union(*map(self._elsewhere, defaults))
+        if heard and not here and not doubt.is_stand_in(heard.project):
+            taken.add(heard.project)
+        project = _choose(taken, self._terms, name)
+        if project and project not in taken and not self._terms.dry_run:
+            self.owners.begins.extend(RunName(one, project) for one in defaults)
+        if defaults and self._may_mean_another(project, defaults):
+            if here:
+                raise Unavailable(f"{name!r} {UNSURE}")
+            project = doubt.stand_in(self._terms.projects)
+        return project
+
+    def _here(self, default: str) -> str | None:
+        return self.owners.by_keys.get(default, self._view.project_by_keys(default))
+
+    def _elsewhere(self, default: str) -> set[str]:
+        """Returns the projects that have these keys at other sites, as far as they bear on it."""
+        here, terms = self._here(default), self._terms
+        theirs = self._holders.projects_of(default)
+        if here is not None:  # A project's run goes on, but open data must give way to one.
+            return set() if here else theirs
+        theirs |= self._view.former_projects(default)  # Keys stay a project's for good.
+        if self._holders.silent:
+            theirs.update(self._view.recorded_owners(default))
+        own = {one for one in theirs if one and is_member(terms.projects, one)}
+        return (theirs & {terms.project}) or own or (theirs - {""}) or theirs
+
+    def _may_mean_another(self, project: str, defaults: list[str]) -> bool:
+        """Whether a silent site may have these keys for one of the writer's other projects."""
+        view, projects = self._view, self._terms.projects
+        if doubt.is_stand_in(project):
+            return project != doubt.stand_in(projects)
+        if project or not self._holders.silent:
+            return False
+        if projects is None and not (view.projects_known or self._holders.unacquainted):
+            return False
+        return not all(_is_meant_open(view, one, self._terms) for one in defaults)
+
+
+def _is_published(view: View, name: str, project: str, runs: set[SingleRun]) -> bool:
+    """Whether the runs are. Raises Conflict if the name would gain runs of the other kind."""
+    published = {run for run in runs if view.is_published(project, run)}
+    is_open = named.published if (named := view.owner_by_name(name)) else bool(published)
+    unfit = runs - published if is_open else published
+    if unfit and named and (not is_open or view.format < 5):
+        unfit = {run for run in unfit if name not in view.names_of(project, run)}
+    if unfit and is_open:
+        raise Conflict(
+            f"{name!r} is published, and would open a private run, {min(map(str, unfit))!r}."
+            " Save that under another name, or publish it first"
+        )
+    if unfit:
+        raise Conflict(
+            f"{name!r} holds a private run at this site, and would hide a published run."
+            " Publish the private run first, or save the other under another name"
+        )
+    return is_open
+
+
+def _choose(projects: set[str], terms: Terms, name: str) -> str:
+    """The upload's project. `projects` already have its name or keys; "" is open data."""
+    _require_member(projects, terms)
+    wanted = projects | ({terms.project} if terms.project else set())
+    if len(wanted) > 1:
+        whose = " and ".join(f"of {one}" if one else "open to all" for one in sorted(projects))
+        raise Conflict(
+            f"the name or the keys of {name!r} are already {whose}. A simulation has one project"
+            " for good: use another name and `expver`"
+        )
+    return next(iter(wanted), "")

@@ -1,0 +1,189 @@
+"""Saves what other sites offer, round after round. Copies and mirrors both go through here."""
+
+import contextlib
+from abc import ABC, abstractmethod
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+
+from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.records import CopySpacing, Declare, MirrorBasis
+from cubelake.errors import Conflict, CubelakeError
+from cubelake.flow.fair_queue import FairQueue
+from cubelake.gateway.federation.routes import Routes
+from cubelake.gateway.ingest.fields import Terms
+from cubelake.gateway.ingest.ingest import Ingest
+from cubelake.gateway.reading.fetching.reader import FieldReader
+from cubelake.gateway.replication.calls import ListSteps, Offer
+from cubelake.gateway.replication.grid_files import GridFileComparer
+from cubelake.gateway.replication.link import Link
+from cubelake.gateway.replication.rounds import Round
+from cubelake.gateway.runs.calls import Amend, StepQuery
+from cubelake.gateway.runs.spreading import Spreader
+from cubelake.grib.grids.gridfields import FOR_GOOD, stream_of
+from cubelake.model.field import GridSpec
+from cubelake.model.moments import Moment
+from cubelake.protocol.api import Copied
+from cubelake.query import Schedule
+
+ROUNDS_AT_ONCE = 2  # Each holds up to a gigabyte.
+Offers = dict[str, Offer]  # of one simulation, by site
+
+
+class Pass(ABC):
+    """One way through the sources' steps, by simulation and then by time."""
+
+    def __init__(self, expires: str | None, analyst: str, done: Copied) -> None:
+        self.expires, self.analyst, self.done = expires, analyst, done
+        self.queues: list[FairQueue] = []  # of its own, in which each round needs a turn
+
+    @property
+    def position(self) -> tuple[str, Moment] | None:
+        after = self.done.after
+        return (after.simulation, (after.base, after.lead)) if after else None
+
+    @abstractmethod
+    async def next_offers(self) -> Offers:
+        """Returns what comes after its position, or nothing at the end."""
+
+    def choose(self, offers: Offers) -> tuple[Offers, MirrorBasis | None]:
+        """Returns what to save of them, now that this site knows all that their sites did."""
+        return offers, None
+
+    @abstractmethod
+    async def recover(self, error: CubelakeError, failures: int) -> None:
+        """Raises, unless the pass is to go on. So many rounds have failed at this position."""
+
+
+def sources_of(routes: Routes, steps: StepQuery, named: Sequence[str] = ()) -> list[str]:
+    sites = named or (steps.request and steps.request.sites) or routes.sites
+    return [site for site in map(routes.check_site, sites) if site != routes.here]
+
+
+class Drawer:
+    def __init__(
+        self,
+        catalog: Replica,
+        routes: Routes,
+        reader: FieldReader,
+        spreader: Spreader,
+        ingest: Ingest,
+        grid_files: GridFileComparer,
+    ) -> None:
+        self._catalog, self._routes, self._reader = catalog, routes, reader
+        self._spreader, self._ingest, self._grid_files = spreader, ingest, grid_files
+        self._turns = FairQueue(ROUNDS_AT_ONCE)
+
+    def expiry(self, expires: str | None) -> float:
+        return self._ingest.expiry(expires)
+
+    async def keep(self, steps: StepQuery, expires: str | None) -> float | None:
+        """Extends the steps that are here, and returns the first of their expiries."""
+        lengthen = Amend(steps, self.expiry(expires))
+        return (await self._routes.ask(self._routes.here, lengthen, expected=2.0)).first_expiry
+
+    async def run(self, work: Pass) -> None:
+        """Goes on from the pass's position, and keeps its `done` up to date."""
+        failures, failed_at = 0, work.position
+        while offers := await work.next_offers():
+            try:
+                await self._take_turn(work, offers)
+            except CubelakeError as error:
+                failures = failures + 1 if failed_at == work.position else 1
+                failed_at, work.done.arrived = work.position, 0
+                await work.recover(error, failures)
+            else:
+                await self._declare(offers)
+                await self._copy_spacing(offers)
+
+    async def _take_turn(self, work: Pass, offers: Offers) -> None:
+        queues, done = [*work.queues, self._turns], work.done
+
+        def is_awaited() -> bool:
+            return any(queue.waiting for queue in queues)
+
+        async with contextlib.AsyncExitStack() as turns:
+            for queue in queues:
+                await turns.enter_async_context(queue.turn(work.analyst))
+            if (name := next(iter(offers.values())).simulation) not in done.simulations:
+                await self._prepare(offers, work.analyst, is_awaited)
+                done.simulations.append(name)
+            await self._learn(offers)
+            offers, basis = work.choose(offers)
+            terms = _terms(offers, work.expires, basis)
+            await self._round(offers, terms, work.analyst, done, is_awaited)
+
+    async def _learn(self, offers: Offers) -> None:
+        for site, offer in offers.items():
+            await self._spreader.relay([one.run for one in offer.records], site, self._routes.here)
+
+    async def _round(
+        self,
+        offers: Offers,
+        terms: Terms,
+        analyst: str,
+        done: Copied,
+        is_awaited: Callable[[], bool],
+    ) -> None:
+        with contextlib.ExitStack() as stack:
+            links = {site: Link(self._routes, site, analyst, is_awaited) for site in offers}
+            for link in links.values():
+                stack.callback(link.close)
+            work = Round(self._catalog, self._reader, self._ingest, links, offers, terms, done)
+            await work.run(is_awaited)
+
+    async def _prepare(self, offers: Offers, analyst: str, is_awaited: Callable[[], bool]) -> None:
+        """Brings the grid files that this site lacks."""
+        for site, offer in offers.items():
+            grids = {stream_of(name): grid for name, grid in offer.grids.items()}
+            for name in offer.grid_files:
+                await self.bring_grid_file(site, grids[name], offer.project, analyst, is_awaited)
+
+    async def bring_grid_file(
+        self, site: str, grid: GridSpec, project: str, analyst: str, is_awaited: Callable[[], bool]
+    ) -> None:
+        """Raises Conflict if this site has another one."""
+        if await self._grid_files.adopt(site, grid, project):
+            return
+        projects = (project,) if project else ()  # Outsiders do not see a private run's file.
+        call = ListSteps(StepQuery(stream_of(grid.name), projects=projects), None)
+        if offer := (await self._routes.ask(site, call, expected=2.0)).offer:
+            await self._learn(file := {site: offer})
+            terms = Terms(FOR_GOOD, projects=projects)
+            await self._round(file, terms, analyst, Copied(self._routes.here), is_awaited)
+
+    async def _declare(self, offers: Offers) -> None:
+        """What was declared before records were kept is only with the source's variables."""
+        view, news = self._catalog.view, defaultdict(list)
+        for offer in offers.values():
+            for theirs, packed in offer.schedules.items():
+                declared = Schedule.unpack(packed).declared
+                number = view.numbers.get(offer.variables[theirs].identity)
+                if number is None or Schedule.unpack(view.cadence(number)).declared.includes(
+                    declared
+                ):
+                    continue
+                news[declared].append(number)
+        for declared, numbers in news.items():
+            await self._catalog.propose(Declare(numbers, declared.pack()))
+
+    async def _copy_spacing(self, offers: Offers) -> None:
+        view, alike = self._catalog.view, defaultdict(list)
+        for offer in offers.values():
+            for theirs, packed in offer.schedules.items():
+                if (number := view.numbers.get(offer.variables[theirs].identity)) is not None:
+                    alike[view.cadence(number), packed].append(number)
+        for (packed, original), numbers in alike.items():
+            if (own := Schedule.unpack(packed)) != own.spaced_like(Schedule.unpack(original)):
+                await self._catalog.propose(CopySpacing(numbers, original))
+
+
+def _terms(offers: Offers, expires: str | None, mirror: MirrorBasis | None = None) -> Terms:
+    """A copy is saved as by a writer who is in its project and no other."""
+    projects = {offer.project for offer in offers.values()}
+    if len(projects) > 1:
+        raise Conflict(
+            "two projects have a run of that name: choose one with the selector's `site`"
+        )
+    project = projects.pop()
+    member_of = (project,) if project else ()
+    return Terms(expires, project=project or None, projects=member_of, mirror=mirror)

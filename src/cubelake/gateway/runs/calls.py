@@ -1,0 +1,165 @@
+"""What sites ask each other about simulations. A name here is a default name, without any run."""
+
+from typing import NamedTuple
+
+import msgspec
+
+from cubelake.catalog.records import NoteRivals
+from cubelake.model.field import Variable
+from cubelake.model.moments import Moment
+from cubelake.protocol.api import Changed
+from cubelake.query import Request
+from cubelake.runs.attempts import Senders
+from cubelake.runs.record import FieldSelection, RunName, RunRecord, Versions
+from cubelake.runs.versions import Version
+from cubelake.security.tokens import Projects
+from cubelake.transport import Call
+
+Key = tuple[int, Moment]  # a variable's number here, and a moment
+
+
+class Run(NamedTuple):
+    """A simulation, by its keys."""
+
+    name: str
+    base: int | None  # of an operational forecast, each of whose runs is a simulation
+    project: str = ""  # Another project's fields under the same keys are no part of it.
+
+    @property
+    def of_record(self) -> RunName:
+        return RunName(self.name, self.project)
+
+
+class Span(NamedTuple):
+    run: Run
+    first: Moment
+    last: Moment
+
+
+class Held(NamedTuple):
+    """What a site has of a span's simulation."""
+
+    anything: bool  # that is live, under the name
+    in_span: bool
+    head: Moment | None  # the latest step that is not hidden
+
+
+class Surveyed(msgspec.Struct):
+    held: list[Held]
+    restarts: list[None]  # A release that knows no format 5 requires it, empty.
+    format: int = 2
+    # For each span and member, the packed moments that have a field, even a withdrawn one.
+    steps: list[dict[int, bytes]] = []
+    writers: list[str] = []  # the sites that it knows to have written any of the simulations
+    taken: dict[str, str] = {}  # the project that has each open run's keys there, by default name
+    is_unnoted: bool = False  # Its catalog was too slow to hold back its own uploads of the steps.
+
+
+class Survey(Call[Surveyed]):
+    """Asks what the site holds of some spans.
+
+    It also tells the site that the caller writes these simulations, unless it is `rehearsing`.
+    """
+
+    caller: str
+    spans: list[Span]
+    restarts: list[None]  # as in Surveyed
+    saving: bool = False  # whether the caller is about to save those steps
+    rehearsing: bool = False  # whether it asks for a dry run
+    turn: float = 0.0  # seconds for which the site's own uploads of them should wait, if `saving`
+
+
+class Place(NamedTuple):
+    """Where a site has a field, by its own numbers."""
+
+    stream: str
+    sequence: int
+    variable: int
+
+    def is_in(self, fields: FieldSelection) -> bool:
+        return fields.stream == self.stream and fields.has(self.variable, self.sequence)
+
+
+class Occupants(NamedTuple):
+    """Some fields that one member has in steps of an upload."""
+
+    member: int
+    moments: bytes
+    rank: tuple[float, float] | None  # of their attempt. None if it is that of their whole steps.
+    is_sent: bool = False  # whether the upload has their keys
+    is_readable: bool = True  # or else withdrawn
+
+
+class Compared(msgspec.Struct):
+    digests: dict[int, bytes]  # by place among the fields asked, of those that the site can read
+    latest: list[Moment | None]  # each variable's last readable field, from the span's first on
+    seen: Versions | None = None  # of the site's record. None if it lacks the run
+    places: dict[int, Place] = {}  # of its lost fields, and of the others if asked for
+    mark: str = ""
+    in_doubt: bool = False  # Just one of the two sites knows the project, so their records differ.
+    expiries: dict[int, float] = {}  # as `places`
+    occupants: list[Occupants] | None = None  # None from a release that knows no format 5
+    versions: dict[int, Version] = {}  # of the fields that it can read or has lost
+    mixed: dict[int, int] = {}  # for each left-over field, the attempt that left it
+    twins: list[tuple[Variable, list[int]]] = []  # each with the fields whose periods it has
+    senders: dict[int, Senders] = {}  # as `versions`, from format 6 on
+    unconfirmed: list[int] = []  # the fields that have yet to learn their whole expiry
+    withdrawn_in: dict[int, str] = {}  # the name under which it has each withdrawn field
+    runs_by_name: dict[str, list[str]] = {}  # the default names of the runs under its fields' names
+
+
+class Compare(Call[Compared]):
+    span: Span
+    variables: list[Variable]
+    which: bytes  # int64 for each field: its place among the variables
+    moments: bytes
+    places: bool = False
+    job: int = 0  # Only a release that knows no format 5 sets these two.
+    ahead: bool = False  # for `supersede`, which is refused
+
+
+class Preview(Call[list[Changed]]):
+    """Asks what these facts would hide at the site."""
+
+    facts: list[RunRecord]
+    spared: tuple[FieldSelection, ...] = ()  # Only a release that knows no format 6 sets it.
+
+
+class Tell(Call[None]):
+    restarts: list[None] = []  # A release that knows no format 5 sends this and `sent`, empty.
+    rivals: list[NoteRivals] = []
+    sent: list[None] = []
+
+
+class StepQuery(msgspec.Struct):
+    """Some steps, by a name or a selector."""
+
+    name: str | None = None
+    request: Request | None = None
+    first: int = 1  # sequences, with a name
+    last: int | None = None
+    projects: Projects = ()  # that the caller is a member of
+
+
+class StepCounts(msgspec.Struct):
+    """Counts of steps."""
+
+    live: int = 0
+    expired: int = 0
+    first_expiry: float | None = None
+    sources: list[str] = []
+    keys: dict[str, dict[str, str]] = {}  # of each simulation, by its default name
+    foreign: bool = False  # whether any is of a project that the caller is not in
+    live_at: bytes = b""  # the packed moments of the live steps, and of the expired ones
+    expired_at: bytes = b""
+    format: int = 4  # Without it, a gateway of format 4 would change a run and leave this site out.
+
+
+class Amend(Call[StepCounts]):
+    """Extends the steps, or else only tells what the site has of them."""
+
+    steps: StepQuery
+    expires: float | None = None
+
+    def needs_format(self) -> int:
+        return 5 if self.steps.request and self.steps.request.only else 4

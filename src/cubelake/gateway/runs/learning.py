@@ -1,0 +1,94 @@
+"""Takes other sites' news of a run. From format 6 on, no silent site holds that up."""
+
+import asyncio
+import contextlib
+import functools
+from collections.abc import Awaitable, Callable
+
+from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.records import Learn
+from cubelake.catalog.view import View
+from cubelake.errors import Unavailable
+from cubelake.gateway.federation.asking import Asker
+from cubelake.gateway.reading.fetching.reader import FieldReader
+from cubelake.gateway.runs import older_news, sparing
+from cubelake.host.process import Background
+from cubelake.runs import holes
+from cubelake.runs.record import RunName, RunRecord, in_turns
+from cubelake.transport.server import Handlers
+
+ROUNDS = 5  # of comparing, since fields may be saved during each
+
+
+class Learner:
+    def __init__(
+        self,
+        catalog: Replica,
+        asker: Asker,
+        reader: FieldReader,
+        background: Background,
+        compare_noted: Callable[[str], Awaitable[None]],
+    ) -> None:
+        self._catalog, self._asker, self._reader = catalog, asker, reader
+        self._background, self._compare_noted = background, compare_noted
+        self._comparing: dict[RunName, asyncio.Task[None]] = {}
+        self.handlers: Handlers = {
+            older_news.Brought: functools.partial(older_news.answer, catalog, asker)
+        }
+
+    async def learn(self, news: RunRecord) -> None:
+        """Leaves the record as it is if the news cannot be taken yet.
+
+        Subscribers have gone on during a maintenance, so the site must log its changes in the order
+        in which they were made. What a restart hides depends on that order too.
+        """
+        view = self._catalog.view
+        is_returning, streams = not view.maintenance.serves, view.streams_of_run(news.run.name)
+        keeps_order = streams and (is_returning or _has_restart(news))
+        seen = holes.as_before(view.record(news.run), news, view.format).seen
+        for piece in in_turns(news, seen) if keeps_order else [news]:
+            await self._learn(piece)
+            if self._lacks(piece):
+                return
+
+    def _lacks(self, news: RunRecord) -> bool:
+        view = self._catalog.view
+        return holes.as_before(view.record(news.run), news, view.format).lacks(news.seen)
+
+    async def _learn(self, news: RunRecord) -> None:
+        while earlier := self._comparing.get(news.run):
+            await asyncio.wait([earlier])
+        view = self._catalog.view
+        if view.contested_by(news) or view.comparisons_for_news(news) or _meets_rivals(view, news):
+            # After a long cut this takes longer than the caller waits, and must then go on.
+            self._comparing[news.run] = task = self._background.spawn(self._compare_and_learn(news))
+            await asyncio.wait([task])
+        else:
+            await self._catalog.propose(Learn(news, different=()))
+
+    async def _compare_and_learn(self, news: RunRecord) -> None:
+        try:
+            if _meets_rivals(self._catalog.view, news):
+                await self._compare_noted(news.run.name)
+            for _ in range(ROUNDS):
+                with contextlib.suppress(Unavailable), self._catalog.pinned():
+                    await self._catalog.propose(await self._judged(news))
+                if not self._lacks(news):
+                    return
+        finally:
+            del self._comparing[news.run]
+
+    async def _judged(self, news: RunRecord) -> Learn:
+        if (view := self._catalog.view).format < 6:
+            return await older_news.judged(view, self._reader, self._asker, news)
+        return await sparing.judged(view, self._reader, news)
+
+
+def _has_restart(news: RunRecord) -> bool:
+    return any(one.restart for one in news.scopes.values())
+
+
+def _meets_rivals(view: View, news: RunRecord) -> bool:
+    """A restart from before an upgrade has no fingerprints, so overlaps are compared first."""
+    is_bare = any(one.restart and not one.unchanged for one in news.scopes.values())
+    return is_bare and view.format >= 6 and any(name == news.run.name for name, _ in view.rivals)

@@ -1,6 +1,0 @@
-"""From a short list of hosts to everything that a federation's machines need."""
-
-from cubelake.security.federation.bundles import Federation, init_federation
-from cubelake.security.federation.description import Description, read_description
-
-__all__ = ["Description", "Federation", "init_federation", "read_description"]
