@@ -18,7 +18,7 @@ from cubelake.kernel.layers import LAYER_ROWS
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moments, time_key
 from cubelake.placement.depth import shared_lane_bytes
-from cubelake.protocol.formats import NEWEST_FORMAT
+from cubelake.protocol.formats import FORMAT
 
 FIELD_BYTES = 100_000_000
 DAY = 86400
@@ -104,7 +104,7 @@ def build(simulations: Iterator[Simulation], nodes: list[str]) -> State:
         assert outcome
         return outcome
 
-    apply(records.Upgrade(NEWEST_FORMAT))
+    apply(records.Upgrade(FORMAT))
     for simulation in simulations:
         apply(records.Define(simulation.variables, [GRID]))
         numbers = np.array([state.numbers[one.identity] for one in simulation.variables])

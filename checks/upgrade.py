@@ -35,9 +35,9 @@ from cubelake.grib import decode
 from cubelake.grib.synthetic import climate_field
 from cubelake.local import LocalCluster
 from cubelake.node.shards.file import DamagedShard, Shard
-from cubelake.protocol.formats import NEWEST_FORMAT
+from cubelake.protocol.formats import FORMAT
 
-RELEASES = {1: "5a6c5d5", 2: "5957533", 3: "69555ef5", 4: "238e1e2e", 5: "00f00b94"}  # by format
+RELEASES = {1: "5a6c5d5", 2: "5957533", 3: "69555ef5", 4: "238e1e2e", 5: "00f00b94", 6: "8d14093c"}
 SITES = ("kestrel", "lynx")
 SETTLE_WAIT, REWRITE_WAIT = 120.0, 600.0
 BOX = {"type": "boundingbox", "points": [[10, 10], [40, 60]]}
@@ -206,25 +206,10 @@ def formats_of(lake: cubelake.Lake) -> set[int]:
     return {lake.status(site)["catalog"].get("format", 1) for site in SITES}
 
 
-def upgrade(cluster: LocalCluster, names: list[str], env: dict[str, str]) -> None:
-    """Restarts each process in turn. Each site must keep its format until all have been."""
-    with cluster.connect() as lake:
-        before = formats_of(lake)
-        for name in names:
-            assert formats_of(lake) == before or cluster.config.locate(name)[1] == "catalog", (
-                "the site took up the new format too soon"
-            )
-            cluster.stop(name)
-            cluster.start(name, env=env)
-            if name != names[-1]:  # The rewriting then begins, and must meet the kills.
-                settle(cluster)
-            click.echo(f"upgraded {name}")
-
-
 def wait_for_the_format(cluster: LocalCluster) -> None:
     deadline = time.monotonic() + SETTLE_WAIT
     with cluster.connect() as lake:
-        while formats_of(lake) != {NEWEST_FORMAT}:
+        while formats_of(lake) != {FORMAT}:
             assert time.monotonic() < deadline, "the sites did not move on"
             time.sleep(0.2)
 
@@ -270,7 +255,7 @@ def check_afterwards(cluster: LocalCluster, load: Load) -> None:
 
 
 def check_site(cluster: LocalCluster, status: dict[str, Any]) -> None:
-    assert status["catalog"]["format"] == NEWEST_FORMAT and status["catalog"]["lake"], (
+    assert status["catalog"]["format"] == FORMAT and status["catalog"]["lake"], (
         "the site did not move on"
     )
     assert not status["failing_jobs"], status["failing_jobs"]
@@ -299,7 +284,7 @@ def main(
     catalog: str, order: str, nodes: int, seed: int, streams: int, steps: int, stored: int
 ) -> None:
     with tempfile.TemporaryDirectory() as scratch, LocalCluster(Path(scratch, "lake")) as cluster:
-        rolling, earlier = stored == max(RELEASES), running(stored, Path(scratch))
+        earlier = running(stored, Path(scratch))
         configure(cluster, earlier, sites=SITES, nodes=nodes, catalog=catalog)
         names = [name for role in ORDERS.get(order, [None]) for name in cluster.names(role=role)]
         if order == "shuffled":
@@ -309,15 +294,11 @@ def main(
             assert formats_of(lake) == {stored}, f"{earlier} is not that release"
         load = Load(cluster, seed, streams, steps)
         load.write_old_streams()
-        if not rolling:
-            if stored > 1:
-                seal(cluster, stored)
-            cluster.down()
-            cluster.up()
+        if stored > 1:
+            seal(cluster, stored)
+        cluster.down()
+        cluster.start(*names)
         with load:
-            if rolling:
-                seal(cluster, stored)
-                upgrade(cluster, names, {})
             wait_for_the_format(cluster)
             load.upgraded.set()
             kill_nodes_until_rewritten(cluster, random.Random(seed))

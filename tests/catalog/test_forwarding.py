@@ -41,7 +41,7 @@ class Link:
 @contextlib.asynccontextmanager
 async def site(folder, others):
     """Every gateway has begun its era."""
-    log = LogReplicas(format=5)
+    log = LogReplicas()
     async with contextlib.AsyncExitStack() as stack:
         starting = (gateway(folder / "catalog", log) for _ in range(others + 1))
         sequencer, *origins = [await stack.enter_async_context(one) for one in starting]
@@ -133,7 +133,7 @@ def test_a_change_that_was_given_up_never_follows_a_later_one(tmp_path, monkeypa
 
 def test_the_change_that_shares_an_entry_with_a_new_era_gets_its_own_outcome(tmp_path):
     async def main():
-        log = LogReplicas(format=5)
+        log = LogReplicas()
         for volume in 1, 2, 3:
             async with gateway(tmp_path / "catalog", log) as restarted:
                 assert await restarted.propose(Open([], "one", 0)) == volume

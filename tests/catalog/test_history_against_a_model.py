@@ -8,7 +8,7 @@ import random
 import pytest
 
 from cubelake.catalog import records
-from cubelake.catalog.frozen.migration import supersedes
+from cubelake.catalog.migrations.upgrading import supersedes
 from cubelake.catalog.rules.apply import apply
 from cubelake.catalog.runs.bookmarks import Bookmark
 from cubelake.catalog.state.hiding_codes import ranges_of

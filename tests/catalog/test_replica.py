@@ -20,15 +20,11 @@ from cubelake.runtime import Runtime
 
 
 class LogReplicas:
-    def __init__(self, format=2):
-        self.format = format
+    def __init__(self):
         self.checkpoint, self.entries = Checkpoint(0, 0, b""), {}
 
     def highest(self):
         return max(self.entries, default=0)
-
-    def common_format(self):
-        return self.format
 
     async def hear(self):
         return []
@@ -423,7 +419,7 @@ def test_a_node_that_the_last_entry_takes_back_is_awaited(tmp_path):
     """The store is a copy from just before that entry was marked as committed."""
 
     async def main():
-        path, log_replicas = tmp_path / "catalog", LogReplicas(format=5)
+        path, log_replicas = tmp_path / "catalog", LogReplicas()
         async with gateway(path, log_replicas) as replica:
             await replica.propose(NameHolders([*"abc"]))
             await replica.propose(NameHolders([*"abcd"]))

@@ -6,10 +6,11 @@ import pytest
 
 from cubelake import Timeouts
 from cubelake.errors import Unavailable
+from cubelake.protocol.formats import FORMAT
 from tests.as_a_user import day, grib, lake, open_bug
 from tests.cluster.failures.test_restores import copy_aside
+from tests.compatibility.test_earlier_releases import release, restart
 from tests.compatibility.test_maintenance_across_an_upgrade import end_maintenance, formats
-from tests.compatibility.test_mixed_releases import release, restart
 from tests.lake import eventually
 
 __all__ = ["release"]
@@ -19,7 +20,7 @@ SHAPE = {"sites": ["kestrel", "orca"], "nodes": 1, "copies": 1, "gateways": 1}
 def upgrade(cluster, monkeypatch):
     monkeypatch.undo()
     restart(cluster, cluster.names())
-    eventually(lambda: formats(cluster.connect("orca")) == {6})
+    eventually(lambda: formats(cluster.connect("orca")) == {FORMAT})
 
 
 def restore_kestrel(cluster):
@@ -58,6 +59,6 @@ def test_it_applies_later_takeovers_though_it_was_closed(release, monkeypatch):
         orca.ingest(retaken := grib(day(0), seed=1), site="orca", attempt=2)
         upgrade(c, monkeypatch)
         restore_kestrel(c)
-        eventually(lambda: formats(orca) == {6})
+        eventually(lambda: formats(orca) == {FORMAT})
         end_maintenance(kestrel, "kestrel")
         assert orca.download({"param": 167, "date": day(0)}).messages() == [retaken]

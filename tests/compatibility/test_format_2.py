@@ -10,7 +10,7 @@ import pytest
 import cubelake
 from cubelake import grib
 from cubelake.node.shards.file import Shard
-from cubelake.protocol.formats import NEWEST_FORMAT
+from cubelake.protocol.formats import FORMAT
 from tests.compatibility.store_a_cluster import SITE, digest, history
 from tests.compatibility.store_format_2 import (
     ARCHIVE,
@@ -105,7 +105,7 @@ def test_its_stripes_are_rewritten_as_cubes_in_the_background(make_cluster):
 
 def test_its_restarts_withdrawals_and_projects_become_records(make_cluster):
     lake = unpacked(ARCHIVE, make_cluster).up().connect()
-    eventually(lambda: lake.status()["catalog"]["format"] == NEWEST_FORMAT)
+    eventually(lambda: lake.status()["catalog"]["format"] == FORMAT)
     heard = list(lake.subscribe("climate", timeout=0))[-1].position
     assert lake.reinstate(NEW.request([7, 8])).shown[0].steps == 1
     NEW.check_readable(lake, range(5, 9))

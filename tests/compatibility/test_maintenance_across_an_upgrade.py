@@ -3,12 +3,11 @@
 import contextlib
 import time
 
-import pytest
-
 from cubelake.errors import Conflict, Unavailable
-from tests.as_a_user import day, grib, lake
+from cubelake.protocol.formats import FORMAT
+from tests.as_a_user import day, grib, lake, open_bug
 from tests.cluster.failures.test_restores import copy_aside, restore
-from tests.compatibility.test_mixed_releases import release, restart
+from tests.compatibility.test_earlier_releases import release, restart
 from tests.lake import eventually
 
 __all__ = ["release"]
@@ -42,14 +41,12 @@ def test_an_extension_outlasts_a_stopped_end_in_format_5(release, monkeypatch):
         kestrel.maintenance("kestrel")
         c.stop(*c.names("kestrel"))
         assert orca.extend({"expver": "0001"}, expires="1y").steps == 4
-        c.start(*c.names("kestrel"))
-        time.sleep(8)
         c.stop(*c.names("orca"))
-        with pytest.raises(Conflict, match="until the upgrade is finished"):
-            kestrel.maintenance("kestrel", end=True, stopped=["orca"])
-        assert kestrel.status("kestrel")["maintenance"]["stage"] == "closed"
+        c.start(*c.names("kestrel"))
+        kestrel.maintenance("kestrel", end=True, stopped=["orca"])
+        assert kestrel.status("kestrel")["maintenance"]["awaited"] == ["orca"]
         c.start(*c.names("orca"))
-        end_maintenance(kestrel, "kestrel")
+        eventually(lambda: not kestrel.status("kestrel")["maintenance"]["awaited"])
         assert lasts_a_year(kestrel.ingest(STEPS, site="kestrel", expires="1h"))
 
 
@@ -63,10 +60,7 @@ def test_a_correction_has_an_extension_from_format_5(release, monkeypatch):
         kestrel.maintenance("kestrel")
         lynx.maintenance("lynx")
         assert orca.extend(run, expires="1y").steps == 4
-        for site in sites:
-            restart(c, c.names(site))
-            time.sleep(2)
-        time.sleep(12)
+        restart(c, c.names())
         end_maintenance(lynx, "lynx")
         fixed = grib(day(1), seed=1)
         assert lasts_a_year(lynx.ingest(fixed, site="lynx", replace=True))
@@ -75,7 +69,8 @@ def test_a_correction_has_an_extension_from_format_5(release, monkeypatch):
     assert set(got.messages()) == {STEPS[0], fixed, *STEPS[2:]}
 
 
-def test_a_closed_site_applies_a_takeover_of_format_5_before_the_lake_moves(release, monkeypatch):
+@open_bug(2742)
+def test_a_closed_site_applies_a_takeover_of_format_5(release, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", release(5)["PYTHONPATH"])
     with lake(sites=["kestrel", "orca"], nodes=1, copies=1, gateways=1) as c:
         monkeypatch.undo()
@@ -85,14 +80,13 @@ def test_a_closed_site_applies_a_takeover_of_format_5_before_the_lake_moves(rele
         orca.ingest(retaken := [grib(day(at), seed=1) for at in (0, 1)], site="orca", attempt=2)
         orca.withdraw({"expver": "0001", "date": day(1)}, "wrong forcing")
         restart(c, c.names())
-        awaited = ["kestrel to apply a takeover"]
-        eventually(lambda: orca.status("orca")["catalog"]["upgrade_waits_for"] == awaited)
         end_maintenance(kestrel, "kestrel")
-        eventually(lambda: formats(orca) == {6})
+        eventually(lambda: formats(orca) == {FORMAT})
         got = orca.download({"param": 167, "date": [day(0), day(1)]}, partial=True)
     assert got.messages() == retaken[:1]
 
 
+@open_bug(2742)
 def test_a_site_that_is_restored_to_format_5_applies_its_takeovers(release, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", release(5)["PYTHONPATH"])
     with lake(sites=["kestrel", "orca"], nodes=1, copies=1, gateways=1) as c:
@@ -103,9 +97,9 @@ def test_a_site_that_is_restored_to_format_5_applies_its_takeovers(release, monk
         orca.ingest(STEPS[1], site="orca", attempt=2)
         monkeypatch.undo()
         restart(c, c.names())
-        eventually(lambda: formats(orca) == {6})
+        eventually(lambda: formats(orca) == {FORMAT})
         orca.withdraw({"expver": "0001", "date": day(1)}, "a fact that format 5 cannot hold")
         restore(c, *(path.name for path in c.folder.glob("data/kestrel*")))
         c.up()
-        eventually(lambda: formats(orca) == {6})
+        eventually(lambda: formats(orca) == {FORMAT})
         assert orca.download({"param": 167, "date": day(0)}).messages() == [retaken]

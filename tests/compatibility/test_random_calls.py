@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from cubelake.protocol.formats import NEWEST_FORMAT
+from cubelake.protocol.formats import FORMAT
 from tests.compatibility.store_random_calls import ARCHIVES, DAYS, RUNS, SITES, readable
 from tests.compatibility.test_stored_clusters import unpacked
 from tests.lake import Simulation, eventually, when
@@ -14,7 +14,7 @@ from tests.lake import Simulation, eventually, when
 def cluster(make_module_cluster, request):
     cluster = unpacked(request.param, make_module_cluster).up()
     lake = cluster.connect()
-    eventually(lambda: all(lake.status(s)["catalog"]["format"] == NEWEST_FORMAT for s in SITES))
+    eventually(lambda: all(lake.status(s)["catalog"]["format"] == FORMAT for s in SITES))
     yield cluster
     cluster.down()
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from cubelake import grib
 from cubelake.grib.messages.skimming import header_of, skim
 from cubelake.grib.naming.revision import revised
-from cubelake.protocol.formats import NEWEST_FORMAT
+from cubelake.protocol.formats import FORMAT
 from tests import gribs
 from tests.compatibility.store_a_cluster import SITE
 from tests.compatibility.store_misread_fields import ARCHIVE, EARLIER_ARCHIVE, cases, overrides
@@ -37,7 +37,7 @@ ADDED_NAMES = {"tp": "lwe_thickness_of_precipitation_amount"}  # by the client, 
 
 def is_done(lake):
     catalog = lake.status()["catalog"]
-    return catalog["format"] == NEWEST_FORMAT and not catalog["streams_to_reread"]
+    return catalog["format"] == FORMAT and not catalog["streams_to_reread"]
 
 
 def check(lake):

@@ -4,7 +4,7 @@ import pytest
 
 from checks.upgrade import wait_for_the_format
 from tests.as_a_user import day, grib, open_bug
-from tests.compatibility.test_mixed_releases import NEW, OLD, lake_of, release, restart
+from tests.compatibility.test_earlier_releases import NEW, OLD, lake_of, release, restart
 from tests.lake import eventually
 
 __all__ = ["release"]

@@ -11,6 +11,7 @@ import yaml
 import cubelake
 from cubelake.config import load_config
 from cubelake.local.ports import reserve_port
+from cubelake.protocol.formats import FORMAT
 from tests.cluster.failures.test_disk_identity import (
     contents,
     nodes_of,
@@ -54,19 +55,17 @@ def unpacked(name, make_cluster):
 
 
 def start_and_lose(cluster, node):
-    """Leaves the site serving in format 5, with every process but that node.
+    """Leaves the site serving with every process but that node.
 
     Started without it, the site must wait and name it, since it might hold later entries. Once it
-    has been heard it is lost again. A new gateway holds the format back meanwhile.
+    has been heard it is lost again.
     """
     stored = cluster.names()
-    cluster.configure(gateways=len(cluster.names(role="gateway")) + 1)
     cluster.start(*(name for name in stored if name != node), wait=False)
     eventually(lambda: f"waits for {node}" in refusal(cluster))
     cluster.start(*stored)
     cluster.kill(node)
     eventually(lambda: not nodes_of(cluster.connect())[node]["up"])
-    cluster.start(*set(cluster.names()).difference(stored))
 
 
 def canonical(key):
@@ -178,18 +177,17 @@ def test_it_is_migrated_by_a_rescue_too(cluster, run_cli, tmp_path):
     ]
 
 
-def test_it_moves_to_the_newest_format_only_once_every_process_is_there(cluster):
+def test_it_is_migrated_only_once_every_node_is_heard_and_marks_each_disk(cluster):
     late = f"{SITE}-node-3"
     start_and_lose(cluster, late)
     lake = cluster.connect()
-    eventually(lambda: lake.status()["catalog"]["upgrade_waits_for"] == [late])
     check_writing_goes_on(lake)
-    assert lake.status()["catalog"]["format"] == 5
-    assert not list(cluster.folder.glob("data/*/v6"))
+    assert lake.status()["catalog"]["format"] == FORMAT
     cluster.start(late)
-    eventually(lambda: lake.status()["catalog"]["format"] == 6)
     eventually(
-        lambda: len(list(cluster.folder.glob("data/*/v6"))) == len(cluster.names(role="node"))
+        lambda: (
+            len(list(cluster.folder.glob(f"data/*/v{FORMAT}"))) == len(cluster.names(role="node"))
+        )
     )
 
 

@@ -5,7 +5,7 @@ import json
 import pytest
 
 import cubelake
-from cubelake.protocol.formats import NEWEST_FORMAT
+from cubelake.protocol.formats import FORMAT
 from tests.compatibility.store_two_sites import ARCHIVE, RUNS, SITES, jobs, readable
 from tests.compatibility.test_stored_clusters import unpacked
 from tests.lake import eventually
@@ -15,7 +15,7 @@ from tests.lake import eventually
 def cluster(make_module_cluster):
     cluster = unpacked(ARCHIVE, make_module_cluster).up()
     lake = cluster.connect()
-    eventually(lambda: all(lake.status(s)["catalog"]["format"] == NEWEST_FORMAT for s in SITES))
+    eventually(lambda: all(lake.status(s)["catalog"]["format"] == FORMAT for s in SITES))
     return cluster
 
 

@@ -7,17 +7,14 @@ import pytest
 
 from cubelake.catalog.records import Expire, Upgrade
 from cubelake.catalog.runs.bookmarks import Bookmark
-from cubelake.errors import BadRequest, Unavailable
-from cubelake.gateway.reading.calls import OpenResult
-from cubelake.gateway.runs.calls import Amend, StepQuery
-from cubelake.gateway.subscriptions.calls import Followed, Look
+from cubelake.errors import BadRequest
+from cubelake.gateway.subscriptions.calls import Followed
 from cubelake.gateway.subscriptions.merging import Silence, merge
 from cubelake.gateway.subscriptions.position import Position
 from cubelake.gateway.subscriptions.site_log import Log
 from cubelake.gateway.subscriptions.sources import SourceReader
 from cubelake.model.field import Variable
 from cubelake.query import parse_request
-from cubelake.transport.call import encode_call, without_format
 from tests.query.lake import Lake, every
 from tests.simulations.paper import NAME, Site, date
 
@@ -103,26 +100,6 @@ def test_a_key_gives_just_its_fields_and_stays_the_same_whatever_its_step_gains(
 def test_an_only_that_is_no_list_of_alternatives_is_refused(only):
     with pytest.raises(BadRequest, match="write alternatives"):
         parse_request({"only": only})
-
-
-@pytest.mark.parametrize(
-    "call_with",
-    [
-        lambda request: OpenResult("ticket", request, "messages", "ana", "id"),
-        lambda request: Look(Followed(request=request), (), {}, "", 1),
-        lambda request: Amend(StepQuery(request=request)),
-    ],
-    ids=["read", "subscribe", "extend"],
-)
-def test_a_gateway_of_format_4_refuses_an_only_that_it_would_ignore(call_with, monkeypatch):
-    monkeypatch.setattr("cubelake.transport.call.NEWEST_FORMAT", 4)
-
-    def receive(keys):
-        return without_format(memoryview(encode_call(call_with(parse_request(keys)))))
-
-    assert receive({"param": "167"})
-    with pytest.raises(Unavailable, match="needs format 5"):
-        receive({"only": "param:167"})
 
 
 def test_a_position_that_format_4_gave_within_a_change_resumes_with_its_next_event():

@@ -5,7 +5,7 @@ from random import Random
 import numpy as np
 import pytest
 
-from cubelake.catalog.frozen.old_schedule import has_steps_between
+from cubelake.catalog.migrations.old_schedule import has_steps_between
 from cubelake.errors import TooLarge
 from cubelake.query.schedules.steps import (
     inferred_steps,

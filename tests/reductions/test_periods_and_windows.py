@@ -4,8 +4,6 @@ import numpy as np
 import pytest
 
 from cubelake.errors import BadRequest, Incomplete
-from cubelake.gateway.reading.calls import OpenResult
-from cubelake.query import parse_request
 from tests.calendars.runs import CELL, POINT, drawn, fields, texts
 from tests.reductions.definition import DEFINED, statistic
 
@@ -141,23 +139,3 @@ def test_each_parameter_gets_its_own_statistic(lake):
     assert len(found) == 3 and facts(found) == facts(alone)
     with pytest.raises(BadRequest, match=r"holds pr .* must be named"):
         series_of(lake, {"time": {"tas": "mean"}, "period": "day"}, param="tas/pr")
-
-
-@pytest.mark.parametrize(
-    ("reduce", "needed"),
-    [
-        ({"time": "spell", "above": 1, "period": "24h"}, 4),
-        ("6h-mean", 5),
-        ("hour-of-day-mean", 5),
-        ("day-of-year-mean", 5),
-        ("running-5-sum", 5),
-        ({"time": "mean", "period": "day", "whole_only": True}, 5),
-        ({"time": {"2t": "mean"}, "period": "day"}, 5),
-        ({"time": "spells", "above": 1, "period": "year"}, 5),
-        ({"time": "excess", "above": 1, "period": "year"}, 5),
-        ({"time": "count", "above": "p90", "baseline": 2020, "period": "year"}, 5),
-    ],
-)
-def test_a_site_of_the_last_release_is_sent_nothing_that_it_would_pass_over(reduce, needed):
-    request = parse_request({"feature": POINT, "reduce": reduce})
-    assert OpenResult("", request, "values", "", "").needs_format() == needed

@@ -19,7 +19,7 @@ from cubelake.gateway.runs.versions.calls import SelectHoldings
 from cubelake.gateway.runs.versions.holdings import selected
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import DAY, Moments, time_key
-from cubelake.protocol.formats import NEWEST_FORMAT
+from cubelake.protocol.formats import FORMAT
 from cubelake.query import parse_request
 from cubelake.runs import attempts
 from cubelake.runs.attempts import claims_in
@@ -44,7 +44,7 @@ def date(day):
 class Site:
     """Each variable is an ensemble member, and every upload has new bytes."""
 
-    def __init__(self, name, skew=0.0, variables=VARIABLES, version=NEWEST_FORMAT):
+    def __init__(self, name, skew=0.0, variables=VARIABLES, version=FORMAT):
         self.name, self.skew, self.state = name, skew, State()
         self.view = View(self.state)
         self.apply(records.Upgrade(version))

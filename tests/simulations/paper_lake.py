@@ -46,9 +46,6 @@ class Catalog:
 
     sync = current
 
-    async def require_format(self, *_):
-        pass
-
     async def propose(self, record):
         return self._site.apply(record)
 

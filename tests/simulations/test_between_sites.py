@@ -56,9 +56,6 @@ class Catalog:
 
     sync = current
 
-    async def require_format(self, *_):
-        pass
-
     async def propose(self, record):
         return self._site.apply(record)
 
@@ -83,9 +80,6 @@ class Routes:
 
     def check_site(self, name):
         return name
-
-    def all_read(self, site, format):
-        return True
 
     async def ask(self, site, call, expected=0.0):
         return await self._handlers[site][type(call)](call, memoryview(b""))

@@ -5,8 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from cubelake.catalog.older_formats import format_needed
-from cubelake.catalog.records import Learn, Upgrade
+from cubelake.catalog.records import Upgrade
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.runs.learning import Learner
 from cubelake.runs.record import news_since
@@ -33,7 +32,6 @@ def test_new_steps_go_on_with_claims_that_an_older_site_can_read():
     lynx.save(2, 1)
     for day, attempt in enumerate([0, 2, None]):
         orca.save(day, 2, attempt=attempt)
-    assert format_needed(Learn(orca.record)) == 5
     learn(lynx, orca)
     assert lynx.holds(2)
     with pytest.raises(Conflict, match="belongs to attempt 2"):

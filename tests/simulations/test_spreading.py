@@ -3,11 +3,8 @@
 import asyncio
 from types import SimpleNamespace
 
-import msgspec
-
 from cubelake.catalog.records import Learn
 from cubelake.gateway.runs.spreading import Spreader, TakeNews, encode_record
-from cubelake.runs.orders import Order
 from cubelake.runs.record import RunName, RunRecord
 from tests.simulations.paper import RUN, Site
 
@@ -34,11 +31,3 @@ def test_a_new_gateway_sends_news_first_and_every_old_record_in_the_end():
     for _ in range(25):
         asyncio.run(spreader.send_changes())
     assert sent.index(RUN) <= 500 and sorted(sent) == sorted([RUN, *old])
-
-
-def test_a_record_without_newer_facts_is_sent_as_format_5_reads_it():
-    plain = RunRecord(RunName("a"), frozenset(["orca"]))
-    ordered = RunRecord(RunName("a"), orders={"orca": (Order("withdrawn", ()),)})
-    assert len(msgspec.msgpack.decode(encode_record(plain))) == 14
-    for record in plain, ordered:
-        assert msgspec.msgpack.decode(encode_record(record), type=RunRecord) == record

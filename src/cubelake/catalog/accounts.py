@@ -7,8 +7,9 @@ from msgspec.structs import replace
 
 from cubelake.catalog import records as r
 from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.migrations.upgrading import migrate
 from cubelake.catalog.rules.returning import carry_out
-from cubelake.catalog.runs.recording import foresee_news, take_news
+from cubelake.catalog.runs.recording import take_news
 from cubelake.catalog.state import checkpoints
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.maintenance import Account, Maintenance
@@ -48,6 +49,7 @@ class OpenAccount:
         self._site, self._state = terms.site, State(generation, 0, b"".join(account.pieces))
         state, tables = self._state, self._state.tables
         state.index, tables.eras = max(terms.closed_at, tables.packed_at), terms.eras
+        migrate(state)  # The site may have closed under an earlier release.
         self.view, self.closed_at = View(state), state.mark(terms.closed_at)
         self.last_changes = {name: row.last for name, row in tables.simulations.items()}
         self.is_altered = False  # whether any field has been hidden or shown since it closed
@@ -65,12 +67,9 @@ class OpenAccount:
                 for site, given in news.orders.items()
             }
             for piece in in_turns(replace(news, orders=orders), own.seen):
-                judged = await judge(piece) if self.view.format >= 6 else None
+                judged = await judge(piece)
                 self._state.index += 1
-                if judged:
-                    take_news(self._state, judged)
-                else:
-                    foresee_news(self._state, piece)
+                take_news(self._state, judged)
                 self._note_changes()
             self.is_altered |= own.schedule != self.view.record(own.run).schedule and bool(
                 self.view.streams_of_run(own.run.name)

@@ -6,9 +6,8 @@ from collections.abc import Iterable, Sequence
 import msgspec
 
 from cubelake.catalog import records as r
-from cubelake.catalog.older_formats import as_written_in
 from cubelake.errors import CubelakeError
-from cubelake.protocol.formats import FIRST_FORMAT, NEWEST_FORMAT
+from cubelake.protocol.formats import FIRST_FORMAT, FORMAT
 from cubelake.runtime import runtime
 
 RANDOM_BYTES = 12  # that make each entry unique. Its label follows them.
@@ -16,26 +15,22 @@ _decode = msgspec.msgpack.Decoder(tuple[bytes, list[r.AnyRecord]]).decode
 _split = msgspec.msgpack.Decoder(tuple[bytes, list[msgspec.Raw]]).decode
 
 
-def compress(plain: bytes, version: int) -> bytes:
+def compress(plain: bytes) -> bytes:
     """A version byte, then zlib's output, whose checksum guards the content."""
-    return bytes([version]) + zlib.compress(plain, 1)
+    return bytes([FORMAT]) + zlib.compress(plain, 1)
 
 
 def decompress(stored: bytes) -> bytes:
-    if not FIRST_FORMAT <= stored[0] <= NEWEST_FORMAT:
+    if not FIRST_FORMAT <= stored[0] <= FORMAT:
         raise CubelakeError(
-            f"the catalog has format {stored[0]}; this release reads up to {NEWEST_FORMAT}"
+            f"the catalog has format {stored[0]}; this release reads up to {FORMAT}"
         )
     return zlib.decompress(memoryview(stored)[1:])
 
 
-def encode_entry(
-    records: Iterable[r.Record], version: int = NEWEST_FORMAT, label: bytes = b""
-) -> bytes:
+def encode_entry(records: Iterable[r.Record], label: bytes = b"") -> bytes:
     """The label has no effect on the catalog. It lets proposers find their records."""
-    records = list(records)
-    version = max([version, *(one.format for one in records if isinstance(one, r.Upgrade))])
-    return _encode(label, as_written_in(version, records), version)
+    return _encode(label, list(records))
 
 
 def join_entries(entries: Sequence[bytes]) -> bytes:
@@ -46,16 +41,16 @@ def join_entries(entries: Sequence[bytes]) -> bytes:
     labels = [head[RANDOM_BYTES:] for head, _ in parts]
     assert all(labels), "later labels would point at the wrong records"
     records = [record for _, own in parts for record in own]
-    return _encode(b"".join(labels), records, max(entry[0] for entry in entries))
+    return _encode(b"".join(labels), records)
 
 
 def label_of(entry: bytes) -> bytes:
     return _split(decompress(entry))[0][RANDOM_BYTES:]
 
 
-def _encode(label: bytes, records: object, version: int) -> bytes:
+def _encode(label: bytes, records: object) -> bytes:
     head = runtime().random.randbytes(RANDOM_BYTES) + label
-    return compress(msgspec.msgpack.encode((head, records)), version)
+    return compress(msgspec.msgpack.encode((head, records)))
 
 
 def decode_entry(entry: bytes) -> list[r.AnyRecord]:

@@ -30,9 +30,13 @@ class Record(msgspec.Struct, tag=True, array_like=True, forbid_unknown_fields=Tr
 
 
 class Upgrade(Record):
-    """Every process of the site reads this format, so the site may now use it."""
+    """Migrates the catalog to this format. See migrations/upgrading.py."""
 
     format: int
+
+
+class NoteEras(Record):
+    """Since the migration, every disk with fields has noted an era."""
 
 
 class BeginEra(Record):
@@ -247,7 +251,7 @@ class Restart(Record):
     """A simulation begins again at `start`, and what any site held from there on is superseded.
 
     Its site commits it with the first new steps. Other sites take it as a record of its own.
-    Only format 2 has it: see frozen/migration.py.
+    Only format 2 has it: see migrations/upgrading.py.
     """
 
     name: str  # the default name
@@ -288,7 +292,7 @@ class AddFacts(Record):
     at: float
     urgent: bool = False  # whether they may hide fields at another site
     spared: tuple[FieldSelection, ...] = ()  # by their claims, since the attempt repeats them
-    # Only format 5 has these two: see frozen/contests.py.
+    # Only format 5 has these two: see migrations/contests.py.
     same: tuple[FieldSelection, ...] | None = None
     digests: bytes = b""
 
@@ -824,4 +828,5 @@ AnyRecord = (
     | HoldSteps
     | NoteHeard
     | EndHold
+    | NoteEras
 )

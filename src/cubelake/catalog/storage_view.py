@@ -48,6 +48,11 @@ class StorageView:
         return self.format < 5 or bool(self._tables.format_before)
 
     @property
+    def awaits_eras(self) -> bool:
+        """Whether a disk may lack an era only because it is from an older release."""
+        return self._tables.awaits_eras or self.format < 6
+
+    @property
     def history(self) -> HistoryMark:
         """What disks note, to be told from those of a copy of the lake."""
         return self._state.mark() if self.format >= 4 else NO_HISTORY

@@ -80,7 +80,6 @@ from cubelake.gateway.upkeep.catalog.rereading import reread_stored_fields
 from cubelake.gateway.upkeep.catalog.scrubbing import scrub_catalog
 from cubelake.gateway.upkeep.catalog.spent_claims import DROP_EVERY, SpentClaims
 from cubelake.gateway.upkeep.catalog.timekeeping import keep_time
-from cubelake.gateway.upkeep.catalog.upgrade import Upgrader, site_reads_format
 from cubelake.gateway.upkeep.janitor import Janitor
 from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.sealing.orders import SealNow
@@ -89,7 +88,6 @@ from cubelake.gateway.usage.reporting import UsageReporter
 from cubelake.host.process import Background, until_tick
 from cubelake.membership.gateways import Gateways, Greet, Presence, Recollect
 from cubelake.membership.isolation import Isolation
-from cubelake.protocol.formats import NEWEST_FORMAT
 from cubelake.protocol.status import SealProgress, SiteStatus
 from cubelake.runtime import runtime
 from cubelake.security.tokens import Identity
@@ -217,7 +215,6 @@ class Gateway:
         folder = Path(config.locate(name).section.data)
         self.tally = Tally(folder, nodes.now, lambda run: catalog.view.published_names(run))
         self.usage = UsageReporter(catalog, gateways, asker, self.tally)
-        self._upgrader = Upgrader(catalog, nodes, gateways, asker)
         self._reporter = Reporter(
             section, catalog, nodes, gateways, settings, credentials, background
         )
@@ -238,7 +235,7 @@ class Gateway:
             **self.token_lister.handlers,
         }
         always = siblings, forwarder, spreader, learner, self.access, self._keeper, self.mirrors
-        for part in (*always, self.usage, self.accounts, self._spent_claims, self._upgrader):
+        for part in (*always, self.usage, self.accounts, self._spent_claims):
             routes.handlers |= part.handlers
         for serving in (
             reads,
@@ -324,7 +321,6 @@ class Gateway:
             repeat(self._janitor.trim_cached_copies, 10 * beat)
         repeat(self._janitor.rebalance, 4 * beat)
         repeat(self._janitor.take_stock, settings.scrub_pause)
-        repeat(self._upgrader.upgrade_when_ready, beat)
         repeat(
             lambda: reread_stored_fields(catalog, gateways, self.reader, self._upload_threads), beat
         )
@@ -360,7 +356,6 @@ class Gateway:
             self.mirrors.report(reader),
         )
         status.mirrors, status.longest_mirror_lag = mirrors
-        status.catalog.upgrade_waits_for = self._upgrader.waits_for()
         status.maintenance = replace(
             status.maintenance,
             in_doubt=self.accounts.in_doubt(),
@@ -466,8 +461,6 @@ class Gateway:
             config=self.gateways.fingerprint,
             intake=self.ingest.intake.rate(),
             unwatched=[] if distant else self._janitor.unwatched,
-            reads_format=NEWEST_FORMAT,
-            site_reads_format=site_reads_format(catalog, self.nodes, self.gateways),
             applied=(self.catalog.view.generation, self.catalog.view.index),
             losses=None if distant else self._janitor.losses,
             failures=self.background.failures.current(),

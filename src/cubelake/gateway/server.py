@@ -23,7 +23,6 @@ from cubelake.gateway.reading.calls import OpenResult
 from cubelake.grib.naming.headers import start_reader
 from cubelake.grib.values.validation import start_decoder
 from cubelake.host.process import log_as, until_stopped
-from cubelake.protocol.formats import NEWEST_FORMAT
 from cubelake.security import tls
 from cubelake.transport import Server
 from cubelake.transport.encrypted import PEER_WAIT, behind
@@ -110,10 +109,6 @@ async def serve(
 
 
 def _require_standing(gateway: Gateway, peers: Server) -> None:
-    """Raises Unavailable if the gateway must not change the catalog.
-
-    A site that runs too old a release would go on unheard. None does once the format has moved.
-    """
+    """Raises Unavailable if the gateway must not change the catalog."""
     gateway.gateways.editions.require_latest()
-    if gateway.catalog.format < NEWEST_FORMAT:
-        peers.dispatcher.require_no_older_release(gateway.gateways.config.settings.lease)
+    peers.dispatcher.require_one_release(gateway.gateways.config.settings.lease)

@@ -102,8 +102,7 @@ class _Register(Register):
         return await self._read_digests(addresses)
 
     def has_lost_its_era(self, vitals: Vitals) -> bool:
-        """A site takes up format 6 only once all its disks note an era."""
-        is_known = self._catalog().format >= 6 and vitals.serial in self.disks()
+        is_known = not self._catalog().view.awaits_eras and vitals.serial in self.disks()
         return is_known and lacks_era(vitals)
 
     def disks(self) -> Mapping[str, Enrolled]:

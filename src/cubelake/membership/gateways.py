@@ -12,7 +12,6 @@ from cubelake.flow.hedging import HedgeBudget
 from cubelake.host.process import Background
 from cubelake.membership.editions import Edition, Editions
 from cubelake.membership.link import Link, look_for_restarts
-from cubelake.protocol.formats import OLDEST_FORMAT
 from cubelake.protocol.status import Losses
 from cubelake.runtime import runtime
 from cubelake.transport import Call, Credentials, Peer
@@ -42,7 +41,6 @@ class Presence(msgspec.Struct):
     config: int  # its fingerprint
     intake: float | None = None  # bytes a second, of uploads
     unwatched: list[str] = []  # nodes, by the janitor
-    reads_format: int = OLDEST_FORMAT  # the newest that its release does
     losses: Losses | None = None  # that its janitor knows of
     failures: dict[str, str] = {}  # the last error of each background job that is failing
     applied: tuple[int, int] | None = None  # the generation and index of its catalog
@@ -51,7 +49,6 @@ class Presence(msgspec.Struct):
     knows_no_project: bool = False
     is_sure_of_no_project: bool = False  # None can have begun without its site's knowledge.
     overdue: Overdue | None = None  # told only within its site
-    site_reads_format: int = OLDEST_FORMAT  # the newest that every process of its site does
 
 
 class Greet(Call[Presence]):
@@ -142,10 +139,6 @@ class GatewayLink(Link):
     def agrees_on(self, config: int) -> bool:
         """False only if it is known to run on a config with another fingerprint."""
         return not (self.up and self.presence and self.presence.config != config)
-
-    @property
-    def reads_format(self) -> int:
-        return self.presence.reads_format if self.up and self.presence else OLDEST_FORMAT
 
     @property
     def serving(self) -> bool:

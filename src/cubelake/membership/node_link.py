@@ -12,7 +12,6 @@ from cubelake.flow.decay import Decaying
 from cubelake.membership.lines import Lines
 from cubelake.membership.link import Link
 from cubelake.node.calls import KEEPING_THE_LOG, SourceNode, Vitals, addressee
-from cubelake.protocol.formats import OLDEST_FORMAT
 from cubelake.runtime import runtime
 from cubelake.spreading import Location
 
@@ -25,7 +24,7 @@ LAG_SECONDS, LAG_RATIO, AVOID_FOR = 0.25, 10, 60.0  # of a write, against its fa
 T = TypeVar("T")
 # What `Nodes` may keep the consequences of. The other vitals differ from one heartbeat to the next.
 _NOTABLE = attrgetter(
-    *("incarnation", "serial", "lake", "claim", "reads_format", "held", "damaged"),
+    *("incarnation", "serial", "lake", "claim", "held", "damaged"),
     *("free", "used", "aside", "for_repair", "for_sealing", "stripe_bytes"),
 )
 
@@ -187,11 +186,6 @@ class NodeLink(Link):
             log.warning("%s is not used: %s", self.name, reason)
         self.refusal = self.trouble = reason
         self.disconnect()
-
-    @property
-    def reads_format(self) -> int:
-        """Returns the oldest format if the node is down, since it may come back as any release."""
-        return self.vitals.reads_format if self.up and self.vitals else OLDEST_FORMAT
 
     @property
     def free(self) -> int:

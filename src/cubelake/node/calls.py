@@ -12,7 +12,7 @@ import xxhash
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.slices import table_of
 from cubelake.node.table import FieldSummary
-from cubelake.protocol.formats import FIRST_FORMAT, OLDEST_FORMAT
+from cubelake.protocol.formats import FIRST_FORMAT
 from cubelake.protocol.job import Job
 from cubelake.protocol.tiles import FIRST_TILES
 from cubelake.transport import Call
@@ -59,7 +59,6 @@ class Vitals(msgspec.Struct):
     damaged: list[int]  # volumes with fields that failed a checksum
     counters: dict[str, int]
     holdings: int | None = None  # the digest of its volumes
-    reads_format: int = OLDEST_FORMAT  # the newest that its release does
     told: int = 0  # the highest catalog index that a heartbeat has brought, since it started
     restored: bool = False  # its journal is a copy, which no checkpoint has yet brought up to date
     era: int = 0  # of the catalog, at the entry before `logged`
@@ -89,7 +88,7 @@ class Vitals(msgspec.Struct):
 
 
 class Pulse(Call[Vitals]):
-    """The heartbeat. A node too old for the site's format cannot answer, and counts as down."""
+    """The heartbeat."""
 
     format: int = FIRST_FORMAT  # that the site uses
     index: int = 0  # that the catalog had reached a moment ago, if the caller can tell
@@ -103,9 +102,6 @@ class Pulse(Call[Vitals]):
     history: HistoryMark = NO_HISTORY
     accepted_history: HistoryMark = NO_HISTORY
     claim: StoreClaim | None = None  # only where the receiver reads format 4
-
-    def needs_format(self) -> int:
-        return max(self.format, OLDEST_FORMAT)
 
 
 class DisksReport(msgspec.Struct, array_like=True):
@@ -124,9 +120,6 @@ class PulseDisks(Call[DisksReport]):
     # With None, the disk is only asked whether it can answer.
     disks: dict[str, tuple[str, HistoryMark] | None]
     known: int | None = None  # the digest of a report that the caller still has
-
-    def needs_format(self) -> int:
-        return self.pulse.needs_format()
 
 
 # Writing and reading fields

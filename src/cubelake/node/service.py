@@ -48,7 +48,6 @@ from cubelake.node.storage.sharing import DiskContext, SharedPool
 from cubelake.node.storage.watchdog import PROBE_PAUSE, WENT_BACK, Watchdog
 from cubelake.node.table import ENTRY_WIDTH
 from cubelake.node.upkeep import DiskUpkeep
-from cubelake.protocol.formats import NEWEST_FORMAT
 from cubelake.runtime import runtime
 from cubelake.transport import Credentials, Reply
 from cubelake.transport.server import Handler
@@ -308,7 +307,6 @@ class DiskService:
             damaged=self.disk.damaged(),
             counters=dict(self.disk.counters) | (direct_counts() if counts_direct else {}),
             holdings=self.disk.holdings,
-            reads_format=NEWEST_FORMAT,
             told=self._told,
             restored=self.journal.restored,
             era=era,

@@ -56,7 +56,6 @@ class CatalogStatus(msgspec.Struct):
     members: list[MemberStatus] = []  # of etcd
     format: int = 1  # that the site uses
     streams_to_reread: int = 0  # whose fields an older release named
-    upgrade_waits_for: list[str] = []  # processes that are down, or run an older release
     trouble: str | None = None  # why it is not available
     lake: str | None = None  # as on the labels of the site's disks
     log_holders: list[str] = []  # the disks that the site needs when it starts as a whole

@@ -50,10 +50,10 @@ class Scope(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=
     variables: frozenset[int] = frozenset()  # that an upload brought, as from `variable_code`
     # If their bytes were there already: the rank of the attempt that had saved those bytes.
     repeats: tuple[float, float] | None = None
-    replaces_step: bool = False  # Only format 5 has it: see catalog/frozen/takeovers.py.
+    replaces_step: bool = False  # Only format 5 has it: see catalog/migrations/takeovers.py.
     restart: RestartRange | None = None  # in place of those above
     counted: tuple[str, ...] = ()  # if the steps had fields: the other sites that told of theirs
-    changes: bool = False  # Only format 5 has it: see catalog/frozen/findings.py.
+    changes: bool = False  # Only format 5 has it: see catalog/migrations/findings.py.
     # The fields that a restart spares: see fingerprints.py. In format 5, a finding's variables.
     unchanged: frozenset[int] = frozenset()
     uploader: str = ""  # the site that took the upload, if another has stated its claim again

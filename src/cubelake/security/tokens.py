@@ -72,9 +72,6 @@ class Identity(msgspec.Struct, frozen=True, omit_defaults=True):
         own_id = SIGN_IN + self.subject if self.signed_in else self.id
         return Issuer(self.subject, self.site, own_id, 0.0)
 
-    def as_stored_in(self, site_format: int) -> "Identity":
-        return self if site_format >= 6 else msgspec.structs.replace(self, earned=(), earned_at=0.0)
-
     def for_reading(self, now: float) -> "Identity":
         """Sees the same, for a while, and ends with this one, whose id it has."""
         return msgspec.structs.replace(

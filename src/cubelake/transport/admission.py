@@ -11,10 +11,10 @@ from typing import Any, NamedTuple
 import msgspec
 
 from cubelake.errors import CubelakeError, Forbidden, PeerBug, Problem, Unavailable
-from cubelake.protocol.formats import OLDEST_FORMAT
+from cubelake.protocol.formats import FORMAT
 from cubelake.protocol.messages import MessageKind
 from cubelake.runtime import runtime
-from cubelake.transport.call import Reply, is_of_older_release, split_address, without_format
+from cubelake.transport.call import Reply, split_address
 from cubelake.transport.connection import Connection
 
 log = logging.getLogger(__name__)
@@ -22,9 +22,9 @@ log = logging.getLogger(__name__)
 # Takes the call and its body. Gives the reply's value, or a Reply with a body.
 Handler = Callable[[Any, memoryview], Awaitable[Any]]
 Answered = tuple[MessageKind, Reply[Any]]
-OLDER_RELEASE = (
-    f"a process of the lake runs a release from before format {OLDEST_FORMAT}, which cannot work"
-    " beside this one. Stop every such process, and upgrade it"
+OTHER_RELEASE = (
+    f"{{name}} runs format {FORMAT}, and was called by a release of another format, which cannot"
+    " work beside this one. Stop the whole lake, and start one release everywhere"
 )
 GREETING_BYTES = 64
 GREETING_WAIT = 30.0
@@ -54,7 +54,7 @@ class Dispatcher:
         self.name, self._admit_guest = name, admit_guest
         self.grants: dict[bytes, Grant] = {}  # by greeting
         self.absent: dict[str, str] = {}  # why an addressee is not served
-        self._older_release_heard = -math.inf
+        self._other_release_heard = -math.inf
         self._calls: set[type] = set()
         self._decode: Callable[[memoryview], object] = msgspec.msgpack.decode
 
@@ -64,10 +64,10 @@ class Dispatcher:
             any_call = functools.reduce(operator.or_, self._calls)
             self._decode = msgspec.msgpack.Decoder(any_call).decode
 
-    def require_no_older_release(self, seconds: float) -> None:
-        """Raises Unavailable if one has called that lately. Its site would only seem silent."""
-        if runtime().monotonic() - self._older_release_heard < seconds:
-            raise Unavailable(OLDER_RELEASE)
+    def require_one_release(self, seconds: float) -> None:
+        """Raises Unavailable if another has called that lately. Its site would only seem silent."""
+        if runtime().monotonic() - self._other_release_heard < seconds:
+            raise Unavailable(OTHER_RELEASE.format(name=self.name))
 
     def admit(self, kind: int, greeting: memoryview) -> Grant | None:
         for known, grant in self.grants.items():
@@ -90,10 +90,7 @@ class Dispatcher:
         try:
             addressee, head = split_address(head)
             addressee = addressee or grant.addressee
-            if grant.lasts is None and is_of_older_release(head):  # A client may be of any.
-                self._older_release_heard = runtime().monotonic()
-                raise Unavailable(OLDER_RELEASE)
-            call = self._decode(without_format(head))
+            call = self._decode(head if grant.lasts else self._without_format(head))
             if (handlers := grant.services.get(addressee)) is None:
                 raise self._absence_of(addressee)
             if not (handler := handlers.get(type(call))):
@@ -108,6 +105,13 @@ class Dispatcher:
         if isinstance(work, Reply):
             return MessageKind.REPLY, work
         return functools.partial(self._finish, grant, addressee, handlers, work)
+
+    def _without_format(self, head: memoryview) -> memoryview:
+        """A client's deposit has none, since the gateway that gave its ticket has checked it."""
+        if head[0] != FORMAT:
+            self._other_release_heard = runtime().monotonic()
+            raise Unavailable(OTHER_RELEASE.format(name=self.name))
+        return head[1:]
 
     async def _finish(
         self, grant: Grant, addressee: str, handlers: object, work: Callable[[], Awaitable[Any]]

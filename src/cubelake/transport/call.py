@@ -9,33 +9,24 @@ from typing import Any, Generic, TypeVar, get_args
 import msgspec
 
 from cubelake.config import LakeConfig
-from cubelake.errors import Unavailable
 from cubelake.model.arrays import Buffer
-from cubelake.protocol.formats import NEWEST_FORMAT, OLDEST_CALL, OLDEST_FORMAT
+from cubelake.protocol.formats import FORMAT
 from cubelake.security.keys import Keys, derive, load_keys, process_key, storage_key
 from cubelake.security.sessions import Tls
 from cubelake.security.tls import TlsFiles
 
 R = TypeVar("R")
-FIRST_MAP_BYTE = 0x80  # in MessagePack, where lower ones are numbers
 ADDRESSED = 0  # No format has this number.
 ADDRESS = struct.Struct("<BH")  # that, and the length of the name that follows
 
 
 class Call(msgspec.Struct, Generic[R], tag=True, forbid_unknown_fields=True, omit_defaults=True):
-    """Subclass `Call[ReplyType]`. The class name is the method.
-
-    A field that has its default is not sent, so a process that lacks the field still understands.
-    """
-
-    def needs_format(self) -> int:
-        """Override it where an older process would pass over a field that is set."""
-        return OLDEST_FORMAT
+    """Subclass `Call[ReplyType]`. The class name is the method."""
 
 
 def encode_call(call: Call[Any], address: bytes = b"") -> bytes:
-    """Puts the call's format first, as a bare number, where an older process must see it."""
-    return b"%b%c%b" % (address, call.needs_format(), msgspec.msgpack.encode(call))
+    """Puts the format first, as a bare number, where a process of any release looks for it."""
+    return b"%b%c%b" % (address, FORMAT, msgspec.msgpack.encode(call))
 
 
 def encode_address(addressee: str) -> bytes:
@@ -50,19 +41,6 @@ def split_address(head: memoryview) -> tuple[str, memoryview]:
         return "", head
     end = ADDRESS.size + ADDRESS.unpack_from(head)[1]
     return str(head[ADDRESS.size : end], "utf-8"), head[end:]
-
-
-def is_of_older_release(head: memoryview) -> bool:
-    """Whether a process made the call with a release that cannot run beside this one."""
-    return not OLDEST_CALL <= head[0] < FIRST_MAP_BYTE
-
-
-def without_format(head: memoryview) -> memoryview:
-    if head[0] >= FIRST_MAP_BYTE:  # A client leaves it out of a deposit.
-        return head
-    if head[0] > NEWEST_FORMAT:
-        raise Unavailable(f"the call needs format {head[0]}, which this release lacks")
-    return head[1:]
 
 
 @cache

@@ -18,7 +18,7 @@ from cubelake.cli.operating.moving import tell_gateways
 from cubelake.config import save_config
 from cubelake.gateway.operations.rescue import Findings, install
 from cubelake.grib.messages.sections import only_field
-from cubelake.protocol.formats import NEWEST_FORMAT
+from cubelake.protocol.formats import FORMAT
 from cubelake.protocol.moves import MoveOrder
 from cubelake.runs.record import of_unknown_project
 from tests.cluster.failures.test_recovery import ONE, RUN, THREE, TWO, forget_catalog
@@ -118,7 +118,7 @@ def test_found_files_are_not_opened_by_another_site(make_cluster, run_cli, tmp_p
 
 def test_a_rescue_reserves_found_keys_at_a_site_in_maintenance():
     state = State()
-    state.tables.format, state.tables.maintenance = NEWEST_FORMAT, Maintenance(1, "closed")
+    state.tables.format, state.tables.maintenance = FORMAT, Maintenance(1, "closed")
     findings = Findings(state, False, 0, None, [], [], [], {}, runs={"lost"})
     asyncio.run(install(mock.AsyncMock(), findings, 0.0, 0.0))
     assert findings.view.record(of_unknown_project("lost")).reserved

@@ -31,9 +31,9 @@ class Batch:
         return cls(origin, number, entry, state)
 
 
-def unowned_entry(records: Sequence[Record], version: int) -> bytes:
+def unowned_entry(records: Sequence[Record]) -> bytes:
     """For records that nobody waits for. The label counts them, so that batches can follow."""
-    return encode_entry(records, version, LABEL.pack(0, 0, len(records)))
+    return encode_entry(records, LABEL.pack(0, 0, len(records)))
 
 
 class Batches:
@@ -43,10 +43,10 @@ class Batches:
         self._origin, self._made = runtime().random.getrandbits(63), 0
         self._last: dict[int, tuple[int, list[int]]] = {}
 
-    def make(self, records: Sequence[Record], version: int) -> Batch:
+    def make(self, records: Sequence[Record]) -> Batch:
         self._made += 1
         label = LABEL.pack(self._origin, self._made, len(records))
-        return Batch(self._origin, self._made, encode_entry(records, version, label))
+        return Batch(self._origin, self._made, encode_entry(records, label))
 
     def note_applied(self, entry: bytes, outcomes: list[int]) -> None:
         for origin, number, count in LABEL.iter_unpack(label_of(entry)):

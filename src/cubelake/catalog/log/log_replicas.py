@@ -112,10 +112,6 @@ class LogReplicas:
         """An index that the store must have reached, unless it has lost entries."""
         return self._nodes.highest_index()
 
-    def common_format(self) -> int:
-        """The newest format that every node reads."""
-        return min(node.reads_format for node in self._nodes.all.values())
-
     async def hear(self) -> Sequence[ReplicaStanding]:
         """Asks the nodes, and returns what each of them can vouch for."""
         await self._nodes.look_for_restarts()

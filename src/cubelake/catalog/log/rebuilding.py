@@ -12,6 +12,7 @@ from cubelake.catalog.state import checkpoints
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.stores.base import Checkpoint, LogStore, Page
 from cubelake.errors import Unavailable
+from cubelake.protocol.formats import FORMAT
 from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
@@ -76,7 +77,7 @@ async def rebuild_store(
     if not recovered.checkpoint.generation:
         if creation:
             creation.require()
-        state.tables.format = log_replicas.common_format()
+        state.tables.format = FORMAT
         state.tables.is_new = True
     # Two beyond, to pass an entry that was decided and reached only a silent node.
     state.generation, state.index = new_generation(), state.index + 2

@@ -27,7 +27,7 @@ from cubelake.catalog.log.log_replicas import LogReplicas
 from cubelake.catalog.log.rebuilding import rebuild_store, replay, snapshot
 from cubelake.catalog.log.recovery_quorum import ReplicaStanding
 from cubelake.catalog.log.waiting import Waiter, WaitingLine, answer_all, still_waiting
-from cubelake.catalog.older_formats import format_needed, upgrades_to_serve
+from cubelake.catalog.migrations.upgrading import upgrades_from
 from cubelake.catalog.records import Record
 from cubelake.catalog.rules.apply import HalfApplied, apply_entry
 from cubelake.catalog.rules.maintenance import REFUSED, refusal
@@ -44,7 +44,7 @@ from cubelake.catalog.view import View
 from cubelake.errors import Conflict, CubelakeError, TooLarge, Unavailable
 from cubelake.host.process import Background, halt
 from cubelake.membership.gateways import Memory, Recollect
-from cubelake.protocol.formats import NEWEST_FORMAT, OLDEST_FORMAT
+from cubelake.protocol.formats import FORMAT
 from cubelake.runtime import runtime
 from cubelake.transport import Reply
 
@@ -78,8 +78,8 @@ class Witness(Protocol):
 
 
 def _is_open(state: State) -> bool:
-    """Whether the nodes have this generation's checkpoint, and its format is one that is served."""
-    return state.tables.anchored == state.generation != 0 and state.tables.format >= OLDEST_FORMAT
+    """Whether the nodes have this generation's checkpoint, and the catalog has been migrated."""
+    return state.tables.anchored == state.generation != 0 and state.tables.format == FORMAT
 
 
 class Replica:
@@ -142,7 +142,7 @@ class Replica:
 
     @property
     def format(self) -> int:
-        """The site's format. It only rises, so a gateway that lags errs on the safe side."""
+        """That of the stored catalog, which is this release's once it is ready."""
         return self.state.tables.format
 
     @property
@@ -169,15 +169,6 @@ class Replica:
 
     def _unavailable(self) -> Unavailable:
         return Unavailable(f"the site's catalog is not available: {self.trouble}")
-
-    async def require_format(self, needed: int, feature: str) -> None:
-        if self.format < needed:
-            await self.sync()
-        if self.format < needed:
-            raise Unavailable(
-                f"{feature} needs format {needed}, which the site takes up once all its gateways"
-                " and nodes run this release: `cubelake status` shows which it waits for"
-            )
 
     async def sync(self) -> View:
         """The catalog, with every change that was acknowledged before this call."""
@@ -220,8 +211,6 @@ class Replica:
         """The record's outcome, once committed. After Unavailable it may still take effect."""
         if not isinstance(record, records.NoteEdition):
             self.require_standing()
-        if self.format < NEWEST_FORMAT:
-            await self.require_format(format_needed(record), "this change")
         try:
             outcome = await self._proposals.ask(record, PROPOSAL_WAIT)
         except TimeoutError:
@@ -310,7 +299,7 @@ class Replica:
         """The oldest proposals share one batch, as many as fit in an entry."""
         waiters = (await self._proposals.unanswered())[:BATCH_RECORDS]
         while True:
-            batch = self.batches.make([one.request for one in waiters], self.format)
+            batch = self.batches.make([one.request for one in waiters])
             if len(batch.entry) <= ENTRY_LIMIT or len(waiters) == 1:
                 break
             waiters = waiters[: len(waiters) // 2]
@@ -319,7 +308,7 @@ class Replica:
 
     def _opening(self) -> list[Record]:
         """Returns the records that begin this gateway's first entry. They migrate an old lake."""
-        return [*upgrades_to_serve(self.format), records.BeginEra(new_era())]
+        return [*upgrades_from(self.format), records.BeginEra(new_era())]
 
     async def _decide(self, batch: Batch) -> list[int]:
         """Gets the batch into the log, and returns the outcome of each record."""
@@ -327,7 +316,7 @@ class Replica:
             raise TooLarge("too many fields for one commit: send fewer steps at a time")
         if not self.ready:
             await self.sync()
-        is_plain = len(batch.entry) <= SHARED_ENTRY_BYTES and self.format >= 5
+        is_plain = len(batch.entry) <= SHARED_ENTRY_BYTES
         is_own_job = not is_plain or self._doubt_if_restarted() or self._owes_era
         await (self.place if is_own_job else self.forward)(batch)
         return self.batches.outcomes(batch)
@@ -344,7 +333,7 @@ class Replica:
     async def _serve_batches(self) -> None:
         """Tries for the next index, with an entry of the batches that the log still lacks."""
         waiters, state = await self._unplaced.unanswered(), self.state
-        parts = [unowned_entry(self._opening(), self.format)] if self._owes_era else []
+        parts = [unowned_entry(self._opening())] if self._owes_era else []
         opens_era, chosen = bool(parts), list[Waiter[Batch, bool]]()
         for waiter in waiters:
             if self.batches.is_settled(batch := waiter.request):
@@ -459,7 +448,7 @@ class Replica:
                 self._compared_at = began
 
             # 6. Use a new generation only once the nodes have its checkpoint, and a lake of
-            # formats 1 to 3 only once it is migrated. One entry does both.
+            # an older format only once it is migrated. One entry does both.
             if not _is_open(state):
                 await self._anchor(state, page)
                 continue
@@ -509,7 +498,7 @@ class Replica:
     def _may_be_restored(self, state: State, standings: Sequence[ReplicaStanding]) -> bool:
         """Only other sites can tell, and only they can be misled by it."""
         is_vouched = self._believed is state or (self.witness and self.witness.is_confirmed())
-        if self.is_alone or is_vouched or state.tables.format < 6:
+        if self.is_alone or is_vouched:
             return False
         return self.log_replicas.rests_on_copies(standings, state)
 
@@ -522,7 +511,7 @@ class Replica:
             await self._finish_pending(page)
         elif state.index == page.head:
             note = records.AdvanceMaintenance(state.tables.maintenance.period, "rescued")
-            entry = encode_entry([*self._opening(), note], self.format)
+            entry = encode_entry([*self._opening(), note])
             if await self.store.append(state.generation, page.head + 1, entry):
                 await self._commit(state, page.head + 1, entry)
 
@@ -602,7 +591,7 @@ class Replica:
             await self._finish_pending(page)
         elif state.index == page.head:
             checkpoint = await self._replicate_checkpoint(state)
-            entry = encode_entry([*self._opening(), records.Anchor(state.generation)], self.format)
+            entry = encode_entry([*self._opening(), records.Anchor(state.generation)])
             if await self.store.append(state.generation, checkpoint.index + 1, entry):
                 await self._commit(state, checkpoint.index + 1, entry)
 

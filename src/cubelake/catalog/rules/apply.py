@@ -3,8 +3,8 @@
 from cubelake.catalog import records as r
 from cubelake.catalog.entries import decode_entry
 from cubelake.catalog.eras import ERAS_KEPT, Era
-from cubelake.catalog.frozen import migration
-from cubelake.catalog.frozen.apply import apply_frozen
+from cubelake.catalog.migrations import upgrading
+from cubelake.catalog.migrations.apply import apply_frozen
 from cubelake.catalog.rules import (
     backlogs,
     commits,
@@ -188,8 +188,10 @@ def apply(state: State, record: r.AnyRecord) -> int:
             tables.anchored = record.generation
         case r.BeginEra():
             tables.eras = [*tables.eras[1 - ERAS_KEPT :], Era(state.index, record.name)]
+        case r.NoteEras():
+            tables.awaits_eras = False
         case r.Upgrade():
-            migration.upgrade(state, record.format)
+            upgrading.upgrade(state, record.format)
     return True
 
 

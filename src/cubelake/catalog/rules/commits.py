@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog import records as r
-from cubelake.catalog.frozen import migration
+from cubelake.catalog.migrations import upgrading
 from cubelake.catalog.rules import corrections, filling, mirroring, revising, scheduling, staging
 from cubelake.catalog.rules.forgetting import forgotten_steps
 from cubelake.catalog.runs import (
@@ -87,7 +87,7 @@ def commit(state: State, record: r.Commit) -> bool:
     for step, begun in completed:
         staging.unstage(state, step, begun, is_saved=True)
     for restart in record.restarts:
-        migration.apply_restart(state, restart)
+        upgrading.apply_restart(state, restart)
     for added in record.facts:
         recording.add_facts(state, added)
     if record.given_up:
@@ -293,7 +293,7 @@ def _may_append(
             for moment in steps[start : start + length * spacing : spacing]:
                 if (saved := state.locate(variable, moment)) and not (
                     any(one.has(variable, saved.sequence) for one in leaving[saved.stream.name])
-                    or any(migration.supersedes(one, known.variable, moment) for one in restarts)
+                    or any(upgrading.supersedes(one, known.variable, moment) for one in restarts)
                 ):
                     return False
     return True

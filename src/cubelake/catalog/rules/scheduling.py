@@ -8,8 +8,8 @@ from collections.abc import Callable, Container, Iterable
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog.frozen import scheduling as frozen
-from cubelake.catalog.frozen.old_schedule import OldSchedule
+from cubelake.catalog.migrations import scheduling as frozen
+from cubelake.catalog.migrations.old_schedule import OldSchedule
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import ALL_TIME, FEW, SUPERSEDED, Streams
 from cubelake.catalog.state.stream import Stream

@@ -11,7 +11,7 @@ import itertools
 from cubelake.catalog.records import NoteInquiry, NoteRivals, NoteWriter, Reach
 from cubelake.catalog.state.tables import Tables
 from cubelake.model.moments import Moments
-from cubelake.protocol.formats import NEWEST_FORMAT
+from cubelake.protocol.formats import FORMAT
 
 WRITERS_KEPT = 4096  # An older one has long been known by its steps.
 INQUIRIES_KEPT = 2048
@@ -54,7 +54,7 @@ def _overlap(reaches: list[Reach], others: list[Reach]) -> bool:
 
 
 def format_of(tables: Tables, site: str) -> int:
-    return tables.formats.get(site) or tables.format_before or NEWEST_FORMAT
+    return tables.formats.get(site) or tables.format_before or FORMAT
 
 
 def note_rivals(tables: Tables, record: NoteRivals) -> None:

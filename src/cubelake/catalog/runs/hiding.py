@@ -10,7 +10,7 @@ from typing import Literal
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog.frozen import older_hiding
+from cubelake.catalog.migrations import older_hiding
 from cubelake.catalog.runs import epochs, numbering, stamps
 from cubelake.catalog.runs.field_states import change_fields, steps_in, variables_in
 from cubelake.catalog.runs.step_expiry import share_expiries

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from cubelake.catalog.frozen import publishing as frozen
+from cubelake.catalog.migrations import publishing as frozen
 from cubelake.catalog.records import AcceptGridFile, Owner, Ownership
 from cubelake.catalog.runs import numbering
 from cubelake.catalog.runs.publications import change_owner, open_names

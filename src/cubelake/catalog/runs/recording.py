@@ -7,7 +7,7 @@ from operator import itemgetter
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog.frozen import (
+from cubelake.catalog.migrations import (
     contests,
     findings,
     half_steps,
@@ -15,7 +15,7 @@ from cubelake.catalog.frozen import (
     site_orders,
     takeovers,
 )
-from cubelake.catalog.frozen.findings import Contest
+from cubelake.catalog.migrations.findings import Contest
 from cubelake.catalog.records import AddFacts, Learn, NoteSenders
 from cubelake.catalog.rules import scheduling
 from cubelake.catalog.runs import (
@@ -178,11 +178,6 @@ def note_senders(state: State, told: NoteSenders) -> None:
     mixing.mark(state, record, unnumbered)
     streams = hiding.by_stream(state, (one.fields for one in told.equal))
     mixing.end_mended(state, record, (stream for stream, _ in streams))
-
-
-def foresee_news(state: State, news: RunRecord) -> None:
-    """Takes news into a site's account. That compares no bytes."""
-    _learn(state, news, (), RunRecord(news.run), 0.0)
 
 
 def _learn(

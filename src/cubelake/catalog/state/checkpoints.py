@@ -9,7 +9,6 @@ import msgspec
 from msgspec.structs import force_setattr, replace
 
 from cubelake.catalog.entries import compress, decompress
-from cubelake.catalog.older_formats import as_written_in
 from cubelake.catalog.state.schema import Schema
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Tables
@@ -34,7 +33,7 @@ def pack(tables: Tables) -> bytes:
     encoder = msgspec.msgpack.Encoder(enc_hook=lambda one: schemas.setdefault(one, len(schemas)))
 
     def section(value: object) -> bytes:
-        return compress(encoder.encode(as_written_in(tables.format, value)), tables.format)
+        return compress(encoder.encode(value))
 
     def cut(items: Iterable[object], size: int) -> list[bytes]:
         rest = iter(items)

@@ -118,8 +118,9 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     snapshot_ends: dict[str, float] = {}  # as in EndSnapshots
     # The time and entry of each era's first upload that repeated fields: see lost_orders.py.
     first_repeats: tuple[tuple[float, int], ...] = ()
-    # How far each record with attempts had come when the site left format 5: see upgrade.py.
+    # How far each record with attempts had come when the site left format 5.
     seen_in_format_5: dict[RunName, Versions] = {}
+    awaits_eras: bool = False  # Since a migration, some disk may never have noted one.
 
     def snapshot(self) -> "Tables":
         """A copy that later entries leave alone."""

@@ -8,8 +8,8 @@ from collections.abc import Iterable, Iterator, Sequence
 from cachetools import LRUCache
 from msgspec.structs import replace
 
-from cubelake.catalog.frozen import migration
-from cubelake.catalog.frozen.findings import Contest
+from cubelake.catalog.migrations import upgrading
+from cubelake.catalog.migrations.findings import Contest
 from cubelake.catalog.rules import forgetting
 from cubelake.catalog.runs import (
     apply_orders,
@@ -218,7 +218,7 @@ class SimulationView(FieldView):
     def _logged(self, name: str) -> SimulationRow:
         simulation = self.simulation(name) or SimulationRow(name, last=self.last_change(name))
         return (
-            migration.with_epochs(self._state, simulation) if self._tables.restarts else simulation
+            upgrading.with_epochs(self._state, simulation) if self._tables.restarts else simulation
         )
 
     def stamps(self, name: str) -> Stamps:

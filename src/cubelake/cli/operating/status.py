@@ -144,8 +144,6 @@ def _catalog_lines(catalog: CatalogStatus) -> Iterator[str]:
     yield f"catalog: {state}, {held}, format {catalog.format}"
     if catalog.trouble:
         yield f"trouble: {catalog.trouble}"
-    if catalog.upgrade_waits_for:
-        yield f"upgrade: waits for {', '.join(catalog.upgrade_waits_for)}"
     if catalog.streams_to_reread:
         yield f"upgrade: {counted(catalog.streams_to_reread, 'stream')} to read again"
     members = [m.name if m.healthy else f"{m.name} (NOT READY: {m.note})" for m in catalog.members]

@@ -21,7 +21,7 @@ from cubelake.gateway.coordinator.strays import lacks_fields
 from cubelake.gateway.reading.calls import FIRST_WINDOW, Guess, ReductionInputs
 from cubelake.gateway.reading.masks import Collector, pack_ranges
 from cubelake.geometry import is_points
-from cubelake.model.reduction import NEEDS_FORMAT_5, Mask, Reduction
+from cubelake.model.reduction import Mask, Reduction
 from cubelake.protocol.answer import (
     Basis,
     End,
@@ -73,10 +73,6 @@ class ReducedAnswer(Answer):
     async def open(self) -> None:
         request = self._order.request
         assert request.reduce
-        if any(stage.needs_format_5 for stage in request.reduce.stages):
-            for name in self._names:
-                if self._routes.reads_less_than(name, 5):
-                    raise BadRequest(NEEDS_FORMAT_5.format(site=name))
         if request.reduce.blended and self._order.reads_maps:
             self._order = replace(self._order, request=_blending(request, at_sites=True))
         for _ in range(0 if request.as_of else RESTARTS):
@@ -165,12 +161,6 @@ class ReducedAnswer(Answer):
         size = planning_size(basis.reduction, basis.site_results)
         facts = request, basis, packed
         self._round = await self._threads.run_here(size, math.inf, _plan_round, *facts)
-        if isinstance(self._round.basis, Format6Basis):
-            for result in basis.site_results:
-                if self._routes.reads_less_than(result.site, 6):
-                    raise Unavailable(
-                        f"this statistic needs format 6: finish the upgrade of {result.site}"
-                    )
         return replace(ruling, missing=ruling.missing + self._round.missing)
 
     async def _relay_streams(self, outlet: Outlet) -> None:

@@ -301,7 +301,7 @@ class SiteStream:
             self.close()
 
     async def _open(self, tolerated: list[str]) -> None:
-        order, link = self._order, self._route.link
+        order = self._order
         call = OpenResult(
             self._ticket,
             order.request,
@@ -313,7 +313,7 @@ class SiteStream:
             order.newest_tiles,
             order.reread,
             order.nearer,
-            keeping=None if link and link.reads_format < 6 else order.keeping,
+            keeping=order.keeping,
         )
         self._opened = await self._route.call(call, bulk=order.size != "small")
         self.site_result = unpack(self.opened.site_result)

@@ -31,8 +31,6 @@ class Asker:
 
         A site that has just timed out is not asked, so that an upload waits for it only once.
         """
-        if self._routes.reads_less_than(name, call.needs_format()):
-            raise Unavailable(f"{name} runs an older release")
         if name == self._routes.here:
             return await self._routes.ask(name, call, expected=1.0 + work)
         if runtime().monotonic() >= self._overdue.get(name, 0.0):

@@ -72,15 +72,6 @@ class Routes:
             raise BadRequest(f"unknown site {name!r}: choose from {', '.join(self.sites)}")
         return name
 
-    def reads_less_than(self, site: str, format: int) -> bool:
-        """Whether another site answers, but only through gateways that lack that format."""
-        links = self._gateways.partners(site) if site != self.here else []
-        return bool(links) and all(link.reads_format < format for link in links)
-
-    def all_read(self, site: str, format: int) -> bool:
-        """Whether every gateway of the site that answers reads that format."""
-        return all(link.reads_format >= format for link in self._gateways.partners(site))
-
     def has_stand_in(self, link: GatewayLink) -> bool:
         """Whether another gateway of its site has answered a heartbeat since it last did."""
         sites = [site for site, links in self._gateways.by_site.items() if link in links]

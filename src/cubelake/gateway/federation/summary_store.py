@@ -31,9 +31,6 @@ class Recall(Call[None]):
     site: str
     after: float
 
-    def needs_format(self) -> int:
-        return 5
-
 
 class SummaryKeeper:
     def __init__(self, summaries: Summaries, gateways: Gateways, folder: Path) -> None:
@@ -72,7 +69,7 @@ class SummaryKeeper:
         for link in self._gateways.siblings:
             call = Recall(site, self._summaries.heard(site).when or 0.0)
             with contextlib.suppress(Unavailable):
-                if link.reads_format >= 5 and (packed := (await link.bulk.call(call)).body):
+                if packed := (await link.bulk.call(call)).body:
                     self._take(site, packed)
 
     async def _save(self, site: str) -> None:

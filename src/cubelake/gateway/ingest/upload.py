@@ -35,7 +35,6 @@ from cubelake.host.process import Background
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Buffer
-from cubelake.model.calendars import CALENDAR_KEY
 from cubelake.model.field import FieldHeader, Identity
 from cubelake.model.slices import Address, slices_at, table_of
 from cubelake.node import table
@@ -339,12 +338,9 @@ class Upload:
             deposit.release()
 
     async def _check_names(self, prepared: list[Prepared]) -> None:
-        """A process of format 4 would misname a stated field, and misdate one with a calendar."""
         for variable in {id(one.header.variable): one.header.variable for one in prepared}.values():
-            if is_stated := variable.cell_methods is not None:
+            if variable.cell_methods is not None:
                 check_complete(variable)
-            if is_stated or CALENDAR_KEY in variable.key:
-                await self._catalog.require_format(5, "a field with its own names or calendar")
 
     async def _place(self, fields: list[tuple[Prepared, Received]]) -> dict[OpenVolume, list[Slot]]:
         places: defaultdict[OpenVolume, list[Slot]] = defaultdict(list)
@@ -428,7 +424,7 @@ class Upload:
 
     async def _append(self, node: NodeLink, call: Append, body: list[Buffer], size: int) -> None:
         """A batch's appends to the disks of one node travel together, and each fails alone."""
-        bundling = Bundling(self, REPLY_HOLD) if node.reads_format >= 5 else None
+        bundling = Bundling(self, REPLY_HOLD)
         try:
             await node.writes.call(call, body, _time_limit(size), bundling=bundling)
         except StorageFull as error:

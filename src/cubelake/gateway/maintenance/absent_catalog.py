@@ -93,9 +93,6 @@ class AbsentCatalog:
     def pinned(self) -> contextlib.AbstractContextManager[None]:
         return contextlib.nullcontext()
 
-    async def require_format(self, needed: int, feature: str) -> None:
-        await self._own.require_format(needed, feature)
-
     async def propose(self, record: r.Record) -> int:
         """Keeps the change for the site's return."""
         match record:

@@ -15,9 +15,6 @@ class LogAccount(Call[bool]):
 
     record: AccountRecord
 
-    def needs_format(self) -> int:
-        return 5
-
 
 class LatestPeriod(msgspec.Struct, frozen=True):
     period: int  # 0 if there has been none
@@ -31,16 +28,10 @@ class FetchPeriod(Call[LatestPeriod]):
     site: str
     known: int = 0  # the period that the caller knows
 
-    def needs_format(self) -> int:
-        return 5
-
 
 class FetchDeferred(Call[list[Deferrable]]):
     site: str
     period: int
-
-    def needs_format(self) -> int:
-        return 5
 
 
 class LogBacklog(Call[bool]):
@@ -48,15 +39,9 @@ class LogBacklog(Call[bool]):
 
     record: BacklogRecord
 
-    def needs_format(self) -> int:
-        return 6
-
 
 class FetchBacklogs(Call[Backlogs]):
     """A site that is itself in maintenance answers it too."""
-
-    def needs_format(self) -> int:
-        return 6
 
 
 class ListRecords(Call[tuple[list[RunName], int]]):
@@ -66,6 +51,3 @@ class ListRecords(Call[tuple[list[RunName], int]]):
     """
 
     since: int
-
-    def needs_format(self) -> int:
-        return 5

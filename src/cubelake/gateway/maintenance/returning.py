@@ -105,9 +105,7 @@ class Returner:
         return told
 
     async def _backlogs_at(self, site: str) -> Backlogs:
-        return (
-            [] if self._routes.reads_less_than(site, 6) else await self._ask(site, FetchBacklogs())
-        )
+        return await self._ask(site, FetchBacklogs())
 
     async def _extend_in_turn(self, sites: list[str], period: int, change: r.Deferral) -> None:
         """A step's parts share an expiry only while they can be read, so the order matters."""

@@ -48,9 +48,6 @@ class MergeRevocations(Call[None]):
 class NameFolderToken(Call[str]):
     """Asks for the id of the admin token that was last deployed to the gateway's machine."""
 
-    def needs_format(self) -> int:
-        return 5
-
 
 def revocation_name(scope: str | None, token_id: str | None, subject: str | None) -> str:
     """With a site as its scope, a revocation touches only tokens that are confined to that site."""

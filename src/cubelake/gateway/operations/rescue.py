@@ -20,7 +20,7 @@ from cubelake.catalog.eras import Era, new_era
 from cubelake.catalog.log.log_replicas import longest_history
 from cubelake.catalog.log.rebuilding import new_generation, replay
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.older_formats import upgrades_to_serve
+from cubelake.catalog.migrations.upgrading import migrate
 from cubelake.catalog.rules import apply as rules
 from cubelake.catalog.rules import overdue
 from cubelake.catalog.rules.maintenance import allow_for_lost_period
@@ -145,8 +145,7 @@ async def survey(config: LakeConfig, gateway: str, catalog: Replica, nodes: Node
         forgetful = ["one that was added and removed since the last entry that is left"]
     doubt = catalog.log_replicas.doubt_rebuild(catalog.log_replicas.standings_of(heard), state)
     proven = doubt is None and state.index >= history.known
-    for upgrade in upgrades_to_serve(state.tables.format):
-        rules.apply(state, upgrade)
+    migrate(state)
     inventories = await asyncio.gather(*[n.control.ask(Inventory(), CALL_WAIT) for n in heard])
     findings = Findings(
         state,

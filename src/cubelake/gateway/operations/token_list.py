@@ -76,9 +76,7 @@ class TokenLister:
         passed = self._nodes.clock.surely_passed() or 0.0
         for token in tokens:
             if token.id not in known and token.expires > passed:
-                await self._catalog.propose(
-                    NoteToken(token.as_stored_in(self._catalog.format), passed)
-                )
+                await self._catalog.propose(NoteToken(token, passed))
 
     async def list_for(self, admin: Identity) -> TokenList:
         """The unexpired tokens that this admin could revoke."""

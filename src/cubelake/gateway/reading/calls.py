@@ -142,12 +142,6 @@ class OpenResult(Call[Opened], tag="OpenShare"):
         """Of the work that the entry gateway has made room for. An older one does not say."""
         return next((size for size in ALLOWANCE if size in self.tolerated), None)
 
-    def needs_format(self) -> int:
-        stages = self.request.reduce.stages if self.request.reduce else ()
-        if any(stage.needs_format_5 for stage in stages):
-            return 5
-        return 5 if self.reread or self.nearer or self.request.only else 4
-
 
 class HoldResult(Call[None], tag="HoldShare"):
     """Lasts until it is cancelled, and the snapshot with it. After a cut it can be made again."""

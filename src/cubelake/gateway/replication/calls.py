@@ -74,9 +74,6 @@ class ListSteps(Call[Listed]):
     again: dict[str, Moment] = {}  # By default name: from that step on, none is passed over.
     reinstated: bool = False  # whether it wants only the steps that have had a field brought back
 
-    def needs_format(self) -> int:
-        return 6 if self.reinstated else 5
-
 
 class ReadMessages(Call[list[int]]):
     """Has the gateway read these fields and keep them ready. Replies with their lengths.

@@ -27,7 +27,6 @@ class Copier:
     async def copy(self, steps: StepQuery, expires: str | None, analyst: str, done: Copied) -> None:
         """Goes on from `done.after`, and keeps `done` up to date."""
         self._drawer.expiry(expires)
-        await self._catalog.require_format(5, "to take a copy, the site")
         await self._drawer.run(CopyPass(self._routes, steps, expires, analyst, done))
         if self._catalog.format >= 6:
             await self._copy_reinstated(steps, expires, analyst, done)

@@ -48,9 +48,6 @@ class Progress(msgspec.Struct):
 class TellProgress(Call[dict[str, Progress]]):
     """Asks a gateway of this site about the mirrors that it runs."""
 
-    def needs_format(self) -> int:
-        return 5
-
 
 class Running:
     """One mirror's feeds."""
@@ -97,7 +94,6 @@ class Mirrors:
                 "a mirror outlasts today, so it takes no relative date, such as -1: write the date"
                 " out, or leave it out and let `expires` limit what is kept"
             )
-        await self._catalog.require_format(5, "to keep a mirror, the site")
         if not (sites := sources_of(self._routes, steps)):
             raise BadRequest(f"a mirror at {here} needs another site to copy from")
         found = await answers_from(sites, lambda site: self._asker.ask(site, Amend(steps), 2.0))
@@ -105,8 +101,7 @@ class Mirrors:
             raise Forbidden("only the writers of its project may mirror a simulation")
         selector = msgspec.json.encode(asked.selector, order="sorted")
         name = f"{here}-{runtime().random_name(6)}"
-        owner = writer.as_stored_in(self._catalog.format)
-        record = OrderMirror(name, selector, asked.expires, owner, self._means.now())
+        record = OrderMirror(name, selector, asked.expires, writer, self._means.now())
         if not given_before(self._catalog.view.mirrors, record):
             check_one_is_meant(steps, (one.keys for one in found.values()))
         await self.keep_steps()  # by the order as it was

@@ -69,7 +69,6 @@ class CopySource:
 
     async def _list(self, call: ListSteps, body: memoryview) -> Listed:
         await self._catalog.current()
-        await self._catalog.require_format(5, f"to be copied from, {self._site}")
         return list_steps(self._catalog.view.narrowed(call.steps.projects), call)
 
     async def _read(self, call: ReadMessages, body: memoryview) -> list[int]:

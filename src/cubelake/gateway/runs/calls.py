@@ -160,6 +160,3 @@ class Amend(Call[StepCounts]):
 
     steps: StepQuery
     expires: float | None = None
-
-    def needs_format(self) -> int:
-        return 5 if self.steps.request and self.steps.request.only else 4

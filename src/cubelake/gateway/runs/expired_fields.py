@@ -19,9 +19,6 @@ class CompareExpired(Call[list[tuple[CodedKey, Senders, Version, float]]]):
     run: Run
     digests: list[tuple[CodedKey, bytes]]
 
-    def needs_format(self) -> int:
-        return 6
-
 
 def equal_to(
     view: View, default_name: str, digests: Mapping[CodedKey, bytes]

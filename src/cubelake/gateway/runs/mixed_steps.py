@@ -44,17 +44,11 @@ class DescribeSteps(Call[list[SentTogether]]):
     run: Run
     moments: bytes
 
-    def needs_format(self) -> int:
-        return 6
-
 
 class CheckMarks(Call[None]):
     """Has the site check a run's marks now."""
 
     default_name: str
-
-    def needs_format(self) -> int:
-        return 6
 
 
 class StepContents:

@@ -5,9 +5,9 @@ from collections import defaultdict
 
 import numpy as np
 
-from cubelake.catalog.frozen.contests import digests_brought
-from cubelake.catalog.frozen.findings import Contest
 from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.migrations.contests import digests_brought
+from cubelake.catalog.migrations.findings import Contest
 from cubelake.catalog.records import Learn
 from cubelake.catalog.view import View
 from cubelake.gateway.federation.asking import Asker

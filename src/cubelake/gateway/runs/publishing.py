@@ -43,9 +43,6 @@ class FindRuns(Call[FoundRuns]):
     steps: StepQuery | None = None
     runs: Runs = set()
 
-    def needs_format(self) -> int:
-        return 5
-
 
 class Publisher:
     def __init__(self, catalog: Replica, routes: Routes, spreader: Spreader) -> None:
@@ -56,7 +53,6 @@ class Publisher:
         self, steps: StepQuery, site: str | None, caller: Identity | None = None
     ) -> Published:
         """With a `site`, only that one has to answer. Doing it twice is safe."""
-        await self._catalog.require_format(5, "to publish, the site")
         named = [site] if site else (steps.request and steps.request.sites) or self._routes.sites
         sites = [*map(self._routes.check_site, named)]
         meant = await self._ask(sites, FindRuns(steps), sites)

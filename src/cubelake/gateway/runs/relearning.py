@@ -29,26 +29,17 @@ Held = tuple[RunName, Versions, bytes]  # what a copy has seen, and the stamps o
 class ListFacts(Call[list[Held]]):
     runs: list[RunName]
 
-    def needs_format(self) -> int:
-        return 6
-
 
 class FetchPassedOver(Call[list[RunRecord]]):
     """Asks for the facts that any of these copies has passed over."""
 
     copies: list[Held]
 
-    def needs_format(self) -> int:
-        return 6
-
 
 class FillHoles(Call[list[RunName]]):
     """Replies with the runs whose records have gained a fact."""
 
     news: list[RunRecord]
-
-    def needs_format(self) -> int:
-        return 6
 
 
 class Relearner:

@@ -41,17 +41,11 @@ class FindRestartable(Call[list[FoundRun]]):
     request: Request
     projects: Projects
 
-    def needs_format(self) -> int:
-        return 6
-
 
 class FindSavedAhead(Call[list[list[int]]]):
     """Asks for the fingerprints of what each restart's attempt, or a higher, has in its range."""
 
     facts: list[RunRecord]
-
-    def needs_format(self) -> int:
-        return 6
 
 
 class Previewed(NamedTuple):
@@ -66,9 +60,6 @@ class Previewed(NamedTuple):
 
 class PreviewRestart(Call[Previewed]):
     facts: list[RunRecord]
-
-    def needs_format(self) -> int:
-        return 6
 
 
 class Restarter:
@@ -87,7 +78,6 @@ class Restarter:
         """Doing it twice is safe."""
         check_attempt(order.attempt)
         request, here = restart_ranges.read_selector(order.selector), self._nodes.site
-        await self._catalog.require_format(6, "`restart`")
         found, silent = await self._find(request, caller.sees if caller else None)
         runs = sorted({one.run for one in found})
         in_doubt = [RunName(run.name) for run in runs if doubt.is_stand_in(run.project)]
@@ -173,7 +163,6 @@ class Restarter:
         return here | await answers_from(sorted(others), ask)
 
     async def _find_here(self, call: FindRestartable, body: memoryview) -> list[FoundRun]:
-        await self._catalog.require_format(6, "`restart`")
         view = (await self._catalog.current()).narrowed(call.projects)
         return restart_reach.runs_here(view, call.request)
 

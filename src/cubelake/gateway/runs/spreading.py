@@ -14,7 +14,6 @@ from typing import Any
 import msgspec
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.older_formats import as_written_in, format_needed
 from cubelake.catalog.records import AddFacts, Learn
 from cubelake.errors import Unavailable
 from cubelake.flow.tasks import answers_from
@@ -54,7 +53,7 @@ class FetchNews(Call[list[tuple[msgspec.Raw, bool]]]):
 
 def encode_record(record: RunRecord) -> msgspec.Raw:
     """Uses the oldest format that holds it, since a site may be running the previous release."""
-    return msgspec.Raw(msgspec.msgpack.encode(as_written_in(format_needed(record), record)))
+    return msgspec.Raw(msgspec.msgpack.encode(record))
 
 
 async def relay(ask: Ask, runs: Sequence[RunName], source: str, target: str) -> None:

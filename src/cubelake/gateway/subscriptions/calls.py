@@ -184,10 +184,6 @@ class Look(Call[Looked]):
     counting: bool = False  # whether the subscriber resumes from a sequence
     saved_twice: bytes = b""  # in full: moments at which several logs have saved one field
 
-    def needs_format(self) -> int:
-        has_only = self.followed.request and self.followed.request.only
-        return 5 if has_only or self.runs is not None else 4
-
 
 class ListRuns(Call[dict[str, set[str]]]):
     """Returns the default name of each followed run, and the sites that have written it."""

@@ -67,9 +67,8 @@ class Cursors:
 
     async def _give(self, site: str, call: KeepCursors) -> bool:
         with contextlib.suppress(Unavailable, TimeoutError):
-            if self._routes.all_read(site, 5):
-                await asyncio.wait_for(self._routes.ask(site, call, 1.0), KEEPING_WAIT)
-                return True
+            await asyncio.wait_for(self._routes.ask(site, call, 1.0), KEEPING_WAIT)
+            return True
         return False
 
     async def _keep(self, call: KeepCursors, body: memoryview) -> None:

@@ -115,8 +115,7 @@ class Follower:
     async def _save(self, cursor: Cursor, heard: Bookmark, begun: Begun, to: Position) -> int:
         reader, routes = self._reader, self.lookout.routes
         call = SaveCursor(cursor, reader.subject, reader.sees, heard.ahead, to.sequence, begun)
-        if routes.all_read(cursor.site, 6):  # An older gateway refuses a field that it lacks.
-            call.holders = [site for site, own in to.bookmarks.items() if cursor.stream in own]
+        call.holders = [site for site, own in to.bookmarks.items() if cursor.stream in own]
         moved = await routes.ask(cursor.site, call, 1.0)
         await all_of([self.lookout.hand_over(*owed) for owed in moved.owed.items()])
         return moved.sequence

@@ -229,7 +229,7 @@ class Lookout:
     ) -> Looked | None:
         heard, mark = self._position.bookmarks.get(site, {}), self._position.marks.get(site)
         call = Look(self.followed, self.reader.sees, heard, mark or "", self.limit, self._in_full)
-        call.runs, call.counting = runs, counting and self.routes.all_read(site, 6)
+        call.runs, call.counting = runs, counting
         call.saved_twice = Moments.of(sorted(self._saved_twice)).pack()
         if cursor and mark is None:
             call.cursor = self.reader.subject, self.followed.cursor_name(cursor)

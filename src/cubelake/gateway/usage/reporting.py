@@ -32,9 +32,6 @@ class CountUse(Call[SiteCounts]):
     days: int
     with_siblings: bool = False
 
-    def needs_format(self) -> int:
-        return 5
-
 
 class UsageReporter:
     def __init__(self, catalog: Replica, gateways: Gateways, asker: Asker, tally: Tally) -> None:
@@ -58,7 +55,7 @@ class UsageReporter:
 
     async def _count(self, call: CountUse, body: memoryview) -> SiteCounts:
         siblings, own = self._gateways.siblings if call.with_siblings else [], CountUse(call.days)
-        asked = [link for link in siblings if link.up and link.reads_format >= 5]
+        asked = [link for link in siblings if link.up]
         heard = await answers_from(asked, lambda link: link.bulk.ask(own, SIBLING_WAIT))
         here = await self._tally.counts(call.days)
         found = SiteCounts(here.rows, [] if here.is_whole else [self._gateways.name])

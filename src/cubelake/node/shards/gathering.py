@@ -40,7 +40,7 @@ from cubelake.node.shards.asking import Asking, Got, Manner
 from cubelake.node.shards.file import BLOCK, mark_of
 from cubelake.node.shards.scattered import FEWEST_RANGES, WIDEST_GAP
 from cubelake.node.shards.shared import SharedWork
-from cubelake.protocol.formats import OLDEST_FORMAT
+from cubelake.protocol.formats import FORMAT
 from cubelake.runtime import runtime
 from cubelake.sealed.read.fetching import FAILURES
 from cubelake.transport import Bundling, Callee, Reply
@@ -68,7 +68,7 @@ class Peers:
         connections: Connections,
         own_name: str,
         read_own: Callable[[ReadShards], Awaitable[Reply[bytes]]],
-        site_format: Callable[[], int] = lambda: OLDEST_FORMAT,
+        site_format: Callable[[], int] = lambda: FORMAT,
         shared: SharedWork | None = None,
         hedges: HedgeBudget | None = None,
         silences: Silences | None = None,

@@ -24,7 +24,7 @@ from cubelake.node.storage.files import LOCK, lock_folder, sync_folder
 from cubelake.node.storage.recent import BUDGET, Recent, announce
 from cubelake.node.storage.room import Largest
 from cubelake.node.table import OFFSET
-from cubelake.protocol.formats import FIRST_FORMAT, NEWEST_FORMAT
+from cubelake.protocol.formats import FIRST_FORMAT, FORMAT
 from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
@@ -59,12 +59,11 @@ class Disk:
         field_memory: FieldMemory | None = None,
     ) -> None:
         """`disks` share the node's descriptors, and its memory for shards' heads and open steps."""
-        readable = {f"v{number}": number for number in range(FIRST_FORMAT, NEWEST_FORMAT + 1)}
+        readable = {f"v{number}": number for number in range(FIRST_FORMAT, FORMAT + 1)}
         layouts = [path.name for path in data.glob("v[0-9]*")]
         if others := [name for name in layouts if name not in readable]:
             raise BadRequest(
-                f"{data.resolve()} has the layout {others[0]};"
-                f" this release reads up to v{NEWEST_FORMAT}"
+                f"{data.resolve()} has the layout {others[0]}; this release reads up to v{FORMAT}"
             )
         self.format = max((readable[name] for name in layouts), default=FIRST_FORMAT)
         self.root = data / LAYOUT

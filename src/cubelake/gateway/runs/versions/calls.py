@@ -56,9 +56,6 @@ class SelectHoldings(Call[Holdings]):
     steps: StepQuery
     mark: str | None
 
-    def needs_format(self) -> int:
-        return 5
-
 
 class FindHoldings(Call[Holdings]):
     """Asks for all versions of these keys."""
@@ -67,9 +64,6 @@ class FindHoldings(Call[Holdings]):
     marks: dict[str, str | None]  # of the caller's snapshot, by site
     stated: list[Variable] = []  # as in Holdings
 
-    def needs_format(self) -> int:
-        return 5
-
 
 class DigestFields(Call[list[bytes | None]]):
     """A field that is lost or has expired has no digest. With `verify`, its bytes are read."""
@@ -77,14 +71,8 @@ class DigestFields(Call[list[bytes | None]]):
     places: list[Place]
     verify: bool = False
 
-    def needs_format(self) -> int:
-        return 5
-
 
 class LogMove(Call[bool]):
     """Has the site log its part in a release. Replies with False if that was turned down."""
 
     record: Keep | Release | NoteSameBytes
-
-    def needs_format(self) -> int:
-        return 5

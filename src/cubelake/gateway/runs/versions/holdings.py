@@ -63,7 +63,6 @@ class HoldingsServer:
 
     async def _view(self) -> View:
         await self._catalog.sync()
-        await self._catalog.require_format(5, f"to withdraw, reinstate or release, {self._here}")
         return self._catalog.view
 
     async def _select(self, call: SelectHoldings, body: memoryview) -> Holdings:

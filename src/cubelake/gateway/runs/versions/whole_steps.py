@@ -55,18 +55,12 @@ class FindRest(Call[Parts]):
     steps: list[tuple[RunName, bytes]]  # with packed moments
     named: tuple[FieldSelection, ...]
 
-    def needs_format(self) -> int:
-        return 6
-
 
 class KeepReturning(Call[None]):
     """These fields are about to be reinstated. They also get the expiry of the site's mirrors."""
 
     fields: tuple[FieldSelection, ...]
     lengthen: list[Lengthen]
-
-    def needs_format(self) -> int:
-        return 6
 
 
 class Rest:

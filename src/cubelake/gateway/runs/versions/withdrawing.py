@@ -144,7 +144,6 @@ class Withdrawer:
         for run, own in moments.items():
             claims = attempts.replacing(claims_in(self._catalog.view.record(run).claims))
             if len(np.unique(claims["rank"])) > 1:
-                await self._catalog.require_format(6, "reinstating in a run with several attempts")
                 call = DescribeSteps(
                     Run(run.name, None, run.project), Moments.of(sorted(own)).pack()
                 )

@@ -8,7 +8,7 @@ import contextlib
 import logging
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import Enrol, Identify
+from cubelake.catalog.records import Enrol, Identify, NoteEras
 from cubelake.catalog.view import View
 from cubelake.config import Settings
 from cubelake.errors import Unavailable
@@ -19,6 +19,7 @@ from cubelake.membership.belonging import CatalogIdentity, lake_of_site
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
+from cubelake.membership.register import lacks_era
 from cubelake.node.calls import Inventory, Vitals
 from cubelake.runtime import runtime
 
@@ -36,6 +37,7 @@ async def enrol_disks(
     nodes.arrived.clear()
     nodes.refuse_copies()
     await _note_copies(catalog, nodes)
+    await _note_eras(catalog, nodes, gateways)
     if not (
         nodes.unnamed() or any(_is_due(catalog, gateways, node) for node in nodes.unrecorded())
     ):
@@ -53,7 +55,7 @@ async def enrol_disks(
 
 async def _note_copies(catalog: Replica, nodes: Nodes) -> None:
     """So that no gateway takes a refused copy for its original, while that is down."""
-    for node in nodes.down() if catalog.ready and catalog.format >= 6 else ():
+    for node in nodes.down() if catalog.ready else ():
         if not (node.refusal and (copy := node.reported) and copy.logged):
             continue
         enrolled = catalog.view.disks.get(copy.serial)
@@ -66,6 +68,13 @@ async def _note_copies(catalog: Replica, nodes: Nodes) -> None:
             await catalog.checkpoint()  # Every disk in use notes it.
         if _is_ahead(original, copy):
             await catalog.propose(Enrol(copy.serial, enrolled.name, enrolled.node, copy.logged))
+
+
+async def _note_eras(catalog: Replica, nodes: Nodes, gateways: Gateways) -> None:
+    """From then on, a disk without an era must prove that it is the site's."""
+    is_due = catalog.ready and catalog.view.awaits_eras and gateways.knows_all_nodes()
+    if is_due and all(n.up and n.vitals and not lacks_era(n.vitals) for n in nodes.all.values()):
+        await catalog.propose(NoteEras())
 
 
 def _is_ahead(node: NodeLink, other: Vitals) -> bool:

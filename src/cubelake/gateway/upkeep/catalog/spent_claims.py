@@ -20,9 +20,6 @@ DROP_EVERY = 3600.0
 class RecallRun(Call[Remembered]):
     run: RunName
 
-    def needs_format(self) -> int:
-        return 5
-
 
 class SpentClaims:
     def __init__(self, catalog: Replica, nodes: Nodes, gateways: Gateways, asker: Asker) -> None:

@@ -1,4 +1,4 @@
-"""The rules of formats 1 to 5, and the migrations between formats.
+"""The rules of formats 1 to 6, and the migrations between formats.
 
 Stored logs hold entries that were applied by these rules, so their outcomes must never change.
 """

@@ -1,8 +1,8 @@
 """The records that had another effect before format 5, or that only earlier formats have."""
 
 from cubelake.catalog import records as r
-from cubelake.catalog.frozen import migration, publishing, sparing
-from cubelake.catalog.frozen.old_schedule import OldSchedule
+from cubelake.catalog.migrations import publishing, sparing, upgrading
+from cubelake.catalog.migrations.old_schedule import OldSchedule
 from cubelake.catalog.rules import scheduling
 from cubelake.catalog.runs import hiding
 from cubelake.catalog.state.indexed import State
@@ -12,7 +12,7 @@ def apply_frozen(state: State, record: r.AnyRecord) -> int | None:
     """Returns the record's outcome, or None if the present rule holds for it."""
     match record:
         case r.Restart():
-            return migration.apply_restart(state, record)
+            return upgrading.apply_restart(state, record)
         case r.Withdraw():
             hiding.hide(state, record.selections, "withdrawn", record.reason, at=record.at)
         case r.Publish():

@@ -5,8 +5,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from cubelake.catalog.frozen import scheduling
-from cubelake.catalog.frozen.sparing import sent_before
+from cubelake.catalog.migrations import scheduling
+from cubelake.catalog.migrations.sparing import sent_before
 from cubelake.catalog.rules.scheduling import note_restart
 from cubelake.catalog.runs import field_attempts, overtaking
 from cubelake.catalog.state.hiding_codes import ranges_of

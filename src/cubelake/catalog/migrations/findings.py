@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
-from cubelake.catalog.frozen import takeovers
+from cubelake.catalog.migrations import takeovers
 from cubelake.catalog.runs import hiding, overtaking
 from cubelake.catalog.state.hiding_codes import ranges_of, sequences_in
 from cubelake.catalog.state.indexed import State

@@ -1,4 +1,4 @@
-"""The last release's own processes, replaced one at a time under load."""
+"""A lake that the last release's own processes wrote is stopped, upgraded and used."""
 
 import subprocess
 import sys
@@ -11,7 +11,7 @@ from checks.upgrade import RELEASES
 ROOT = Path(__file__).parents[2]
 
 
-def test_a_rolling_upgrade_from_the_last_release_loses_and_hides_nothing():
+def test_an_upgrade_from_the_last_release_loses_and_hides_nothing():
     last = max(RELEASES)
     known = subprocess.run(["git", "cat-file", "-e", RELEASES[last]], cwd=ROOT, capture_output=True)
     if known.returncode:

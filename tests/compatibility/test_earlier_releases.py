@@ -1,4 +1,4 @@
-"""A lake whose sites run different releases."""
+"""Lakes that the earlier releases' own processes write, before this one opens them."""
 
 import functools
 import shutil
@@ -20,6 +20,7 @@ from checks.upgrade import (
     running,
     wait_for_the_format,
 )
+from cubelake.protocol.formats import FORMAT
 from tests.lake import eventually
 from tests.security.test_restored_sites import wait_until_none_is_new
 
@@ -52,10 +53,8 @@ def restart(cluster, names, env=None):
     cluster.start(*names, env=env or {})
 
 
-@pytest.mark.parametrize("stored", [2, 4])
-def test_nothing_is_saved_or_answered_with_a_site_of_too_old_a_release(
-    make_cluster, release, stored
-):
+@pytest.mark.parametrize("stored", [2, 4, 5, 6])
+def test_nothing_is_saved_or_answered_with_a_site_of_another_release(make_cluster, release, stored):
     cluster = lake_of(make_cluster, release(stored))
     cluster.connect(OLD).ingest([field("0001", day) for day in range(3)])
     restart(cluster, cluster.names(NEW))
@@ -79,11 +78,11 @@ def test_nothing_is_saved_or_answered_with_a_site_of_too_old_a_release(
     check_run(lake, "0001", 4)
 
 
-def test_a_subscriber_resumes_and_acknowledges_at_a_site_of_the_last_release(make_cluster, release):
+def test_a_subscriber_resumes_and_acknowledges_steps_of_the_last_release(make_cluster, release):
     cluster, run = lake_of(make_cluster, release(LAST)), {"expver": "0001"}
     eventually(lambda: formats_of(cluster.connect()) == {LAST})
     cluster.connect(OLD).ingest([field("0001", day) for day in range(3)])
-    restart(cluster, cluster.names(NEW))
+    restart(cluster, cluster.names())
     lake = cluster.connect(NEW)
     assert [event.sequence for event in lake.subscribe(run, after=1, timeout=5)] == [2, 3]
     next(lake.subscribe(run, cursor="maps", timeout=30)).ack()
@@ -102,25 +101,13 @@ def test_a_position_of_format_2_resumes(make_cluster, release):
     assert [event.key["date"] for event in later] == ["19900103", "19900104"]
 
 
-def test_neither_a_rollback_nor_a_rescue_moves_the_format(make_cluster, release, run_cli, tmp_path):
+def test_a_rescue_migrates_what_the_last_release_left(make_cluster, release, run_cli, tmp_path):
     cluster = lake_of(make_cluster, release(LAST))
     lake, (*lost, late) = cluster.connect(NEW), cluster.names(NEW, "node")
     eventually(lambda: formats_of(lake) == {LAST})
     lake.ingest(field("0001", 0))
 
-    def waits_for():
-        return lake.status(NEW)["catalog"]["upgrade_waits_for"]
-
-    restart(cluster, [name for name in cluster.names() if name != late])
-    eventually(lambda: waits_for() == [late])
-    cluster.stop(*cluster.names(OLD, "gateway"))
-    eventually(lambda: waits_for() == [late, OLD])
-    restart(cluster, [late])
-    eventually(lambda: waits_for() == [OLD])
-    restart(cluster, cluster.names(OLD), release(LAST))
-    assert formats_of(lake) == {LAST}
-
-    cluster.stop(*cluster.names(NEW))
+    cluster.stop(*cluster.names())
     for name in lost:
         shutil.rmtree(cluster.data(name))
     store = Path(cluster.config.sites[NEW].sqlite)
@@ -129,14 +116,17 @@ def test_neither_a_rollback_nor_a_rescue_moves_the_format(make_cluster, release,
     cluster.start(*lost, late)
     (gateway,) = cluster.names(NEW, "gateway")
     run_cli("rescue", cluster.config_path, gateway, "--accept-loss", tmp_path / "found")
-    cluster.start(gateway)
+    cluster.start(gateway, *cluster.names(OLD))
     assert cluster.connect(NEW).ingest(field("0001", 1)).steps[0].status == "saved"
-    assert formats_of(lake) == {LAST}
+    assert formats_of(lake) == {FORMAT}
     check_run(lake, "0001", 2)
 
 
-def test_a_backup_from_before_the_upgrade_opens_no_private_run(make_cluster, release, tmp_path):
-    cluster = lake_of(make_cluster, release(LAST))
+@pytest.mark.parametrize("stored", [5, 6])
+def test_a_backup_from_before_the_upgrade_opens_no_private_run(
+    make_cluster, release, tmp_path, stored
+):
+    cluster = lake_of(make_cluster, release(stored))
     token = cluster.connect(NEW).issue_token("outsider", "read")["token"]
     wait_until_none_is_new(cluster)
     cluster.stop(*cluster.names())
@@ -157,8 +147,8 @@ def test_a_backup_from_before_the_upgrade_opens_no_private_run(make_cluster, rel
 
 
 def test_a_stored_run_with_a_side_streams_name_goes_on_and_stays_private(make_cluster, release):
-    cluster, terms = lake_of(make_cluster, release(LAST)), {"project": "p1"}
-    eventually(lambda: formats_of(cluster.connect()) == {LAST})
+    cluster, terms = lake_of(make_cluster, release(5)), {"project": "p1"}
+    eventually(lambda: formats_of(cluster.connect()) == {5})
     cluster.connect(NEW).ingest(field("0002", 0), stream="ctl.side1", **terms)
     restart(cluster, cluster.names())
     wait_for_the_format(cluster)

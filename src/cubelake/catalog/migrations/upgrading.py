@@ -1,6 +1,6 @@
 """What a site does when it takes up a newer format, and the rules that only format 2 has.
 
-No site serves in formats 1 to 3: the first gateway to open such a lake moves it to format 4.
+The first gateway to open an older catalog logs one entry that takes it through every later format.
 
 A site of format 2 recorded restarts in place of attempts. Those rules must stay exactly as they
 were, since stored logs hold such entries.
@@ -13,14 +13,14 @@ from collections.abc import Iterable
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog.frozen import (
+from cubelake.catalog.migrations import (
     first_versions,
     older_hiding,
     publishing,
     scheduling,
     site_orders,
 )
-from cubelake.catalog.records import Restart
+from cubelake.catalog.records import Restart, Upgrade
 from cubelake.catalog.rules.scheduling import note_restart
 from cubelake.catalog.runs import epochs, hiding, numbering
 from cubelake.catalog.runs.stamps import Stamps
@@ -34,6 +34,7 @@ from cubelake.model.calendars import CALENDAR_KEY
 from cubelake.model.field import GRID_FILE_KEY, Variable, key_text
 from cubelake.model.moments import Moment, Moments, time_key
 from cubelake.model.run_names import run_name, simulation_name
+from cubelake.protocol.formats import FORMAT
 from cubelake.runs import attempts
 from cubelake.runs.attempts import MEMBER_KEY, Attempt, end_of
 from cubelake.runs.record import (
@@ -44,6 +45,17 @@ from cubelake.runs.record import (
     Versions,
     merge,
 )
+
+
+def upgrades_from(stored: int) -> list[Upgrade]:
+    """Returns the records that migrate a site. Formats 1 to 3 reach format 4 in one step."""
+    return [Upgrade(newer) for newer in (4, 5, FORMAT) if newer > stored]
+
+
+def migrate(state: State) -> None:
+    """For a state that has no log of its own."""
+    for record in upgrades_from(state.tables.format):
+        upgrade(state, record.format)
 
 
 def upgrade(state: State, newer: int) -> None:
@@ -70,8 +82,15 @@ def upgrade(state: State, newer: int) -> None:
         tables.seen_in_format_5 = {
             one.run: one.seen for one in records if one.urgent and one.claims
         }
+    if tables.format < 7 <= newer:
+        _leave_format_6(state)
     tables.format = max(tables.format, newer)
     _drop_unmoved_cursors(tables)
+
+
+def _leave_format_6(state: State) -> None:
+    tables = state.tables
+    tables.awaits_eras = tables.format < 6  # That was reached only once every disk had one.
 
 
 def _rename_calendar_keys(state: State) -> None:

@@ -4,8 +4,8 @@ import msgspec
 import numpy as np
 import xxhash
 
-from cubelake.catalog.frozen import findings, half_steps
-from cubelake.catalog.frozen.findings import Contest
+from cubelake.catalog.migrations import findings, half_steps
+from cubelake.catalog.migrations.findings import Contest
 from cubelake.catalog.records import Learn
 from cubelake.catalog.runs import hiding, overtaking
 from cubelake.catalog.state.indexed import State
