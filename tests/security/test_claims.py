@@ -57,6 +57,17 @@ def test_claims_give_the_best_role_at_this_site_and_every_project(given, role, s
     assert (found.subject, found.role, found.site, found.sees) == ("ana", role, site, sees)
 
 
+def test_an_absent_claim_rules_its_groups_out_as_an_empty_one_does():
+    def ruled_out(**groups):
+        given = {"iss": CONFIG.issuer, "aud": "cubelake", "sub": "ana", "iat": 1, "exp": 2}
+        with pytest.raises(Forbidden):
+            claims.verify(CONFIG, PUBLIC, "lynx", sign(given | groups, KEY, "at+jwt"), found := {})
+        return found
+
+    assert ruled_out() == ruled_out(groups=[])
+    assert len(ruled_out()) == sum(grant.claim != "scope" for grant in CONFIG.grants)
+
+
 def test_a_key_without_an_id_verifies_a_token_that_names_one():
     keys = [jwt.PyJWK({name: KEY[name] for name in ("kty", "n", "e")})]
     given = {"iss": CONFIG.issuer, "aud": "cubelake", "sub": "ana", "iat": 1, "exp": 2}

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 import cubelake
 from cubelake.config import Grant, save_config
 from cubelake.security import tokens
-from tests.as_a_user import open_bug
 from tests.lake import eventually
 from tests.provider import GRANTS, SCOPE, Provider
 from tests.security.test_issuers import token_from, works
@@ -121,11 +120,10 @@ def ended_older_token(make_cluster, tmp_path):
         provider.admin("PUT", "user/ada", {"team": "analysts", "scope": ["openid", SCOPE]})
         time.sleep(2)  # The provider dates its tokens by the second.
         assert works(lake.with_token(provider.token("ada")))
-        assert not works(lake.with_token(older))
+        eventually(lambda: not works(cluster.connect("lynx").with_token(older)))
         yield cluster, older
 
 
-@open_bug(2858)
 def test_a_grant_to_another_group_revives_no_token(ended_older_token):
     cluster, older = ended_older_token
     cluster.stop(*cluster.names())

@@ -1,7 +1,7 @@
 """Checks a token of the centre's OIDC provider, and maps its claims to a role and projects."""
 
 import hashlib
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import Any
 
 import jwt
@@ -96,12 +96,16 @@ def is_still_granted(config: SignInConfig | None, identity: Identity) -> bool:
     return identity.sees is not None and all(is_given(*pair) for pair in needed)
 
 
-def with_grants_named(config: SignInConfig | None, identity: Identity) -> Identity:
-    """A token of an earlier release counts as coming from every grant, when it was issued."""
+def with_grants_named(
+    config: SignInConfig | None, identity: Identity, known: Callable[[str], Collection[str]]
+) -> Identity:
+    """A token of an earlier release names no grant. It counts as coming from those that are
+    `known` to have been its subject's, or else from all, which then become known.
+    """
     if identity.earned or not (config and identity.origin.id.startswith(SIGN_IN)):
         return identity
-    marks = sorted({_mark(config, grant) for grant in config.grants})
-    return replace(identity, earned=(*marks,), earned_at=identity.issued)
+    marks = known(identity.origin.subject) or {_mark(config, grant) for grant in config.grants}
+    return replace(identity, earned=(*sorted(marks),), earned_at=identity.issued)
 
 
 def without_grants(identity: Identity, marks: Collection[str]) -> Identity:
@@ -202,9 +206,8 @@ def _earns(claims: Claims, grant: Grant) -> bool:
 
 
 def _rules_out(claims: Claims, grant: Grant) -> bool:
-    """A client chooses its scopes, and the claims that come with them, so those say nothing."""
-    is_stated = grant.claim not in SCOPE_CLAIMS and _claim(claims, grant.claim) is not None
-    return is_stated and not _earns(claims, grant)
+    """An absent claim does too: providers omit an empty one. But a client chooses its scopes."""
+    return grant.claim not in SCOPE_CLAIMS and not _earns(claims, grant)
 
 
 def _role_at(grant: Grant, site: str) -> Role:

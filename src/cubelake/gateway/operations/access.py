@@ -38,7 +38,7 @@ from cubelake.transport.server import Handlers
 LAST_FOLDER_TOKEN = "folder-token"  # The revocations hold the highest revoked serial by this name.
 UNKNOWN_ISSUER = "?"  # in place of the id of the admin who issued a token before format 5
 GATEWAY_WAIT = 3.0
-INSIDE = "inside:"
+INSIDE, OUTSIDE = "inside:", "outside:"
 
 
 class MergeRevocations(Call[None]):
@@ -85,7 +85,7 @@ def issued_by_name(revocation: str) -> str:
 
 def outside_name(subject: str, mark: str) -> str:
     """Under this name, they hold when a sign-in showed the subject outside a grant's group."""
-    return f"outside:{mark}:{subject}"
+    return f"{OUTSIDE}{mark}:{subject}"
 
 
 def inside_name(subject: str, mark: str) -> str:
@@ -194,8 +194,17 @@ class Access:
 
     def _in_groups(self, identity: Identity) -> Identity:
         """Takes away the grants that a later sign-in of the same person has ruled out."""
-        identity = with_grants_named(self._gateways.config.sign_in, identity)
+        identity = self._with_grants_named(identity)
         return without_grants(identity, self._left_groups(identity))
+
+    def _with_grants_named(self, identity: Identity) -> Identity:
+        return with_grants_named(self._gateways.config.sign_in, identity, self._marks_of)
+
+    def _marks_of(self, subject: str) -> set[str]:
+        """Returns those of the grants that the subject is recorded to have, or to have lost."""
+        names = (name for name in self._catalog.view.revoked if name.endswith(subject))
+        parts = (name.split(":", 2) for name in names if name.startswith((INSIDE, OUTSIDE)))
+        return {mark for _, mark, whose in parts if whose == subject}
 
     def _left_groups(self, identity: Identity) -> dict[str, float]:
         subject, revoked = identity.origin.subject, self._catalog.view.revoked
@@ -215,7 +224,7 @@ class Access:
             return
         view, seen = self._catalog.view, self.provider.outside
         lasting = [*view.issued_tokens, *(row.order.owner for row in view.mirrors.values())]
-        lasting = [with_grants_named(self._gateways.config.sign_in, one) for one in lasting]
+        lasting = [*map(self._with_grants_named, lasting)]
         members = [(one.origin.subject, m, one.earned_at) for one in lasting for m in one.earned]
         members += [(*key, when) for key, when in self._inside.items()]
         for name in (name for name in view.revoked if name.startswith(INSIDE)):
