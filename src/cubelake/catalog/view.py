@@ -217,14 +217,14 @@ class View(ProjectView):
 
     # Cursors
 
-    def cursor(self, subject: str, stream: str, name: str) -> CursorPart:
-        return cursors.position(self._tables, subject, stream, name)
+    def cursor(self, subject: str, stream: str, *names: str) -> CursorPart:
+        return cursors.joined([cursors.position(self._tables, subject, stream, n) for n in names])
 
     def cursors(self) -> list[tuple[str, str, str, CursorPart]]:
         return list(cursors.parts(self._tables))
 
-    def streams_with_cursor(self, subject: str, name: str) -> list[str]:
-        return [s for s, own in self._tables.own_cursors.get(subject, {}) if own == name]
+    def streams_with_cursor(self, subject: str, *names: str) -> list[str]:
+        return [s for s, own in self._tables.own_cursors.get(subject, {}) if own in names]
 
     def has_room_for(self, cursor: MoveCursor) -> bool:
         return cursors.has_room(self._tables, cursor)

@@ -7,6 +7,10 @@ from cubelake.catalog.records import MoveCursor, Upgrade
 from cubelake.catalog.rules.apply import apply
 from cubelake.catalog.runs import cursors
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.view import View
+from cubelake.gateway.subscriptions.calls import Followed
+from cubelake.query import parse_request
+from tests.as_a_user import grib
 from tests.lake import Simulation
 
 
@@ -30,6 +34,40 @@ def test_two_analysts_with_one_name_each_hear_every_step(shared_cluster):
     nowhere = {"site": "orca", "stream": "x" * 60_000, "name": "files", "sequence": 0}
     with pytest.raises(cubelake.NotFound):
         ana.call("PUT", "/v1/cursors", nowhere)
+
+
+def days_heard(lake, selector):
+    events = list(lake.subscribe(selector, cursor="means", timeout=0))
+    for event in events:
+        event.ack()
+    return [int(event.key["date"]) % 100 for event in events]
+
+
+def test_a_cursor_keeps_its_place_whichever_sites_a_call_leaves_out(make_cluster):
+    cluster, run = make_cluster(sites=["orca", "lynx"], nodes=1, copies=1), {"expver": "0001"}
+    orca, lynx = cluster.connect("orca"), cluster.connect("lynx")
+    orca.ingest([grib(20000101), grib(20000102)])
+    lynx.copy(run, "lynx")
+    assert days_heard(lynx, run) == [1, 2]
+    cluster.stop(*cluster.names("orca"))
+    lynx.ingest([grib(20000103)])
+    assert days_heard(lynx, run | {"site": "lynx"}) == [3]
+    with pytest.raises(cubelake.Unavailable):  # Orca's part would outlive the deletion.
+        lynx.call("DELETE", "/v1/cursors?selector=expver=0001,site=lynx&name=other")
+    cluster.start(*cluster.names("orca"))
+    assert days_heard(lynx, run) == []
+    lynx.call("DELETE", "/v1/cursors?selector=expver=0001,site=lynx&name=means")
+    assert days_heard(lynx, run) == [1, 2, 3]
+
+
+def test_a_cursor_that_was_stored_with_its_sites_keeps_its_place():
+    followed, state = Followed(None, parse_request({"expver": "0001", "site": "lynx"})), State()
+    apply(state, Upgrade(6))
+    apply(state, MoveCursor("run", "means\n366d5ba4632949cd", 4, "ana"))
+    names = followed.stored_cursor_names("means")
+    assert View(state).cursor("ana", "run", *names).bookmark.after == 4
+    apply(state, MoveCursor("run", followed.cursor_name("means"), 6, "ana"))
+    assert View(state).cursor("ana", "run", *names).bookmark.after == 6
 
 
 def test_a_cursor_of_format_1_is_where_each_subject_starts():

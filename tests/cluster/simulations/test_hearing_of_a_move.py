@@ -65,7 +65,7 @@ async def kept_at_kestrel(cluster, followed):
     credentials = Credentials.of(cluster.config, gateway.name)
     peer = Peer(gateway.name, gateway.host, gateway.peer_port, credentials)
     try:
-        cursor = "ana", followed.cursor_name("files")
+        cursor = "ana", followed.stored_cursor_names("files")
         return (await peer.ask(Look(followed, (), {}, "", 1, cursor=cursor))).kept
     finally:
         peer.close()

@@ -1,6 +1,10 @@
 """Named positions of subscribers. Each belongs to the subject of the token that moved it."""
 
+import functools
 from collections.abc import Iterator
+from operator import attrgetter
+
+from msgspec.structs import replace
 
 from cubelake.catalog.records import DropCursor, MoveCursor
 from cubelake.catalog.runs.bookmarks import Bookmark, CursorPart
@@ -33,6 +37,15 @@ def position(tables: Tables, subject: str, stream: str, name: str) -> CursorPart
     shared = tables.cursors.get(stream, {}).get(name, 0)
     kept = tables.own_cursors.get(subject, {}).get((stream, name), shared)
     return CursorPart(Bookmark(kept), kept) if isinstance(kept, int) else kept
+
+
+def joined(parts: list[CursorPart]) -> CursorPart:
+    """Returns how far any of one cursor's parts in one log has come."""
+    if len(parts) == 1:
+        return parts[0]
+    bookmark = functools.reduce(Bookmark.union, (part.bookmark for part in parts))
+    begun = bookmark.unfinished(tuple(event for part in parts for event in part.begun))
+    return replace(max(parts, key=attrgetter("sequence")), bookmark=bookmark, begun=begun)
 
 
 def has_room(tables: Tables, record: MoveCursor) -> bool:

@@ -2,6 +2,7 @@
 
 import msgspec
 import xxhash
+from msgspec.structs import replace
 
 from cubelake.catalog.records import SameBytes
 from cubelake.catalog.runs.bookmarks import Begun, Bookmark, CursorPart
@@ -29,11 +30,21 @@ class Followed(msgspec.Struct):
     request: Request | None = None
 
     def cursor_name(self, name: str) -> str:
-        """Adds a hash of the selector, so that two selectors do not share a cursor."""
-        if self.request is None:
-            return name
-        selecting = msgspec.msgpack.encode(self.request, order="sorted")
-        return f"{name}\n{xxhash.xxh3_64_hexdigest(selecting)}"
+        """Adds a hash of the selector, so that two selectors do not share a cursor.
+
+        The selector's `site` says whom a call asks, and is no part of what the cursor follows.
+        """
+        return _with_hash(name, self.request and replace(self.request, sites=None))
+
+    def stored_cursor_names(self, name: str) -> list[str]:
+        """Before format 7, the hash covered `site` too."""
+        return sorted({self.cursor_name(name), _with_hash(name, self.request)})
+
+
+def _with_hash(name: str, request: Request | None) -> str:
+    if request is None:
+        return name
+    return f"{name}\n{xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(request, order='sorted'))}"
 
 
 class Entry(msgspec.Struct, array_like=True):
@@ -179,7 +190,7 @@ class Look(Call[Looked]):
     mark: str  # of the site's catalog when the bookmarks were given
     limit: int  # of all entries
     in_full: bool = False
-    cursor: tuple[str, str] | None = None  # a subject and a name, to start from as well
+    cursor: tuple[str, list[str]] | None = None  # a subject and stored names, to start from as well
     runs: set[str] | None = None  # The site may leave out others. If empty, it chooses them.
     counting: bool = False  # whether the subscriber resumes from a sequence
     saved_twice: bytes = b""  # in full: moments at which several logs have saved one field
@@ -233,6 +244,6 @@ class SaveCursor(Call[Moved]):
 
 
 class ForgetCursor(Call[None]):
-    name: str  # as from `Followed.cursor_name`
+    names: list[str]  # as from `Followed.stored_cursor_names`
     subject: str
     stream: str | None  # None for all

@@ -71,8 +71,8 @@ class Choice:
 def _cursor_parts(view: View, names: Collection[str], call: Look) -> dict[str, CursorPart]:
     if not call.cursor:
         return {}
-    subject, cursor = call.cursor
-    return {name: view.cursor(subject, name, cursor) for name in sorted(names)}
+    subject, stored = call.cursor
+    return {name: view.cursor(subject, name, *stored) for name in sorted(names)}
 
 
 def _narrowed(

@@ -114,9 +114,11 @@ class Cursors:
         return Moved(cursor.site, cursor.stream, cursor.name, part.sequence, owed)
 
     async def _forget(self, call: ForgetCursor, body: memoryview) -> None:
-        catalog = self._catalog
-        streams = (await catalog.sync()).streams_with_cursor(call.subject, call.name)
-        chosen = [one for one in streams if call.stream in (None, cursors.log_of(one)[1])]
-        await asyncio.gather(
-            *[catalog.propose(DropCursor(stream, call.name, call.subject)) for stream in chosen]
+        view = await self._catalog.sync()
+        drops = (
+            DropCursor(stream, name, call.subject)
+            for name in call.names
+            for stream in view.streams_with_cursor(call.subject, name)
+            if call.stream in (None, cursors.log_of(stream)[1])
         )
+        await asyncio.gather(*map(self._catalog.propose, drops))

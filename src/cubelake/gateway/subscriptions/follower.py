@@ -91,7 +91,7 @@ class Follower:
         moves = [
             (Cursor(site, source, name, heard.after), heard, begun)
             for (site, source), (heard, begun) in position.parts().items()
-            if (heard, begun) != before.get((site, source)) and site in self.lookout.routes.sites
+            if (heard, begun) != before.get((site, source)) and site in self.lookout.sites
         ]
         reached = [position.sequence]
         for first in range(0, len(moves), MOVES_AT_ONCE):
@@ -101,16 +101,17 @@ class Follower:
 
     async def forget_cursor(self, name: str) -> None:
         followed, lookout = self._followed, self.lookout
-        call = ForgetCursor(followed.cursor_name(name), self._reader.subject, followed.name)
+        call = ForgetCursor(followed.stored_cursor_names(name), self._reader.subject, followed.name)
 
         async def forget(site: str) -> None:
             try:
                 await lookout.routes.ask(site, call, 1.0)
             except Unavailable:
-                if not lookout.named_site or await lookout.may_hold(site):
+                is_awaited = site in lookout.sites and not lookout.named_site
+                if is_awaited or await lookout.may_hold(site):
                     raise
 
-        await all_of([forget(site) for site in lookout.sites])
+        await all_of([forget(site) for site in lookout.routes.sites])
 
     async def _save(self, cursor: Cursor, heard: Bookmark, begun: Begun, to: Position) -> int:
         reader, routes = self._reader, self.lookout.routes

@@ -35,10 +35,10 @@ def past_the_head(after: int, name: str, last: int) -> Conflict:
 
 
 def _kept_for_others(view: View, call: Look) -> dict[LogName, CursorPart]:
-    subject, cursor = call.cursor or ("", "")
-    logs = {stream: cursors.log_of(stream) for stream in view.streams_with_cursor(subject, cursor)}
+    subject, stored = call.cursor or ("", [])
+    logs = {stream: cursors.log_of(stream) for stream in view.streams_with_cursor(subject, *stored)}
     return {
-        (site, name): view.cursor(subject, stream, cursor)
+        (site, name): view.cursor(subject, stream, *stored)
         for stream, (site, name) in logs.items()
         if site and call.followed.name in (None, name)
     }

@@ -232,7 +232,7 @@ class Lookout:
         call.runs, call.counting = runs, counting
         call.saved_twice = Moments.of(sorted(self._saved_twice)).pack()
         if cursor and mark is None:
-            call.cursor = self.reader.subject, self.followed.cursor_name(cursor)
+            call.cursor = self.reader.subject, self.followed.stored_cursor_names(cursor)
         return await self._ask(site, call, 0.0)
 
     async def _await_news(self, site: str, seconds: float) -> None:
@@ -335,7 +335,7 @@ class Lookout:
                 begun = position.begun_in(site, name) + looked.begun[name]
                 position.begin(site, name, heard[name].unfinished(begun))
             for (other, name), part in looked.kept.items():
-                if other not in self.routes.sites:
+                if other not in self.sites:  # It has left the lake, or this call leaves it out.
                     own = position.bookmarks.setdefault(other, {})
                     own[name] = part.bookmark.union(own.get(name, Bookmark()))
                     looked.sequence = max(looked.sequence, part.sequence)
