@@ -130,7 +130,10 @@ def test_a_journal_that_cannot_take_a_record_keeps_the_others(tmp_path, trouble)
     assert journal.dump(0).entries == [(7, 1, b"kept")]
 
 
-@pytest.mark.parametrize(("code", "fails"), [(errno.EIO, True), (errno.ENOSPC, False)])
+@pytest.mark.parametrize(
+    ("code", "fails"),
+    [(errno.EIO, True), (errno.ENODATA, True), (errno.EUCLEAN, True), (errno.ENOSPC, False)],
+)
 def test_a_node_is_down_while_its_disk_gives_errors(tmp_path, monkeypatch, code, fails):
     def fail(fd):
         raise OSError(code, "the reason")

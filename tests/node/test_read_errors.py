@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import os
 import shutil
 
 import pytest
@@ -9,6 +10,7 @@ import pytest
 from cubelake.config import Settings
 from cubelake.errors import Unavailable
 from cubelake.node.calls import Delete, Release
+from cubelake.node.copies import uncached
 from cubelake.node.copies.repairing import CopyRepairer
 from cubelake.node.copies.volume import VolumeCopy
 from cubelake.node.journal import Journal
@@ -39,10 +41,13 @@ def fail_last_field(monkeypatch):
     )
 
 
-def fail_first_table(monkeypatch):
+CODES = errno.EIO, errno.ENODATA, errno.EUCLEAN
+
+
+def fail_first_table(monkeypatch, code=errno.EIO):
     def open_volume(own, folder, number, opened=VolumeCopy.__init__):
         if number == 1:
-            raise OSError(errno.EIO, "Input/output error")
+            raise OSError(code, "Input/output error")
         opened(own, folder, number)
 
     monkeypatch.setattr(VolumeCopy, "__init__", open_volume)
@@ -89,8 +94,9 @@ def test_an_unnamed_field_stays_until_it_has_been_copied_aside(disk, monkeypatch
     assert positions(disk) == [0, 1, 2]
 
 
-def test_a_copy_with_an_unreadable_table_can_be_put_aside(restarted, monkeypatch):
-    fail_first_table(monkeypatch)
+@pytest.mark.parametrize("code", CODES)
+def test_a_copy_with_an_unreadable_table_can_be_put_aside(restarted, monkeypatch, code):
+    fail_first_table(monkeypatch, code)
     remover = Remover(restarted, Settings())
     assert remover.delete(1, Delete([1], 0, "surplus"))
     assert restarted.numbers() == [2]
@@ -99,10 +105,23 @@ def test_a_copy_with_an_unreadable_table_can_be_put_aside(restarted, monkeypatch
     assert positions(restarted) == [0, 1, 2]
 
 
-def test_a_scrub_reports_an_unreadable_table_and_goes_on(restarted, monkeypatch):
-    fail_first_table(monkeypatch)
+@pytest.mark.parametrize("code", CODES)
+def test_a_scrub_reports_an_unreadable_table_and_goes_on(restarted, monkeypatch, code):
+    fail_first_table(monkeypatch, code)
     settings = Settings()
     monkeypatch.setattr(Journal, "verify", lambda: None)
     repairer = CopyRepairer(restarted, None, settings)
     asyncio.run(DiskUpkeep(restarted, None, repairer, None, lambda: Journal, settings).scrub())
     assert list(restarted.damage) == [1] and restarted.counters["scrubbed_bytes"] >= SIZE
+
+
+@pytest.mark.parametrize("code", CODES)
+def test_the_page_cache_does_not_stand_in_for_a_bad_sector(tmp_path, monkeypatch, code):
+    def fail(*_):
+        raise OSError(code, "a bad sector")
+
+    (tmp_path / "copy").write_bytes(bytes(SIZE))
+    monkeypatch.setattr(os, "O_DIRECT", 0)  # which not every file system has
+    monkeypatch.setattr(uncached, "read_pages", fail)
+    with (tmp_path / "copy").open("rb") as file:
+        assert uncached.read_range(file.fileno(), 0, SIZE, direct=True) is None

@@ -2,7 +2,6 @@
 
 import asyncio
 import bisect
-import errno
 import logging
 from collections.abc import Callable
 from pathlib import Path
@@ -16,6 +15,7 @@ from cubelake.node.journal import Journal
 from cubelake.node.shards.repairing import ShardRepairer
 from cubelake.node.shards.store import ShardStore
 from cubelake.node.storage.disk import Disk
+from cubelake.node.storage.files import UNREADABLE
 from cubelake.node.storage.removal import Remover
 from cubelake.runtime import runtime
 
@@ -86,5 +86,5 @@ class DiskUpkeep:
                 await scrubber.scrub(number, rate)
             except OSError as error:
                 log.warning("volume %d cannot be scrubbed: %s", number, error)
-                if error.errno == errno.EIO and self._disk.holds(number):
+                if error.errno in UNREADABLE and self._disk.holds(number):
                     self._disk.damage.setdefault(number, set())

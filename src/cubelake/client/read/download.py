@@ -89,7 +89,7 @@ def save_download(path: Path, write: Callable[[Path], Download]) -> Download:
         }
         beside = {path.with_name(path.name + suffix): text for suffix, text in marks.items()}
         for file in filter(beside.get, beside):
-            with drafting(file) as mark:
+            with drafting(file, like=path) as mark:
                 mark.write_text(beside[file], "utf-8")
     for file, text in beside.items():
         if not text and os.path.isfile(file):

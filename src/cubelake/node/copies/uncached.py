@@ -15,7 +15,7 @@ from cubelake.flow.disk_queue import write_in_turns
 from cubelake.host import buffers
 from cubelake.host.buffers import PAGE
 from cubelake.model.arrays import Buffer, Ints
-from cubelake.node.storage.files import read_into, write_at
+from cubelake.node.storage.files import UNREADABLE, read_into, write_at
 from cubelake.sealed.write.cubes import LARGE_BYTES
 from cubelake.sealed.write.scratch import read_pages
 
@@ -37,7 +37,7 @@ def read_range(fd: int, offset: int, size: int, *, direct: bool) -> memoryview |
             with io.FileIO(os.open(f"/proc/self/fd/{fd}", os.O_RDONLY | os.O_DIRECT)) as own:
                 return read_pages(own.fileno(), offset, size)
         except OSError as error:
-            if error.errno in (None, errno.EIO):  # The cache may have what the disk has lost.
+            if error.errno in (None, *UNREADABLE):  # The cache may have what the disk has lost.
                 return None
         # The file system has no direct reads, so the cache is emptied instead.
         os.posix_fadvise(

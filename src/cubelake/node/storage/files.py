@@ -12,6 +12,7 @@ from typing import IO
 from cubelake.errors import BadRequest
 from cubelake.flow.disk_queue import pace_sync, read_in_turns
 from cubelake.host.deleted_files import note_open
+from cubelake.host.files import sync_names
 from cubelake.kernel.tasks import close_file
 from cubelake.model.arrays import Buffer
 from cubelake.runtime import runtime
@@ -19,6 +20,8 @@ from cubelake.runtime import runtime
 _libc = ctypes.CDLL(None, use_errno=True)
 _PUNCH_HOLE_KEEP_SIZE = 0x03
 LOCK = "lock"
+# Linux reports a bad sector as ENODATA too, and a file system its own damage as the last two.
+UNREADABLE = errno.EIO, errno.ENODATA, errno.EILSEQ, errno.EREMOTEIO, errno.EUCLEAN, errno.EBADMSG
 
 
 def write_at(fd: int, data: Buffer, offset: int) -> None:
@@ -48,14 +51,7 @@ def sync_data(fd: int) -> None:
 
 def sync_folder(folder: Path) -> None:
     pace_sync()
-    fd = os.open(folder, os.O_RDONLY)
-    try:
-        runtime().fsync(fd)
-    except OSError as error:
-        if error.errno != errno.EINVAL:  # by which a file system says that folders need no sync
-            raise
-    finally:
-        os.close(fd)
+    sync_names(folder)
 
 
 def lock_folder(folder: Path) -> IO[str] | None:

@@ -8,7 +8,6 @@ tests/node/test_removal.py holds the rest of the code to this.
 """
 
 import contextlib
-import errno
 import logging
 import re
 import shutil
@@ -26,7 +25,7 @@ from cubelake.node.calls import Delete, KeptAside, Release
 from cubelake.node.copies.repairing import batches
 from cubelake.node.copies.volume import VolumeCopy, address_keys
 from cubelake.node.storage.disk import Disk, shard_file
-from cubelake.node.storage.files import sync_folder
+from cubelake.node.storage.files import UNREADABLE, sync_folder
 from cubelake.node.table import DIGEST, LENGTH
 from cubelake.runtime import runtime
 
@@ -135,7 +134,7 @@ class Remover:
         try:
             volume, slices = self._disk.volume(number), table_of(call.expired)
         except OSError as error:
-            if error.errno != errno.EIO:
+            if error.errno not in UNREADABLE:
                 raise
             return self._move_aside(number, reason, call.until)  # Its fields are unknown.
         if self._disk.has_shard(number) and call.reason not in AT_ONCE:

@@ -18,7 +18,7 @@ from typing import Any, TypeVar
 
 from cubelake.errors import Unavailable
 from cubelake.flow.threads import Threads
-from cubelake.node.storage.files import sync_data
+from cubelake.node.storage.files import UNREADABLE, sync_data
 from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
@@ -27,7 +27,7 @@ LONGEST_GAP = 1.0  # between two looks. Beyond it the whole process was paused, 
 PROBE_PAUSE = 1.0  # With the deadline and two heartbeats, a hang shows within 10 s by default.
 PROBE_BYTES = 64
 WENT_BACK = "its disk has gone back to an earlier state"
-BROKEN = (errno.EIO, errno.EROFS, errno.ENXIO, errno.ENODEV)  # A full disk still serves.
+BROKEN = (*UNREADABLE, errno.EROFS, errno.ENXIO, errno.ENODEV)  # A full disk still serves.
 
 
 @dataclass(slots=True)
