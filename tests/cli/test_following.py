@@ -13,7 +13,8 @@ from tests.as_a_user import grib, open_bug
 from tests.lake import Simulation, eventually
 
 
-def following(cluster, *options, folder=None):
+def following(cluster, *options, folder):
+    """The command leaves the steps that it does not save in `folder`."""
     arguments = ["ingest", str(cluster.folder), "-", "--follow", "--site", "orca", *options]
     pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
     command = [sys.executable, "-m", "cubelake", *arguments]
@@ -24,9 +25,9 @@ def days_of(lake, run):
     return sorted({key["date"][-1] for key in lake.keys({"expver": run.expver})})
 
 
-def test_each_step_is_saved_when_its_simulations_next_time_begins(shared_cluster):
+def test_each_step_is_saved_when_its_simulations_next_time_begins(shared_cluster, tmp_path):
     lake, run, other = shared_cluster.connect(), Simulation("f001"), Simulation("f002")
-    with following(shared_cluster, "--json", "--fields", "4") as job:
+    with following(shared_cluster, "--json", "--fields", "4", folder=tmp_path) as job:
         job.stdin.write(run.field(0) + other.steps([0]) + run.field(0, "msl") + run.field(1))
         assert json.loads(job.stdout.readline())["fields"] == 2
         assert days_of(lake, run) == ["1"]
@@ -39,9 +40,9 @@ def test_each_step_is_saved_when_its_simulations_next_time_begins(shared_cluster
     other.check_readable(lake, [0])
 
 
-def test_a_job_that_dies_inside_a_message_leaves_no_part_of_its_last_step(shared_cluster):
+def test_a_job_that_dies_inside_a_message_leaves_no_part_of_its_last_step(shared_cluster, tmp_path):
     lake, run = shared_cluster.connect(), Simulation("f003")
-    with following(shared_cluster) as job:
+    with following(shared_cluster, folder=tmp_path) as job:
         receipts, errors = job.communicate(run.steps([0, 1])[:-100])
     assert job.returncode == 1 and receipts.count(b"1 step saved") == 1
     assert receipts.startswith(b"date=19900101,time=0000 at orca: 2 fields")

@@ -156,7 +156,7 @@ def test_options_that_clash_exit_with_two():
     assert set(got.values()) == {2}, f"the exit statuses are {got}"
 
 
-def test_follow_saves_a_coupled_model_s_steps_whole():
+def test_follow_saves_a_coupled_model_s_steps_whole(tmp_path):
     def wave(message):
         h = ec.codes_new_from_message(message)
         ec.codes_set(h, "stream", "wave")
@@ -181,7 +181,9 @@ def test_follow_saves_a_coupled_model_s_steps_whole():
                 "--stream",
                 "run" + x,
             ]
-            done = subprocess.run(command + follow + more, input=pipe, capture_output=True)
+            done = subprocess.run(
+                command + follow + more, input=pipe, capture_output=True, cwd=tmp_path
+            )
             events = []
             attempt(lambda: events.extend(L.subscribe("run" + x, timeout=2)))
             fields = len(list(L.keys({"expver": x})))
