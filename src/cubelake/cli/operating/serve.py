@@ -1,6 +1,7 @@
 """`serve`: one process of a federation."""
 
 import faulthandler
+import gc
 import os
 from collections.abc import Coroutine
 from pathlib import Path
@@ -21,6 +22,7 @@ def serve(config: Path, name: str) -> None:
     NAME is one of the processes in the file CONFIG. It runs until SIGTERM.
     """
     require_servers()
+    gc.disable()  # Modules are no garbage, and looking through them takes a sixth of a start.
     import resource
 
     from cubelake.host.buffers import keep_freed_memory
@@ -35,7 +37,10 @@ def serve(config: Path, name: str) -> None:
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     keep_freed_memory()
     faulthandler.enable(2)  # A fatal signal leaves its name and the threads' stacks in the log.
-    Runtime().run(_serving(role, config.resolve(), name))
+    serving = _serving(role, config.resolve(), name)
+    gc.freeze()
+    gc.enable()
+    Runtime().run(serving)
 
 
 def _is_strict() -> bool:
