@@ -1,6 +1,7 @@
 """Builds the native kernel. Everything else about the package is in pyproject.toml."""
 
 import os
+from concurrent.futures import ThreadPoolExecutor
 from glob import glob
 
 from setuptools import Extension, setup
@@ -25,6 +26,18 @@ class BuildKernel(build_ext):
             if not self.inplace:  # Debugging symbols are four fifths of its size.
                 extension.extra_compile_args.append("-g0")
         super().run()
+
+    def build_extension(self, ext: Extension) -> None:
+        """setuptools would compile an extension's files one after the other."""
+        compile_in_turn = self.compiler.compile
+
+        def compile_side_by_side(sources: list[str], **options: object) -> list[str]:
+            with ThreadPoolExecutor(os.cpu_count()) as threads:
+                compiled = threads.map(lambda one: compile_in_turn([one], **options), sources)
+                return [path for paths in compiled for path in paths]
+
+        self.compiler.compile = compile_side_by_side
+        super().build_extension(ext)
 
 
 # CUBELAKE_KERNEL=no builds a wheel that installs anywhere. It is off since such a wheel can only be
