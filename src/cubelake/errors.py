@@ -36,6 +36,7 @@ class Problem(msgspec.Struct, omit_defaults=True):
 class CubelakeError(Exception):
     status: ClassVar[int] = 500
     code: ClassVar[str] = "internal"
+    request_id: str | None = None  # in a client: under which the lake has logged the request
     _by_code: ClassVar[dict[str, type["CubelakeError"]]] = {}
 
     def __init__(

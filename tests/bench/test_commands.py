@@ -73,6 +73,8 @@ def test_two_generators_and_their_side_load_merge_into_one_report(cluster, bench
         h["waits"]["point"]["requests"] for h in halves
     )
     assert len(whole["windows"]) >= 3
+    point = whole["breakdowns"]["point"]
+    assert 0 < point["limit"] < point["typical"]["site.opening"] < point["slowest"]["wait"]
     assert whole["calls_per_request"] >= 2 == whole["fan_out"]["nodes"]
 
 

@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 
 from cubelake.bench.figures import render
+from cubelake.bench.figures.phases import Hardware
 from cubelake.bench.figures.records import Measurement, Recording, Usage, merge_runs
 from cubelake.bench.figures.summary import summarise
 from cubelake.bench.workload.places import Atlas
@@ -90,3 +91,33 @@ def test_generators_merge_before_percentiles_are_taken(tmp_path):
     run_of([], rate=1).save(tmp_path / "c")
     with pytest.raises(BadRequest, match="not of one run"):
         merge_runs([tmp_path / "a", tmp_path / "c"])
+
+
+def timed(kind="point", machine="orca-node-1", **more):
+    """A request of 100 ms, with `more` seconds in some phases and in those that hold them."""
+    phases = {"total": 0.09, "sites": 0.08, "site.reading": 0.01, "site.machines.last": 0.01}
+    phases |= {"site.most.computing": 0.001, "site.most.disk": 0.003}
+    for phase, seconds in more.items():
+        phases[phase] = phases.get(phase, 0) + seconds
+    extra = max(more.values(), default=0)
+    phases["total"] += extra
+    facts = {"answer_bytes": 1_000_000, "timings": phases, "last_machine": machine}
+    return Measurement(kind, 1001.0, 0, 0.1 + extra, "ok", **facts)
+
+
+def test_the_table_gives_the_limit_and_why_the_last_were_last():
+    helped = {"sites": 2, "site.reading": 2, "site.machines.last": 2, "site.last.helpers": 2}
+    records = [timed() for _ in range(297)] + points([9], "refused")
+    records += [timed(machine="orca-node-7", **helped) for _ in range(2)] + [timed(admission=5)]
+    figures = summarise(run_of(records), hardware=Hardware(0.06, 0.001, link_rate=250))
+    point = figures.breakdowns["point"]
+    assert point.limit == pytest.approx(0.06 + 0.002 + 0.004 + 0.004)
+    assert (point.typical["wait"], point.typical["client"]) == pytest.approx((0.1, 0.01))
+    assert point.slowest["wait"] == pytest.approx(3.1)
+    assert point.causes == {
+        "waiting for others: the last machine's helpers": 2,
+        "waiting for others: the entry's queue": 1,
+    }
+    lines = [" ".join(line.split()) for line in render.summary(figures)]
+    assert {"The limit 70.0 70.0", "The wait 100.0 3,100.0"} <= set(lines)
+    assert "orca-node-7 was last in 2" in lines

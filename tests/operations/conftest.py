@@ -30,6 +30,7 @@ def ask():
             status=response.status,
             content=content,
             json=lambda: json.loads(content),
+            headers=response.headers,
             id=response.headers["X-Request-Id"],
         )
 

@@ -79,7 +79,10 @@ class Commands(click.Group):
         except (CubelakeError, OSError) as error:
             from cubelake.cli.display import printable
 
-            raise click.ClickException(printable(str(error))) from error
+            message = str(error)
+            if isinstance(error, CubelakeError) and error.request_id and error.status >= 429:
+                message += f" (request {error.request_id})"  # Its operator can look into these.
+            raise click.ClickException(printable(message)) from error
 
 
 def _unavailable(name: str, error: MissingExtra) -> click.Command:

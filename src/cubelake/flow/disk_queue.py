@@ -12,6 +12,7 @@ from contextvars import ContextVar
 from typing import NamedTuple
 
 from cubelake.flow.decay import Decaying
+from cubelake.flow.spent import spending
 from cubelake.runtime import runtime
 
 # Work is counted in reads. A hard disk moves this many bytes in the time that it takes for one.
@@ -172,6 +173,7 @@ class DiskQueue:
         with self._lock:
             self._count_busy_time(now := self._now())
             self._running.remove(turn)
+            spending.get().disk += now - turn.asked
             if turn.user and turn.user.quick:
                 self._note_wait(min(now - turn.asked, LAPSE))
             self._count_work(turn.work)

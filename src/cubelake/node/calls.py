@@ -9,6 +9,7 @@ from typing import Literal, NamedTuple
 import msgspec
 import xxhash
 
+from cubelake.flow.spent import Spent
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.slices import table_of
 from cubelake.node.table import FieldSummary
@@ -154,6 +155,7 @@ class Tiles(msgspec.Struct, array_like=True):
     read_bytes: int = 0
     unsure: bool = False  # Another node did not answer, so what is lacking need not be lost.
     short: list[int] = []  # stripes whose shards that are up were all checked, and fell short
+    spent: Spent = msgspec.field(default_factory=Spent)
 
 
 class Read(Call[Tiles]):

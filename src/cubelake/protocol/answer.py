@@ -19,6 +19,7 @@ from cubelake.model.field import GridSpec, Variable
 from cubelake.model.reduction import Reduction
 from cubelake.protocol.api import LastKnownVariable
 from cubelake.protocol.job import JobGround, PartialHead
+from cubelake.protocol.timings import Timings
 
 CONTENT_TYPE = "application/vnd.cubelake.frames.v1"
 PREFIX = struct.Struct("<II")  # bytes of MessagePack header, bytes of body
@@ -190,6 +191,8 @@ class End(msgspec.Struct, tag="end"):
     inferred: list[str] = []  # the keys whose due values no declaration gave
     unheard: list[str] = []  # the sites that the answer went without
     filled_in: list[str] = []  # left-out keys, whose one value rests on what those last held
+    request_id: str = ""
+    timings: Timings = msgspec.field(default_factory=Timings)
 
 
 class Failure(msgspec.Struct, tag="failure"):

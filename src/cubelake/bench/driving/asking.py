@@ -7,6 +7,7 @@ from cubelake.bench.figures.records import Measurement, Outcome
 from cubelake.bench.workload.oracle import AS_LOADED, Dates, Oracle
 from cubelake.bench.workload.places import Spot
 from cubelake.client import Lake
+from cubelake.client.result import Result
 from cubelake.errors import CubelakeError, Incomplete, Overloaded, TooLarge
 
 
@@ -35,12 +36,25 @@ def ask(
     outcome: Outcome = "partial" if result.partial else "wrong" if flaw else "ok"
     steps = dates.first + max((len(series.times) for series in result.series()), default=0)
     costs = result.read_bytes, result.site_bytes
-    return Measurement(
+    record = Measurement(
         kind, due, late, wait, outcome, *costs, flaw, len(result), steps * dates.to_the_newest
     )
+    record.answer_bytes, record.request_id = result.bytes_moved, result.request_id
+    record.timings, record.last_machine = _along_last_site(result), result.last_machine or ""
+    return record
+
+
+def _along_last_site(result: Result) -> dict[str, float]:
+    last = f"{result.last_site}."
+    return {
+        "site." + phase.removeprefix(last) if "." in phase else phase: round(seconds, 6)
+        for phase, seconds in result.timings.items()
+        if "." not in phase or phase.startswith(last)
+    }
 
 
 def failure(kind: str, due: float, late: float, error: CubelakeError) -> Measurement:
     refused = isinstance(error, Incomplete | Overloaded | TooLarge)
     outcome: Outcome = "refused" if refused else "failed"
-    return Measurement(kind, due, late, time.time() - due, outcome, cause=str(error)[:200])
+    facts = kind, due, late, time.time() - due, outcome
+    return Measurement(*facts, cause=str(error)[:200], request_id=error.request_id or "")

@@ -23,6 +23,10 @@ class Measurement(msgspec.Struct, array_like=True):
     cause: str = ""
     fields: int = 0
     steps: int = 0  # that the longest simulation had, if the request reached to its newest
+    answer_bytes: int = 0
+    timings: dict[str, float] = {}  # at the entry gateway, and as `site.PHASE` at the last site
+    last_machine: str = ""
+    request_id: str = ""
 
 
 class DiskCost(msgspec.Struct):

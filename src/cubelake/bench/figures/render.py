@@ -7,6 +7,7 @@ from rich.console import Console
 from rich.filesize import decimal
 from rich.table import Column, Table
 
+from cubelake.bench.figures.phases import Breakdown, Hardware
 from cubelake.bench.figures.records import DiskCost, Usage
 from cubelake.bench.figures.summary import Figures, Waits
 from cubelake.bench.ingest import IngestReport
@@ -14,6 +15,42 @@ from cubelake.bench.load import Loaded
 from cubelake.bench.once import Timings
 
 COSTS = "misses, fields, disk reads, from disk, read, between sites"
+PHASES = {
+    "wait": "The wait",
+    "generator": "  sent late by the generator",
+    "client": "  the client and its link",
+    "freshness": "  freshness and the token",
+    "admission": "  admission",
+    "parsing": "  parsing",
+    "sites": "  opening the sites",
+    "judging": "  judging",
+    "place": "  waiting for a place",
+    "relaying": "  relaying",
+    "site.opening": "Opening the last site",
+    "site.link": "  the link and gateways' loops",
+    "site.freshness": "  freshness",
+    "site.planning": "  planning",
+    "site.relaying": "Relaying its batches",
+    "site.draining": "  waiting for the client",
+    "site.turn": "  a batch: waiting for a turn",
+    "site.sending": "  a batch: the link and gateways' loops",
+    "site.reading": "Its reading of a point or a batch",
+    "site.gate": "  queueing and routing",
+    "site.machines.half": "  until half of its machines were done",
+    "site.machines.most": "  until 90% were",
+    "site.machines.last": "  until the last was",
+    "site.most.computing": "A machine of those 90%: computing",
+    "site.most.disk": "  on disk",
+    "site.most.sending": "  sending, and both ends' loops",
+    "site.most.helpers": "  waiting for other machines",
+    "site.most.waiting": "  waiting for its own threads",
+    "site.last.computing": "The last machine: computing",
+    "site.last.disk": "  on disk",
+    "site.last.sending": "  sending, and both ends' loops",
+    "site.last.helpers": "  waiting for other machines",
+    "site.last.waiting": "  waiting for its own threads",
+    "site.last.unasked": "  not yet asked",
+}
 
 
 def loaded(report: Loaded) -> Iterator[str]:
@@ -78,6 +115,8 @@ def summary(report: Figures) -> Iterator[str]:
     )
     yield from _machine(report.usage)
     yield from _causes(report.causes)
+    if report.breakdowns:
+        yield from where_time_went(report.breakdowns, report.hardware)
     if report.windows:
         yield from _table(
             ", ".join(["from", *(f"{kind} p99" for kind in report.waits), "misses"]),
@@ -93,6 +132,35 @@ def summary(report: Figures) -> Iterator[str]:
                 for window in report.windows
             ),
         )
+
+
+def where_time_went(report: dict[str, Breakdown], hardware: Hardware) -> Iterator[str]:
+    columns = [own for each in report.values() for own in (each.typical, each.slowest)]
+    heads = [f"{kind}: {group}" for kind in report for group in ("typical", "slowest 1%")]
+    limits = [each.limit for each in report.values() for _ in range(2)]
+    rows = [
+        ["The limit", *(f"{limit * 1e3:,.1f}" for limit in limits)],
+        [
+            "The wait over the limit",
+            *(f"{own['wait'] / limit:.1f}x" for own, limit in zip(columns, limits, strict=True)),
+        ],
+    ]
+    rows += [
+        [label, *(f"{own[phase] * 1e3:,.1f}" if phase in own else "" for own in columns)]
+        for phase, label in PHASES.items()
+        if any(phase in own for own in columns)
+    ]
+    yield from _table(", ".join(["Right answers' ms", *heads]), rows)
+    yield "Typical is the middle fifth. The last site is the one for which an answer waited longest"
+    yield (
+        f"The limit is {_time(hardware.round_trip)} between sites, two calls of"
+        f" {_time(hardware.local_trip)} within one, a typical machine's computing and disk,"
+        f" and the answer's bytes at {hardware.link_rate:,g} MB a second"
+    )
+    for kind, each in report.items():
+        yield f"Why the slowest {sum(each.causes.values())} of class {kind} were last:"
+        yield from (f"  {line}" for line in _causes(each.causes))
+        yield from (f"  {name} was last in {count}" for name, count in each.last_machines.items())
 
 
 def ingest(report: IngestReport) -> Iterator[str]:

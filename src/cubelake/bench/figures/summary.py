@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 
 from cubelake.bench.driving.fan_out import FanOut
+from cubelake.bench.figures.phases import Breakdown, Hardware, break_down
 from cubelake.bench.figures.records import DiskCost, Measurement, Recording, Usage
 from cubelake.bench.workload.classes import CLASSES
 
@@ -49,9 +50,13 @@ class Figures(msgspec.Struct):
     usage: Usage
     causes: dict[str, int]  # the commonest reasons for a miss
     windows: list[Interval]
+    hardware: Hardware
+    breakdowns: dict[str, Breakdown]  # by class
 
 
-def summarise(run: Recording, window: float | None = None) -> Figures:
+def summarise(
+    run: Recording, window: float | None = None, hardware: Hardware | None = None
+) -> Figures:
     waits = waits_by_kind(run.records)
     allowed = {name: CLASSES[name].allowed_p99(run.rate) for name in waits if name in CLASSES}
     requests = max(1, sum(waits[name].requests for name in allowed))
@@ -73,6 +78,8 @@ def summarise(run: Recording, window: float | None = None) -> Figures:
         usage=run.usage,
         causes=commonest_causes(run.records),
         windows=_windows(run, window) if window else [],
+        hardware=hardware or Hardware(),
+        breakdowns=break_down(run.records, hardware) if hardware else {},
     )
 
 

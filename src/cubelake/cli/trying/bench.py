@@ -16,6 +16,7 @@ from cubelake.cli.options import Command, assignments, token_option
 
 if TYPE_CHECKING:
     from cubelake.bench.driving.target import Target
+    from cubelake.bench.figures.phases import Hardware
     from cubelake.bench.figures.records import Recording
     from cubelake.bench.workload.grids import Order
 
@@ -228,13 +229,20 @@ def evict(folders: tuple[Path, ...], seconds: float) -> None:
 
 @bench.command()
 @click.argument("records", type=FILE, nargs=-1, required=True)
+@option("--round-trip", type=click.FloatRange(0, 60), default=0.0, help="Seconds, between sites.")
+@option("--local-trip", type=SECONDS, default=0.0002, help="Seconds, within a site.")
+@option("--link-rate", type=click.FloatRange(0.001), default=1250.0, help="MB a second.")
 @window_option
 @json_option
-def report(records: tuple[Path, ...], window: float | None, as_json: bool) -> None:
-    """Merge what the generators of one run saved with `mix --records`."""
+def report(records: tuple[Path, ...], window: float | None, as_json: bool, **links: float) -> None:
+    """Show where the time went, from what a run's generators saved with `mix --records`.
+
+    The limit is counted from what the options say of the links.
+    """
+    from cubelake.bench.figures.phases import Hardware
     from cubelake.bench.figures.records import merge_runs
 
-    _finish_run(merge_runs(list(records)), window, as_json)
+    _finish_run(merge_runs(list(records)), window, as_json, Hardware(**links))
 
 
 @bench.command()
@@ -278,14 +286,16 @@ def _load(target: "Target | None", oracle_folder: Path, as_json: bool, **options
     _finish(report, render.loaded, as_json, missed=False)
 
 
-def _finish_run(run: "Recording", window: float | None, as_json: bool) -> None:
+def _finish_run(
+    run: "Recording", window: float | None, as_json: bool, hardware: "Hardware | None" = None
+) -> None:
     from cubelake.bench.figures import render
     from cubelake.bench.figures.summary import summarise
 
     # Refusing the greedy analyst is the lake doing its job.
     excused = ("greedy", "refused")
     missed = any(r.outcome != "ok" and (r.kind, r.outcome) != excused for r in run.records)
-    _finish(summarise(run, window), render.summary, as_json, missed=missed)
+    _finish(summarise(run, window, hardware), render.summary, as_json, missed=missed)
 
 
 def _finish(

@@ -50,6 +50,7 @@ class Exchange:
     ) -> None:
         self._endpoint = endpoint
         self._read_to_end = False
+        self._request_id: str | None = None
         try:
             self._connection = endpoint.take(lateness)
         except ssl.SSLCertVerificationError as error:
@@ -79,7 +80,9 @@ class Exchange:
     def __enter__(self) -> "Exchange":
         return self
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, _: object, error: BaseException | None, __: object) -> None:
+        if isinstance(error, CubelakeError):
+            error.request_id = error.request_id or self._request_id
         self.close()
 
     def close(self) -> None:
@@ -103,6 +106,7 @@ class Exchange:
             self._reply = self._connection.http.getresponse()
         except NETWORK_ERRORS as error:
             raise self._lost(error) from error
+        self._request_id = self._reply.headers.get("X-Request-Id")
         if self._reply.status != 200:
             raise self._problem(self.read_rest())
 
@@ -168,6 +172,7 @@ class Exchange:
             kinds = {429: Overloaded, 502: Unavailable, 503: Unavailable, 504: Unavailable}
             message = f"{self._endpoint.url} answered {status} {self._reply.reason}"
             error = kinds.get(status, CubelakeError)(message)
+        error.request_id = self._request_id
         if error.retry_after is None and wait.isdecimal():
             error.retry_after = float(wait)
         return error

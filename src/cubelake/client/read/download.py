@@ -37,6 +37,8 @@ class Download:
     inferred: list[str] = field(default_factory=list)
     unheard: list[str] = field(default_factory=list)
     filled_in: list[str] = field(default_factory=list)
+    request_id: str = field(default="", compare=False)
+    timings: dict[str, float] = field(default_factory=dict, compare=False, repr=False)
 
     @property
     def partial(self) -> bool:
@@ -55,6 +57,8 @@ class GribBytes(bytes):
     inferred: list[str]
     unheard: list[str]
     filled_in: list[str]
+    request_id: str
+    timings: dict[str, float]
 
     @property
     def partial(self) -> bool:
@@ -73,6 +77,7 @@ def download_bytes(source: ByteSource, progress: Progress | None) -> GribBytes:
     grib.lengths = places[:, LENGTH].tolist()
     grib.missing, grib.snapshot, grib.inferred = end.missing, end.snapshot, end.inferred
     grib.unheard, grib.filled_in = end.unheard, end.filled_in
+    grib.request_id, grib.timings = end.request_id, end.timings.seconds()
     return grib
 
 
@@ -116,7 +121,7 @@ def download_file(
         arrivals.replace(draft)  # Windows renames no file that is open.
     size = int(places[:, LENGTH].sum())
     marks = end.missing, end.snapshot, end.inferred, end.unheard, end.filled_in
-    return Download(path, len(places), size, *marks)
+    return Download(path, len(places), size, *marks, end.request_id, end.timings.seconds())
 
 
 def _spool(source: ByteSource, spool: BinaryIO, progress: Progress | None) -> tuple[Ints, End]:

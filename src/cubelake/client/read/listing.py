@@ -26,6 +26,7 @@ class Keys(Iterator[dict[str, str]]):
         self.missing = ledger.end.missing
         self.snapshot = ledger.end.snapshot
         self.inferred = ledger.end.inferred
+        self.request_id, self.timings = ledger.end.request_id, ledger.end.timings.seconds()
         self.partial = bool(self.missing)
         self._series = merge(ledger.fragments())
         self._keys = (key for series in self._series for key in series.keys())  # noqa: SIM118

@@ -37,6 +37,7 @@ class Extraction:
         self.whole_bytes = ledger.whole_bytes  # about the size of the same fields as GRIB
         self.site_bytes = ledger.end.site_bytes  # between sites
         self.read_bytes = ledger.end.read_bytes  # by storage nodes
+        self.request_id = ledger.end.request_id  # under which the lake has logged it
         self.basis: Basis | None = None  # of a reduction: what the gateway knew of each site
         self.seconds = 0.0
         self.memory_limit = memory_limit
@@ -45,6 +46,22 @@ class Extraction:
     @property
     def partial(self) -> bool:
         return bool(self.missing)
+
+    @cached_property
+    def timings(self) -> dict[str, float]:
+        """The lake's seconds by phase. A site's phases are named SITE.PHASE."""
+        return self._ledger.end.timings.seconds()
+
+    @property
+    def last_site(self) -> str | None:
+        """The one for which the answer waited longest."""
+        return self._ledger.end.timings.last_site() or None
+
+    @property
+    def last_machine(self) -> str | None:
+        """That site's node which replied last, if it asked any."""
+        site = self.last_site
+        return (site and self._ledger.end.timings.sites[site].last_machine) or None
 
     @cached_property
     def request(self) -> dict[str, Any]:

@@ -22,12 +22,14 @@ from cubelake.gateway.coordinator.site_streams import SiteStreams, sites_asked
 from cubelake.gateway.coordinator.skipping import wrongly_skipped
 from cubelake.gateway.coordinator.strays import stray_places
 from cubelake.gateway.coordinator.unopened import unopened_parts
+from cubelake.gateway.timing import lap
 from cubelake.model.arrays import Buffer
 from cubelake.protocol.answer import End, SiteResult
 from cubelake.protocol.api import Cost, SiteCost, with_address
 from cubelake.protocol.delivery import Delivery, deliveries
 from cubelake.protocol.maintenance import doubt_text
 from cubelake.protocol.snapshot import snapshot_text
+from cubelake.protocol.timings import SiteTimings
 from cubelake.query.completeness import runs
 from cubelake.query.completeness.gaps import UNREACHABLE
 from cubelake.query.parse.spelling import A_POINT
@@ -63,7 +65,7 @@ class Answer:
 
     async def open(self) -> None:
         if self._order.size != "small":
-            self._place = await self._places.wait_for(self._order.analyst)
+            await self.wait_for_place()
         elif self._order.may_be_large:
             self._place = self._places.take_if_free(self._order.analyst)
         self._sites = self._new_streams(eager=bool(self._place) and self._order.size == "small")
@@ -74,7 +76,9 @@ class Answer:
                 await self._refuse_if_ambiguous()
                 raise
             await self._sites.catch_up(at_first=True)
+            lap("sites")
             await self._settle()
+            lap("judging")
         except BaseException:
             self.close()
             raise
@@ -107,6 +111,7 @@ class Answer:
 
     async def wait_for_place(self) -> None:
         self._place = self._place or await self._places.wait_for(self._order.analyst)
+        lap("place")
 
     async def relay(self, outlet: Outlet) -> None:
         if self._place:
@@ -117,6 +122,7 @@ class Answer:
             stream.announce(outlet)
         self._sites.forget_cells()
         await self._relay_streams(outlet)
+        lap("relaying")
 
     def end(self) -> End:
         streams, ruling, marks = self._sites.in_order(), self._ruling, self.marks()
@@ -132,6 +138,9 @@ class Answer:
             self._sites.unheard(),
             ruling.filled_in if self._order.may_fill_in and not self._order.request.sites else [],
         )
+
+    def site_timings(self) -> dict[str, SiteTimings]:
+        return {name: stream.calls.timings() for name, stream in self._sites.in_order().items()}
 
     def marks(self) -> dict[str, str]:
         """Its snapshot, by site."""

@@ -18,6 +18,7 @@ from cubelake.gateway.federation.routes import Route, Routes
 from cubelake.gateway.reading.batches import BATCH_BYTES
 from cubelake.gateway.reading.calls import (
     FIRST_WINDOW,
+    BatchEnd,
     Guess,
     HoldResult,
     IsHeld,
@@ -31,11 +32,11 @@ from cubelake.gateway.reading.calls import (
     ReduceBatch,
     ReductionInputs,
     Reread,
-    ShortBatch,
     Want,
 )
 from cubelake.gateway.reading.cells import result_frame
 from cubelake.gateway.reading.packing import unpack
+from cubelake.gateway.timing import SiteCalls
 from cubelake.host.process import request_id
 from cubelake.model.arrays import Buffer
 from cubelake.protocol.answer import SiteResult
@@ -50,7 +51,7 @@ STALL = 0.5  # a client that takes nothing for this long loses what was read ahe
 WHOLE_FIELD = 30.0  # seconds that one may take to gather. Heartbeats find a hung gateway sooner
 HOLD_AGAIN = 0.5  # seconds between tries to reach a snapshot after a cut
 KEEP_WAIT = 5.0  # seconds. The answer then goes on without the note
-Drawn = Reply[int | ShortBatch]
+Drawn = Reply[BatchEnd]
 
 
 class Outlet(Client, Protocol):
@@ -112,6 +113,7 @@ class SiteStream:
         self.read_bytes = 0
         self.site_bytes = 0
         self.is_sent = False
+        self.calls = SiteCalls()
         self._is_withdrawn = False
         self._route = route
         self._order = order
@@ -246,10 +248,12 @@ class SiteStream:
         outlet.write(self.first_frames())
         ahead, window, retried = self._ahead, WIDEST_WINDOW, None
         ahead.forget(self._count)
+        began = runtime().monotonic()
         while ahead.sent < self._count:
             if self._is_withdrawn:
                 return
             if outlet.full:
+                filled = runtime().monotonic()
                 try:
                     async with asyncio.timeout(STALL):
                         await outlet.drain()
@@ -258,6 +262,7 @@ class SiteStream:
                         ahead.forget()
                         window = 1
                         await outlet.drain()
+                self.calls.add("draining", filled)
                 continue
             ahead.ask(self._draw, min(window, self._width()), self._count)
             if (number := ahead.ready()) is None:
@@ -275,13 +280,11 @@ class SiteStream:
                     raise
                 retried = ahead.sent
                 continue
-            read = batch.value
-            if isinstance(read, ShortBatch):
-                self.gaps += read.gaps
-                read = read.read_bytes
-            outlet.write(self._counted(read, list(batch.buffers)))
+            self.gaps += batch.value.gaps
+            outlet.write(self._counted(batch.value.read_bytes, list(batch.buffers)))
             del batch
         self.is_sent = True
+        self.calls.add("relaying", began)
         if not self._inputs:  # A reduction may need another round.
             self._finish()
 
@@ -316,6 +319,7 @@ class SiteStream:
             keeping=order.keeping,
         )
         self._opened = await self._route.call(call, bulk=order.size != "small")
+        self.calls.note_opened(self.opened.timings, runtime().monotonic() - self._began)
         self.site_result = unpack(self.opened.site_result)
         self.gaps += self.opened.gaps
         self._count = self.opened.batches
@@ -376,9 +380,11 @@ class SiteStream:
         began = runtime().monotonic()
         is_first = self._order.is_plain and call.number < FIRST_WINDOW
         batch = await self._route.call(call, bulk=True, first=is_first)
+        took = runtime().monotonic() - began
+        if batch.body:
+            self.calls.note_batch(batch.value.timings, took)
         if self._order.is_plain and batch.body:
-            at_disks = batch.value.disk_seconds if isinstance(batch.value, ShortBatch) else 0.0
-            self._window.note(runtime().monotonic() - began - at_disks, is_short=self._short)
+            self._window.note(took - batch.value.disk_seconds, is_short=self._short)
         return batch
 
     def _counted(self, read_bytes: int, frames: list[Buffer]) -> list[Buffer]:

@@ -27,7 +27,7 @@ from cubelake.gateway.http.common import (
     refusal,
     reply,
 )
-from cubelake.gateway.http.observing import observe
+from cubelake.gateway.http.observing import add_id_and_timings, observe
 from cubelake.host.process import request_id
 from cubelake.transport import LongLink
 from cubelake.transport.encrypted import Encrypted
@@ -56,10 +56,6 @@ async def answer_errors(request: web.Request, handler: Handler) -> web.StreamRes
         return refusal(CubelakeError(f"the gateway failed; its log has request {request_id.get()}"))
 
 
-async def add_request_id(request: web.Request, response: web.StreamResponse) -> None:
-    response.headers["X-Request-Id"] = request_id.get()
-
-
 async def ask_for_bbr(request: web.Request, response: web.StreamResponse) -> None:
     """An analyst may be as far away as another site."""
     LongLink.under(request.transport)
@@ -76,7 +72,7 @@ def make_app(gateway: Gateway) -> web.Application:
     middlewares = [observe, answer_errors, catch_up_first]
     app = web.Application(middlewares=middlewares, client_max_size=MOST_JSON_BYTES)
     app[GATEWAY], app[ANONYMOUS] = gateway, AnonymousConnections()
-    app.on_response_prepare.extend([add_request_id, ask_for_bbr, close_if_worn])
+    app.on_response_prepare.extend([add_id_and_timings, ask_for_bbr, close_if_worn])
     for module in (reads, simulations, writes, copies, mirrors, usage, events, operations):
         app.add_routes(module.routes)
     return app

@@ -15,6 +15,7 @@ from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.http.anonymous import AnonymousConnections
 from cubelake.gateway.http.bodies import decode_json
 from cubelake.gateway.reading.arrival import Arrival, arrival
+from cubelake.gateway.timing import lap
 from cubelake.protocol.moves import MOVE_PATH
 from cubelake.security import tokens
 from cubelake.security.tokens import Identity, Role
@@ -72,6 +73,7 @@ async def catch_up_first(request: web.Request, handler: Handler) -> web.StreamRe
                 arrived.note_caught_up()
         except (Unavailable, TimeoutError) as error:
             _behind.set(str(error) or "the site's catalog does not answer")
+        lap("freshness")
         return await handler(request)
     finally:
         if arrived:

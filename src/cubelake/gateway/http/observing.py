@@ -1,23 +1,31 @@
-"""Gives each request an id, one line in the log, and its place in the metrics."""
+"""Gives each request an id, a stopwatch, one line in the log, and its place in the metrics."""
 
 import asyncio
 import contextlib
+import functools
+from urllib.parse import quote
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from cubelake.gateway.http.common import GATEWAY, facts
+from cubelake.gateway.timing import Stopwatch, stopwatch
 from cubelake.host.process import log_facts, request_id
+from cubelake.protocol.timings import Timings
 from cubelake.runtime import runtime
 
 HUNG_UP = 499  # as nginx has it: the client left before it was answered
 POLLED = {"/v1/health", "/metrics"}  # logged only when they are refused
+SLOW_REQUEST = 0.25  # seconds, from which its line in the log says where they went
+IN_HEADER = "opening", "link", "freshness", "planning", "reading"  # Proxies refuse long headers.
+_as_token = functools.cache(functools.partial(quote, safe=""))  # of a site's name
 
 
 @web.middleware
 async def observe(request: web.Request, handler: Handler) -> web.StreamResponse:
     request_id.set(runtime().random_name(6))
-    metrics, began = request.app[GATEWAY].metrics, runtime().monotonic()
+    stopwatch.set(watch := Stopwatch())
+    metrics = request.app[GATEWAY].metrics
     noted: dict[str, object] = {}
     facts.set(noted)
     status = HUNG_UP
@@ -42,10 +50,41 @@ async def observe(request: web.Request, handler: Handler) -> web.StreamResponse:
         return web.Response(status=HUNG_UP)
     finally:
         metrics.running.dec()
-        _record(request, status, runtime().monotonic() - began, noted)
+        _record(request, status, watch.stop().seconds, noted)
 
 
-def _record(request: web.Request, status: int, seconds: float, noted: dict[str, object]) -> None:
+async def add_id_and_timings(request: web.Request, response: web.StreamResponse) -> None:
+    """The phases are those that have ended before the body begins."""
+    response.headers["X-Request-Id"] = request_id.get()
+    if not (watch := stopwatch.get(None)):  # aiohttp has refused it before any middleware.
+        return
+    metrics = [f"{phase};dur={own * 1e3:.2f}" for phase, own in watch.stop().seconds.items()]
+    if isinstance(timings := facts.get().get("timings"), Timings):
+        metrics += [
+            f"{_as_token(site)}.{phase};dur={own.seconds[phase] * 1e3:.2f}"
+            for site, own in timings.sites.items()
+            for phase in IN_HEADER
+            if phase in own.seconds
+        ]
+    response.headers["Server-Timing"] = ", ".join(metrics)
+
+
+def _where_time_went(phases: dict[str, float], timings: object) -> dict[str, object]:
+    """At the entry gateway, and at the site for which it waited longest."""
+    line: dict[str, object] = {}
+    if isinstance(timings, Timings) and (site := timings.last_site()):
+        last = timings.sites[site]
+        phases = Timings(phases, {site: last}).seconds()
+        line = {"last_site": site, "last_machine": last.last_machine or None}
+    return line | {"timings": {phase: round(seconds, 4) for phase, seconds in phases.items()}}
+
+
+def _record(
+    request: web.Request, status: int, phases: dict[str, float], noted: dict[str, object]
+) -> None:
+    seconds, timings = phases["total"], noted.pop("timings", None)
+    if seconds >= SLOW_REQUEST:
+        noted |= _where_time_went(phases, timings)
     # The route's pattern and never the URL, which is the caller's text and may hold anything.
     resource = request.match_info.route.resource
     route, outcome = resource.canonical if resource else "unknown", str(noted.pop("outcome", "ok"))

@@ -29,7 +29,9 @@ from cubelake.gateway.http.common import (
 from cubelake.gateway.http.outlet import ResponseOutlet
 from cubelake.gateway.reading.calls import Keeping, Want
 from cubelake.gateway.reading.packing import newer_variable_in
+from cubelake.gateway.timing import lap, stopwatch
 from cubelake.geometry.features import least_effort
+from cubelake.host.process import request_id
 from cubelake.protocol.answer import CONTENT_TYPE, End, Failure, SiteResult, frame_head
 from cubelake.protocol.tiles import (
     CALENDARS_HEADER,
@@ -42,6 +44,7 @@ from cubelake.protocol.tiles import (
     STRAYS_HEADER,
     TILES_HEADER,
 )
+from cubelake.protocol.timings import Timings
 from cubelake.security.tokens import Identity
 from cubelake.transport import LongLink
 
@@ -102,7 +105,9 @@ async def _open_answer(request: web.Request, want: Want) -> Answer:
     reader, gateway = authorize(request, "read"), request.app[GATEWAY]
     gateway.isolation.require_over()
     async with gateway.admission.opening(reader.subject) as opening:
+        lap("admission")
         order = await _read_order(request, reader, want)
+        lap("parsing")
         gateway.admission.put_points_first(opening, is_point=not order.may_be_large)
         kind = ReducedAnswer if order.request.reduce and want != "keys" else Answer
         for size in sizes_for(least_effort(order.request.feature) + order.request.effort):
@@ -175,15 +180,17 @@ def _newest_tiles(request: web.Request) -> int:
         return FIRST_TILES
 
 
-def _last_frame(end: End) -> bytes:
-    note(outcome="partial" if end.missing else "ok", read_bytes=end.read_bytes)
-    return frame_head(end)
+def _end_of(answer: Answer) -> End:
+    end, timings = answer.end(), Timings(stopwatch.get().stop().seconds, answer.site_timings())
+    end.request_id, end.timings = request_id.get(), timings
+    note(outcome="partial" if end.missing else "ok", read_bytes=end.read_bytes, timings=timings)
+    return end
 
 
 async def _relay(answer: Answer, outlet: ResponseOutlet) -> End | None:
     try:
         await answer.relay(outlet)
-        outlet.write([_last_frame(end := answer.end())])
+        outlet.write([frame_head(end := _end_of(answer))])
     except CubelakeError as error:
         note_failure(error)
         outlet.write([frame_head(Failure(error.to_problem()))])
@@ -203,13 +210,14 @@ async def _answer(request: web.Request, want: Want) -> web.StreamResponse:
                 if CALENDARS_HEADER not in request.headers:
                     _refuse_calendars(answer.site_results())
                 if (frames := answer.whole()) is not None:  # in one write with its headers
-                    body = b"".join([*frames, _last_frame(end := answer.end())])
+                    body = b"".join([*frames, frame_head(end := _end_of(answer))])
                     response = web.Response(body=body, headers=FRAMES)
                     if link := LongLink.under(request.transport):
                         link.before_sending(len(body))
                     await response.prepare(request)
                 else:
                     await answer.wait_for_place()
+                    note(timings=Timings(sites=answer.site_timings()))
                     await (response := web.StreamResponse(headers=FRAMES)).prepare(request)
                     end = await _relay(answer, ResponseOutlet(request, response))
                 await response.write_eof()

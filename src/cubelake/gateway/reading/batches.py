@@ -17,7 +17,7 @@ from cubelake.flow.compute_pool import Workshop
 from cubelake.flow.effort import ALLOWANCE, charge
 from cubelake.gateway.locator import Located
 from cubelake.gateway.reading.by_stripe import ByStripe
-from cubelake.gateway.reading.calls import FIRST_WINDOW, STRAYS, OpenResult, ShortBatch
+from cubelake.gateway.reading.calls import FIRST_WINDOW, STRAYS, BatchEnd, OpenResult
 from cubelake.gateway.reading.cells import Encoded, Selected, select_cells
 from cubelake.gateway.reading.costs import Area, add_cold_cost
 from cubelake.gateway.reading.fetching.fanout import Fetched
@@ -26,6 +26,7 @@ from cubelake.gateway.reading.fetching.routing import likely_readers
 from cubelake.gateway.reading.gridfiles import GridFiles
 from cubelake.gateway.reading.maps import Blends, Boxes, columns_of, listed
 from cubelake.gateway.reading.planning.plan import Plan
+from cubelake.gateway.timing import Stopwatch
 from cubelake.geometry.features import least_effort
 from cubelake.geometry.grids.cache import Coordinates
 from cubelake.geometry.interpolation import check_suits, places_of
@@ -122,9 +123,8 @@ class Batch(msgspec.Struct):
             count = sum(slices[:, COUNT].sum() for why, slices in fetched.gaps if why == reason)
             log.warning("%d fields of a read are %s", count, reason)
 
-    def reply(self, seconds: float = 0.0) -> Reply[int | ShortBatch]:
-        short = ShortBatch(self.read_bytes, self.gaps, seconds)
-        return Reply(short if self.gaps or seconds else self.read_bytes, self.frames)
+    def reply(self, watch: Stopwatch, disk_seconds: float = 0.0) -> Reply[BatchEnd]:
+        return Reply(BatchEnd(self.read_bytes, self.gaps, watch.stop(), disk_seconds), self.frames)
 
 
 class Batcher:

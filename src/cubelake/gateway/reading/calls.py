@@ -13,6 +13,7 @@ from cubelake.model.moments import Moment
 from cubelake.protocol.answer import PackedResult
 from cubelake.protocol.api import SiteCost
 from cubelake.protocol.tiles import FIRST_TILES
+from cubelake.protocol.timings import SiteTimings
 from cubelake.query import Request
 from cubelake.query.completeness.gaps import Gap
 from cubelake.query.completeness.reasons import Gone
@@ -109,13 +110,15 @@ class Opened(msgspec.Struct):
     account_mark: str = ""  # Only of a site in maintenance: what the answer's snapshot has for it.
     kept_as: str = ""  # If its steps may expire: the name of its snapshot, which is to be held.
     is_noted: bool = False  # in the catalog. Otherwise `KeepResult` does that.
+    timings: SiteTimings = msgspec.field(default_factory=SiteTimings)
 
 
-class ShortBatch(msgspec.Struct):
-    """Of a batch that lacks some fields, or that waited for a disk."""
+class BatchEnd(msgspec.Struct, array_like=True):
+    """What a site says of a batch, beside its frames."""
 
-    read_bytes: int
+    read_bytes: int  # by nodes
     gaps: list[Gap]
+    timings: SiteTimings
     disk_seconds: float = 0.0
 
 
@@ -166,8 +169,8 @@ class ReadCells(Call[None]):
     grid: str
 
 
-class ReadBatch(Call[int | ShortBatch]):
-    """The body is frames; the reply, the bytes that nodes read. May be sent with OpenResult."""
+class ReadBatch(Call[BatchEnd]):
+    """The body is frames. May be sent with OpenResult."""
 
     ticket: str
     number: int
@@ -192,7 +195,7 @@ class Guess(msgspec.Struct):
         return 4096 + len(self.inputs.basis) + sum(map(len, self.inputs.masks.values()))
 
 
-class ReduceBatch(Call[int | ShortBatch]):
+class ReduceBatch(Call[BatchEnd]):
     """As ReadBatch, for a reduction. Inputs sent with OpenResult are a guess, and may fail."""
 
     ticket: str

@@ -27,6 +27,7 @@ from cubelake.gateway.reading.arrival import arrival
 from cubelake.gateway.reading.batches import Batch, Batcher, Batches, RowRange
 from cubelake.gateway.reading.calls import (
     FIRST_WINDOW,
+    BatchEnd,
     CopiedSeries,
     Digests,
     FirstApplied,
@@ -41,7 +42,6 @@ from cubelake.gateway.reading.calls import (
     Reread,
     ResultHistory,
     RunHistory,
-    ShortBatch,
 )
 from cubelake.gateway.reading.copies import copied_in
 from cubelake.gateway.reading.fetching.reader import FieldReader
@@ -52,6 +52,7 @@ from cubelake.gateway.reading.planning.history import history_of, later_orders
 from cubelake.gateway.reading.planning.plan import Plan
 from cubelake.gateway.reading.planning.plans import Plans
 from cubelake.gateway.reading.reducing import Reducer, reducing_turns
+from cubelake.gateway.timing import Stopwatch
 from cubelake.host.process import request_id
 from cubelake.model.arrays import Buffer
 from cubelake.model.moments import Moments
@@ -126,8 +127,14 @@ class SiteReads:
     async def _open(self, call: OpenResult, body: memoryview) -> Reply[Opened]:
         request_id.set(call.request_id)
         analyst.set(call.analyst)
+        reply = await self._take_snapshot(call, watch := Stopwatch())
+        reply.value.timings = watch.stop()
+        return reply
+
+    async def _take_snapshot(self, call: OpenResult, watch: Stopwatch) -> Reply[Opened]:
         if call.size not in (None, "small"):  # Its lists are matched on the loop.
             await self._turnstile.enter(call.analyst)
+            watch.lap("planning")
         with contextlib.ExitStack() as pin:
             pin.enter_context(self._catalog.pinned())
             pin.callback(self._kept.end, call.ticket, call.keeping)
@@ -139,6 +146,7 @@ class SiteReads:
             if as_of and not call.reread and (kept_as := noted_for(view, call.keeping)):
                 await self._take_over(kept_as, call, pin)
                 view.is_kept = kept_as in view.kept_snapshots
+            watch.lap("freshness")
             view = view.narrowed(call.projects, view.as_of)
             mark, stamp, entry = view.mark(), view.last_stamp, view.index
             plan = await self.plans.plan(view, call.request, listing=call.want == "keys")
@@ -170,6 +178,7 @@ class SiteReads:
             if call.request.reduce and batches.reads:
                 # What to read is known only once the entry gateway has judged all results.
                 snapshot.reducer, count = self._new_reducer(plan, call, batches), 1
+            watch.lap("planning")
             if call.want == "cost":
                 return Reply(opened(0, 0, batches.gaps))
             if not count:
@@ -179,7 +188,7 @@ class SiteReads:
                 raise Overloaded(f"the nodes of {self._site_name} are too busy", retry_after=2.0)
             if len(batches.row_ranges) == 1 and not batches.held_cells:
                 with self._reader.ration.serving(call.analyst):
-                    batch = await self._read(snapshot, 0)
+                    batch = await self._read(snapshot, 0, watch)
                 gaps = batches.gaps + batch.gaps
                 reply = Reply(opened(0, batch.read_bytes, gaps), batch.frames)
                 return await self._whole(snapshot, pin, reply)
@@ -289,28 +298,36 @@ class SiteReads:
         held = (await self._snapshot(call.ticket)).batches.held_cells
         return Reply(None, [held[call.grid].content])
 
-    async def _read_batch(self, call: ReadBatch, body: memoryview) -> Reply[int | ShortBatch]:
+    async def _read_batch(self, call: ReadBatch, body: memoryview) -> Reply[BatchEnd]:
+        watch = Stopwatch()
         snapshot = await self._snapshot(call.ticket)
         snapshot.begin_reading()
         count = len(snapshot.batches.row_ranges)
         cost = snapshot.batches.cost.node_seconds / count * min(count, LONG_ANSWER)
         if snapshot.call.want == "messages":  # Apart, since one may take a hard disk seconds.
             async with self._message_turns.turn(snapshot.call.analyst, cost):
-                return (await self._read(snapshot, call.number)).reply()
+                watch.lap("turn")
+                return (await self._read(snapshot, call.number, watch)).reply(watch)
         patience = snapshot.batches.cost.answer_bytes / count / LEAST_BUSY_RATE
         turns = self._short_turns if count <= FIRST_WINDOW else self._batch_turns
         async with turns.turn(snapshot.call.analyst, cost) as turn:
+            watch.lap("turn")
             lapses = runtime().monotonic() + patience
             with turn.for_at_most(patience):
-                batch = await self._read(snapshot, call.number)
-        return batch.reply(max(0.0, runtime().monotonic() - lapses))
+                batch = await self._read(snapshot, call.number, watch)
+        return batch.reply(watch, max(0.0, runtime().monotonic() - lapses))
 
-    async def _reduce_batch(self, call: ReduceBatch, body: memoryview) -> Reply[int | ShortBatch]:
+    async def _reduce_batch(self, call: ReduceBatch, body: memoryview) -> Reply[BatchEnd]:
+        watch = Stopwatch()
         snapshot = await self._snapshot(call.ticket)
         snapshot.begin_reading()
         analyst.set(snapshot.call.analyst)
         assert snapshot.reducer
-        return (await snapshot.reducer.read(call.inputs, call.number)).reply()
+        watch.lap("turn")
+        calls = watch.watch_nodes()
+        batch = await snapshot.reducer.read(call.inputs, call.number)
+        watch.lap_reading(calls)
+        return batch.reply(watch)
 
     async def _snapshot(self, ticket: str) -> Snapshot:
         try:
@@ -321,10 +338,12 @@ class SiteReads:
             raise Unavailable("the request's snapshot is gone") from None
         return self._held[ticket]
 
-    async def _read(self, snapshot: Snapshot, number: int) -> Batch:
+    async def _read(self, snapshot: Snapshot, number: int, watch: Stopwatch) -> Batch:
         batches, batch = snapshot.batches.row_ranges, Batch()
         row_ranges = batches[number] if number < len(batches) else []
+        calls = watch.watch_nodes()
         await all_of([self._read_rows(snapshot, one, batch) for one in row_ranges])
+        watch.lap_reading(calls)
         return batch
 
     async def _read_rows(self, snapshot: Snapshot, part: RowRange, batch: Batch) -> None:

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Callable
 from typing import TypeVar
 
+from cubelake.flow.spent import spending
 from cubelake.node.shards.reading import Steps
 from cubelake.runtime import runtime
 
@@ -19,7 +20,9 @@ class CpuCounter:
         try:
             return work(*arguments)
         finally:
-            self._counters["read_cpu_microseconds"] += round((self._clock() - began) * 1e6)
+            seconds = self._clock() - began
+            self._counters["read_cpu_microseconds"] += round(seconds * 1e6)
+            spending.get().computing += seconds
 
     def count_steps(self, steps: Steps[T]) -> Steps[T]:
         got = None

@@ -9,10 +9,11 @@ import math
 import os
 from collections import Counter
 from collections.abc import Callable
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any
 
 from cubelake.flow.disk_queue import SLOW_READ, DiskQueue
+from cubelake.flow.spent import Spent, spending
 from cubelake.kernel import tasks
 from cubelake.runtime import runtime
 
@@ -60,7 +61,7 @@ class NativeReads:
     ) -> asyncio.Future[Any]:
         """`begin` takes an address last. The outcome is None if the task failed."""
         done = asyncio.get_running_loop().create_future()
-        begin(*arguments, (self._mailbox.handle, self._end, done, kept))
+        begin(*arguments, (self._mailbox.handle, partial(self._end, spending.get()), done, kept))
         self._running[done] = self._begun = self._begun + 1
         return done
 
@@ -70,6 +71,7 @@ class NativeReads:
 
     def _end(
         self,
+        spent: Spent,
         done: asyncio.Future[Any],
         outcome: object,
         reads: int,
@@ -81,5 +83,7 @@ class NativeReads:
         if not done.cancelled():
             done.set_result(outcome)
         self._counters["read_cpu_microseconds"] += round(cpu_seconds * 1e6)
+        spent.computing += cpu_seconds
+        spent.disk += seconds
         if reads:
             self._queue.note_out_of_turn(reads, size, seconds)

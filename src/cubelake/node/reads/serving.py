@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from cubelake.flow.spent import Spent, spending
 from cubelake.flow.threads import Threads
 from cubelake.model.slices import COUNT, table_of
 from cubelake.node.calls import Read, Tiles
@@ -21,6 +22,7 @@ from cubelake.node.shards.gathering import Gatherer, Peers
 from cubelake.node.shards.reading import Collect, drive
 from cubelake.node.storage.disk import Disk
 from cubelake.node.storage.sharing import DiskContext
+from cubelake.runtime import runtime
 from cubelake.transport import Reply
 from cubelake.transport.bundles import is_bundled
 from cubelake.transport.tracing import traced
@@ -46,6 +48,13 @@ class DiskReads:
         self.handle = context.around(traced(self._read, attrgetter("request"), SLOW_READ))
 
     async def _read(self, call: Read, body: memoryview) -> Reply[Tiles]:
+        spending.set(spent := Spent())
+        began = runtime().monotonic()
+        reply = await self._screen_and_cut(call)
+        reply.value.spent, spent.inside = spent, runtime().monotonic() - began
+        return reply
+
+    async def _screen_and_cut(self, call: Read) -> Reply[Tiles]:
         if not self._screen.is_needed(call):
             return await self._cut(call)
         gatherer = Gatherer(self._peers, call.holders, bulk=call.is_bulk)

@@ -21,6 +21,7 @@ from cubelake.flow.fair_queue import FairQueue, Turn
 from cubelake.flow.hedging import REBUILD_COST, HedgeBudget, Hedging, Pace, first_of, hedge_delay
 from cubelake.flow.right_of_way import RightOfWay
 from cubelake.flow.silence import Silences
+from cubelake.flow.spent import spending
 from cubelake.flow.stragglers import LATE_CALLS, Stragglers
 from cubelake.flow.tasks import abandon, all_of, until_all_end
 from cubelake.host import buffers
@@ -388,6 +389,12 @@ class Gatherer:
         Bytes that never came are not in doubt. Asking for them again would only add to the work of
         nodes that are late already, so a user's read leaves them to its gateway.
         """
+        began = runtime().monotonic()
+        got = await self._get(wanted)
+        spending.get().helpers += runtime().monotonic() - began
+        return got
+
+    async def _get(self, wanted: Wanted) -> Buffer | list[memoryview]:
         if not self._upkeep and self._unanswered.issuperset(wanted.ranges[:, STRIPE].tolist()):
             return bytes(_size_of(wanted.ranges))
         await self.take_turn(_size_of(wanted.ranges))

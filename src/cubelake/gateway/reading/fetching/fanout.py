@@ -18,6 +18,7 @@ from cubelake.flow.tasks import all_of, until_all_end
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.metrics import Metrics
 from cubelake.gateway.reading.fetching.routing import helpers_fields, route, share_among_copies
+from cubelake.gateway.timing import note_call
 from cubelake.kernel.slices import count_fields
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
@@ -378,5 +379,6 @@ class Fanout:
             limit = max(limit, SLOWER * self._nodes.waits.usual())
         self._nodes.stragglers.note(node, sent.began, ended, limit, finished=finished)
         if finished:
+            note_call(node.section.name, sent.began, ended, reply.result().value.spent)
             node.read_at = now
             self._pace.observe(late=took > expected)
