@@ -14,7 +14,7 @@ from cubelake.config import load_config
 @click.argument("host")
 @click.option("--logs", type=Path, default=Path(), help="A folder, with a file for each server.")
 def serve(config: Path, host: str, logs: Path) -> None:
-    """Start all that CONFIG puts on HOST, and leave it running."""
+    """Start all that CONFIG puts on HOST, and leave it running. Print each process's id."""
     for process in load_config(config).processes():
         if process.host != host:
             continue
@@ -22,4 +22,5 @@ def serve(config: Path, host: str, logs: Path) -> None:
             Path(disk.data).mkdir(parents=True, exist_ok=True)
         command = [sys.executable, "-m", "cubelake", "serve", config, process.name]
         with (logs / f"{process.name}.log").open("ab") as log:
-            subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            server = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        click.echo(server.pid)
