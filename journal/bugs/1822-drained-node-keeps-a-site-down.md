@@ -1,6 +1,6 @@
 # 1822. A drained node keeps a site down
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the storage core.
 
@@ -8,8 +8,9 @@
 
 **Cause.** Since [1805](1805-restored-holders-forget-steps.md), `doubt` in `catalog/log/belief.py` waits for every disk, drained ones too.
 
-**Fix.** One was built and taken back: a start passed over drained disks, which took spare copies of the log only if no other disk did. It weakened a promise. A restored catalog may list a drain that has since been undone, and the disk may be the only one that logged the changes after that. Nothing that answers tells this from a drain that still stands, so the site waits. The error names the disk, and taking it out of the config, which is the step after a drain, ends the wait.
+**Fix.** A drained or dead disk is [written off](../after-a-power-cut.md#disks-that-were-dead-or-drained) in the log, and gets no spare copy until a later entry takes that back.
+An earlier fix was taken back: a start passed over drained disks, which took spare copies of the log only if no other disk did. It weakened a promise. A restored catalog may list a drain that has since been undone, and the disk may be the only one that logged the changes after that. Nothing that answers tells this from a drain that still stands, so the site waited. Now the entry that undoes it always lies on other disks.
 
-**Cost.** None yet.
+**Cost.** An entry whenever the list changes.
 
-**Tests.** `test_a_site_restarts_without_a_node_that_was_drained` in `tests/cluster/failures/test_disks_that_are_away.py` is expected to fail.
+**Tests.** `test_a_site_restarts_without_a_node_that_was_drained` in `tests/cluster/failures/test_disks_that_are_away.py`, and `test_resuming.py` beside it.

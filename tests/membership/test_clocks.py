@@ -240,3 +240,36 @@ def test_a_small_jump_under_a_running_gateway_expires_nothing_early(monkeypatch)
     assert site.clock.surely_passed() == pytest.approx(site.true_time + 0.6, abs=0.01)
     site.run(4 * DAY)  # It was a correction, then.
     assert site.clock.surely_passed() == pytest.approx(site.true_time + 49 * 60, abs=0.01)
+
+
+def after_an_outage(monkeypatch, seconds):
+    site = Site(monkeypatch, 3)
+    site.elapsed += seconds
+    site.reboot()
+    site.run(10)
+    return site
+
+
+@pytest.mark.parametrize("outage", [30, 1800, DAY])
+@pytest.mark.parametrize(
+    ("behind", "catches_up"),
+    [([1], True), ([1, 0], True), ([1, 1, None], True), ([1, None], False), ([], False)],
+)
+def test_expiry_catches_up_with_an_outage_once_most_other_sites_bear_out_the_time(
+    monkeypatch, outage, behind, catches_up
+):
+    site = after_an_outage(monkeypatch, outage)
+    elsewhere = [None if one is None else site.true_time - one for one in behind]
+    site.note = site.clock.borne_out(elsewhere) or site.note
+    assert site.true_time - site.clock.surely_passed() >= 0
+    assert (site.true_time - site.clock.surely_passed() < 2) == catches_up
+    assert site.clock.borne_out(elsewhere) is None
+
+
+@pytest.mark.parametrize("own_error", [0, 50, 1800, 30 * DAY])
+@pytest.mark.parametrize("errors", [[0, 0], [0, 30 * DAY], [1800, 0], [-DAY, 0]])
+def test_no_sites_wrong_clocks_expire_a_step_early_at_another(monkeypatch, own_error, errors):
+    site = after_an_outage(monkeypatch, DAY)
+    site.errors = [own_error] * 3
+    site.note = site.clock.borne_out([site.true_time + one for one in errors]) or site.note
+    assert site.clock.surely_passed() <= site.true_time

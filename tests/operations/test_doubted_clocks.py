@@ -73,6 +73,23 @@ def test_the_advice_of_status_accepts_no_other_site_s_clocks(make_cluster, clock
     assert lake.status("kestrel")["clock_jump"]
 
 
+def test_expiry_catches_up_only_once_another_site_has_counted_as_far(make_cluster, clocks):
+    """To orca, clocks that are put right look just like an outage of 30 days."""
+    cluster = make_cluster(sites=("kestrel", "orca"), nodes=1, start=False)
+    clocks.shift("orca", -30 * DAY)
+    clocks.shift("kestrel", -30 * DAY)
+    lake = start(cluster, clocks, lambda name: name.split("-")[0])
+    cluster.connect("orca").ingest(RUN.steps([0]), expires="1d")
+    clocks.shift("orca", 0)
+    clocks.shift("kestrel", 0)
+    eventually(lambda: all(lake.status(site)["clock_jump"] for site in lake.sites))
+    time.sleep(2)  # Clocks that agree may share a wrong time server.
+    assert lake.status("orca")["catalog"]["live_steps"] == 1
+    cluster.connect("kestrel").accept_clocks()
+    eventually(lambda: lake.status("orca")["catalog"]["live_steps"] == 0)
+    assert not lake.status("orca")["clock_jump"]
+
+
 def test_tokens_are_still_listed_after_a_jump_is_undone(make_cluster, clocks):
     lake = start(make_cluster(start=False), clocks)
     lake.issue_token("ana", "read")

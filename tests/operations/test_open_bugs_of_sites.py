@@ -1,4 +1,4 @@
-"""Bad entries, outages, old fields and a second creation should cost a site nothing."""
+"""A bad entry should cost a site nothing."""
 
 import asyncio
 
@@ -10,7 +10,6 @@ from cubelake.gateway.ingest.committing.steps import appends_for
 from cubelake.gateway.ingest.fields import UploadedField
 from tests.as_a_user import open_bug
 from tests.cluster.failures.test_rescue import GATEWAY, RUN, settled_index
-from tests.membership.test_clocks import DAY, Site
 
 
 @open_bug(1958)
@@ -30,12 +29,3 @@ def test_a_gateway_outlives_an_entry_that_cannot_be_applied(make_cluster):
     asyncio.run(append_a_step_without_its_size())
     cluster.connect(timeouts=Timeouts(retry=3)).extend("run", "90d")
     RUN.check_readable(lake, [0])
-
-
-@open_bug(1959)
-def test_expiry_catches_up_with_a_site_s_outage(monkeypatch):
-    site = Site(monkeypatch, 3)
-    site.elapsed += DAY
-    site.reboot()
-    site.run(7 * DAY)
-    assert site.true_time - site.clock.surely_passed() < 120

@@ -14,6 +14,7 @@ import requests
 from cubelake.frontends import attach
 from cubelake.gateway.http.app import make_app
 from cubelake.protocol.moves import MOVE_PATH
+from cubelake.protocol.resume import RESUME_PATH
 from cubelake.security import tokens
 from tests import gribs
 from tests.lake import Simulation, eventually
@@ -137,6 +138,7 @@ ROUTES = {
     "POST /v1/admin/seal": for_admins(),
     "PUT /v1/admin/quotas": for_admins(project=PROJECT, bytes=0),
     f"POST {MOVE_PATH}": Route("secret", [{"json": {}}]),
+    f"POST {RESUME_PATH}": Route("secret", [{"json": {}}, {"json": {"turn": 1}}]),
 }
 
 

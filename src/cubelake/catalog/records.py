@@ -90,6 +90,12 @@ class NameHolders(Record):
     nodes: list[str]
 
 
+class WriteOff(Record):
+    """From the next entry on, these nodes get no spare copy, so a start need not wait for them."""
+
+    nodes: list[str]
+
+
 class NoteClock(Record):
     """Gateways count on from this time, and so notice a jump. See membership/clocks.py."""
 
@@ -770,6 +776,7 @@ AnyRecord = (
     | EndNewness
     | Retire
     | NameHolders
+    | WriteOff
     | NoteClock
     | Enrol
     | Define

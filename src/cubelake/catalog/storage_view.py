@@ -84,6 +84,10 @@ class StorageView:
         return self._tables.retired
 
     @property
+    def written_off(self) -> frozenset[str]:
+        return self._tables.written_off
+
+    @property
     def log_holders(self) -> tuple[str, ...]:
         """The nodes that the catalog names to hold its log. None are named before format 5."""
         return self._tables.log_holders

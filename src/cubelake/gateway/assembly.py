@@ -14,6 +14,7 @@ from cubelake.catalog.log.forwarding import Forwarder
 from cubelake.catalog.log.lockout import Lockout
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.log.siblings import STORE_READ_EVERY, Siblings
+from cubelake.catalog.supervisor.coordinator import supervisors_of
 from cubelake.config import load_config
 from cubelake.errors import BadRequest, Conflict, Unavailable
 from cubelake.flow.compute_pool import Workshop
@@ -38,6 +39,7 @@ from cubelake.gateway.maintenance.closing import Closer, only_while_serving
 from cubelake.gateway.maintenance.relying import Accounts
 from cubelake.gateway.metrics import Metrics
 from cubelake.gateway.operations.access import Access
+from cubelake.gateway.operations.resume import Resumer
 from cubelake.gateway.operations.status import Reporter
 from cubelake.gateway.operations.token_list import SPREAD_EVERY, TokenLister
 from cubelake.gateway.reading.fetching.reader import FieldReader
@@ -195,6 +197,7 @@ class Gateway:
         self._reconciler = Reconciler(catalog, gateways, routes, reader, comparer)
 
         # Upkeep and operators.
+        self.resumer = Resumer(catalog, nodes, supervisors_of(section, credentials))
         requests = RunningRequests(catalog, gateways, settings)
         self._janitor = Janitor(
             section, catalog, nodes, gateways, locator, reader, requests, settings, background
@@ -451,6 +454,7 @@ class Gateway:
             incarnation=self.gateways.incarnation,
             ready=catalog.ready and not (is_broken or self.gateways.editions.is_outdated),
             edition=self.gateways.editions.own,
+            expiry_limit=self.nodes.clock.surely_passed() if distant else None,
             knows_no_project=catalog.ready and not catalog.view.projects_known,
             is_sure_of_no_project=self.registry.is_sure_of_no_project(),
             trouble=self._trouble(),

@@ -8,7 +8,9 @@ expires because of a jump until an operator accepts it.
 A smaller step forwards reaches expiry only little by little, and its last minute never does.
 A gateway that starts takes the time for expiry from the nodes, which count it on, or else from
 the note. The monotonic clock tells the note's age until the machine that wrote it reboots. After
-that the outage counts as such a step: nothing tells it from clocks that are wrong.
+that the outage counts as such a step: nothing at the site tells it from clocks that are wrong.
+Other sites can, since they have counted on. So their times for expiry end the delay, but never
+their clocks, which may share a wrong time server.
 """
 
 import math
@@ -124,6 +126,20 @@ class SiteClock:
         is_old = abs(note.time - last.time) > NOTE_EVERY or last.boot != runtime().boot()
         is_due = note.since != last.since or (is_old and runtime().monotonic() >= self._quiet_until)
         return self.stamped(note) if is_due else None
+
+    def borne_out(self, elsewhere: Collection[float | None]) -> ClockNote | None:
+        """Returns a note that ends expiry's delay, as far as most other sites have come too.
+
+        `elsewhere` has each other site's time for expiry, or None if that site is silent.
+        """
+        heard = sorted((one for one in elsewhere if one is not None), reverse=True)
+        voted, own = self.passed_by_most(), self.surely_passed()
+        if voted is None or own is None or len(heard) <= len(elsewhere) // 2:
+            return None
+        passed = min(voted, heard[len(elsewhere) // 2])
+        if passed - own <= COUNT_ERROR or voted - passed > JUMP or self.is_split():
+            return None
+        return self.stamped(ClockNote(voted, lag=voted - passed))
 
     def stamped(self, note: ClockNote) -> ClockNote:
         """The note as it is recorded, so that a gateway on this machine can tell its age."""

@@ -46,6 +46,7 @@ class Presence(msgspec.Struct):
     applied: tuple[int, int] | None = None  # the generation and index of its catalog
     edition: Edition | None = None  # of its config
     trouble: str | None = None  # why it cannot serve users
+    expiry_limit: float | None = None  # the time by which its site lets fields expire
     knows_no_project: bool = False
     is_sure_of_no_project: bool = False  # None can have begun without its site's knowledge.
     overdue: Overdue | None = None  # told only within its site

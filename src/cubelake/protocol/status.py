@@ -59,6 +59,7 @@ class CatalogStatus(msgspec.Struct):
     trouble: str | None = None  # why it is not available
     lake: str | None = None  # as on the labels of the site's disks
     log_holders: list[str] = []  # the disks that the site needs when it starts as a whole
+    written_off: list[str] = []  # dead or drained disks, for which it will not wait then
 
 
 class Losses(msgspec.Struct):

@@ -3,7 +3,7 @@
 import shutil
 
 import cubelake
-from tests.as_a_user import day, grib, open_bug
+from tests.as_a_user import day, grib
 from tests.lake import COPIES, eventually, volume_files
 
 
@@ -41,7 +41,6 @@ def test_a_copy_that_lacks_only_fields_does_not_displace_its_original(make_clust
     assert [disk["name"] for disk in lake.status()["nodes"] if disk["refused"]] == [copy]
 
 
-@open_bug(1822, is_race=True)
 def test_a_site_restarts_without_a_node_that_was_drained(make_cluster, run_cli):
     cluster, gone = make_cluster(sites=["orca"], nodes=6), "orca-node-6"
     lake = cluster.connect(timeouts=cubelake.Timeouts(retry=15))

@@ -35,10 +35,16 @@ def holders_of(view: StorageView, nodes: Mapping[str, NodeLink], quorum: int) ->
 class SpareKeepers:
     """The disks that hold no log, in turn. Machines that have a holder are used last."""
 
-    def __init__(self, answering: Sequence[NodeLink], holders: Sequence[NodeLink]) -> None:
+    def __init__(
+        self,
+        answering: Sequence[NodeLink],
+        holders: Sequence[NodeLink],
+        written_off: Container[str],
+    ) -> None:
         disks = defaultdict[tuple[str, str], list[NodeLink]](list)
         for node in itertools.filterfalse(set(holders).__contains__, answering):
-            disks[_machine_of(node)].append(node)
+            if node.name not in written_off:
+                disks[_machine_of(node)].append(node)
         taken = set(map(_machine_of, holders))
         self._apart = [itertools.cycle(disks[one]) for one in disks if one not in taken]
         self._beside = [itertools.cycle(disks[one]) for one in disks if one in taken]

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from asyncio import FIRST_COMPLETED
 from collections import Counter, defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -38,6 +38,7 @@ WAY_ON = "If the catalog and those records are lost for good, see `cubelake resc
 WAY_ON_WITH_ROOM = (
     "If its file system is full, make room there, but remove nothing from the node's folder"
 )
+WAY_ON_BY_WORD = "If nothing was restored, `cubelake site resume LAKE SITE` lets the site go on"
 WAY_ON_WITHOUT = (
     "To go on without a node that is lost for good, start it on an empty folder,"
     " or take it out of the config and restart the gateways"
@@ -68,11 +69,13 @@ class Recovered(NamedTuple):
 class LogReplicas:
     def __init__(self, nodes: Nodes, view: Callable[[], StorageView], settings: Settings) -> None:
         self._patience = min(WAITED_FOR, settings.repair_after)
+        self._repair_after = settings.repair_after
         self._never_restored = settings.never_restored
+        self._doubts_left: list[str] | None = None  # See `trusting_restarts`.
         self._nodes = nodes
         self._view = view
         self._wanted: tuple[object, list[str]] = None, []  # on what grounds, and which holders
-        self._keepers: tuple[object, SpareKeepers] = None, SpareKeepers([], [])  # likewise
+        self._keepers: tuple[object, SpareKeepers] = None, SpareKeepers([], [], ())  # likewise
 
     @property
     def quorum(self) -> Quorum:
@@ -98,6 +101,28 @@ class LogReplicas:
             nodes = list(self._nodes.all.values())
             self._wanted = grounds, choose_holders(site, nodes, view.log_holders, is_fit)
         return self._wanted[1]
+
+    def wanted_written_off(self) -> list[str]:
+        """Returns the names of the disks that are being drained, or have long been silent."""
+        view = self._view()
+        dead = [
+            node.name
+            for node in self._nodes.down()
+            if node.name in view.written_off or node.silent_for() >= self._repair_after
+        ]
+        return sorted(self._nodes.all.keys() & {*dead, *view.draining})
+
+    @contextlib.contextmanager
+    def trusting_restarts(self) -> Iterator[list[str]]:
+        """Inside this block, a holder that has restarted is taken not to have been set back.
+
+        The list gains each doubt that is found in spite of that.
+        """
+        self._doubts_left = []
+        try:
+            yield self._doubts_left
+        finally:
+            self._doubts_left = None
 
     def missing_copies(self) -> int:
         """Counts the holders that cannot sync, and one more if they could lie further apart."""
@@ -129,7 +154,9 @@ class LogReplicas:
         """Returns a reason if the log may go further than both the state and those who answered."""
         marked = self._mark_holders(standings, state)
         standings = [one for one in marked if one.is_holder or not self._never_joined(one, state)]
-        reason = doubt(standings, self.quorum, never_restored=self._never_restored)
+        is_trusting = self._never_restored or self._doubts_left is not None
+        reason = doubt(standings, self.quorum, never_restored=is_trusting)
+        self._note_doubt(reason)
         refused = [node for node in self._nodes.all.values() if node.refusal and node.reported]
         cause = "".join(f" {node.name} is not used: {node.refusal}." for node in refused[:1])
         for node in self._nodes.all.values():
@@ -137,7 +164,9 @@ class LogReplicas:
                 return f"{reason}.{cause} At {node.name}, {node.trouble}. {WAY_ON_WITH_ROOM}"
             if reason and not node.up and node.distrust:
                 return f"{reason}.{cause} {node.name} {node.distrust}"
-        return reason and f"{reason}.{cause} {WAY_ON_WITHOUT}"
+        is_word_enough = not doubt(standings, self.quorum, never_restored=True)
+        ways = [WAY_ON_BY_WORD] * is_word_enough + [WAY_ON_WITHOUT]
+        return reason and f"{reason}.{cause} {'. '.join(ways)}"
 
     def doubt_rebuild(self, standings: Sequence[ReplicaStanding], state: State) -> str | None:
         """As `doubt`, for a state that was made without the store, from the nodes' records."""
@@ -153,10 +182,12 @@ class LogReplicas:
             if not (serial_at[one.name] in serials if one.name in serial_at else one in heard)
         ]
         if self.quorum.is_met_by(unheard):
-            return (
+            reason = (
                 f"{len(holders) - len(unheard)} nodes answer with their records, which is too few:"
-                f" it waits for those of {list_names([one.name for one in unheard])}. {WAY_ON}"
+                f" it waits for those of {list_names([one.name for one in unheard])}"
             )
+            self._note_doubt(reason)
+            return f"{reason}. {WAY_ON}"
         return self.doubt(standings, state)
 
     async def save_entry(self, generation: int, before: Mark, entry: bytes) -> None:
@@ -248,6 +279,10 @@ class LogReplicas:
                     return Checkpoint(*name, bytes(reply.body))
         raise Unavailable("no node gave up the catalog's checkpoint")
 
+    def _note_doubt(self, reason: str | None) -> None:
+        if reason and self._doubts_left is not None:
+            self._doubts_left.append(reason)
+
     def _claimed(self) -> list[NodeLink]:
         """The nodes that are up, but for those that may still take another store's entries."""
         return list(filter(self._nodes.is_claimed, self._nodes.up()))
@@ -275,7 +310,15 @@ class LogReplicas:
         moves = [{one.name, disks[one.serial].node} for one in standings if one.serial in disks]
         if any(len(move) > 1 and move & holders for move in moves):
             return standings
-        return [one._replace(is_holder=one.name in holders) for one in standings]
+        # A disk that is not where the catalog has it may have sent a spare copy to a silent node.
+        stayed = [one.serial in disks and disks[one.serial].node == one.name for one in standings]
+        written_off = (
+            state.tables.written_off if sum(stayed) == sum(s.up for s in standings) else ()
+        )
+        return [
+            one._replace(is_holder=one.name in holders, is_written_off=one.name in written_off)
+            for one in standings
+        ]
 
     def _never_joined(self, standing: ReplicaStanding, state: State) -> bool:
         """Whether a new node answers with another lake's disk, or a copy of one that is up."""
@@ -345,7 +388,7 @@ class LogReplicas:
     def _spare_keepers(self) -> list[NodeLink]:
         if not self._view().log_holders:
             return []
-        grounds = self._nodes.up(), self.holders()
+        grounds = self._nodes.up(), self.holders(), self._view().written_off
         if grounds != self._keepers[0]:
             self._keepers = grounds, SpareKeepers(*grounds)
         return self._keepers[1].take_turn()

@@ -5,6 +5,7 @@ the holders that the store's own last entry leaves named. So nothing is missing 
 cannot vouch for the log are too few to be a quorum, or if all answer and one of them vouches.
 If none vouches, or a quorum shows signs of a loss, that entry may be left only as a spare copy on
 any other disk, so all are awaited. So they are if a holder is empty, as its disk may be anywhere.
+A disk that the store's last entry leaves written off was given no spare copy of the next one.
 
 A node vouches only if a gateway has told it since it started how far the log had come. Any other
 may have been set back together with the store, and a snapshot of a disk leaves no sign of that.
@@ -53,6 +54,7 @@ class ReplicaStanding(NamedTuple):
     blank: bool = False  # it has no records for a rebuild
     serial: str = ""  # of its disk
     is_holder: bool = True
+    is_written_off: bool = False
     served: int = 0  # an index that had been committed in its disk's history
 
     @property
@@ -79,7 +81,7 @@ def doubt(
     silent = [node for node in holders if not node.up]
     may_all_be_set_back = len(unsure) == len(holders) and not never_restored
     if may_all_be_set_back:
-        silent += [node for node in nodes if not (node.up or node.is_holder)]
+        silent += [node for node in nodes if not (node.up or node.is_holder or node.is_written_off)]
     awaited = list_names([node.name for node in silent or nodes if not node.up])
     waiting = f"it waits for {awaited}, which may hold later entries"
     if quorum.is_met_by(unsound := [node for node in holders if not node.sound]):

@@ -182,6 +182,8 @@ def apply(state: State, record: r.AnyRecord) -> int:
             tables.retired = frozenset(record.nodes)
         case r.NameHolders():
             tables.log_holders, tables.retired = tuple(record.nodes), frozenset()
+        case r.WriteOff():
+            tables.written_off = frozenset(record.nodes)
         case r.NoteClock():
             tables.clock = record.note
         case r.Anchor():

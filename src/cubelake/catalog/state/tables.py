@@ -40,6 +40,7 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     gateways: dict[str, int] = {}  # the entry that listed each; 0 for those of the first list
     retired: frozenset[str] = frozenset()  # nodes without the log, until holders are named
     log_holders: tuple[str, ...] = ()  # nodes: see log/holders.py
+    written_off: frozenset[str] = frozenset()  # dead or drained nodes, which get no spare copies
     editions: dict[str, Edition] = {}  # of each gateway's config
     is_new: bool = False  # so that the lake may have projects of which it has not been told
     may_lack_runs: bool = False  # since a rescue, so that a run which looks new may be a project's

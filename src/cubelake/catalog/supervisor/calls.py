@@ -38,6 +38,10 @@ class Confirm(Call[None]):
     turn: str
 
 
+class RestartWithoutSilent(Call[None]):
+    """An operator says that no directory was set back. That holds for one round."""
+
+
 class Halt(Call[DirectoryState]):
     pass
 

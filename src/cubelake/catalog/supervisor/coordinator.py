@@ -49,6 +49,7 @@ async def name_awaited(peers: list[Peer]) -> str | None:
         return None
     return (
         f"no member of its etcd serves, and it waits for {', '.join(silent)}."
+        " If nothing was restored, `cubelake site resume LAKE SITE` lets a majority go on."
         " If a member's machine is lost for good, start it on an empty folder at the same address"
     )
 
@@ -57,28 +58,30 @@ class Coordinator:
     def __init__(self, name: str, member: Member, peers: list[Peer], settings: Settings) -> None:
         """`peers` includes this supervisor, which has that name."""
         self._name, self._member = name, member
-        self._must_answer = majority(len(peers)) if settings.never_restored else len(peers)
+        self._never_restored = settings.never_restored
         self._peers = {peer.name: peer for peer in peers}
         self._stalled_since = time.monotonic()
         self._stalls = 0
         self._quorum = majority(len(peers))  # less if replacements were cut short
 
-    async def run_once(self) -> None:
-        if names := await self._members_to_restart():
+    async def run_once(self, *, not_restored: bool = False) -> None:
+        is_trusting = not_restored or self._never_restored
+        must_answer = majority(len(self._peers)) if is_trusting else len(self._peers)
+        if names := await self._members_to_restart(must_answer):
             await self._restart(names)
             self._stalled_since = time.monotonic()
             await asyncio.sleep(ROUND_PAUSE)
         elif self._member.status().serving:
             await asyncio.sleep(CALM_PAUSE)
 
-    async def _members_to_restart(self) -> list[str]:
+    async def _members_to_restart(self, must_answer: int) -> list[str]:
         if self._member.status().serving:
             self._stalled_since, self._stalls = time.monotonic(), 0
             self._quorum = majority(len(self._peers))
             return []
         answers = zip(self._peers, await statuses(list(self._peers.values())), strict=True)
         heard = {name: status for name, status in answers if status}
-        is_in_charge = len(heard) >= self._must_answer and next(iter(heard)) == self._name
+        is_in_charge = len(heard) >= must_answer and next(iter(heard)) == self._name
         if not is_in_charge or any(status.serving for status in heard.values()):
             self._stalled_since = time.monotonic()
             return []

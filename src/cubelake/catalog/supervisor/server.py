@@ -9,6 +9,7 @@ from cubelake.catalog.supervisor.calls import (
     Found,
     GetStatus,
     Halt,
+    RestartWithoutSilent,
     Resume,
     Status,
 )
@@ -19,6 +20,7 @@ from cubelake.errors import BadRequest
 from cubelake.host.process import Background, log_as, until_stopped
 from cubelake.security import tls
 from cubelake.transport import Credentials, Peer, Server
+from cubelake.transport.server import Handlers
 
 
 async def serve(config_path: Path, name: str) -> None:
@@ -35,6 +37,7 @@ async def serve(config_path: Path, name: str) -> None:
         return [Peer(m.name, m.host, m.control_port, credentials) for m in members]
 
     member = Member(config, site, me, partial(statuses, [p for p in dial() if p.name != name]))
+    coordinator = Coordinator(name, member, dial(), config.settings)
 
     async def status(call: GetStatus, body: memoryview) -> Status:
         return member.status()
@@ -51,11 +54,11 @@ async def serve(config_path: Path, name: str) -> None:
     async def found(call: Found, body: memoryview) -> None:
         member.found(call.turn, call.cluster_token)
 
-    server = Server(
-        name,
-        credentials,
-        {GetStatus: status, Confirm: confirm, Halt: halt, Resume: resume, Found: found},
-    )
+    async def restart(call: RestartWithoutSilent, body: memoryview) -> None:
+        await coordinator.run_once(not_restored=True)
+
+    orders: Handlers = {Halt: halt, Resume: resume, Found: found, RestartWithoutSilent: restart}
+    server = Server(name, credentials, {GetStatus: status, Confirm: confirm, **orders})
     # Holding the port also keeps a second supervisor away from this member's directory.
     await server.start(tls.listen_address(config, me), me.control_port)
     background = Background()
@@ -63,7 +66,7 @@ async def serve(config_path: Path, name: str) -> None:
         member.note("waiting for the other members to have a quorum, or for all to answer")
         member.doubt()
         if me == members[0] or config.settings.never_restored:
-            background.repeat(Coordinator(name, member, dial(), config.settings).run_once, POLL)
+            background.repeat(coordinator.run_once, POLL)
         await until_stopped()
     finally:
         background.cancel()

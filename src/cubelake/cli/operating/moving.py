@@ -6,15 +6,15 @@ from pathlib import Path
 import click
 from msgspec.structs import replace
 
+from cubelake.cli.operating.folder_keys import send_order, with_folders_keys
 from cubelake.cli.options import folder_argument
-from cubelake.config import LakeConfig, TlsConfig
+from cubelake.config import LakeConfig
 from cubelake.deploy.bundles import Federation, next_config, write_federation
 from cubelake.deploy.description import Description, read_description
 from cubelake.deploy.earlier import running_config
 from cubelake.errors import BadRequest, NotFound, Unavailable
 from cubelake.local.control import call_gateway
 from cubelake.protocol.moves import MOVE_PATH, MOVED_TO, MoveOrder
-from cubelake.security.keys import derive
 
 ANSWER_WAIT, STOPPED_WAIT = 60.0, 5.0
 
@@ -76,7 +76,7 @@ def move_catalog(
 
 def _awaits_deploy(config: LakeConfig, folder: Path, site: str) -> bool:
     """Whether a gateway has paused for the move to the config's store, and none serves."""
-    config, refusals = _with_folders_keys(config, folder), []
+    config, refusals = with_folders_keys(config, folder), []
     for gateway in config.sites[site].gateways:
         try:
             call_gateway(config, gateway, "GET", "/v1/health", timeout=STOPPED_WAIT)
@@ -86,19 +86,13 @@ def _awaits_deploy(config: LakeConfig, folder: Path, site: str) -> bool:
     return any(f"{MOVED_TO} {config.sites[site].store}," in one for one in refusals)
 
 
-def _with_folders_keys(config: LakeConfig, folder: Path) -> LakeConfig:
-    return replace(config, tls=config.tls and TlsConfig(folder=str(folder / "tls")))
-
-
 def tell_gateways(
     config: LakeConfig, folder: Path, site: str, stopped: Collection[str], order: MoveOrder
 ) -> None:
-    key = derive((folder / "secret").read_bytes().strip(), order.label(site)).hex()
-    config = _with_folders_keys(config, folder)
     for gateway in config.sites[site].gateways:
         wait = STOPPED_WAIT if gateway.name in stopped else ANSWER_WAIT
         try:
-            call_gateway(config, gateway, "POST", MOVE_PATH, order, token=key, timeout=wait)
+            send_order(config, folder, gateway, MOVE_PATH, order, wait)
         except NotFound as error:
             raise BadRequest(f"{gateway.name} runs an earlier release: upgrade it first") from error
         except Unavailable as error:

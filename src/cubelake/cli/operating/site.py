@@ -14,6 +14,7 @@ from cubelake.catalog.log.creating import (
     is_listed_as_new,
 )
 from cubelake.cli.operating.health import ANSWER_WAIT, complaint_about
+from cubelake.cli.operating.resume import resume
 from cubelake.cli.options import config_argument
 from cubelake.config import LakeConfig, load_config, save_config
 from cubelake.errors import BadRequest, Conflict, Unavailable
@@ -28,7 +29,10 @@ NOT_NEW = (
 
 @click.group()
 def site() -> None:
-    """Create a site."""
+    """Create a site, or let one go on after a power cut."""
+
+
+site.add_command(resume)
 
 
 @site.command()

@@ -151,6 +151,8 @@ def _catalog_lines(catalog: CatalogStatus) -> Iterator[str]:
         yield f"members: {', '.join(members)}"
     if catalog.log_holders:
         yield f"log:     {', '.join(catalog.log_holders)}"
+    if catalog.written_off:
+        yield f"log:     no start waits for {', '.join(catalog.written_off)}"
 
 
 def _space_lines(seen: SiteStatus) -> Iterator[str]:

@@ -31,6 +31,7 @@ from cubelake.protocol.deposits import Permit
 from cubelake.protocol.maintenance import MaintenanceOrder, MaintenanceReceipt
 from cubelake.protocol.mirrors import Mirror, MirrorOrder
 from cubelake.protocol.moves import MOVE_PATH, MoveOrder
+from cubelake.protocol.resume import RESUME_PATH, Awaited, ResumeOrder
 from cubelake.protocol.simulations import Simulations
 from cubelake.protocol.status import ProjectUse, SealProgress, SiteStatus
 from cubelake.protocol.usage import Usage
@@ -212,5 +213,7 @@ OPERATIONS = [
               "Reread nodes, sites, routes and sign-in from the config", Reloaded),
     Operation("moveCatalog", "POST", MOVE_PATH, "admin",
               "Only for `cubelake catalog move`, which needs the secret", MoveOrder, MoveOrder),
+    Operation("resumeSite", "POST", RESUME_PATH, "admin",
+              "Only for `cubelake site resume`, which needs the secret", Awaited, ResumeOrder),
 ]
 # fmt: on

@@ -17,6 +17,7 @@ from cubelake.gateway.http.bodies import decode_json
 from cubelake.gateway.reading.arrival import Arrival, arrival
 from cubelake.gateway.timing import lap
 from cubelake.protocol.moves import MOVE_PATH
+from cubelake.protocol.resume import RESUME_PATH
 from cubelake.security import tokens
 from cubelake.security.tokens import Identity, Role
 from cubelake.transport.encrypted import Encrypted
@@ -32,7 +33,7 @@ BODY_WAIT = 60.0
 LOGGED_CHARACTERS = 300
 NO_TOKEN = "send a token, as `Authorization: Bearer TOKEN`"
 # An operator needs these most when a gateway cannot catch up, so they wait only briefly for that.
-FOR_REPAIRS = {"/v1/status", "/metrics", "/v1/sites", "/v1/admin/reload", MOVE_PATH}
+FOR_REPAIRS = {"/v1/status", "/metrics", "/v1/sites", "/v1/admin/reload", MOVE_PATH, RESUME_PATH}
 REPAIRS_WAIT = 1.0
 READS = {"/v1/extract", "/v1/download", "/v1/keys", "/v1/cost"}  # which take a snapshot
 facts: ContextVar[dict[str, object]] = ContextVar("facts")

@@ -1,7 +1,7 @@
 """Routes for finding gateways, and for operators."""
 
 import hmac
-from typing import Annotated
+from typing import Annotated, TypeVar
 
 import msgspec
 from aiohttp import web
@@ -30,11 +30,13 @@ from cubelake.gateway.upkeep.sealing.orders import seal_now
 from cubelake.protocol.api import Sites
 from cubelake.protocol.maintenance import MaintenanceOrder, MaintenanceReceipt
 from cubelake.protocol.moves import MOVE_PATH, MoveOrder
+from cubelake.protocol.resume import RESUME_PATH, ResumeOrder
 from cubelake.query import parse_expiry
 from cubelake.security import tokens
 from cubelake.security.keys import derive
 
 routes = web.RouteTableDef()
+Order = TypeVar("Order", MoveOrder, ResumeOrder)
 Name = Annotated[str, msgspec.Meta(min_length=1, max_length=tokens.LONGEST_SUBJECT)]
 
 
@@ -113,21 +115,33 @@ async def reload(request: web.Request) -> web.Response:
     return reply({"config": request.app[GATEWAY].reload()})
 
 
-@routes.post(MOVE_PATH)
-async def move_catalog(request: web.Request) -> web.Response:
+async def _order_with_key(request: web.Request, kind: type[Order], command: str) -> Order:
     gateway, shown = request.app[GATEWAY], bearer_token(request)
-    refusal = Unauthorized("only `cubelake catalog move` moves a catalog, with the lake's secret")
+    refusal = Unauthorized(f"only `cubelake {command}` does that, with the lake's secret")
     try:
-        order = await read_body(request, MoveOrder)
+        order = await read_body(request, kind)
     except BadRequest:  # A key is good for one order, so without that it proves nothing.
         raise refusal from None
     key = derive(gateway.credentials.secret, order.label(gateway.site_name)).hex()
     if not hmac.compare_digest(shown.encode(), key.encode()):
         raise refusal
     welcome(request)
+    return order
+
+
+@routes.post(MOVE_PATH)
+async def move_catalog(request: web.Request) -> web.Response:
+    order = await _order_with_key(request, MoveOrder, "catalog move")
     note(stage=order.stage, store=order.store)
-    await obey_move(gateway.catalog, order)
+    await obey_move(request.app[GATEWAY].catalog, order)
     return reply(order)
+
+
+@routes.post(RESUME_PATH)
+async def resume(request: web.Request) -> web.Response:
+    order = await _order_with_key(request, ResumeOrder, "site resume")
+    resumer = request.app[GATEWAY].resumer
+    return reply(await (resumer.awaited() if order.turn is None else resumer.resume(order.turn)))
 
 
 @routes.post("/v1/admin/drain")

@@ -142,6 +142,7 @@ class Reporter:
             format=self._catalog.format,
             lake=view.lake or None,
             log_holders=[node.name for node in self._catalog.log_replicas.holders()],
+            written_off=sorted(self._catalog.view.written_off),
             streams_to_reread=len(view.unread),
             trouble=None if available else self._catalog.trouble,
         )

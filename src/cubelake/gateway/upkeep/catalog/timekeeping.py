@@ -14,7 +14,7 @@ log = logging.getLogger(__name__)
 async def keep_time(catalog: Replica, clock: SiteClock, gateways: Gateways) -> None:
     if not catalog.ready:
         return
-    note = clock.note_due()
+    note = clock.borne_out(_expiry_limits_elsewhere(gateways)) or clock.note_due()
     if catalog.view.clock is None:
         note = note or clock.judged()
     if note and gateways.leads():
@@ -23,6 +23,15 @@ async def keep_time(catalog: Replica, clock: SiteClock, gateways: Gateways) -> N
             log.warning(
                 "the site's clocks have jumped by %+.0f s, which is not believed", note.jump
             )
+
+
+def _expiry_limits_elsewhere(gateways: Gateways) -> list[float | None]:
+    """The least that each other site's gateways have said. They have come further since."""
+    limits = []
+    for site in gateways.by_site.keys() - {gateways.site}:
+        heard = [link.presence for link in gateways.partners(site) if link.presence]
+        limits.append(min(filter(None, (one.expiry_limit for one in heard)), default=None))
+    return limits
 
 
 async def accept_clocks(catalog: Replica, clock: SiteClock) -> float:
