@@ -45,6 +45,7 @@ class DiskConfig(Section):
     name: str
     data: str
     capacity: int | None = None  # bytes; as its node says if unset
+    flash: bool = False  # Beside hard disks, it takes what is not yet in a deep stripe.
 
 
 class NodeConfig(Section):

@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple, Protocol, TypeVar
 
-from cubelake.config import SiteConfig
+from cubelake.config import DiskConfig, NodeConfig, SiteConfig
 
 
 class Location(NamedTuple):
@@ -39,7 +39,10 @@ class Breadth(NamedTuple):
 
     @classmethod
     def of(cls, disks: Iterable[HasLocation]) -> "Breadth":
-        locations = [disk.location for disk in disks]
+        return cls.of_locations([disk.location for disk in disks])
+
+    @classmethod
+    def of_locations(cls, locations: Collection[Location]) -> "Breadth":
         return cls(*[len({one[level] for one in locations}) for level in LEVELS])
 
     def for_copies(self, copies: int) -> "Breadth":
@@ -83,6 +86,22 @@ def domains_of_nodes(site: SiteConfig) -> dict[str, str]:
             domains = {name: first if one == own else one for name, one in domains.items()}
     locations = {n.name: Location(domains[n.name], n.host, n.name, n.name) for n in site.nodes}
     return failure_domains(locations, staying=locations)
+
+
+def flash_tier(site: SiteConfig) -> frozenset[str]:
+    """Returns the disks that hold data only until it is in a deep stripe.
+
+    There are none unless the other disks alone can keep copies as far apart as the site can.
+    """
+    domains = domains_of_nodes(site)
+
+    def breadth(disks: Sequence[tuple[NodeConfig, DiskConfig]]) -> Breadth:
+        locations = [Location(domains[n.name], n.host, n.name, disk.name) for n, disk in disks]
+        return Breadth.of_locations(locations).for_copies(site.copies)
+
+    others = [(node, disk) for node, disk in site.disks() if not disk.flash]
+    suffice = breadth(others).covers(breadth(site.disks()))
+    return frozenset(disk.name for _, disk in site.disks() if disk.flash and suffice)
 
 
 def fatal_domain(domains: Iterable[str], spare: int) -> str | None:

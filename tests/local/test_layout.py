@@ -90,3 +90,16 @@ def test_a_moved_or_missing_cluster_is_named(tmp_path):
         LocalCluster(tmp_path / "new").up()
     with pytest.raises(NotFound, match="holds no cluster"):
         LocalCluster(tmp_path / "old").down()
+
+
+def test_flash_disks_join_a_node_beside_the_folder_that_it_has(tmp_path):
+    cluster = LocalCluster(tmp_path).configure(sites=["orca"])
+    folder = cluster.data("orca-node-1")
+    cluster.configure(flash_disks=2).configure(nodes=4).configure(disks=2)
+    first, *_, added = cluster.config.sites["orca"].nodes
+    for node in (first, added):
+        kinds = {disk.name.removeprefix(node.name): disk.flash for disk in node.disks}
+        assert kinds == {"-disk-1": False, "-disk-2": False, "-flash-1": True, "-flash-2": True}
+    assert cluster.data("orca-node-1-disk-1") == folder
+    with pytest.raises(BadRequest, match="has 2 flash disks, and `up` never removes any"):
+        cluster.configure(flash_disks=1)

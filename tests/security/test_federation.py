@@ -230,6 +230,13 @@ def test_a_node_keeps_its_name_when_other_disks_of_its_host_come_and_go(tmp_path
     assert grown == {"a-3": "/mnt/3", "a-4": "/mnt/4", "a-2": "/mnt/2"}
 
 
+def test_a_disk_may_be_marked_as_flash(tmp_path):
+    node = {"host": "a", "disks": ["/mnt/a", {"data": "/mnt/b", "flash": True}]}
+    site = {"gateways": ["a"], "nodes": [node], "catalog": [], "copies": 1}
+    made = init(tmp_path, msgspec.yaml.encode({"sites": {"orca": site}}).decode())
+    assert [disk.flash for _, _, disk in made.config.disks()] == [False, True]
+
+
 def test_entries_that_are_alike_do_not_say_which_node_goes(tmp_path):
     before = names_and_folders(tmp_path, "a", "a")
     with pytest.raises(BadRequest, match="give each one that stays its name"):

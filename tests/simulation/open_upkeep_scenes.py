@@ -1,6 +1,5 @@
 """Bugs of upkeep, disks and removed sites that are still open. See scenes.py."""
 
-import collections
 import functools
 import time
 
@@ -50,27 +49,3 @@ def a_slow_download_holds_no_later_run(cluster):
             checks.pop()(cluster, orca)
 
     orca.download(RUN.request(DAYS), progress=stall)
-
-
-@scene()
-def shards_spread_again_once_their_machine_is_back(cluster):
-    cluster.configure(sites=["orca"], gateways=1, nodes=3, disks=2, settings={"repair_after": 3})
-    cluster.start(*cluster.names())
-    lake = cluster.connect("orca")
-    lake.ingest(RUN.steps(range(3)))
-    lake.seal()
-
-    def machines():
-        """Of each stripe's shards."""
-        found = collections.defaultdict(set)
-        for disk in lake.status()["nodes"]:
-            for shard in cluster.data(disk["name"]).glob("v*/volumes/*.shard"):
-                found[shard.name].add(disk["node"])
-        return {len(nodes) for nodes in found.values()}
-
-    assert machines() == {3}
-    cluster.kill("orca-node-1")
-    time.sleep(14)
-    cluster.start("orca-node-1")
-    time.sleep(300)
-    assert machines() == {3}, "a stripe lies on too few machines"

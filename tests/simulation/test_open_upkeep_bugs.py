@@ -6,7 +6,6 @@ from tests.as_a_user import open_bug
 from tests.simulation.scenes import failures_of
 
 PAGES = {
-    "shards_spread_again_once_their_machine_is_back": 2857,
     "a_slow_download_holds_no_later_run": 2591,
     "the_withdrawals_of_forgotten_forecasts_are_forgotten": 411,
 }

@@ -5,7 +5,9 @@ import pytest
 from tests.simulation.scenes import failures_of
 
 
-@pytest.mark.parametrize("module", ["spreading_scenes", "disk_scenes", "drain_scenes"])
+@pytest.mark.parametrize(
+    "module", ["spreading_scenes", "disk_scenes", "drain_scenes", "flash_scenes"]
+)
 def test_each_scene(module):
     failures = failures_of(f"tests.simulation.{module}")
     assert failures

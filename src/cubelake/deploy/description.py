@@ -22,6 +22,7 @@ class HostDisk(Section):
     data: AbsolutePath
     name: DiskName | None = None  # the node's name and then the path, if unset
     capacity: int | None = None
+    flash: bool = False
 
 
 class Host(Section):

@@ -163,7 +163,10 @@ def _disks(node: str, wish: Host) -> list[DiskConfig]:
     """Named by their paths, so that a name does not shift when the list changes."""
     return [
         DiskConfig(
-            one.name or "-".join([node, *PurePath(one.data).parts[1:]]), one.data, one.capacity
+            one.name or "-".join([node, *PurePath(one.data).parts[1:]]),
+            one.data,
+            one.capacity,
+            one.flash,
         )
         for one in wish.listed_disks()
     ]

@@ -96,6 +96,7 @@ class SiteCollector:
     def collect(self) -> Iterator[Metric]:
         yield from self._site()
         yield from self._nodes()
+        yield from self._tiers()
         yield from self._peers()
         projects = self._status.projects
         use = {(one.project,): one.bytes for one in projects}
@@ -139,6 +140,7 @@ class SiteCollector:
         for name, meaning, member in (
             ("up", "Whether it answers heartbeats", "up"),
             ("draining", "Whether its copies are being moved away", "draining"),
+            ("flash", "Whether it is in the flash tier", "flash"),
             ("volumes", "Volumes placed on it", "volumes"),
             ("damaged_volumes", "Volumes with a failed checksum", "damaged_volumes"),
             ("used_bytes", "Bytes stored", "used_bytes"),
@@ -156,6 +158,13 @@ class SiteCollector:
             counts = [(one, one.counters.get(name, 0)) for one in nodes]
             kind = "gauge" if name in ("open_steps_bytes", "cached_bytes") else "counter"
             yield _by_disk(kind, name, "As the node counts it", counts)
+
+    def _tiers(self) -> Iterator[Metric]:
+        tiers = self._status.tiers()
+        used = {(name,): tier.used for name, tier in tiers.items()}
+        yield _gauge("tier_used_bytes", "Stored on its disks that are up", ["tier"], used)
+        free = {(name,): tier.free for name, tier in tiers.items()}
+        yield _gauge("tier_free_bytes", "That those can take, unless they drain", ["tier"], free)
 
     def _peers(self) -> Iterator[Metric]:
         links = self._status.links

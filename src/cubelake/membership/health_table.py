@@ -74,5 +74,6 @@ class HealthTable:
             stripe_bytes=vitals.stripe_bytes if vitals else 0,
             node=node.section.name,
             host=node.section.host,
+            flash=node.is_flash,
             capacity=vitals.used + spare if vitals else 0,
         )

@@ -75,6 +75,7 @@ class NodeLink(Link):
         self.source = SourceNode(self.name, section.host, section.port)
         self.source.node = section.name if machine else ""
         self._domain = section.domain or section.name  # `Nodes.configure` knows better.
+        self.is_flash = False  # It is in the site's flash tier, as `Nodes.configure` finds.
         self.pulsed = False  # Its first heartbeat has been answered, or has failed.
         self.reported: Vitals | None = None  # by the last heartbeat, whatever its disk
         self._vitals: Vitals | None = None

@@ -30,7 +30,7 @@ from cubelake.membership.register import Claim, Enrolled, Register, assign_disks
 from cubelake.node.calls import NO_HISTORY, Pulse, StoreClaim, Vitals
 from cubelake.placement import SiteHealth
 from cubelake.runtime import runtime
-from cubelake.spreading import Breadth, domains_of_nodes
+from cubelake.spreading import Breadth, domains_of_nodes, flash_tier
 from cubelake.transport import Credentials
 
 T = TypeVar("T")
@@ -113,6 +113,9 @@ class Nodes:
         domains = domains_of_nodes(site)
         for section in site.nodes:
             self._link(section, domains[section.name])
+        flash = flash_tier(site)
+        for name, node in self.all.items():
+            node.is_flash = name in flash
         self._machines = {one.name: site.machine_of(one) for one in site.processes()}
         self._note_change()
 
@@ -239,14 +242,15 @@ class Nodes:
 
     @property
     def usual_disk(self) -> UsualDisk:
-        """By the median, which a few ill disks do not move."""
+        """Outside the flash tier. It goes by the median, which a few ill disks do not move."""
         if (now := runtime().monotonic()) > self._judged_disks + self._settings.heartbeat:
             self._usual_disk, self._judged_disks = self._median_disk() or self._usual_disk, now
         return self._usual_disk
 
     @kept_until_a_change
     def _median_disk(self) -> UsualDisk | None:
-        if not (told := [vitals for node in self.all.values() if (vitals := node.vitals)]):
+        others = (node for node in self.all.values() if not node.is_flash)
+        if not (told := [vitals for node in others if (vitals := node.vitals)]):
             return None
         return UsualDisk(
             statistics.median_low([one.seconds_a_read for one in told]),
@@ -447,6 +451,7 @@ class Nodes:
         """Whoever still has the old link means the old disk, so all their calls must fail."""
         successor = self.add(node.section, node.name)
         successor.heard, successor.domain = node.heard, node.domain
+        successor.is_flash = node.is_flash
         node.inquiry.close()
         return successor
 

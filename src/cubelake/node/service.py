@@ -332,7 +332,8 @@ class DiskService:
     def _room(self) -> Room:
         disk = self.disk
         largest = disk.largest_job.size, disk.largest_in_parts.size
-        return self._commons.reserves.divide(disk.used, max(0, disk.spare()), *largest)
+        reserves = self._commons.reserves.of_disk(self._name)
+        return reserves.divide(disk.used, max(0, disk.spare()), *largest)
 
     def _label_only(self) -> calls.Vitals:
         vitals = calls.Vitals(self._incarnation, runtime().wall_time(), 0, 0, 0, [], {})

@@ -5,6 +5,7 @@ calls few nodes. Sets move, a disk at a time, so that disks fill evenly and no t
 On hard disks a request calls every copy, so a run's lanes share machines, each on other disks.
 """
 
+import contextlib
 import math
 import statistics
 from collections import Counter
@@ -53,7 +54,42 @@ def choose_disks(
     """For a new volume. `writing` counts each disk's volumes that are being written.
 
     `beside` has the disks of volumes that will be read together with it.
+    It goes on flash, or else on hard disks, unless a mix of the two would be safer or quicker.
     """
+
+    def among(part: SiteHealth, near: Collection[str]) -> list[DiskHealth]:
+        return _choose_among(policy, part, writing, size, after, random, near)
+
+    if health.hard is health:
+        return [disk.name for disk in among(health, beside)]
+    try:
+        mixed = among(health, beside)
+    except StorageFull:  # Full flash must not count against a site that could go on without it.
+        return [disk.name for disk in among(health.hard, beside)]
+    for tier, near in ((health.flash, ()), (health.hard, beside)):
+        with contextlib.suppress(StorageFull, Unavailable):
+            if _is_as_good(chosen := among(tier, near), mixed):
+                return [disk.name for disk in chosen]
+    return [disk.name for disk in mixed]
+
+
+def _is_as_good(disks: list[DiskHealth], others: list[DiskHealth]) -> bool:
+    def drawbacks(some: list[DiskHealth]) -> tuple[int, int, float]:
+        unwritable, draining = sum(not d.writable for d in some), sum(d.draining for d in some)
+        return unwritable, draining, max(disk.lag for disk in some)
+
+    return Breadth.of(disks).covers(Breadth.of(others)) and drawbacks(disks) <= drawbacks(others)
+
+
+def _choose_among(
+    policy: Policy,
+    health: SiteHealth,
+    writing: Counter[str],
+    size: int,
+    after: Predecessor | None,
+    random: Callable[[], float],
+    beside: Collection[str],
+) -> list[DiskHealth]:
     up, copies = health.up(), policy.copies
     least = health.breadth.for_copies(policy.least_copies)._replace(disks=policy.least_copies)
 
@@ -88,9 +124,7 @@ def choose_disks(
         has_its_nodes = Breadth.of(chosen).nodes >= min(copies, staying.nodes)
         if len(chosen) == copies and has_its_nodes and suffice(chosen):
             break
-    if not suffice(chosen):
-        chosen = spread(roomy, [], copies)
-    return [disk.name for disk in chosen]
+    return chosen if suffice(chosen) else spread(roomy, [], copies)
 
 
 def choose_replacements(
@@ -101,16 +135,18 @@ def choose_replacements(
     size: int,
     neighbours: object,
 ) -> list[str]:
-    """A disk that took a lost one's place comes first, so that a replaced disk fills up again."""
-    lost = sorted(set(holders).difference(staying))
+    """It keeps its tier if it can. There, a disk that took a lost one's place comes first."""
+    lost, on_flash = sorted(set(holders).difference(staying)), health.are_flash(holders)
     candidates = [
         disk
         for disk in health.up()
-        if disk.free > size and disk.name not in holders and not disk.draining
+        if disk.free > size and disk.name not in holders
+        if not (disk.draining or disk.is_kept_for_ingest)
     ]
 
-    def rank(disk: DiskHealth) -> tuple[float, bool, float]:
-        return disk.lag, disk.replaces.isdisjoint(lost), rendezvous(disk, neighbours, lost)
+    def rank(disk: DiskHealth) -> tuple[bool, float, bool, float]:
+        is_other = disk.replaces.isdisjoint(lost)
+        return disk.flash != on_flash, disk.lag, is_other, rendezvous(disk, neighbours, lost)
 
     beside = [health.disks[name] for name in staying if name in health.disks]
     return [disk.name for disk in spread(sorted(candidates, key=rank), beside, wanted)]

@@ -42,10 +42,11 @@ def code_for(domains: int, copies: int) -> StripeCode:
 def site_code(health: SiteHealth, copies: int, size: int = 0) -> StripeCode:
     """The widest for whose shards of `size` bytes enough domains have room.
 
-    A disk that is only briefly down still counts, and is waited for.
+    A disk that is only briefly down still counts, and is waited for. Flash does not count, since
+    every stripe must be able to leave it.
     """
     domains = health.domains
-    staying = [disk for name, disk in health.disks.items() if health.is_staying(name)]
+    staying = [disk for name, disk in health.hard.disks.items() if health.is_staying(name)]
     code = code_for(len({domains[disk.name] for disk in staying}), copies)
     while True:
         usable = {
@@ -83,7 +84,7 @@ class SealedLayout(Layout):
         """The disk that should have each shard, if any can.
 
         `found` has the shard that each disk says that it has, whatever the catalog thought.
-        A shard that needs a new disk goes to the one of least `cost`.
+        A shard that needs a new disk goes to the one of least `cost`, in its tier if it can.
         """
         plan = [self._holder(index, health, found) for index in range(len(self.disks))]
         if None not in plan:
@@ -92,10 +93,12 @@ class SealedLayout(Layout):
         candidates = [
             disk
             for disk in with_room(health, size)
-            if disk.name not in found and disk.name not in plan
+            if not (disk.name in found or disk.name in plan or disk.is_kept_for_ingest)
         ]
-        fit = fit_among(candidates)
-        candidates.sort(key=lambda d: (d.name not in fit, cost(d.name), -d.free))
+        on_flash = health.are_flash(self.disks)
+        own = {disk.name: disk for disk in candidates if disk.flash == on_flash}
+        fit = fit_among(own.values())
+        candidates.sort(key=lambda d: (d.name not in own, d.name not in fit, cost(d.name), -d.free))
         new = iter(_apart(health, candidates, beside, plan.count(None), self.code))
         return [name or next(new, None) for name in plan]
 

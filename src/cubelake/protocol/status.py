@@ -27,6 +27,7 @@ class NodeStatus(msgspec.Struct):
     unfit_file_system: str | None = None  # why it may lose what it has synced
     since_heard: float = 0.0  # seconds since it last answered a heartbeat
     node: str | None = None  # the name of its node, if that has `disks`
+    flash: bool = False  # It is in the site's flash tier.
 
 
 class LinkStatus(msgspec.Struct):
@@ -92,6 +93,13 @@ class ProjectUse(msgspec.Struct):
     simulations: int
 
 
+class Space(msgspec.Struct):
+    """Bytes, of disks that are up."""
+
+    used: int
+    free: int  # but for disks that drain
+
+
 class SiteStatus(msgspec.Struct):
     site: str
     gateway: str
@@ -123,3 +131,12 @@ class SiteStatus(msgspec.Struct):
     mirrors: list[Mirror] = []  # that the caller may know of
     longest_mirror_lag: float = 0.0  # of all
     maintenance: MaintenanceStatus = MaintenanceStatus()
+
+    def tiers(self) -> dict[str, Space]:
+        """The space of the disks that keep data for good, as "main", and that of any "flash"."""
+        tiers = {"main": Space(0, 0)}
+        for node in self.nodes:
+            tier = tiers.setdefault("flash" if node.flash else "main", Space(0, 0))
+            tier.used += node.used_bytes * node.up
+            tier.free += node.free_bytes * (node.up and not node.draining)
+        return tiers

@@ -33,7 +33,10 @@ def holders_of(view: StorageView, nodes: Mapping[str, NodeLink], quorum: int) ->
 
 
 class SpareKeepers:
-    """The disks that hold no log, in turn. Machines that have a holder are used last."""
+    """The disks that hold no log, in turn. Machines that have a holder are used last.
+
+    A machine with flash uses only that, since each entry waits for these syncs too.
+    """
 
     def __init__(
         self,
@@ -45,6 +48,8 @@ class SpareKeepers:
         for node in itertools.filterfalse(set(holders).__contains__, answering):
             if node.name not in written_off:
                 disks[_machine_of(node)].append(node)
+        for machine, own in disks.items():
+            disks[machine] = [node for node in own if node.is_flash] or own
         taken = set(map(_machine_of, holders))
         self._apart = [itertools.cycle(disks[one]) for one in disks if one not in taken]
         self._beside = [itertools.cycle(disks[one]) for one in disks if one in taken]
@@ -72,7 +77,7 @@ def choose_holders(
     """Returns the sorted names of the nodes that should hold the log.
 
     Those that the config asks for come first. The rest are spread over failure domains and hosts.
-    The store's hosts are preferred, since a site that starts needs those anyway.
+    Flash is preferred, and then the store's hosts, since a site that starts needs those anyway.
     """
     store_hosts = {one.host for one in site.members or site.gateways}
     others = sorted(nodes, key=lambda node: node.name not in present)
@@ -80,9 +85,10 @@ def choose_holders(
     chosen: list[NodeLink] = []
     domains, hosts = Counter[str](), Counter[str]()
 
-    def crowding(node: NodeLink) -> tuple[int, bool, int, bool]:
+    def crowding(node: NodeLink) -> tuple[int, bool, int, bool, bool]:
         host = node.section.host
-        return domains[node.domain], node not in fit, hosts[host], host not in store_hosts
+        is_slow, is_away = not node.is_flash, host not in store_hosts
+        return domains[node.domain], node not in fit, hosts[host], is_slow, is_away
 
     def add_one_of(candidates: Sequence[NodeLink]) -> None:
         if candidates:

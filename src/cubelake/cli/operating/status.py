@@ -156,12 +156,15 @@ def _catalog_lines(catalog: CatalogStatus) -> Iterator[str]:
 
 
 def _space_lines(seen: SiteStatus) -> Iterator[str]:
-    used = sum(node.used_bytes for node in seen.nodes if node.up)
-    free = sum(node.free_bytes for node in seen.nodes if node.up and not node.draining)
+    tiers = seen.tiers()
+    main, flash = tiers["main"], tiers.get("flash")
+    left = max(0, main.free - (flash.used if flash else 0))
     data, parity = seen.code or (1, seen.copies - 1)
     cost = (data + parity) / data * (SEALED_SIZE if seen.code else 1)
-    room = f"room for {size_text(int(free / cost))} of GRIB, {cost:.2g} times over"
-    yield f"space:   {size_text(used)} used, {size_text(free)} free: {room}"
+    room = f"room for {size_text(int(left / cost))} of GRIB, {cost:.2g} times over"
+    yield f"space:   {size_text(main.used)} used, {size_text(main.free)} free: {room}"
+    if flash:
+        yield f"flash:   {size_text(flash.used)} used, {size_text(flash.free)} free"
     when = time_text(seen.full_at) if seen.full_at else "not within 30 years"
     daily = size_text(round(seen.intake * 86400))
     yield f"full:    {when}, at {daily} of GRIB a day, expiry counted"

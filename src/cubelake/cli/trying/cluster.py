@@ -16,6 +16,7 @@ from cubelake.local import LocalCluster
 @folder_argument
 @click.option("--nodes", type=click.IntRange(1), help="Storage nodes a site.  [default: 3]")
 @click.option("--disks", type=click.IntRange(1), help="Disks of each node.  [default: 1]")
+@click.option("--flash-disks", type=click.IntRange(0), help="Beside those.  [default: 0]")
 @click.option("--gateways", type=click.IntRange(1), help="Gateways a site.  [default: 2]")
 @click.option("--catalog", type=click.Choice(["embedded", "etcd"]), help="[default: embedded]")
 @click.option("--copies", type=click.IntRange(1), help="Of each field.  [default: 3]")
@@ -54,6 +55,8 @@ def announce(cluster: LocalCluster) -> None:
         copies = "a single copy" if site.copies == 1 else f"{site.copies} copies"
         nodes, disks = len(site.nodes), len(site.disks())
         size = f"nodes: {nodes}, disks: {disks}" if disks > nodes else f"nodes: {nodes}"
+        if flash := sum(disk.flash for _, disk in site.disks()):
+            size += f" ({flash} flash)"
         click.echo(f"{name:<10} {cluster.url(name)}  {size}, keeping {copies}")
     click.echo(f"The admin token is in {cluster.folder / 'token'}")
 

@@ -170,14 +170,18 @@ class Reporter:
         ]
 
     def _full_at(self, now: float) -> float | None:
-        """A new byte of GRIB is taken to need as much disk as those held do, on average."""
+        """A new byte of GRIB is taken to need as much disk as those held do, on average.
+
+        Flash adds no room, and what it holds has yet to go onto the other disks.
+        """
         view, nodes = self._catalog.view, self._nodes
         if view.count_live_steps() > STEPS_FORECAST_AFRESH and now < self._forecast_until:
             return self._forecast
         up = nodes.up()
-        free = sum(node.free for node in up if node.name not in view.draining)
-        used = sum(node.vitals.used - node.vitals.aside for node in up if node.vitals)
-        held = view.live_bytes()
+        free = sum(n.free for n in up if not n.is_flash and n.name not in view.draining)
+        stored = {node: node.vitals.used - node.vitals.aside for node in up if node.vitals}
+        free = max(0, free - sum(size for node, size in stored.items() if node.is_flash))
+        used, held = sum(stored.values()), view.live_bytes()
         growth = max(used / held, 1.0) if held and used else nodes.copies
         self._forecast = view.full_at(now, free / growth) if up else None
         self._forecast_until = now + FORECAST_KEPT
@@ -259,4 +263,5 @@ class Reporter:
             unfit_file_system=vitals.unfit if vitals else None,
             since_heard=runtime().monotonic() - node.heard,
             node=node.section.name if node.machine else None,
+            flash=node.is_flash,
         )

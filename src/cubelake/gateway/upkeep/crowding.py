@@ -1,4 +1,4 @@
-"""Finds the data that one failure domain's loss would destroy, whenever the domains change."""
+"""Finds the data that lies too close together, whenever the failure domains change."""
 
 import asyncio
 
@@ -45,4 +45,6 @@ class CrowdingSearch:
             if (layout := self._locator.layout_of(number)) and health.is_crowded(layout):
                 self._repairer.short[number] = None
                 self._repairer.losses.crowded.add(number)
+            elif layout and health.is_doubled(layout):
+                self._repairer.short[number] = None
             await pacer.rest()

@@ -330,6 +330,8 @@ class Janitor:
                 short[number] = None
                 crowded.add(number)
                 self.scheduler.sealing.review(number)
+            elif layout and health.is_doubled(layout):  # It waits for a domain to return.
+                short[number] = None
 
     async def _close_orphans(self, view: View) -> None:
         """Volumes whose writer is gone. Closing them frees its half steps."""

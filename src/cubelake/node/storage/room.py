@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from cubelake.config import LakeConfig, NodeConfig, SiteConfig
 from cubelake.node.calls import SEALING_ROOM, SPARE_FROM
-from cubelake.spreading import domains_of_nodes
+from cubelake.spreading import domains_of_nodes, flash_tier
 
 STRIPES_A_DISK = 32  # A stripe has at most this fraction of a disk's size in GRIB.
 LEAST_DISKS = 4  # Fewer in a domain would each keep a third or more, to stand in for one of them.
@@ -47,12 +47,17 @@ class Reserves(NamedTuple):
     volume_bytes: int
     repair_share: float  # of the disk
     holds_all: bool = False  # The site has no more disks than copies.
+    flash: frozenset[str] = frozenset()  # Repair falls back on hard disks, so these keep no share.
 
     @classmethod
     def of(cls, config: LakeConfig, node: NodeConfig) -> "Reserves":
         section = config.sites[config.locate(node.name).site]
-        holds_all = len(section.disks()) <= section.copies
-        return cls(config.settings.volume_bytes, _repair_share(section, node), holds_all)
+        holds_all, flash = len(section.disks()) <= section.copies, flash_tier(section)
+        share = _repair_share(section, node, flash)
+        return cls(config.settings.volume_bytes, share, holds_all, flash)
+
+    def of_disk(self, name: str) -> "Reserves":
+        return self._replace(repair_share=0.0) if name in self.flash else self
 
     def divide(self, used: int, free: int, largest_volume: int, in_parts: int = 0) -> Room:
         size = used + free
@@ -66,15 +71,14 @@ class Reserves(NamedTuple):
         return Room(free - for_sealing - for_repair, for_repair, for_sealing, stripe_bytes)
 
 
-def _repair_share(site: SiteConfig, node: NodeConfig) -> float:
+def _repair_share(site: SiteConfig, node: NodeConfig, flash: frozenset[str]) -> float:
     """Returns the share of each disk that a node needs to take its part of what others lose.
 
     A site with a spare failure domain can take over any one domain's data. Without one, a lost
     disk's shards can go only to the other disks of its own domain.
     """
-    disks, domains = Counter[str](), domains_of_nodes(site)
-    for one in site.nodes:
-        disks[domains[one.name]] += len(one.all_disks())
+    domains = domains_of_nodes(site)
+    disks = Counter(domains[one.name] for one, disk in site.disks() if disk.name not in flash)
     if len(disks) == 1:  # Each disk then counts as a domain.
         return 1 / disks.total() if disks.total() >= SPARE_FROM else 0.0
     if len(disks) >= SPARE_FROM:

@@ -127,7 +127,8 @@ class Standard:
         writable = [node for node in nodes.by_disk.values() if node.writable]
         self._most = Breadth.of(writable).for_copies(copies)
         self._least = self.health.breadth.for_copies(nodes.least_copies)
-        self._allowed = {node for node in writable if node.free}
+        roomy = (name for name, disk in self.health.disks.items() if disk.for_ingest > 0)
+        self._allowed = set(nodes.holding(roomy)).intersection(writable)
         kept = {node for node in self._allowed if node.name not in draining}
         if quick := quickest(kept, copies):
             self._allowed = quick

@@ -16,11 +16,11 @@ def moves(view: View, health: SiteHealth) -> Iterator[tuple[int, str, str]]:
     """Each is a stripe, the disk that gives up its shard, and the one that takes it.
 
     A family's shards move together, and within their machine while its other disks are full
-    enough, so that its series keep to few nodes.
+    enough, so that its series keep to few nodes. Flash evens out as its stripes come and go.
     """
     if not all(disk.up and not disk.draining for disk in health.disks.values()):
         return
-    disks, gained, given, moved = health.up(), Counter[str](), Counter[str](), set[int]()
+    disks, gained, given, moved = health.hard.up(), Counter[str](), Counter[str](), set[int]()
 
     def fill(name: str, more: int = 0) -> float:
         disk = health.disks[name]

@@ -1,8 +1,9 @@
 """Seals some volumes into one stripe. Until its last record, nothing depends on it."""
 
 import logging
+from collections import Counter
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import BeginStripe, Seal
@@ -29,6 +30,7 @@ class SealJob:
     layout: SealedLayout
     builder: NodeLink
     builder_disk: str
+    frees: Counter[str] = field(default_factory=Counter)  # the bytes on each disk, once it is done
     fields: int = 0  # that were live when it was planned
     is_small: bool = False
     cubes: bool = False

@@ -9,6 +9,7 @@ from cubelake.config import Settings
 from cubelake.gateway.upkeep.sealing import plan
 from cubelake.gateway.upkeep.sealing.assigning import Round
 from cubelake.gateway.upkeep.sealing.backlog import STUCK_FROM, Backlog, Rota
+from cubelake.gateway.upkeep.sealing.evicting import FlashEviction
 from cubelake.gateway.upkeep.sealing.job import SealJob
 from cubelake.gateway.upkeep.sealing.plan import Unit
 from cubelake.gateway.upkeep.sealing.resealing import STRIPES_A_LOOK
@@ -26,6 +27,7 @@ class Merger:
         self._of_records = Rota()  # stripes
         self._open: dict[int, int] = {}  # the family of each open volume that has fields
         self._being_written: set[int] = set()  # those families
+        self._flash = FlashEviction(backlog)
 
     def take_over(self, view: View) -> None:
         self.families = Rota(dict.fromkeys(view.stripes_of))
@@ -41,6 +43,7 @@ class Merger:
 
     def assign_jobs(self, site: Round, *, is_hurried: bool) -> None:
         self._note_writers(site.view)
+        self.families |= dict.fromkeys(self._flash.make_room(site))
         for family in self.families.next_few(FAMILIES_A_LOOK):
             self._merge(site, family, is_hurried=is_hurried)
         if site.cubes and not site.is_full and not site.waiting:
@@ -84,11 +87,13 @@ class Merger:
         quiet_for = now - self._last_sealed.setdefault(family, now)
         is_idle = quiet_for > self._settings.abandon_after and family not in self._being_written
         has_ended = is_quiet and (is_hurried or is_idle)
-        small_disks = most_bytes < self._settings.volume_bytes
+        small_disks = site.has_small_disks
         choose = partial(plan.to_deepen, shallow, most_bytes, data_shards, small_disks=small_disks)
         if chosen := choose(has_ended=has_ended):
             if site.has_room(chosen):
-                site.assign(family, chosen)
+                site.assign(family, chosen, off_flash=True)
+        elif on_flash := self._flash.stripes_of(site, family):
+            self._flash.move_finished(site, family, on_flash, has_ended=has_ended)
         elif is_quiet and not choose(has_ended=True):
             del self.families[family], self._last_sealed[family]
 

@@ -49,6 +49,19 @@ def is_small(unit: Unit, volume_bytes: int, *, cubes: bool = False) -> bool:
     )
 
 
+def is_deep(depth: int) -> bool:
+    """Whether a stripe of so many steps merges no more."""
+    return depth >= DEEP_STEPS * (1 - SMALL)
+
+
+def is_shallow(unit: Unit) -> bool:
+    return unit.depth > 0 and not is_deep(unit.depth)
+
+
+def may_merge(unit: Unit, volume_bytes: int) -> bool:
+    return is_shallow(unit) or is_small(unit, volume_bytes, cubes=unit.depth > 0)
+
+
 def fitting(units: Sequence[Unit], most_bytes: int) -> list[Unit]:
     """As many of the first as one stripe takes, and at least one."""
     volumes = fields = size = 0
@@ -86,8 +99,7 @@ def to_deepen(
     If no more are to come, they merge however few they are. A shard must fit into the room that
     its disk keeps for sealing, so that a full site can copy it again.
     """
-    shallow = [unit for unit in stripes if 0 < unit.depth < DEEP_STEPS * (1 - SMALL)]
-    shallow.sort(key=lambda unit: min(unit.volumes))
+    shallow = sorted(filter(is_shallow, stripes), key=lambda unit: min(unit.volumes))
     largest = max([volume_bytes, *(unit.bytes // len(unit.volumes) for unit in shallow)])
     chosen, depth = list[Unit](), 0
     shard_room = SMALL_COPY_ROOM if small_disks and data_shards == 1 else SHARD_ROOM

@@ -105,7 +105,7 @@ class StripeRepairer:
         asked = set(self._nodes.answering(layout.disks))
         shards = await self._find_shards(number, stripe, layout)
         health = self._nodes.health().for_repair_of(layout)
-        together = not self._nodes.usual_disk.must_seek
+        together = health.are_flash(layout.disks) or not self._nodes.usual_disk.must_seek
         plan = self.load.plan(layout, health, shards.found, stripe.shard_bytes, together=together)
         is_move = self._add_move(plan, number, layout, health, shards)
 

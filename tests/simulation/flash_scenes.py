@@ -1,0 +1,243 @@
+"""A site with a flash tier: what lies where, as flash fills, fails and drains. See scenes.py."""
+
+import collections
+import functools
+import shutil
+import time
+
+import pytest
+
+import cubelake
+from cubelake.config import save_config
+from cubelake.errors import StorageFull
+from cubelake.gateway.upkeep.sealing import plan
+from cubelake.node.shards.file import Shard
+from tests.lake import Simulation, eventually, is_mended
+from tests.simulation.scenes import scene_in
+from tests.simulation.spreading_scenes import empty, settles, start
+
+SCENES = {}
+scene = functools.partial(scene_in, SCENES)
+RUN = Simulation(nside=8)
+LAYERS = {"volume_bytes": 200_000, "seal_after": 3600, "abandon_after": 3600}
+QUICK_REPAIR = {"repair_after": 3}
+
+
+def start_with_flash(cluster, settings=None, **shape):
+    shape = {"nodes": 4, "flash_disks": 1} | shape
+    start(cluster, settings=LAYERS | (settings or {}), **shape)
+    return cluster.connect(timeouts=cubelake.Timeouts(retry=0))
+
+
+def files(cluster, suffix):
+    """The entry of each disk that has the file, by its name."""
+    found = collections.defaultdict(list)
+    for entry in cluster.config.disks():
+        for path in cluster.data(entry.disk.name).glob(f"v1/volumes/*.{suffix}"):
+            found[path.name].append(entry)
+    return found
+
+
+def tier_of(entries):
+    kinds = {"flash" if one.disk.flash else "hard" for one in entries}
+    return kinds.pop() if len(kinds) == 1 else "both"
+
+
+def copies(cluster):
+    return sorted(map(tier_of, files(cluster, "data").values()))
+
+
+def stripes(cluster):
+    """The tier and the depth of each, the oldest first."""
+    found = {}
+    for name, entries in files(cluster, "shard").items():
+        path = cluster.data(entries[0].disk.name) / "v1/volumes" / name
+        found[int(path.stem)] = tier_of(entries), Shard(path, int(path.stem)).info.depth
+    return [found[number] for number in sorted(found)]
+
+
+def machines(cluster, suffix):
+    return {len({one.node.name for one in own}) for own in files(cluster, suffix).values()}
+
+
+def write(lake, days, run=RUN, pause=2):
+    for first in range(0, len(days), 8):
+        lake.ingest(run.steps(days[first : first + 8]))
+        time.sleep(pause)
+
+
+@scene()
+def hard_disks_get_only_deep_stripes(cluster):
+    plan.DEEP_STEPS = 4 * 32
+    lake = start_with_flash(cluster, nodes=5)
+    write(lake, range(3 * 32 + 1))
+    time.sleep(10)
+    assert (copies(cluster), stripes(cluster)) == (["flash"], [("flash", 32)] * 3)
+    assert all("flash" in name for name in lake.status()["catalog"]["log_holders"])
+    write(lake, days := range(5 * 32 + 1))
+    time.sleep(10)
+    assert stripes(cluster) == [("hard", 128), ("flash", 32)]
+    hard = [disk for disk in lake.status()["nodes"] if not disk["flash"]]
+    assert not any(disk["counters"].get("written_bytes") for disk in hard)
+    RUN.check_readable(lake, days)
+
+
+@scene()
+def a_volume_with_the_steps_of_a_deep_stripe_is_sealed_onto_hard_disks(cluster):
+    plan.DEEP_STEPS = 32
+    lake, seen = start_with_flash(cluster), set()
+    lake.ingest(RUN.steps(range(33)))
+    for _ in range(2000):
+        seen.update(map(tier_of, files(cluster, "shard").values()))
+        time.sleep(0.005)
+    assert seen == {"hard"}
+
+
+@scene("one layer", "three layers", "a few steps", "on an order")
+def a_run_that_has_ended_leaves_flash(cluster, how):
+    lake = start_with_flash(cluster, {"abandon_after": 60, "seal_after": 5})
+    days = range({"one layer": 32, "three layers": 96, "a few steps": 3, "on an order": 32}[how])
+    write(lake, days)
+    time.sleep(20)
+    assert {tier for tier, _ in stripes(cluster)} == {"flash"}
+    lake.seal() if how == "on an order" else time.sleep(70)
+    assert (copies(cluster), stripes(cluster)) == ([], [("hard", len(days) // 32 * 32)])
+    RUN.check_readable(lake, days)
+
+
+@scene()
+def the_oldest_leave_when_flash_fills(cluster):
+    run, settings = Simulation(nside=32), {"volume_bytes": 2 << 20}
+    lake, seen = start_with_flash(cluster, settings, flash_capacity=11 << 20), set()
+    for first in range(0, 10 * 32, 32):
+        write(lake, range(first, first + 32), run, pause=1)
+        seen.update(copies(cluster))
+        if "hard" in dict(stripes(cluster)):
+            break
+    time.sleep(10)
+    assert seen == {"flash"}
+    assert dict(stripes(cluster))["hard"] > 32, "its layers left one by one"
+    write(lake, range(first + 32, first + 65), run)
+    time.sleep(10)
+    assert stripes(cluster)[-1] == ("flash", 32)
+    run.check_readable(lake, range(first + 65))
+
+
+@scene()
+def full_flash_spills_and_refuses_no_step(cluster):
+    run, days = Simulation(nside=32), range(160)
+    settings = {"sealing": False, "volume_bytes": 2 << 20}
+    lake = start_with_flash(cluster, settings, flash_capacity=8 << 20)
+    for day in days:
+        lake.ingest(run.steps([day]))
+        time.sleep(0.5)
+    assert {"flash", "hard"} <= set(copies(cluster)) and machines(cluster, "data") == {3}
+    run.check_readable(lake, days)
+
+
+@scene()
+def a_full_site_refuses_steps_and_frees_both_tiers(cluster):
+    run, settings = Simulation(nside=32), {"volume_bytes": 2 << 20, "abandon_after": 20}
+    lake = start_with_flash(cluster, settings, capacity=6 << 20, flash_capacity=4 << 20)
+    lake = cluster.connect()
+    with pytest.raises(StorageFull):
+        for day in range(2000):
+            lake.ingest(run.steps([day]), expires="400s")
+            time.sleep(0.25)
+    assert lake.status()["full_at"] <= time.time() + 1
+    run.check_readable(lake, range(day))
+    time.sleep(450)
+    assert not (copies(cluster) or stripes(cluster))
+    lake.ingest(RUN.steps([0]))
+    assert copies(cluster) == ["flash"]
+
+
+@scene("dead", "drained", "emptied")
+def flash_is_lost_disk_by_disk(cluster, how):
+    lake, days = start_with_flash(cluster, QUICK_REPAIR), range(65)
+    write(lake, days)
+    for _, _, disk in cluster.config.disks():
+        if disk.flash:
+            if how == "drained":
+                lake.drain(disk.name)
+            else:
+                (shutil.rmtree if how == "dead" else empty)(disk.data)
+            time.sleep(15)
+            eventually(lambda: not lake.status()["missing_copies"])
+            lake.ingest(RUN.steps([len(days)]))
+            days = range(len(days) + 1)
+    time.sleep(60)
+    tiers = {*copies(cluster), *dict(stripes(cluster))}
+    assert "flash" in tiers if how == "emptied" else tiers == {"hard"}
+    assert (machines(cluster, "data"), machines(cluster, "shard")) == ({3}, {4})
+    holders = lake.status()["catalog"]["log_holders"]
+    assert how == "emptied" or not any("flash" in name for name in holders)
+    RUN.check_readable(lake, days)
+
+
+@scene("flash", "hard")
+def repair_keeps_to_the_tier(cluster, how):
+    lake, days = start_with_flash(cluster, QUICK_REPAIR, disks=2, flash_disks=2), range(65)
+    write(lake, days)
+    lake.seal() if how == "hard" else time.sleep(10)
+    before = copies(cluster), stripes(cluster)
+    for own in [*files(cluster, "shard").values(), *files(cluster, "data").values()]:
+        if own[0].node.name == (first := next(iter(files(cluster, "shard").values()))[0]).node.name:
+            shutil.rmtree(first.disk.data)
+            break
+    time.sleep(30)
+    assert before[1][0][0] == how and machines(cluster, "shard") == {4}
+    assert {*copies(cluster), *dict(stripes(cluster))} == {how}
+    RUN.check_readable(lake, days)
+
+
+@scene()
+def flash_on_one_machine_takes_no_data(cluster):
+    def leave_one(site):
+        for node in site.nodes[1:]:
+            del node.disks[1:]
+
+    lake = start(cluster, leave_one, nodes=4, flash_disks=3, settings=LAYERS)
+    write(lake, range(33))
+    time.sleep(10)
+    assert (copies(cluster), stripes(cluster)) == (["hard"], [("hard", 32)])
+
+
+@scene()
+def deep_stripes_leave_disks_that_are_marked_as_flash_later(cluster):
+    lake, days = (
+        start(cluster, nodes=4, disks=2, settings=LAYERS | {"abandon_after": 20}),
+        range(64),
+    )
+    write(lake, days)
+    lake.seal()
+    time.sleep(60)
+    config, (holders,) = cluster.config, files(cluster, "shard").values()
+    for _, _, disk in config.disks():
+        disk.flash = disk.name in {one.disk.name for one in holders}
+    save_config(config, cluster.config_path)
+    cluster.reload()
+    time.sleep(60)
+    assert stripes(cluster) == [("hard", 64)]
+    RUN.check_readable(lake, days)
+
+
+@scene("shards", "copies", "shards, with flash")
+def data_spreads_again_once_its_machine_is_back(cluster, how):
+    suffix, settings = "data" if how == "copies" else "shard", {"sealing": how != "copies"}
+    shape = {"nodes": 3, "disks": 2, "flash_disks": int("flash" in how)}
+    lake = start(cluster, settings=QUICK_REPAIR | settings, **shape)
+    lake.ingest(RUN.steps(range(3)))
+    if how != "copies":
+        lake.seal()
+    assert machines(cluster, suffix) == {3}
+    cluster.kill("orca-node-1")
+    time.sleep(14)
+    for disk in cluster.config.sites["orca"].nodes[0].disks if how == "copies" else ():
+        empty(disk.data)
+    cluster.start("orca-node-1")
+    time.sleep(60)
+    assert settles(cluster) and is_mended(lake)
+    assert machines(cluster, suffix) == {3}, "it lies on too few machines"
+    assert {len(own) for own in files(cluster, suffix).values()} == {3}
+    RUN.check_readable(lake, range(3))
