@@ -8,8 +8,10 @@ import sys
 import time
 
 import pytest
+import requests
 
 from cubelake.local import LocalCluster
+from tests.lake import Simulation
 
 
 @pytest.fixture
@@ -99,3 +101,21 @@ def test_a_mistake_is_named_and_starts_nothing(cluster, run_cli, arguments, caus
     done = run_cli(arguments[0], cluster, *arguments[1:], check=False)
     assert done.returncode != 0 and cause in done.stderr
     assert not cluster.config_path.exists()
+
+
+def test_flash_disks_take_the_steps_and_are_counted_apart(cluster, run_cli, status):
+    shape = ["--sites", "orca", "--gateways", 1, "--flash-disks", 1]
+    assert "disks: 6 (3 flash)" in run_cli("up", cluster, *shape, "--detach").stdout
+    lake = cluster.connect()
+    lake.ingest(Simulation().steps([0]))
+    disks = status()["sites"]["orca"]["nodes"]
+    assert [(one["flash"], one["volumes"] > 0) for one in disks] == [
+        (False, False),
+        (True, True),
+    ] * 3
+    assert "\n  flash:   " in run_cli("status", cluster).stdout
+    authorized = {"Authorization": f"Bearer {cluster.token}"}
+    metrics = requests.get(f"{cluster.url('orca')}/metrics", headers=authorized).text
+    assert all(
+        f'cubelake_tier_free_bytes{{tier="{name}"}}' in metrics for name in ("main", "flash")
+    )
