@@ -1,5 +1,6 @@
 """Where a variable's cells lie. What fits no template is a list of cells, with a grid file."""
 
+import re
 from collections.abc import Callable
 from hashlib import sha256
 from pathlib import Path
@@ -9,21 +10,23 @@ import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
-from cubelake.client.cf import templates
+from cubelake.client.cf import areas, templates
 from cubelake.client.cf.opening import Source
 from cubelake.client.cf.templates import GridKeys
 from cubelake.client.inputs.gridfiles import read_grid_file
 from cubelake.client.inputs.units import check_square_metres, factor_of
 from cubelake.errors import BadRequest
+from cubelake.geometry.grids.healpix import healpix_grid
 from cubelake.geometry.grids.unstructured import checked_columns
 from cubelake.geometry.sphere import EARTH_RADIUS, degrees_apart, to_vectors
 from cubelake.model.arrays import Flags, Floats
 from cubelake.model.field import GridSpec
 
 _NAMES = {"latitude": ("lat", "nav_lat", "clat"), "longitude": ("lon", "nav_lon", "clon")}
-_WAYS = {"latitude": ("north", "n"), "longitude": ("east", "e")}
-_PLANE_AXES = {"Y": ("grid_latitude", "projection_y_coordinate")}
-_PLANE_AXES |= {"X": ("grid_longitude", "projection_x_coordinate")}
+_WAYS = {"latitude": ("north", "n", "south", "s"), "longitude": ("east", "e", "west", "w")}
+_WAY = re.compile(r"(?:deg(?:rees?+)?+|°)[_ ]*(\w+)")
+_PLANE_AXES = {"Y": ("grid_latitude", "projection_y_coordinate", "rlat")}
+_PLANE_AXES |= {"X": ("grid_longitude", "projection_x_coordinate", "rlon")}
 _ROTATED = "rotated_latitude_longitude"
 _UNWRITTEN = 1e19  # and above, as fill values are
 _NO_FALSE_ORIGIN = 1e8  # metres. The zones of Gauss and Krüger reach 6e7.
@@ -62,6 +65,7 @@ class Grids:
         source = self._source
         mapped = _by_mapping(source, name, is_alone=not (north and east))
         if north and east:
+            _refuse_doubtful_axes(source, name, north, east)
             grid: Grid | None = _by_coordinates(source, north, east, mapped)
         else:
             grid = mapped or self._by_grid_file(name)
@@ -128,11 +132,10 @@ def _coordinate(source: Source, name: str, kind: str) -> str | None:
     """One that the variable names, or else the only one that fits it, as in a UGRID mesh."""
 
     def is_it(own: str) -> bool:
-        units, standard_name = source.text(own, "units").lower(), source.text(own, "standard_name")
-        way = units.removeprefix("degree").removeprefix("s").lstrip("_ ")
-        if standard_name:
+        if standard_name := source.text(own, "standard_name"):
             return standard_name == kind
-        return (way != units and way in _WAYS[kind]) or own.lower() in (kind, *_NAMES[kind])
+        is_named_so = _way(source, own) in _WAYS[kind] or own.lower() in (kind, *_NAMES[kind])
+        return is_named_so and own not in ("rlat", "rlon")
 
     dimensions = source.variables[name].dims
     others = (one for one, own in source.variables.items() if own.ndim and one != name)
@@ -142,6 +145,25 @@ def _coordinate(source: Source, name: str, kind: str) -> str | None:
     if len(found) > 1:  # A curvilinear grid's axes may have nominal degrees.
         found = [own for own in found if source.variables[own].ndim > 1]
     return found[0] if len(found) == 1 else None
+
+
+def _way(source: Source, name: str) -> str:
+    found = _WAY.fullmatch(source.text(name, "units").lower())
+    return found[1] if found else ""
+
+
+def _refuse_doubtful_axes(source: Source, name: str, north: str, east: str) -> None:
+    """A mapping may have outlived a regridding, or the axes may lack their standard names."""
+    mapping = source.text(name, "grid_mapping").partition(":")[0]
+    is_turned = (
+        mapping in source.variables and source.text(mapping, "grid_mapping_name") == _ROTATED
+    )
+    are_axes = source.variables[north].dims != source.variables[east].dims
+    if is_turned and are_axes and (north == "rlat" or not source.text(north, "standard_name")):
+        raise BadRequest(
+            f"{name} names a rotated pole, but {north} and {east} pass for true degrees: give them"
+            " the standard names grid_latitude and grid_longitude, or drop its `grid_mapping`"
+        )
 
 
 def _by_coordinates(source: Source, north: str, east: str, mapped: Grid | None) -> Grid:
@@ -158,19 +180,22 @@ def _by_coordinates(source: Source, north: str, east: str, mapped: Grid | None) 
     columns = [
         own.set_dims(sizes).values.astype(np.float64).ravel() for own in (latitude, longitude)
     ]
+    shape = [*sizes.values()]
     if mapped and mapped.dimensions == dimensions and mapped.columns:
         holds = (degrees_apart(*mapped.columns[:2], *columns) < _MAPPING_HOLDS).all()
         if holds and mapped.keys:
             return mapped
-        columns += mapped.columns[2:]
+        if holds:
+            columns += mapped.columns[2:]
+        elif np.isfinite(spaced := areas.of_spacing(columns, shape)).all():
+            columns.append(spaced)
     if len(dimensions) == 1 and (keys := templates.healpix_at(*columns[:2])):
         return Grid(dimensions, keys)
     if len(bounds) == 2 and is_rectangle:
-        heights = np.ptp(np.sin(np.radians(bounds[0], dtype=np.float64)), axis=1)
-        widths = np.radians(np.ptp(np.unwrap(bounds[1], period=360), axis=1), dtype=np.float64)
-        columns[2:] = [np.outer(heights, widths) * EARTH_RADIUS**2]
+        axes = [latitude.values, longitude.values]
+        columns[2:] = [areas.of_rectangle(f"{north} and {east}", axes, bounds)]
     elif len(bounds) == 2 and bounds[0].shape == bounds[1].shape and bounds[0].shape[-1] > 2:
-        columns[2:] = [_areas_within(*(own.reshape(len(columns[0]), -1) for own in bounds))]
+        columns[2:] = [areas.of_corners(f"{north} and {east}", columns[:2], bounds, shape)]
     return Grid(dimensions, {}, tuple(columns))
 
 
@@ -190,6 +215,8 @@ def _degrees(source: Source, name: str, variable: xr.Variable) -> xr.Variable:
         if variable.dtype.kind == "f"
         else variable.values
     )
+    if _way(source, name) in ("south", "s", "west", "w"):
+        values = 0.0 - values
     return xr.Variable(variable.dims, np.degrees(values, dtype=float) if is_radians else values)
 
 
@@ -199,28 +226,16 @@ def _touch(bounds: NDArray) -> bool:
     return bool((np.abs(apart).min(axis=(1, 2)) < _MAPPING_HOLDS).all())
 
 
-def _areas_within(latitude: NDArray, longitude: NDArray) -> Floats:
-    """Of [cell, corner] polygons of great circles, as fans of triangles. Corners may be missing."""
-    areas = np.zeros(len(latitude))
-    corners = (to_vectors(*own) for own in np.stack([latitude.T, longitude.T], 1, dtype=float))
-    first, second = next(corners), next(corners)
-    for third in corners:
-        volume = np.vecdot(first, np.cross(second - first, third - first))
-        cosines = np.vecdot(first, second) + np.vecdot(second, third) + np.vecdot(third, first)
-        areas, second = areas + np.nan_to_num(2 * np.arctan2(volume, 1 + cosines)), third
-    return np.abs(areas) * EARTH_RADIUS**2
-
-
 def _stated_areas(source: Source, name: str, grid: Grid) -> list[Floats]:
     """Those that the variable is, or that its `cell_measures` name in the same file."""
     measure = (source.text(name, "cell_measures").partition("area:")[2].split() or [""])[0]
     own = name if source.text(name, "standard_name") == "cell_area" else measure
     if own not in source.variables or set(source.variables[own].dims) != set(grid.dimensions):
         return []
-    areas = source.take(own).transpose(*grid.dimensions).values.astype(np.float64)
+    stated = source.take(own).transpose(*grid.dimensions).values.astype(np.float64)
     if not source.text(own, "units"):
-        check_square_metres(own, grid.columns[0], grid.columns[1], areas)
-    return [np.nan_to_num(areas) * factor_of(source.text(own, "units"), "area", own)]
+        check_square_metres(own, grid.columns[0], grid.columns[1], stated)
+    return [np.nan_to_num(stated) * factor_of(source.text(own, "units"), "area", own)]
 
 
 def _by_mapping(source: Source, name: str, *, is_alone: bool) -> Grid | None:
@@ -232,7 +247,7 @@ def _by_mapping(source: Source, name: str, *, is_alone: bool) -> Grid | None:
         return None
     about, variable = source.take(mapping).attrs, source.variables[name]
     if about.get("grid_mapping_name") == "healpix" and variable.ndim:
-        return _healpix(source, variable, about)
+        return _healpix(source, name, about, is_alone=is_alone)
     y, x = (_plane_axis(source, name, axis) for axis in _PLANE_AXES)
     if not (x and y) or about.get("grid_mapping_name") == "latitude_longitude":
         return None
@@ -265,17 +280,40 @@ def _check_lengths(x: str, units: str, mapping: dict) -> None:
         )
 
 
-def _healpix(source: Source, variable: xr.Variable, about: dict) -> Grid | None:
-    cells, size = str(variable.dims[-1]), variable.shape[-1]
-    if cells in source.variables and not np.array_equal(source.take(cells), np.arange(size)):
-        return None  # It is a part of a finer grid.
-    keys = templates.healpix(size, str(about.get("indexing_scheme", about.get("healpix_order"))))
-    return Grid((cells,), keys) if keys else None
+def _healpix(source: Source, name: str, about: dict, *, is_alone: bool) -> Grid | None:
+    """Some cells of a level, or all in another order, are a list."""
+    cells, size = list(source.variables[name].sizes.items())[-1]
+    along = [own for own in source.coordinates_of(name) if source.variables[own].dims == (cells,)]
+    named = [own for own in along if "healpix_index" in (own, source.text(own, "standard_name"))]
+    numbers = next((source.take(own).values for own in [*named, cells] if own in along), None)
+    level = about.get("refinement_level", about.get("healpix_level"))
+    nside = int(about.get("healpix_nside", 0) if level is None else 2 ** int(level))
+    whole = 12 * nside**2 or size
+    keys = templates.healpix(whole, str(about.get("indexing_scheme", about.get("healpix_order"))))
+    if keys and whole == size and (numbers is None or np.array_equal(numbers, np.arange(size))):
+        return Grid((str(cells),), keys)
+    are_whole = numbers is not None and numbers.dtype.kind in "iuf" and not (numbers % 1).any()
+    if (
+        keys
+        and nside
+        and numbers is not None
+        and are_whole
+        and 0 <= numbers.min() <= numbers.max() < whole
+    ):
+        found = healpix_grid(nside, str(keys["orderingConvention"])).at(numbers.astype(np.int64))
+        each = np.full(size, 4 * np.pi * EARTH_RADIUS**2 / whole)
+        return Grid((str(cells),), {}, (found.latitude, found.longitude, each))
+    if keys and is_alone:
+        raise BadRequest(
+            f"the {size:,} cells of {name} do not fit its HEALPix mapping: correct its"
+            " `refinement_level` or `healpix_nside`, or number them from 0 in a `healpix_index`"
+        )
+    return None
 
 
 def _plane_axis(source: Source, name: str, axis: str) -> str | None:
     for own in source.coordinates_of(name):
-        is_it = source.text(own, "standard_name") in _PLANE_AXES[axis]
+        is_it = (source.text(own, "standard_name") or own) in _PLANE_AXES[axis]
         if source.variables[own].ndim == 1 and (is_it or source.text(own, "axis") == axis):
             return own
     return None
@@ -290,4 +328,4 @@ def _cells_on_plane(to_degrees: Callable, rows: Floats, columns: Floats) -> tupl
     sides = (-1, -1), (1, -1), (1, 1), (-1, 1)
     corners = [to_degrees(*np.meshgrid(columns + a * dx, rows + b * dy)) for a, b in sides]
     east, north = np.moveaxis(np.reshape(corners, (4, 2, -1)), 0, -1)
-    return latitude.ravel(), longitude.ravel(), _areas_within(north, east)
+    return latitude.ravel(), longitude.ravel(), areas.within(to_vectors(north, east))

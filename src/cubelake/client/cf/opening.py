@@ -138,9 +138,17 @@ def _open(given: Any, stack: contextlib.ExitStack) -> Source:
         refuse_store_links(given)
         _refuse_pickles(given)
         local: Any = zarr.storage.LocalStore(given, read_only=True)  # A path may pass for URLs.
-        _refuse_groups([*zarr.open_group(local, mode="r", use_consolidated=False).group_keys()])
-        store = xr.open_dataset(local, engine="zarr", decode_cf=False, cache=False)
-        return Source(stack.enter_context(store))
+        found = zarr.open_group(local, mode="r", use_consolidated=False)
+        _refuse_groups([*found.group_keys()])
+        if lost := {*zarr.open_group(local, mode="r").array_keys()} - {*found.array_keys()}:
+            raise BadRequest(
+                f"it lacks {min(lost)}, which its metadata list: copy it again, or consolidate it"
+            )
+        # Consolidated metadata lack whatever was added after them.
+        store = xr.open_dataset(
+            local, engine="zarr", consolidated=False, decode_cf=False, cache=False
+        )
+        return Source(stack.enter_context(store)[sorted(store.variables, key=str)])
     with NETCDF_LOCK:
         return _open_netcdf(given, stack)
 

@@ -10,7 +10,7 @@ from cubelake.geometry.grids.base import FoundCells
 from cubelake.geometry.grids.repeated import repeated_cells
 from cubelake.geometry.grids.scattered import ScatteredGrid
 from cubelake.geometry.grids.weights import in_triangles
-from cubelake.geometry.sphere import fold, to_vectors
+from cubelake.geometry.sphere import EARTH_RADIUS, fold, to_vectors
 from cubelake.model.arrays import Flags, Floats, Ints
 from cubelake.model.caching import cached_property
 
@@ -18,6 +18,7 @@ from cubelake.model.caching import cached_property
 # sixth neighbour. Six is the first ring of a hexagonal mesh, and more than that of the others.
 _NEIGHBOURS = 6
 _AROUND = 16  # nearest cells, among which are a point's triangle, and a cell's neighbours
+_MOST_EARTHS = 1.1  # that all cells may cover. The parts of some grids overlap.
 
 
 class UnstructuredGrid(ScatteredGrid):
@@ -88,7 +89,13 @@ class UnstructuredGrid(ScatteredGrid):
     def _area_once(self) -> Floats:
         if self._area is None:
             raise BadRequest("the grid file has no cell areas, which an area mean or sum needs")
-        return np.where(repeated_cells(*self._cells[1:], self._area), 0.0, self._area)
+        once = np.where(repeated_cells(*self._cells[1:], self._area), 0.0, self._area)
+        if (earths := once.sum() / (4 * np.pi * EARTH_RADIUS**2)) > _MOST_EARTHS:
+            raise BadRequest(
+                f"the areas in the grid file add up to {earths:.3g} Earths: ingest a file again"
+                " with the true areas, by `--grid FILE --replace-grid`"
+            )
+        return once
 
 
 def checked_columns(size: int, columns: Sequence[Any]) -> list[Floats]:

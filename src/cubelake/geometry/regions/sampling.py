@@ -30,7 +30,7 @@ def shares_on_grid(grid: Grid, feature: Shape, *, fractions: bool = False) -> Fl
     """
     shares = np.ones(region_count(feature))
     off: Off = grid.beyond_cells if fractions else lambda *at: grid.nearest(*at)[1]
-    if grid.is_global or is_line(feature):
+    if grid.spans_the_globe or is_line(feature):
         return shares
     doubtful = None
     if isinstance(feature, Polygons):
