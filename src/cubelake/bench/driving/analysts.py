@@ -1,5 +1,6 @@
 """The jobs that read: the design's analysts, a greedy one, and slow ones."""
 
+import contextlib
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -8,11 +9,13 @@ import numpy as np
 
 from cubelake.bench.driving.asking import ask
 from cubelake.bench.driving.crew import Duty, sleep_until
+from cubelake.bench.driving.running import ANY_CELL
 from cubelake.bench.driving.target import Target
 from cubelake.bench.figures.records import Measurement
 from cubelake.bench.workload.classes import CLASSES
-from cubelake.bench.workload.oracle import Oracle
+from cubelake.bench.workload.oracle import AS_LOADED, Oracle
 from cubelake.bench.workload.schedule import Arrival
+from cubelake.errors import CubelakeError
 
 # Past these, requests queue in the generator. That shows as lateness, and counts in their wait.
 MOST_IN_FLIGHT = 128
@@ -45,6 +48,8 @@ class Analysts(Duty):
             entry.status()
         for oracle in self._oracles:
             oracle.prepare()
+        with contextlib.suppress(CubelakeError):  # A process's first answer imports for 0.1 s.
+            entries[0].extract(self._oracles[0].request_for(AS_LOADED), feature=ANY_CELL).series()
         self._lakes = {
             identity: entries[identity % len(entries)].with_token(token)
             for identity, token in self._tokens.items()
