@@ -1,5 +1,6 @@
 """The default name of the run that a field belongs to, which follows from its key."""
 
+import functools
 import re
 from collections.abc import Mapping, Sequence
 from datetime import datetime
@@ -34,6 +35,7 @@ SIMULATION_KEYS |= dict.fromkeys(_OF_CF_RUNS, "{}")
 _OPERATIONAL_CLASSES = ("od", "ai")
 ANALYSES = ("an", "4v", "ia", "oi", "3v", "ea", "cl", "ob")
 EXACTLY = "the keys "  # No default name begins so.
+EACH_START = "_\0"  # In an answer, it stands for the date and time in a forecast's name.
 _UNSAFE = re.compile(r"[^A-Za-z0-9.-]+")
 
 
@@ -57,6 +59,7 @@ def simulation_keys(variable: Variable) -> dict[str, str]:
     return {name: variable.key[name] for name in names if name in variable.key}
 
 
+@functools.lru_cache(1 << 15)
 def run_name(simulation: str, base: int) -> str:
     return simulation + "_" + "-".join(time_key(("date", "time"), base, 0).values())
 

@@ -56,10 +56,10 @@ class Blend(msgspec.Struct, array_like=True):
 
 
 class SeriesRows(msgspec.Struct, array_like=True, omit_defaults=True):
-    """One variable of one stream. Its fields are consecutive rows of its grid's matrix."""
+    """One variable of a stream, or of several in a row. It fills consecutive rows of its grid."""
 
     variable: Variable
-    stream: str
+    stream: str  # `delivery.sources_of` spells out the starts of a forecast
     timeline: int  # in SiteResult.timelines: the moments delivered, ascending
     expired: int  # in SiteResult.timelines: the moments asked for that have expired
     cadence: int  # in SiteResult.cadences

@@ -6,8 +6,9 @@ from operator import attrgetter
 import msgspec
 import numpy as np
 
-from cubelake.model.arrays import Ints
+from cubelake.model.arrays import Ints, distinct
 from cubelake.model.moments import Moments
+from cubelake.model.run_names import EACH_START, run_name
 from cubelake.protocol.answer import Omission, SeriesRows, SiteResult
 
 
@@ -20,6 +21,13 @@ class Delivery(msgspec.Struct, frozen=True, gc=False):
     @property
     def grid(self) -> str:
         return self.series.variable.key["gridspec"]
+
+
+def sources_of(stream: str, timeline: bytes) -> set[str]:
+    """The simulations that hold these moments of a series with that `stream`."""
+    if (forecast := stream.removesuffix(EACH_START)) == stream:
+        return {stream} if timeline else set()
+    return {run_name(forecast, base) for base in distinct(Moments.unpack(timeline).base).tolist()}
 
 
 def deliveries(

@@ -56,14 +56,6 @@ ENDING = np.dtype([("first", "<i4"), ("last", "<i4"), ("at", "<f8")])  # steps t
 PART = np.dtype([("sequence", "<i4"), ("checksum", "<u4")])  # as in Append
 
 
-def timeline_rows(counts: Ints, stretches: NDArray[np.void], skipped: Ints | int = 0) -> Ints:
-    """Rows in the form of `Moments.pack`: `counts` steps of each stretch, after `skipped`."""
-    base_stride, lead_stride = stretches["base_stride"], stretches["lead_stride"]
-    base = stretches["base"] + skipped * base_stride
-    lead = stretches["lead"] + skipped * lead_stride
-    return np.stack([counts, base, base_stride, lead, lead_stride], axis=1)
-
-
 class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     """Variables that are written together share a track, and differ only by their column.
 

@@ -14,7 +14,7 @@ from cubelake.model.field import Variable
 from cubelake.model.moments import Moments
 from cubelake.model.slices import rows_of, spans_of, table_of
 from cubelake.protocol.answer import Cells, End, Messages, SiteResult, Values
-from cubelake.protocol.delivery import Delivery, deliveries
+from cubelake.protocol.delivery import Delivery, deliveries, sources_of
 
 
 class Fragment(msgspec.Struct, frozen=True, eq=False, gc=False):
@@ -116,12 +116,12 @@ class Ledger:
     def streams(self) -> set[tuple[str, str]]:
         """The site and name of each stream that holds a field of the answer."""
         site_results = [account.site_result for account in self._accounts.values()]
-        return {
-            (s.site, own.stream)
+        held = {
+            (s.site, own.stream, s.timelines[own.timeline])
             for s in site_results
             for own in s.series
-            if s.timelines[own.timeline]
         }
+        return {(site, name) for site, own, times in held for name in sources_of(own, times)}
 
     def cells(self) -> dict[str, Cells]:
         """By grid."""

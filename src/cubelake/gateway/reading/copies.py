@@ -5,6 +5,7 @@ See journal/reading-copies-once.md.
 
 import functools
 from collections.abc import Collection
+from itertools import pairwise
 from typing import NamedTuple
 
 import msgspec
@@ -34,19 +35,27 @@ def copied_in(view: View, plan: Plan, nearer: Nearer, placed: Collection[str] = 
     """Each grid that is `placed` by a file keeps one row, so that the sites' cells are compared."""
     result, found = plan.site_result, {}
     alike: dict[object, CopiedSeries] = {}
+
+    @functools.cache
+    def links(source: str) -> list[Stream]:
+        """None of them if one has been forgotten meanwhile."""
+        found = list(filter(None, map(view.stream, names := plan.streams_in(source))))
+        return found if len(found) == len(names) else []
+
     for place, (series, (number, name)) in enumerate(zip(result.series, plan.sources, strict=True)):
-        if not (series.timeline and (stream := view.stream(name))):
+        if not (series.timeline and (streams := links(name))):
             continue
-        variable, names = view.variable(number), stream.default_names
+        variable, names = view.variable(number), streams[0].default_names
         run = names[0] if len(names) == 1 else simulation_name(variable)
         if run in nearer.spans:
             spans = (
                 () if nearer.wanted and code_of(variable) in nearer.wanted else nearer.spans[run]
             )
-            kind = stream.name, series.timeline, spans, *stream.versions.groups_of(number)
+            groups = (part for stream in streams for part in stream.versions.groups_of(number))
+            kind = name, series.timeline, spans, *groups
             if kind not in alike:
                 timeline = result.timelines[series.timeline]
-                versions = _versions(stream, number, timeline)
+                versions = _versions_in(streams, number, timeline)
                 alike[kind] = CopiedSeries(versions, _rows_within(timeline, spans))
             found[place] = alike[kind]
     for grid in placed:
@@ -57,6 +66,20 @@ def copied_in(view: View, plan: Plan, nearer: Nearer, placed: Collection[str] = 
             )
             found[first] = CopiedSeries(found[first].versions, spans_of(rest) if len(rest) else b"")
     return Copied(found, _slices_left(plan, found))
+
+
+def _versions_in(streams: list[Stream], variable: int, timeline: bytes) -> bytes:
+    """Of a chain, or of one stream."""
+    if len(streams) == 1:
+        return _versions(streams[0], variable, timeline)
+    moments = Moments.unpack(timeline)
+    edges = moments.sortable().searchsorted([complex(*one.begins) for one in streams]).tolist()
+    parts = [
+        _versions(stream, variable, moments[start:stop].pack())
+        for stream, (start, stop) in zip(streams, pairwise([*edges, len(moments)]), strict=True)
+        if start < stop
+    ]
+    return b"".join(parts) if all(parts) else b""
 
 
 def _versions(stream: Stream, variable: int, timeline: bytes) -> bytes:

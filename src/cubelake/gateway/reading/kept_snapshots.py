@@ -70,12 +70,14 @@ def noted_for(view: View, keeping: Keeping | None) -> str:
 
 def _may_expire(view: View, plan: Plan, entry: int, end: float) -> bool:
     """Whether any of the plan's own steps has expired since that entry, or is due by `end`."""
-    streams = filter(None, map(view.stream, {name for _, name in plan.sources}))
+    names = {source: plan.streams_in(source) for _, source in plan.sources}
+    streams = filter(None, map(view.stream, set().union(*names.values())))
     near = {one.name: one for one in streams if one.expired_at > entry or one.next_expiry < end}
     if not near or view.maintenance.stage != "over":  # A site in maintenance expires nothing.
         return False
     series = zip(plan.sources, plan.site_result.series, strict=True)
-    for name, timeline in {(name, one.timeline) for (_, name), one in series if name in near}:
+    timelines = {(source, one.timeline) for (_, source), one in series}
+    for name, timeline in ((n, line) for own, line in timelines for n in near.keys() & names[own]):
         stream = near[name]
         steps = stream.steps_at(Moments.unpack(plan.site_result.timelines[timeline]))
         if not stream.are_live(steps).all():

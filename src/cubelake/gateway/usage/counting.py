@@ -12,8 +12,9 @@ import msgspec
 from msgspec.structs import replace
 
 from cubelake.host.files import write_private
-from cubelake.model.run_names import is_operational_forecast, simulation_name
+from cubelake.model.run_names import EACH_START, is_operational_forecast, simulation_name
 from cubelake.protocol.answer import SeriesRows, SiteResult
+from cubelake.protocol.delivery import sources_of
 from cubelake.protocol.usage import DAYS_KEPT
 
 log = logging.getLogger(__name__)
@@ -142,17 +143,30 @@ def _series_by_run(results: list[SiteResult], published: Published) -> Counter[R
         series = result.series
         samples = dict(zip(map(_STREAM, series), series, strict=True))
         for stream, count in Counter(map(_STREAM, series)).items():
-            counts[_run_of(samples[stream], published)] += count
+            counts.update(_runs_of(result, samples[stream], count, published))
     return counts
 
 
-def _run_of(series: SeriesRows, published: Published) -> Run:
+def _runs_of(
+    result: SiteResult, series: SeriesRows, count: int, published: Published
+) -> Counter[Run]:
     """An operational forecast counts as one run, but its published starts are kept apart."""
-    variable = series.variable
+    variable, names = series.variable, Counter({series.stream: count})
     if series.own_keys:
         variable = replace(variable, key=variable.key | series.own_keys)
     name = simulation_name(variable)
     is_start = is_operational_forecast(variable) and series.stream.startswith(name + "_")
-    if is_start and series.stream in published(name):
-        return Run(name + PUBLISHED_STARTS, name)
-    return Run(name if is_start else series.stream, name)
+    shown = published(name) if is_start else ()
+    if series.stream.endswith(EACH_START) and (shown or not is_start):
+        names.clear()
+        lines = (
+            own.timeline or own.expired for own in result.series if own.stream == series.stream
+        )
+        for line, alike in Counter(lines).items():
+            names.update(dict.fromkeys(sources_of(series.stream, result.timelines[line]), alike))
+    if not is_start:
+        return Counter({Run(own, name): count for own, count in names.items()})
+    apart = sum(count for own, count in names.items() if own in shown)
+    return +Counter(
+        {Run(name + PUBLISHED_STARTS, name): apart, Run(name, name): names.total() - apart}
+    )

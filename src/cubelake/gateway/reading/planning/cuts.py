@@ -10,12 +10,11 @@ import numpy as np
 
 from cubelake.catalog.state.extents import AT, FIRST, IN_VOLUME, LENGTH, SPACING
 from cubelake.catalog.state.spans import Bound
-from cubelake.catalog.state.stream import EXPIRED, STRETCH, STRETCH_ROW, Stream, timeline_rows
+from cubelake.catalog.state.stream import Stream
 from cubelake.errors import TooLarge
 from cubelake.gateway.reading.planning.location import within
 from cubelake.gateway.reading.planning.prepared import Group
 from cubelake.model.arrays import Ints, ramps
-from cubelake.model.moments import Moments
 from cubelake.model.slices import (
     COUNT,
     POSITION,
@@ -28,7 +27,6 @@ from cubelake.model.slices import (
 )
 from cubelake.query import Request
 
-MANY_STREAMS, SHORT_STREAM = 4, 512
 STEPS = struct.Struct("<3q")  # the first, their count and their spacing
 
 
@@ -56,7 +54,7 @@ def check_size(fields: int, most: int) -> None:
 
 
 class Cutter:
-    """Cuts copies of a group's streams. No moment outside `ends` is asked for."""
+    """Cuts copies and chains of a group's streams. No moment outside `ends` is asked for."""
 
     def __init__(
         self,
@@ -74,27 +72,6 @@ class Cutter:
         self._steps: dict[bytes, bytes] = {}  # by pattern of extents
         self._choices: dict[tuple[str, bytes], Choice] = {}  # by stream and steps
         self._picks: dict[tuple[str, bytes], Ints] = {}  # by stream and pattern
-        self._surveyed: set[int] = set()
-        self._whole: dict[str, bytes] = {}  # timelines, by stream
-
-    def survey(self, streams: list[Stream]) -> None:
-        """A fast path: finds at once the short, regular streams of which every step is taken."""
-        if len(streams) < MANY_STREAMS or id(streams) in self._surveyed:
-            return
-        self._surveyed.add(id(streams))
-        short = [s for s in streams if s.last <= SHORT_STREAM and s.first_kept == 1]
-        if not (short := [s for s in short if len(s.stretches) == STRETCH.size]):
-            return
-        stretches = np.frombuffer(b"".join(stream.stretches for stream in short), STRETCH_ROW)
-        counts = np.array([stream.last for stream in short])
-        timelines = timeline_rows(counts, stretches)
-        taken = np.frombuffer(b"".join(stream.expiries for stream in short), "<f8") != EXPIRED
-        asked = self._request.mask(self._timing, Moments.unpack(timelines.tobytes()))
-        if asked is not None:
-            taken &= asked
-        for at in np.flatnonzero(np.logical_and.reduceat(taken, counts.cumsum() - counts)).tolist():
-            self._whole[short[at].name] = timelines[at].tobytes()
-            self._windows[short[at].name] = 1, short[at].last + 1
 
     def cut(self, stream: Stream, track: int) -> Cut:
         if not (cut := self._cuts.get((stream.name, track))):
@@ -110,8 +87,6 @@ class Cutter:
         numbers = memoryview(extents).cast("q")
         rows, (first, length, spacing) = sum(numbers[LENGTH::WIDTH]), numbers[-WIDTH:][:IN_VOLUME]
         is_dense = first + (length - 1) * spacing == numbers[FIRST] + rows - 1
-        if is_dense and rows == stream.last and (whole := self._whole.get(stream.name)):
-            return Cut(extents, rows, whole, b"")
         steps = STEPS.pack(numbers[FIRST], rows, 1) if is_dense else self._steps_of(extents)
         if not (choice := self._choices.get((stream.name, steps))):
             check_size(rows, self._most_fields)

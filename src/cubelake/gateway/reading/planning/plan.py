@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from cubelake.catalog.view import View
+from cubelake.gateway.reading.planning.chains import announced_name, chained
 from cubelake.gateway.reading.planning.cuts import Cutter, check_size
 from cubelake.gateway.reading.planning.history import Historian, PlannedHistory
 from cubelake.gateway.reading.planning.location import slices_in_parts
@@ -34,6 +35,11 @@ class Plan:
     undated: str | None = None  # the key `undated` of one of its fields
     # For each series, its variable's number, and its stream's name unless it has no step asked for.
     sources: list[tuple[int, str]] = field(default_factory=list)
+    links: dict[str, list[str]] = field(default_factory=dict)  # of the streams that are chains
+
+    def streams_in(self, source: str) -> list[str]:
+        """The catalog's streams behind one of `sources`, in the order of their times."""
+        return self.links.get(source) or [source]
 
 
 class Planner:
@@ -56,6 +62,7 @@ class Planner:
         prepared = prepared or Prepared(view, Selection(view, request.keys_only(), listing=listing))
         self._prepared, self._past = prepared, PlannedHistory()
         self._bounds: dict[Calendar, tuple[int, int]] = {}
+        self._links: dict[str, list[str]] = {}
         self._cutters = {group: self._cutter_for(group) for group in prepared.groups}
         self._past.names = sorted(self._past.bounds)
 
@@ -80,8 +87,12 @@ class Planner:
             first, last = runs.get(name, bounds)
             runs[name] = min(first, low), max(last, high)
         ends = (low, -math.inf), (high, math.inf)
-        near = [*map(copy.copy, group.streams.reaching(*ends))]
-        return Cutter(self._request, group, near, ends, self._most_fields)
+        steps = self._request.axes.get("step") if "step" in group.timing.axes else None
+        leads = steps.bounds if steps and not steps.every else None
+        near = group.streams.reaching(*ends)
+        near, links = chained(near, group.variables, leads, self._most_fields)
+        self._links |= links
+        return Cutter(self._request, group, [*map(copy.copy, near)], ends, self._most_fields)
 
     def _base_bounds(self, calendar: Calendar) -> tuple[int, int]:
         """The first and last run times that the request reaches, given the stored steps."""
@@ -99,6 +110,7 @@ class Planner:
         result, prepared = plan.site_result, self._prepared
         result.cadences, result.alternatives = prepared.cadences, prepared.selection.alternatives
         result.contexts, result.holes = prepared.evidence.contexts, prepared.evidence.holes
+        plan.links = self._links
         takers = defaultdict[str, list[Taker]](list)  # by grid, in row order
         yield from self._add_series(plan, takers)
         for grid, own in takers.items():
@@ -120,7 +132,6 @@ class Planner:
             streams, schema = cutter.streams, None
             if historian.is_needed:
                 streams = historian.with_hidden_as_expired(streams, number)
-            cutter.survey(streams)
             for stored, stream in zip(cutter.streams, streams, strict=True):
                 if stream.schema is not schema:
                     place = (schema := stream.schema).column_of(number)
@@ -132,8 +143,9 @@ class Planner:
                     rows[grid] = (row := rows.get(grid, 0)) + count
                     timeline = timelines.setdefault(live, len(timelines))
                     expired = timelines.setdefault(gone, len(timelines))
+                    name = announced_name(stream)
                     series.append(
-                        SeriesRows(variable, stream.source, timeline, expired, cadence, row, *rest)
+                        SeriesRows(variable, name, timeline, expired, cadence, row, *rest)
                     )
                     plan.sources.append((number, stored.name))
                 if count:

@@ -76,7 +76,7 @@ class Plans:
                 " them out"
             )
         result = msgspec.structs.replace(plan.site_result, cells={}, off_grid={}, reach={})
-        return Plan(result, plan.slices, plan.past, sources=plan.sources)
+        return Plan(result, plan.slices, plan.past, sources=plan.sources, links=plan.links)
 
     def _prepare(
         self, view: View, keys: Request, before: Prepared | None, *, listing: bool

@@ -28,6 +28,7 @@ class Group:
     timing: Timing
     # From all their streams: a restart that has not reached the times asked still hides those.
     default_names: set[str]
+    variables: list[int] = field(default_factory=list)
     _live_from: dict[str, int] = field(default_factory=dict)  # by stream
 
     def live_from(self, stream: Stream) -> int:
@@ -69,6 +70,7 @@ class Prepared:
                 names = {name for one in streams.of_each_kind() for name in one.default_names}
                 group = Group(asked_of(request, streams), request.timing(stored), names)
                 groups[key] = group
+            group.variables.append(number)
             schedules.add((group, known.cadence))
             variable, precedence, own_keys = (
                 joined(request, stored) if request.join else (stored, 0, None)

@@ -1,0 +1,144 @@
+"""Joins streams end to end, so that thousands of forecast starts are cut and judged as one series.
+
+A chain is a Stream that only a plan knows. Streams with a past to tell stay as they are.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from itertools import compress
+from operator import attrgetter
+
+import numpy as np
+
+from cubelake.catalog.state.extents import AT, EXTENT, FIRST, LENGTH, SPACING
+from cubelake.catalog.state.schema import Schema
+from cubelake.catalog.state.stream import EXPIRED, STRETCH, STRETCH_ROW, Stream
+from cubelake.model.arrays import Ints
+from cubelake.model.run_names import EACH_START, run_name
+from cubelake.model.slices import table_of
+
+FEWEST_LINKS = 8  # Fewer streams are quicker to cut one by one.
+MOST_STEPS = 1 << 18  # in a chain, which is cut without a pause
+_LIVE = np.float64(np.inf).tobytes()
+_NAME, _LAST, _BEGINS = map(attrgetter, ("name", "last", "begins"))
+
+
+def announced_name(stream: Stream) -> str:
+    """The starts of a forecast share one, since their own names follow from their moments."""
+    source, (base, _), names = stream.source, stream.begins, stream.default_names
+    is_start = base == stream.ends[0] and names and source == run_name(names[0], base)
+    return names[0] + EACH_START if is_start else source
+
+
+def chained(
+    streams: list[Stream], variables: Iterable[int], leads: tuple[int, int] | None, most_steps: int
+) -> tuple[list[Stream], dict[str, list[str]]]:
+    """Returns chains and the streams that are in none, and the names of each chain's links.
+
+    A chain has only the tracks of these variables. It may lack steps outside `leads`.
+    """
+    if len(streams) < FEWEST_LINKS:
+        return streams, {}
+    alike = defaultdict[tuple[str, Schema], list[Stream]](list)
+    for stream in sorted(_without_a_past(streams), key=_BEGINS):
+        alike[announced_name(stream), stream.schema].append(stream)
+    chains, links, linked = [], {}, set[str]()
+    for (name, schema), own in alike.items():
+        for row in _rows(own, min(most_steps, MOST_STEPS)):
+            if len(row) >= FEWEST_LINKS:
+                tracks = {place.track for place in map(schema.column_of, variables) if place}
+                linked.update(names := list(map(_NAME, row)))
+                if chain := _joined(row, name, tracks, leads):
+                    chains.append(chain)
+                    links[chain.name] = names
+    return chains + [one for one in streams if one.name not in linked], links
+
+
+def _without_a_past(streams: list[Stream]) -> Iterator[Stream]:
+    """Those of which no field has ever been hidden or left over, and no step has expired."""
+    plain = [s for s in streams if s.first_kept == 1 <= s.last and not (s.hidings or s.leftovers)]
+    expiries = list(map(attrgetter("expiries"), plain))
+    expired = np.flatnonzero(np.frombuffer(b"".join(expiries), "<f8") == EXPIRED)
+    is_live = np.ones(len(plain), bool)
+    is_live[(_counts(expiries, 8).cumsum()).searchsorted(expired, "right")] = False
+    return compress(plain, is_live.tolist())
+
+
+def _rows(streams: list[Stream], most_steps: int) -> Iterator[list[Stream]]:
+    """In a row, each stream begins after the one before has ended. One that overlaps is in none."""
+    row, steps = streams[:1], streams[0].last
+    for stream in streams[1:]:
+        if stream.begins > row[-1].ends:
+            if steps + stream.last > most_steps:
+                yield row
+                row, steps = [], 0
+            row.append(stream)
+            steps += stream.last
+    yield row
+
+
+def _joined(
+    row: list[Stream], name: str, tracks: set[int], leads: tuple[int, int] | None
+) -> Stream | None:
+    packed = list(map(attrgetter("stretches"), row))
+    stretches = np.frombuffer(b"".join(packed), STRETCH_ROW).copy()
+    owner = np.arange(len(row)).repeat(_counts(packed, STRETCH.size))
+    ends = np.fromiter(map(_LAST, row), np.int64, len(row)) + 1
+    # A snapshot's stream may have stretches and extents beyond its last step.
+    firsts, following = stretches["first"], np.append(stretches["first"][1:], 1)
+    counts = (np.where(following > 1, following, ends[owner]).clip(max=ends[owner]) - firsts).clip(
+        0
+    )
+    starts, stops = (
+        _steps_within(stretches, counts, owner, leads) if leads else (ends * 0 + 1, ends)
+    )
+    shifts = (stops - starts).cumsum() - stops + 1  # from each stream's sequences to the chain's
+    if not (last := int((stops - starts).sum())):
+        return None
+    skipped = (starts[owner] - firsts).clip(0)
+    is_kept = skipped < np.minimum(counts, stops[owner] - firsts)
+    stretches["base"] += skipped * stretches["base_stride"]
+    stretches["lead"] += skipped * stretches["lead_stride"]
+    stretches["first"] += skipped + shifts[owner]
+    chain = Stream(f"{row[0].name}\nand on", last, schema=row[0].schema, simulation=name)
+    chain.stretches, chain.expiries = stretches[is_kept].tobytes(), _LIVE * last
+    chain.begins, chain.ends = chain.moment(1), chain.moment(last)
+    chain.tracks = tuple(
+        _joined_track([one.tracks[at] for one in row], starts, stops, shifts)
+        if at in tracks
+        else b""
+        for at in range(max(tracks) + 1)
+    )
+    return chain
+
+
+def _steps_within(
+    stretches: np.ndarray, counts: Ints, owner: Ints, leads: tuple[int, int]
+) -> tuple[Ints, Ints]:
+    """For each stream, a range of sequences that holds all its steps with such a lead."""
+    firsts, lead, stride = stretches["first"], stretches["lead"], stretches["lead_stride"]
+    # A stretch whose lead falls is taken whole, and so is one with a single lead that fits.
+    rises, is_whole = stride > 0, (stride < 0) | ((leads[0] <= lead) & (lead <= leads[1]))
+    start = np.where(rises, -((lead - leads[0]) // stride.clip(1)), 0).clip(0, counts)
+    stop = np.where(rises, (leads[1] - lead) // stride.clip(1) + 1, counts * is_whole)
+    stop = stop.clip(0, counts)
+    heads, has_any = np.flatnonzero(firsts == 1), start < stop
+    stops = np.maximum.reduceat(np.where(has_any, firsts + stop, 1), heads)
+    return np.minimum.reduceat(np.where(has_any, firsts + start, stops[owner]), heads), stops
+
+
+def _joined_track(tracks: list[bytes], starts: Ints, stops: Ints, shifts: Ints) -> bytes:
+    """Each one's extents in its steps [start, stop), shifted."""
+    table = table_of(b"".join(tracks)).copy()
+    owner = np.arange(len(tracks)).repeat(_counts(tracks, EXTENT.size))
+    first, spacing = table[:, FIRST], table[:, SPACING]
+    skipped = (-((first - starts[owner]) // spacing)).clip(0)
+    table[:, LENGTH] = np.minimum(-((first - stops[owner]) // spacing), table[:, LENGTH]) - skipped
+    table[:, FIRST] += skipped * spacing + shifts[owner]
+    table[:, AT] += skipped
+    table[table[:, LENGTH] == 1, SPACING] = 1
+    return table[table[:, LENGTH] > 0].tobytes()
+
+
+def _counts(packed: list[bytes], size: int) -> Ints:
+    return np.fromiter(map(len, packed), np.int64, len(packed)) // size
