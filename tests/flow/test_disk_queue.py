@@ -14,7 +14,7 @@ from cubelake.flow.disk_queue import (
     disk_user,
     take_turn,
 )
-from cubelake.flow.hedging import hedge_delay
+from cubelake.gateway.reading.fetching.fanout import FIRST_LOOK
 from tests.flow.spindles import HeldDisk, Spindles
 
 
@@ -117,7 +117,7 @@ def test_a_healthy_disks_usual_waits_start_no_hedge(count, seek):
         return disk.points(100, reads=8)
 
     waits = disk.run(main)
-    assert waits[-1] < hedge_delay(0, disk.queue.longest_wait) < 0.05 + 2 * waits[-1]
+    assert waits[-1] < FIRST_LOOK + disk.queue.longest_wait < 0.05 + 2 * waits[-1]
 
 
 def test_a_disk_that_is_held_to_a_known_rate_is_kept_from_stopping():

@@ -14,18 +14,22 @@ import numpy as np
 
 from cubelake.catalog.state.volume_rows import Stripe, Volume
 from cubelake.errors import Overloaded
-from cubelake.gateway.coordinator.admission import Admission
+from cubelake.flow.admission import Ticket
+from cubelake.flow.spent import Spent
+from cubelake.gateway.coordinator.admission import Admission, waited
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.reading.fetching.reader import FieldReader
+from cubelake.host.process import request_id
 from cubelake.model.slices import VOLUME, table_of
-from cubelake.node.calls import Holders, Read, Tiles
+from cubelake.node.calls import Holders, ListWaits, Read, Tiles
+from cubelake.node.shards.awaiting import Awaiting
 from cubelake.runtime import runtime
 from cubelake.sealed.head import WHOLE_GRID
 from cubelake.transport import Reply
 from tests.gateway.placement.paper_site import PaperSite
 
-DISKS, STEPS, FIELD_COST = 4, 1000, 2e-5  # of a machine; of a stripe; as a gateway estimates it
-READ, LEND = 4e-3, 1.5e-3  # seconds of a machine, for one stripe
+DISKS, STEPS, FIELD_COST = 4, 1000, 4e-6  # of a machine; of a stripe; as a gateway estimates it
+READ, LEND, TELL = 4e-3, 1.5e-3, 1e-4  # seconds of a machine: for one stripe, and for ListWaits
 
 
 class Machine:
@@ -33,13 +37,13 @@ class Machine:
         self.free, self.worked = 0.0, 0.0
         self.slowness = 1.0
         self.stopped, self.period = 0.0, 1.0  # It stands still for the start of each period.
+        self.awaiting = Awaiting()
 
-    def work(self, seconds):
-        """Returns when that will be done."""
-        start = max(self.free, runtime().monotonic())
+    async def work(self, seconds):
+        start = max(self.free, now := runtime().monotonic())
         start += max(0.0, self.stopped - start % self.period)
         self.free, self.worked = start + seconds * self.slowness, self.worked + seconds
-        return self.free
+        await asyncio.sleep(self.free - now)
 
 
 class Site:
@@ -47,79 +51,100 @@ class Site:
         self._rng, self._data = random.Random(0), data
         self.machines = [Machine() for _ in range(machines)]
         self.capacity = 1 / READ  # Each request reads as many stripes as there are machines.
-        self._stripes = [
+        self.disk_delays = Counter()  # seconds that each of a disk's reads takes
+        self.stripes = [
             [(first + at) % machines * DISKS + self._rng.randrange(DISKS) for at in range(machines)]
             for first in range(machines)
         ]
-        self._presences = [SimpleNamespace(overdue=None) for _ in range(gateways)]
-        self._gateways = [self._gateway(own) for own in self._presences]
+        self._gateways = [self._gateway(gateways) for _ in range(gateways)]
 
-    async def offer(self, rate, seconds):
+    async def offer(self, rate, seconds, **terms):
         """Returns the waits of the answered requests, and the counts of the refused."""
         waits, refused, end = [], Counter(), runtime().monotonic() + seconds
+
+        async def ask():
+            began = runtime().monotonic()
+            try:
+                await self.ask(str(self._rng.random()), **terms)
+            except Overloaded as refusal:
+                refused[str(refusal)] += 1
+            else:
+                waits.append(runtime().monotonic() - began)
+
         async with asyncio.TaskGroup() as asking:
-            asking.create_task(self._tell_siblings(end))
             while runtime().monotonic() < end:
-                asking.create_task(self._ask(waits, refused))
+                asking.create_task(ask())
                 await asyncio.sleep(self._rng.expovariate(rate))
         return waits, refused
 
-    def _gateway(self, presence):
+    async def ask(self, name, *, analyst=None, stripes=None, cell=None, is_large=False):
+        cell = self._rng.randrange(1000) if cell is None else cell
+        admission, reader = self._rng.choice(self._gateways)
+        cells = np.array([cell, cell + 1]).tobytes()
+        call = Read("values", b"", cells, grid_cells=1000, analyst=analyst or name)
+        numbers = enumerate(stripes or range(len(self.stripes)))
+        slices = np.array([(n + 1, 0, 0, STEPS, 1, at * STEPS) for at, n in numbers])
+        request_id.set(name)
+        async with admission.opening(call.analyst) as opening:
+            if is_large:
+                admission.admit_large(opening)
+            reader.admit(Ticket.of(name, waited(), is_large=is_large), [(call, slices, FIELD_COST)])
+            (await reader.read(call, slices, FIELD_COST, bulk=False)).insist()
+
+    def kill(self, machine):
+        for _, reader in self._gateways:
+            for node in reader._nodes.named(f"m{machine}"):
+                node.up = False
+
+    def _gateway(self, gateways):
         paper, data = PaperSite(len(self.machines) * DISKS), self._data
         stripe = Stripe(data, 0, (), tuple(WHOLE_GRID * n // data for n in range(1, data)), 1)
-        for number, disks in enumerate(self._stripes, 1):
+        for number, disks in enumerate(self.stripes, 1):
             names = tuple(f"n{disk}" for disk in disks)
             paper.state.put_volume(number, Volume(names, 1, None, fields=STEPS, stripe=stripe))
         for disk, node in enumerate(paper.nodes.by_disk.values()):
             node.section = msgspec.structs.replace(node.section, name=f"m{disk // DISKS}")
             node.machine = node.section.name
             node.reads = SimpleNamespace(begin=partial(self._begin, disk))
-        others = [
-            SimpleNamespace(up=True, presence=p) for p in self._presences if p is not presence
-        ]
+        paper.nodes.kept.clear()
+        paper.nodes.waits.share_among(gateways)
         metrics = SimpleNamespace(fan_out=SimpleNamespace(observe=lambda _: None))
-        locator, gateways = Locator(paper, paper.nodes, None), SimpleNamespace(siblings=others)
-        reader = FieldReader(paper, paper.nodes, gateways, locator, metrics)
-        return Admission(reader.gate), reader
+        locator = Locator(paper, paper.nodes, None)
+        return Admission(), FieldReader(paper, paper.nodes, locator, metrics)
 
-    async def _tell_siblings(self, end):
-        while runtime().monotonic() < end:
-            for presence, (_, reader) in zip(self._presences, self._gateways, strict=True):
-                presence.overdue = reader.overdue()
-            await asyncio.sleep(0.5)
+    def _begin(self, disk, call, bundling=None):
+        serve = self._tell if isinstance(call, ListWaits) else self._read
+        return asyncio.ensure_future(serve(disk, call))
 
-    async def _ask(self, waits, refused):
-        began, cell = runtime().monotonic(), self._rng.randrange(1000)
-        (admission, reader), name = self._rng.choice(self._gateways), str(self._rng.random())
-        cells = np.array([cell, cell + 1]).tobytes()
-        call = Read("values", b"", cells, grid_cells=1000, analyst=name)
-        slices = np.array([(n + 1, 0, 0, STEPS, 1, n * STEPS) for n in range(len(self._stripes))])
-        try:
-            async with admission.opening(name):
-                if reader.turns_away(name, bulk=False):
-                    raise Overloaded("the nodes are too busy", retry_after=1.0)
-                with reader.ration.serving(name):
-                    (await reader.read(call, slices, FIELD_COST, bulk=False)).insist()
-        except Overloaded as refusal:
-            refused[str(refusal)] += 1
-        else:
-            waits.append(runtime().monotonic() - began)
+    async def _tell(self, disk, call):
+        await (machine := self.machines[disk // DISKS]).work(TELL)
+        return Reply(await machine.awaiting.tell(call, b""))
 
-    def _begin(self, disk, call, bundling):
-        loop, own = asyncio.get_running_loop(), self.machines[disk // DISKS]
-        reply, numbers = loop.create_future(), table_of(call.slices)[:, VOLUME].tolist()
-        shard, gathered = memoryview(call.ranges).cast("q")[0] * self._data // 1000, loop.time()
+    async def _read(self, disk, call):
+        shard, helpers = memoryview(call.ranges).cast("q")[0] * self._data // 1000, []
         for holders in msgspec.msgpack.decode(call.holders, type=list[Holders]):
-            if (disks := self._stripes[holders.stripes[0] - 1])[shard] != disk:
-                others = [at for at, one in enumerate(disks) if at != shard and one != disk]
-                others.sort(key=lambda at: (at in holders.slow, self._rng.random()))
-                helpers = [disks[at] // DISKS for at in others if holders.sources[at]]
-                ends = (self.machines[one].work(LEND) for one in helpers[: self._data - 1])
-                gathered = max(own.work(LEND), gathered, *ends)
+            if (disks := self.stripes[holders.stripes[0] - 1])[shard] != disk:
+                helpers += [disks[at] for at in self._helpers(holders, shard, disks.index(disk))]
+        began = runtime().monotonic()
+        await asyncio.gather(*(self._lend(disk, helper) for helper in helpers))
+        spent = Spent(helpers=runtime().monotonic() - began)
+        await self._work(disk, READ * len(table_of(call.slices)[:, VOLUME]))
+        return Reply(Tiles([], spent=spent), [])
 
-        def answer():
-            if not reply.done():
-                reply.set_result(Reply(Tiles([]), []))
+    def _helpers(self, holders, shard, own):
+        others = [at for at, one in enumerate(holders.sources) if one and at != shard]
+        if len(others) < self._data:
+            return [shard]
+        busy = [*holders.busy, *holders.slow]
+        rank = {at: place for place, at in enumerate(busy, 1)} | {own: -1}
+        return sorted(others, key=lambda at: rank.get(at, 0) + self._rng.random())[: self._data]
 
-        loop.call_at(gathered, lambda: loop.call_at(own.work(READ * len(numbers)), answer))
-        return reply
+    async def _lend(self, disk, helper):
+        awaiting = self.machines[disk // DISKS].awaiting
+        with awaiting.call(f"n{disk}", f"n{helper}", LEND, bulk=False):
+            await self._work(helper, LEND)
+
+    async def _work(self, disk, seconds):
+        await self.machines[disk // DISKS].work(seconds)
+        if delay := self.disk_delays[disk]:
+            await asyncio.sleep(delay)

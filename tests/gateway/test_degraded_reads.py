@@ -8,9 +8,9 @@ from types import SimpleNamespace
 import numpy as np
 
 from cubelake.catalog.state.volume_rows import Stripe, Volume
-from cubelake.flow.overload import Backlog
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.reading.fetching.fanout import NOBODY, Fanout
+from cubelake.membership.waits import Verdict
 from cubelake.node.calls import Read
 from cubelake.sealed.head import WHOLE_GRID
 from tests.gateway.placement.paper_site import A_POINT, PaperSite
@@ -29,17 +29,17 @@ async def send_points(count, down=(), slow=()):
         node.reads = SimpleNamespace(begin=lambda *_: asyncio.Future())
     for node in site.nodes.holding(down):
         node.up = False
-    site.nodes.gone_round = lambda: site.nodes.holding(slow)
-    call = Read("values", b"", np.array([0, 1]).tobytes(), grid_cells=1000)
-    fanout = Fanout(
-        site, site.nodes, Locator(site, site.nodes, None), None, Backlog(), call, A_POINT
+    site.nodes.waits.verdict = lambda **_: Verdict(
+        0.1, dict.fromkeys(site.nodes.holding(slow), 1), []
     )
+    call = Read("values", b"", np.array([0, 1]).tobytes(), grid_cells=1000)
+    fanout = Fanout(site, site.nodes, Locator(site, site.nodes, None), None, call, A_POINT)
     slices = np.array([(n + 1, 0, 0, STEPS, 1, n * STEPS) for n in range(STRIPES)])
     sent = [
         [fanout._send(node, own, NOBODY) for node, own in fanout._assign(slices, NOBODY).items()]
         for _ in range(count)
     ]
-    return sent, fanout._hedging(sent[0][0]).delay
+    return sent, sent[0][0].pending.due - sent[0][0].began
 
 
 def test_a_rebuild_is_given_the_time_of_a_read_of_each_data_shard():

@@ -9,16 +9,12 @@ from types import SimpleNamespace
 import pytest
 
 from cubelake.errors import Overloaded
-from cubelake.flow.gate import Gate
-from cubelake.flow.hedging import HedgeBudget, Hedging, first_of
-from cubelake.flow.machine_waits import MachineWaits
-from cubelake.flow.overload import Backlog, Door, Restraint
-from cubelake.flow.silence import Silences
-from cubelake.flow.stragglers import Stragglers
+from cubelake.flow.admission import Load, Ticket, on_reaching_machines
 from cubelake.gateway.coordinator.admission import AWAITING_SITES, Admission, Quota
-from cubelake.gateway.reading.fetching.fanout import LOOKS_GROW, Watch
+from cubelake.host.process import request_id
+from cubelake.membership.waits import EXTRA_RATE, EXTRA_SHARE, MOST_SAVED
 from cubelake.runtime import runtime
-from tests.gateway.paper_machines import READ, Site
+from tests.gateway.paper_machines import DISKS, LEND, READ, Site
 
 CAPACITY, AREA_COST = 20, 8  # points a second, and those that one area displaces
 
@@ -30,14 +26,14 @@ def run(monkeypatch):
 
     class Skipping(selectors.DefaultSelector):
         def select(self, timeout=None):
-            clock.now += timeout
+            clock.now += timeout or 0.0
             return []
 
     loop = asyncio.SelectorEventLoop(Skipping())
     loop.time = lambda: clock.now
     monkeypatch.setattr(type(runtime()), "monotonic", lambda _: clock.now)
-    yield loop.run_until_complete
-    loop.close()
+    with asyncio.Runner(loop_factory=lambda: loop) as runner:
+        yield runner.run
 
 
 async def offer(*phases, counted_from=None):
@@ -54,10 +50,11 @@ async def offer(*phases, counted_from=None):
 
     async def ask(analyst, kind):
         began, outcome = clock(), "answered"
+        request_id.set(analyst)
         try:
             async with admission.opening(analyst) as opening:
-                admission.put_points_first(opening, is_point=kind == "point")
                 if kind == "area":
+                    admission.admit_large(opening)
                     place = await admission.places["small"].wait_for(analyst)
                 await work(1)
             if kind == "area":
@@ -82,7 +79,7 @@ def test_past_its_capacity_the_lake_answers_points_and_refuses_the_rest_at_once(
     assert len(waits["point", "answered"]) > 0.75 * CAPACITY * 30
     assert max(waits["point", "answered"]) < 2
     assert max(waits["point", "refused"]) == 0
-    assert 0 < len(waits["area", "answered"]) < len(waits["area", "refused"])
+    assert len(waits["area", "answered"]) < len(waits["area", "refused"])
 
 
 def test_nothing_is_refused_soon_after_an_overload(run):
@@ -113,6 +110,7 @@ async def points(rate, seconds, answer):
     async def ask(number):
         await asyncio.sleep(number / rate)
         began = runtime().monotonic()
+        request_id.set(f"request-{number}")
         with contextlib.suppress(Overloaded):
             await answer(f"analyst-{number}")
             return runtime().monotonic() - began
@@ -153,36 +151,21 @@ def test_slow_disks_that_a_crowd_makes_no_slower_are_no_overload(run):
 
     async def answer(analyst):
         async with admission.opening(analyst):
+            on_reaching_machines.get()()
             await asyncio.sleep(0.7)
 
     assert run(points(35, 20, answer))[350:] == [pytest.approx(0.7)] * 350
 
 
-@pytest.mark.parametrize("round_trip", [0.0, 0.6])
-def test_a_busy_site_is_sent_only_what_it_can_do(run, round_trip):
-    far, nodes, restraint, sent = Gate(), asyncio.Lock(), Restraint(), []
-
-    async def answer(analyst):
-        if restraint.turns_away():
-            raise Overloaded("")
-        sent.append(runtime().monotonic())
-        with restraint.calling():
-            await asyncio.sleep(round_trip)
-            async with far.reading(analyst), nodes:
-                await asyncio.sleep(1 / CAPACITY)
-
-    waits = [wait for wait in run(points(5 * CAPACITY, 40, answer))[2000:] if wait]
-    assert len(waits) == sum(at >= 20 for at in sent) > 0.95 * CAPACITY * 20
-    assert max(waits) < 0.7 + round_trip
-    assert None not in run(points(CAPACITY / 2, 10, answer))
-
-
 def test_a_long_line_that_moves_quickly_is_no_overload(run):
     async def scenario():
-        door = Door(patience=0.5)
-        for _ in range(5000):
-            door.note_served()
-            assert door.lets_in(400)
+        load = Load(fewest=1, patience=0.2)
+        for number in range(160):
+            load.enter(str(number))
+        for number in range(5000):
+            load.leave(str(number), served=True)
+            assert not load.refuses(Ticket.of(str(number)))
+            load.enter(str(number + 160))
             await asyncio.sleep(0.001)
 
     run(scenario())
@@ -194,6 +177,7 @@ def test_large_answers_do_not_pile_up_either(run):
 
         async def ask(analyst):
             began = runtime().monotonic()
+            request_id.set(analyst)
             with contextlib.suppress(Overloaded):
                 place = await places.wait_for(analyst)
                 waits.append(runtime().monotonic() - began)
@@ -209,88 +193,6 @@ def test_large_answers_do_not_pile_up_either(run):
     waits = run(scenario())
     assert len(waits) > 400
     assert max(waits) < 5
-
-
-@pytest.mark.parametrize(("is_silent", "outcome"), [(True, "elsewhere"), (False, "here")])
-def test_calls_that_pile_up_excuse_a_node_only_while_it_answers_some(run, is_silent, outcome):
-    class Node:
-        section = SimpleNamespace(name="node")
-        read_at = property(lambda _: -1 if is_silent else runtime().monotonic())
-
-    node, stragglers, budget = Node(), Stragglers(), HedgeBudget()
-    nodes = SimpleNamespace(
-        waits=MachineWaits(lambda: 3),
-        stragglers=stragglers,
-        silences=Silences(),
-        gone_round=lambda: stragglers.worst(runtime().monotonic()),
-    )
-    while budget.spend():
-        pass
-
-    async def read():
-        watch = Watch(nodes, node, runtime().monotonic(), 5.0, is_small=True)
-        hedging = Hedging(0.05, LOOKS_GROW, is_useful=watch.is_late, is_free=watch.is_stuck)
-        attempts = [lambda: asyncio.sleep(0.4, "here"), lambda: asyncio.sleep(0, "elsewhere")]
-        return await first_of(attempts, hedging, budget)
-
-    async def crowd():
-        return await asyncio.gather(*(read() for _ in range(100)))
-
-    assert Counter(run(crowd())) == {outcome: 100}
-
-
-def test_fewer_large_answers_run_while_a_crowd_is_slow(run):
-    async def scenario():
-        admission = Admission()
-
-        async def ask(analyst):
-            async with admission.opening(analyst):
-                await asyncio.sleep(1)
-
-        async with asyncio.TaskGroup() as asking:
-            for number in range(100):
-                asking.create_task(ask(f"analyst-{number}"))
-        return [admission.places["small"].take_if_free(f"analyst-{n}") for n in range(48)]
-
-    assert sum(map(bool, run(scenario()))) < 12
-
-
-@pytest.mark.parametrize(
-    ("analysts", "takes", "is_behind"), [(3, 5, True), (2, 5, False), (3, 1.8, False)]
-)
-def test_only_a_crowds_work_that_stays_overdue_is_a_backlog(run, analysts, takes, is_behind):
-    async def scenario():
-        backlog, looks = Backlog(), []
-
-        async def read(number):
-            with backlog.awaiting(f"analyst-{number % analysts}", 1.0):
-                await asyncio.sleep(takes)
-
-        reads = asyncio.gather(*map(read, range(20)))
-        while not reads.done():
-            looks.append(backlog.is_behind(crowd=3))
-            await asyncio.sleep(0.1)
-        return any(looks), backlog.is_behind(crowd=3)
-
-    assert run(scenario()) == (is_behind, False)
-
-
-@pytest.mark.parametrize(
-    ("here", "elsewhere", "is_behind"),
-    [("a", "bc", True), ("ab", "abab", False), ("", "abc", False)],
-)
-def test_the_gateways_of_a_site_count_each_late_analyst_once(run, here, elsewhere, is_behind):
-    async def scenario():
-        backlog = Backlog()
-        with contextlib.ExitStack() as reads:
-            for analyst in here:
-                reads.enter_context(backlog.awaiting(analyst, 1.0))
-            for _ in range(30):
-                backlog.is_behind(3, elsewhere)
-                await asyncio.sleep(0.1)
-            return backlog.is_behind(3, elsewhere)
-
-    assert run(scenario()) == is_behind
 
 
 def test_answers_that_began_first_do_not_keep_all_the_reading_ahead():
@@ -354,3 +256,117 @@ def test_a_passing_stall_does_not_have_its_machine_gone_round(run):
     assert not refused
     needed = len(waits) * READ * len(site.machines)
     assert sum(machine.worked for machine in site.machines) < 1.2 * needed
+
+
+def test_a_paused_machine_holds_up_only_the_reads_of_its_first_moments(run):
+    site = Site(13, 10, 4)
+    site.machines[0].stopped, site.machines[0].period = 3.0, 100.0
+    waits, refused = run(site.offer(0.4 * site.capacity, 3))
+    assert not refused
+    assert max(waits) < 0.4
+    assert max(waits[len(waits) // 4 :]) < 0.1
+
+
+def test_one_slow_disk_is_gone_round_and_its_machines_other_disks_are_not(run):
+    site = Site(13, 10, 2)
+    site.disk_delays[site.stripes[0][0]] = 5.0
+    waits, refused = run(site.offer(0.2 * site.capacity, 5))
+    assert not refused
+    assert max(waits) < 0.4
+    assert site.machines[0].worked > 0.5 * site.machines[1].worked
+
+
+@pytest.mark.parametrize("fault", ["paused machine", "slow disk"])
+def test_a_rebuild_goes_round_a_helper_that_no_gateway_has_called(run, fault):
+    site = Site(13, 10, 1)
+    site.kill(0)
+    for helper in site.stripes[0][4], site.stripes[0][9]:
+        if fault == "slow disk":
+            site.disk_delays[helper] = 5.0
+        else:
+            site.machines[helper // DISKS].stopped = site.machines[helper // DISKS].period = 5.0
+    waits, refused = run(site.offer(10, 3, stripes=[0], cell=0))
+    assert not refused
+    assert max(waits) < 0.8
+
+
+def test_going_round_adds_only_its_share_to_the_work(run):
+    """Every request needs the paused machine, so going round it would take ten times the reads."""
+    site = Site(13, 10, 1)
+    site.machines[0].stopped, site.machines[0].period = 20.0, 100.0
+    waits, _ = run(site.offer(100, 20, stripes=[0], cell=0))
+    helping = sum(machine.worked for machine in site.machines[1:]) / (LEND + READ / 10)
+    assert 0.5 < helping / (MOST_SAVED + 20 * EXTRA_RATE + (1 + EXTRA_SHARE) * len(waits)) < 1
+
+
+def test_a_full_machine_gets_only_the_requests_refused_that_need_it(run):
+    site = Site(7, 6, 1)
+    site.kill(6)  # Nothing can be gone round.
+    site.machines[0].slowness = 100
+
+    async def both():
+        offers = (site.offer(50, 6, stripes=[number], cell=0) for number in (0, 1))
+        return await asyncio.gather(*offers)
+
+    (_, needing_it), (waits, others) = run(both())
+    assert needing_it.total() > 200
+    assert not others
+    assert max(waits) < 0.1
+
+
+def test_a_sites_nodes_refuse_large_answers_before_points(run):
+    site = Site(6, 4, 2)
+
+    def offer(share, is_large):
+        return site.offer(share * site.capacity, 5, is_large=is_large)
+
+    async def scenario():
+        start = asyncio.gather(offer(0.7, is_large=False), offer(0.8, is_large=True))
+        await asyncio.sleep(5)
+        return await asyncio.gather(offer(0.7, is_large=False), offer(0.8, is_large=True), start)
+
+    (points, refused_points), (areas, refused_areas), _ = run(scenario())
+    assert refused_points.total() < 0.01 * len(points)
+    assert refused_areas.total() > len(areas) > 0
+
+
+def test_sites_that_are_all_full_refuse_mostly_the_same_requests(run):
+    sites = [Site(6, 4, gateways) for gateways in (2, 3, 4)]
+
+    async def answer(analyst):
+        asked = (site.ask(analyst) for site in sites)
+        for refusal in filter(None, await asyncio.gather(*asked, return_exceptions=True)):
+            raise refusal
+
+    capacity = sites[0].capacity
+    waits = run(points(3 * capacity, 10, answer))
+    assert sum(map(bool, waits[len(waits) // 2 :])) > 0.8 * 5 * capacity
+
+
+def test_a_sites_nodes_recover_within_two_seconds_of_an_overload(run):
+    site = Site(6, 4, 4)
+
+    async def scenario():
+        overload = asyncio.create_task(site.offer(2 * site.capacity, 6))
+        await asyncio.sleep(6)
+        recovery = asyncio.create_task(site.offer(0.7 * site.capacity, 2))
+        await asyncio.sleep(2)
+        return await site.offer(0.7 * site.capacity, 2), await overload, await recovery
+
+    (waits, refused), (answered, _), _ = run(scenario())
+    assert len(answered) > 0.9 * 6 * site.capacity
+    assert not refused
+    assert max(waits) < 0.1
+
+
+def test_a_greedy_analyst_gets_nobody_else_refused(run):
+    site = Site(6, 4, 4)
+
+    async def both():
+        greedy = site.offer(3 * site.capacity, 6, analyst="greedy")
+        return await asyncio.gather(greedy, site.offer(0.3 * site.capacity, 6))
+
+    (_, of_the_greedy), (waits, refused) = run(both())
+    assert set(of_the_greedy) == {"too many requests are waiting"}
+    assert not refused
+    assert max(waits) < 0.3

@@ -10,8 +10,6 @@ from cubelake.errors import PeerBug, Unavailable
 from cubelake.flow.tasks import abandon
 
 T = TypeVar("T")
-REBUILD_COST = 10  # reads, at most, that rebuilding one from parity takes
-LEAST_DELAY = 0.04  # of a read's hedge
 Attempt = Callable[[], Awaitable[T]]
 
 
@@ -26,9 +24,7 @@ class Hedging(msgspec.Struct, frozen=True):
     delay: float  # without an answer, before another attempt joins in
     growth: float = 1.0  # of that delay, each time
     retry_pause: float = 0.0  # after a failure
-    is_useful: Callable[[], bool] | None = None  # asked before each hedge is paid for
     is_free: Callable[[], bool] | None = None  # It replaces a stuck attempt, and adds no load.
-    elapsed: float = 0.0  # of the first delay, if the first attempt is under way already
 
     def due(self, progress: Progress) -> float:
         """When the next attempt should start."""
@@ -39,14 +35,13 @@ class Hedging(msgspec.Struct, frozen=True):
 class HedgeBudget:
     """Hedges are earned by first attempts, so that overload does not double itself."""
 
-    MOST_SAVED = 50.0
+    SHARE, MOST_SAVED = 0.1, 50.0
 
-    def __init__(self, cost: int = 1) -> None:
-        """`cost`: of a hedge, in first attempts. Hedges then add a tenth to the load."""
-        self._share, self._saved = 0.1 / cost, self.MOST_SAVED
+    def __init__(self) -> None:
+        self._saved = self.MOST_SAVED
 
     def earn(self, attempts: float = 1) -> None:
-        self._saved = min(self._saved + attempts * self._share, self.MOST_SAVED)
+        self._saved = min(self._saved + attempts * self.SHARE, self.MOST_SAVED)
 
     def spend(self) -> bool:
         if self._saved < 1:
@@ -64,11 +59,6 @@ class Pace:
 
     def observe(self, *, late: bool) -> None:
         self.ratio = min(max(self.ratio * (1.2 if late else 0.98), 0.02), 20.0)
-
-
-def hedge_delay(expected: float, disk_wait: float) -> float:
-    """For a read whose p90 is that. A healthy disk may now and then keep it for `disk_wait`."""
-    return LEAST_DELAY + 3 * expected + disk_wait
 
 
 def first_of(
@@ -109,7 +99,7 @@ class _Race(msgspec.Struct, Generic[T]):
         caller = self.caller = asyncio.current_task()
         assert caller
         cancellations = caller.cancelling()
-        self.timer = loop.call_later(self.hedging.delay - self.hedging.elapsed, self._start_next)
+        self.timer = loop.call_later(self.hedging.delay, self._start_next)
         try:
             try:
                 return await first()
@@ -150,10 +140,8 @@ class _Race(msgspec.Struct, Generic[T]):
         self._proceed(running, waits, failed=False)
 
     def _may_hedge(self) -> bool:
-        is_useful, is_free = self.hedging.is_useful, self.hedging.is_free
-        if not self.budget or (is_free and is_free()):
-            return True
-        return (not is_useful or is_useful()) and self.budget.spend()
+        is_free = self.hedging.is_free
+        return not self.budget or bool(is_free and is_free()) or self.budget.spend()
 
     def _ended(self, hedge: asyncio.Future[T]) -> None:
         if self.caller:

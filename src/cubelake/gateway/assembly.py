@@ -135,12 +135,12 @@ class Gateway:
         catalog.forward = forwarder.place
         self.routes = routes = Routes(gateways)
         locator = Locator(catalog, nodes, gateways)
-        self.reader = reader = FieldReader(catalog, nodes, gateways, locator, self.metrics)
+        self.reader = reader = FieldReader(catalog, nodes, locator, self.metrics)
         self.summaries = summaries = Summaries(catalog, nodes, gateways, routes, settings)
         self._keeper = SummaryKeeper(summaries, gateways, Path(config.locate(name).section.data))
 
         # Requests and subscriptions.
-        self.admission, self.judge = Admission(reader.gate), Judge(threads, summaries)
+        self.admission, self.judge = Admission(), Judge(threads, summaries)
         nearest = Nearest(catalog, gateways, summaries)
         self.coordinator = Shared(routes, threads, self.judge, self.admission, nearest)
         self.directory = Directory(threads, summaries)
@@ -468,5 +468,4 @@ class Gateway:
             applied=(self.catalog.view.generation, self.catalog.view.index),
             losses=None if distant else self._janitor.losses,
             failures=self.background.failures.current(),
-            overdue=None if distant else self.reader.overdue(),
         )

@@ -75,14 +75,20 @@ class Locator:
         return msgspec.msgpack.encode(self._holders(alike, late)) if alike else b""
 
     def _holders(self, alike: dict[Disks, list[int]], late: Container[NodeLink]) -> list[Holders]:
-        by_disk, slow, found = self._nodes.by_disk, self._nodes.gone_round(), []
+        by_disk, waits, found = self._nodes.by_disk, self._nodes.waits, []
+        verdict = waits.verdict()
+        slow = verdict.waits if verdict.waits and waits.can_afford() else ()
         for disks, stripes in alike.items():
             found.append(holders := Holders(stripes, [], []))
+            busy = []
             for at, disk in enumerate(disks):
                 node = by_disk.get(disk or "")
                 holders.sources.append(node.source if node and node.up else None)
                 if node and (node in slow or node in late):
                     holders.slow.append(at)
+                if node and node.section.name in verdict.busy:
+                    busy.append((verdict.busy.index(node.section.name), at))
+            holders.busy = [at for _, at in sorted(busy)]
         return found
 
     def sealed_origins(self, number: int, first: NodeLink | None = None) -> list[Origin]:

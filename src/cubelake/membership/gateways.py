@@ -24,13 +24,6 @@ BULK_LINES = 12  # With four for the first batches, they carry a full basin in o
 BATCH_WINDOW = 2 << 20  # of TCP, on each. Use widens it to the 4 MB that Linux allows.
 
 
-class Overdue(msgspec.Struct):
-    """The analysts whose reads from the site's nodes are, or enough of them to show a crowd."""
-
-    small: list[str]
-    bulk: list[str]
-
-
 class Presence(msgspec.Struct):
     incarnation: int
     ready: bool
@@ -49,7 +42,6 @@ class Presence(msgspec.Struct):
     expiry_limit: float | None = None  # the time by which its site lets fields expire
     knows_no_project: bool = False
     is_sure_of_no_project: bool = False  # None can have begun without its site's knowledge.
-    overdue: Overdue | None = None  # told only within its site
 
 
 class Greet(Call[Presence]):

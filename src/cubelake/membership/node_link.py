@@ -8,7 +8,6 @@ from typing import NamedTuple, TypeVar
 
 from cubelake.config import NodeConfig, Settings
 from cubelake.errors import Unavailable
-from cubelake.flow.decay import Decaying
 from cubelake.membership.lines import Lines
 from cubelake.membership.link import Link
 from cubelake.node.calls import KEEPING_THE_LOG, SourceNode, Vitals, addressee
@@ -18,8 +17,6 @@ from cubelake.spreading import Location
 log = logging.getLogger(__name__)
 
 SHUN_FOR = 5.0
-FORGIVE_IN = 10.0  # the half-life of a slow read's mark against a node
-CALL_COST = 0.005
 LAG_SECONDS, LAG_RATIO, AVOID_FOR = 0.25, 10, 60.0  # of a write, against its fastest copy
 T = TypeVar("T")
 # What `Nodes` may keep the consequences of. The other vitals differ from one heartbeat to the next.
@@ -84,14 +81,12 @@ class NodeLink(Link):
         self.wishes: tuple[str, ...] = ()  # names for its disk, while that is not enrolled
         self.usual_disk = UsualDisk()
         self.reading = 0.0  # the cost of reads in flight
-        self.read_at = -math.inf  # when it last answered one
         self.clock_lead = -math.inf  # of its time of day over this process's monotonic clock
         self.on_new_index: Callable[[], object] = lambda: None  # of the catalog, in its vitals
         self.on_news: list[Callable[[], object]] = []  # It has other vitals, or is down.
         self._beat = beat
         self._shunned_until = self._lagging_until = self._lag = 0.0
         self.wrote_at = self._overdue_at = -math.inf  # when a write last ended well, or was late
-        self._log_slowness = Decaying(FORGIVE_IN)
 
     @property
     def domain(self) -> str:
@@ -254,15 +249,6 @@ class NodeLink(Link):
         if seconds >= self._lag or runtime().monotonic() >= self._lagging_until:
             self._lag, self._lagging_until = seconds, runtime().monotonic() + AVOID_FOR
             self.on_change(self)
-
-    def slowness(self) -> float:
-        """How many times longer than expected its reads have taken lately; at least 1."""
-        return math.exp(self._log_slowness.at(runtime().monotonic()))
-
-    def observe(self, took: float, expected: float, *, finished: bool) -> None:
-        ratio, before = max(1.0, took / (expected + CALL_COST)), self.slowness()
-        if finished or ratio > before:
-            self._log_slowness.set(math.log((before + ratio) / 2), runtime().monotonic())
 
     def shun(self) -> None:
         """It failed a write, though it may still answer heartbeats."""

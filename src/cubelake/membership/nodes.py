@@ -13,10 +13,7 @@ from msgspec.structs import replace
 
 from cubelake.config import NodeConfig, Settings, SiteConfig
 from cubelake.errors import Unavailable
-from cubelake.flow.hedging import REBUILD_COST, HedgeBudget, Pace
-from cubelake.flow.machine_waits import MachineWaits
-from cubelake.flow.silence import Silences
-from cubelake.flow.stragglers import Stragglers
+from cubelake.flow.hedging import HedgeBudget, Pace
 from cubelake.host.process import Background
 from cubelake.membership.belonging import FORKED, UNPROVEN
 from cubelake.membership.clocks import SiteClock
@@ -27,8 +24,10 @@ from cubelake.membership.machine_link import MachineLink
 from cubelake.membership.node_link import NodeLink, UsualDisk
 from cubelake.membership.recognition import POLL, Recogniser
 from cubelake.membership.register import Claim, Enrolled, Register, assign_disks, new_disk_name
+from cubelake.membership.waits import Waits
 from cubelake.node.calls import NO_HISTORY, Pulse, StoreClaim, Vitals
 from cubelake.placement import SiteHealth
+from cubelake.placement.sealed import code_for
 from cubelake.runtime import runtime
 from cubelake.spreading import Breadth, domains_of_nodes, flash_tier
 from cubelake.transport import Credentials
@@ -68,10 +67,7 @@ class Nodes:
     ) -> None:
         """`gateway` is the name of this process."""
         self.site = site
-        self.hedges, self.rebuilds = HedgeBudget(), HedgeBudget(REBUILD_COST)
-        self.stragglers = Stragglers[NodeLink](lambda disk: disk.machine or disk)
-        self.silences = Silences()
-        self.waits = MachineWaits(lambda: len(self._one_of_each()))
+        self.waits, self.write_hedges = Waits(self), HedgeBudget()
         self._usual_disk, self._judged_disks = UsualDisk(), -math.inf
         # By kind of read. Sealing and the page cache move it a hundredfold.
         self.read_paces: defaultdict[tuple[str, bool], Pace] = defaultdict(Pace)
@@ -106,6 +102,7 @@ class Nodes:
     def configure(self, site: SiteConfig) -> None:
         self.copies, self.least_copies = site.copies, site.least_copies
         self.log_copies, self.log_quorum = site.log_copies, site.log_quorum
+        self.waits.share_among(len(site.gateways))
         sections = {section.name: section for section in site.nodes}
         for name, before in list(self._sections.items()):
             if name not in sections or not _is_same_process(before, sections[name]):
@@ -257,12 +254,23 @@ class Nodes:
             statistics.median_low([one.longest_wait for one in told]),
         )
 
-    def gone_round(self) -> list[NodeLink]:
-        """The disks whose shards it is quicker to rebuild than to read."""
-        late = self.stragglers.worst(runtime().monotonic())
-        if slow := self.waits.slow():
-            return late + [node for node in self.up() if node.section.name in slow]
-        return late
+    @kept_until_a_change
+    def machines_up(self) -> Mapping[str, Collection[NodeLink]]:
+        """The disks that are up, by the name of their node."""
+        machines = defaultdict[str, list[NodeLink]](list)
+        for node in self.up():
+            machines[node.section.name].append(node)
+        return machines
+
+    @kept_until_a_change
+    def spare_machines(self) -> int:
+        """How many more of them a rebuild can do without."""
+        machines = len({node.section.name for node in self.all.values()})
+        return code_for(machines, self.copies).parity - (machines - len(self.machines_up()))
+
+    @kept_until_a_change
+    def by_addressee(self) -> Mapping[str, NodeLink]:
+        return {node.source.name: node for node in self.all.values()}
 
     @kept_until_a_change
     def blank(self) -> Sequence[NodeLink]:

@@ -187,6 +187,20 @@ class Read(Call[Tiles]):
         return sum(1 << n for n in others) if own == min(self.shards) else ~(1 << own) % 2**64
 
 
+class Awaited(msgspec.Struct, array_like=True):
+    """What a user's read at one disk has asked of another. Both are named as addressees."""
+
+    disk: str
+    helper: str
+    is_bulk: bool
+    seconds: float  # since then
+    late: float  # of those, beyond what a healthy disk might take
+
+
+class ListWaits(Call[list[Awaited]]):
+    """Of all the node's disks. Its reply needs no disk, and so shows that the node is running."""
+
+
 class Fetch(Call[bytes]):
     """Verified fields for a node, as the entries and body of an AppendFields. May stop short."""
 
@@ -265,6 +279,7 @@ class Holders(msgspec.Struct, array_like=True):
     stripes: list[int]
     sources: list[SourceNode | None]  # by shard; None if its node is down
     slow: list[int]  # shards that are quicker to rebuild than to ask for
+    busy: list[int] = []  # those that a rebuild should do without, the busiest last
 
 
 class Origin(msgspec.Struct, array_like=True):

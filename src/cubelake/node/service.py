@@ -12,8 +12,6 @@ from cubelake import kernel
 from cubelake.config import DiskConfig, LakeConfig, NodeConfig
 from cubelake.errors import StorageFull, Unavailable
 from cubelake.flow.disk_queue import DiskQueue, take_turn
-from cubelake.flow.hedging import REBUILD_COST, HedgeBudget
-from cubelake.flow.silence import Silences
 from cubelake.host.file_systems import unfit_for_data
 from cubelake.host.process import Background
 from cubelake.kernel.sheets import direct_counts
@@ -30,6 +28,7 @@ from cubelake.node.journal import CHECKPOINT, ENTRY, Journal
 from cubelake.node.reads.counting import CpuCounter
 from cubelake.node.reads.native import Mailbox, NativeReads
 from cubelake.node.reads.serving import DiskReads, Pools
+from cubelake.node.shards.awaiting import Awaiting
 from cubelake.node.shards.building import Builder
 from cubelake.node.shards.gathering import Gatherer, Peers
 from cubelake.node.shards.layers import LayerDecoder
@@ -85,7 +84,7 @@ class Commons:
         self.credentials = Credentials.of(config, section.name)
         self.connections = Connections(self.credentials)
         self.deposit_memory, self.shared_work = DepositMemory(), SharedWork()
-        self.hedges, self.silences = HedgeBudget(REBUILD_COST), Silences()
+        self.awaiting = Awaiting()
         self.budgets, self.mailbox = Budgets.of(config, section), Mailbox()
         self.sealing_memory = SealingMemory(self.budgets.sealing)
         self.field_memory = FieldMemory(self.budgets.open_steps, config.settings.piece_scale)
@@ -146,8 +145,7 @@ class DiskService:
             self._lender.lend,
             lambda: self.disk.format,
             commons.shared_work,
-            commons.hedges,
-            commons.silences,
+            commons.awaiting,
         )
         self.take_share()
         self._layers = LayerDecoder(self.disk, self._peers, self._reducers, threads)
@@ -219,7 +217,10 @@ class DiskService:
         guarded = *FOR_NODES, calls.BuildStripe  # The last holds memory that other disks need.
         handlers |= {kind: self.watchdog.guard(handlers[kind]) for kind in guarded}
         handlers = {kind: self.context.around(handler) for kind, handler in handlers.items()}
-        return handlers | {calls.Read: self._reads.handle}
+        return handlers | {
+            calls.Read: self._reads.handle,
+            calls.ListWaits: self._peers.awaiting.tell,
+        }
 
     async def look_after_disk(self) -> None:
         """Not before it is accepted, so that another lake's disk stays as it is."""

@@ -8,7 +8,7 @@ import pytest
 
 import cubelake
 from cubelake.catalog.records import Expire
-from cubelake.flow.hedging import HedgeBudget
+from cubelake.membership.waits import Waits
 from cubelake.node.calls import FillShard, InspectShard, Inventory, Read
 from cubelake.node.storage.removal import USUAL_VOLUMES
 from cubelake.transport import Peer
@@ -320,7 +320,7 @@ def test_fields_that_are_out_of_reach_are_read_only_once_before_the_refusal(
 ):
     cluster = make_cluster(nodes=5, settings=ON_DEMAND)
     seal(cluster, RUN)
-    monkeypatch.setattr(HedgeBudget, "spend", lambda _: False)
+    monkeypatch.setattr(Waits, "can_afford", lambda _: False)
     call, reads = Peer.begin, []
 
     def count(peer, message, *arguments, **options):

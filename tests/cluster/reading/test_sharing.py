@@ -11,8 +11,8 @@ import uvloop
 
 import cubelake
 from cubelake.client.read.assembly import assemble
-from cubelake.flow.gate import MOST_TURNS
 from cubelake.gateway.coordinator.admission import (
+    MOST_TURNS,
     OPENING_EACH,
     WAITING_EACH,
     Admission,

@@ -12,11 +12,12 @@ from cubelake.gateway.ingest.placing.volumes import quickest
 from cubelake.gateway.locator import Located
 from cubelake.gateway.reading.fetching.routing import share_among_copies
 from cubelake.gateway.upkeep.decisions import growth
+from cubelake.membership.waits import Pending
 from cubelake.model.slices import VOLUME as IN_VOLUME
 from cubelake.model.slices import expand
 from cubelake.placement import ReplicatedLayout
 from cubelake.placement.replica_sets import Predecessor
-from cubelake.runtime import Runtime
+from cubelake.runtime import Runtime, runtime
 from tests.gateway.placement.paper_site import VOLUME, VOLUME_STEPS, PaperSite, report
 
 
@@ -176,7 +177,8 @@ def test_every_copy_of_a_hot_series_serves_it():
     [first] = site.route(numbers)
     first.reading = 0.02
     [second] = site.route(numbers)
-    second.observe(1.0, 0.001, finished=True)
+    site.nodes.waits.begin(late := Pending(second, runtime().monotonic() - 1.0, is_bulk=False))
+    site.nodes.waits.end(late, runtime().monotonic())
     [third] = site.route(numbers)
     assert len({first, second, third}) == 3
 

@@ -1,10 +1,11 @@
 """Shares the entry gateway among analysts. What it has no room for waits in a fair queue.
 
-Past the lake's capacity the queues are kept short, and the rest is refused: areas before points.
+Each of those queues refuses an overload by the rule in flow/admission.py.
 """
 
 import asyncio
 import contextlib
+import itertools
 import math
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator
@@ -15,22 +16,23 @@ from typing import Protocol
 from cachetools import LRUCache
 
 from cubelake.errors import Overloaded
+from cubelake.flow.admission import Load, Ticket, on_reaching_machines
 from cubelake.flow.effort import Size
 from cubelake.flow.fair_queue import FairQueue, Turn
-from cubelake.flow.gate import LONGEST_TURN, MOST_TURNS, Gate, Visit
-from cubelake.flow.overload import Door, Restraint, Spell
 from cubelake.flow.turnstile import Turnstile
 from cubelake.gateway.coordinator.window import LinkWindow
 from cubelake.gateway.reading.calls import Guess
+from cubelake.host.process import request_id
+from cubelake.runtime import runtime
 
-OPENING_EACH = 4
+MOST_TURNS, OPENING_EACH = 32, 4
+# Seconds after which a request makes way: once it waits for machines or sites, and in any case.
+LONGEST_TURN, LONGEST_WORK = 0.25, 2.0
 AWAITING_SITES = 256  # requests, each of which may hold a batch of every site that has answered
-LONGEST_LARGE_WAIT = 2.0  # in line, that an overload should cause
-SLOW_OPENING = 0.25  # seconds of a request's work here, from which large answers make room
-NOTICED_WAIT = 0.05
+# Of the Load of requests that are being planned, and of those that wait for a large answer's place.
+FEWEST, PATIENCE, LARGE_PATIENCE = 8, 0.2, 1.5
 WAITING, WAITING_EACH = 4096, 64
 LARGE_ANSWERS, LARGE_ANSWERS_EACH = 48, 24
-FEWEST_LARGE_ANSWERS = 9
 LARGE_WAITING = 512
 READ_AHEAD, READ_AHEAD_EACH = 72, 40  # batches
 LARGE_BODIES = 2
@@ -79,32 +81,24 @@ class Slots:
     """For large answers. When all are taken, one whose client keeps it waiting gives way."""
 
     def __init__(
-        self, total: int, each: int, running_each: float = math.inf, door: Door | None = None
+        self, total: int, each: int, running_each: float = math.inf, fewest: int = LARGE_WAITING
     ) -> None:
-        self._queue, self._each, self._door = FairQueue(total, running_each), each, door
+        self._queue, self._each = FairQueue(total, running_each), each
+        self._load = Load(fewest, LARGE_PATIENCE)
         self._clients: dict[Turn, Client] = {}
-
-    @property
-    def present(self) -> int:
-        return self._queue.present
-
-    @property
-    def total(self) -> int:
-        return self._queue.turns
-
-    def resize(self, total: int) -> None:
-        self._queue.resize(total)
 
     def take_if_free(self, analyst: str) -> Turn | None:
         free = self._queue.has_room and self._queue.present_of(analyst) < self._each
         return self._queue.turn(analyst) if free else None
 
     async def wait_for(self, analyst: str) -> Turn:
-        is_shut = self._door and not self._door.lets_in(self._queue.waiting)
-        is_full = self._queue.present_of(analyst) >= self._each or self.present >= LARGE_WAITING
-        if is_shut or is_full:
+        queue, ticket = self._queue, Ticket.of(request_id.get(), waited(), is_large=True)
+        is_full = queue.present_of(analyst) >= self._each or queue.present >= LARGE_WAITING
+        if self._load.refuses(ticket) or is_full:
             raise Overloaded("too many large answers are on their way", retry_after=5.0)
-        place = self._queue.turn(analyst)
+        if (place := queue.turn(analyst)).started:
+            return place
+        self._load.enter(analyst)
         try:
             while not place.started:
                 self._make_way_for(analyst)
@@ -114,6 +108,8 @@ class Slots:
         except BaseException:
             place.end()
             raise
+        finally:
+            self._load.leave(analyst, served=place.started)
         return place
 
     def send_to(self, place: Turn, client: Client) -> None:
@@ -123,8 +119,6 @@ class Slots:
         if place:
             self._clients.pop(place, None)
             place.end()
-            if self._door:
-                self._door.note_served()
 
     def _make_way_for(self, analyst: str) -> None:
         """A client that has stopped gives way to anyone, and a slow one to those who have less."""
@@ -144,7 +138,7 @@ class Slots:
 def _places() -> dict[Size, Slots]:
     """One that is more than small takes its place before any site begins, since it holds cells."""
     return {
-        "small": Slots(LARGE_ANSWERS, LARGE_ANSWERS_EACH, door=Door(LONGEST_LARGE_WAIT)),
+        "small": Slots(LARGE_ANSWERS, LARGE_ANSWERS_EACH, fewest=FEWEST),
         "medium": Slots(8, WAITING_EACH, 4),
         "large": Slots(1, WAITING_EACH),
     }
@@ -154,42 +148,68 @@ def _places() -> dict[Size, Slots]:
 class Opening:
     """A request that has been let in."""
 
+    ticket: Ticket
     own: Turn  # among its analyst's
-    visit: Visit  # among all
-    awaiting: set[Visit]  # those that only wait for other sites
+    turn: Turn  # among all
+    awaiting: set[Turn]  # those that only wait for other sites
+    load: Load | None  # while it counts
+    lapse: asyncio.TimerHandle | None = None
+
+    def make_way_after(self, seconds: float) -> None:
+        self.lapse = asyncio.get_running_loop().call_later(seconds, self._make_way, seconds)
+
+    def _make_way(self, after: float) -> None:
+        if after == LONGEST_TURN and (self.load or len(self.awaiting) >= AWAITING_SITES):
+            return self.make_way_after(LONGEST_WORK - LONGEST_TURN)
+        self.end_work()
+        self.turn.end()
+
+    def end_work(self) -> None:
+        if self.load:
+            self.load.leave(self.own.subject, served=self.turn.started)
+            self.load = None
 
     def step_aside(self) -> None:
+        self.end_work()
         self.own.end()
-        self.visit.step_aside()
+        self.turn.end()
+        if self.lapse:
+            self.lapse.cancel()
 
     def await_other_sites(self) -> None:
         """That is no work, so it needs no turn. It does need memory."""
+        self.end_work()
         if not self.own.ended and len(self.awaiting) < AWAITING_SITES:
-            self.awaiting.add(self.visit)
-            self.visit.end()
+            self.awaiting.add(self.turn)
+            self.turn.end()
 
 
 current_opening = ContextVar[Opening | None]("current_opening", default=None)
+
+
+def waited() -> float:
+    """The seconds since the request that is being opened reached this gateway."""
+    opening = current_opening.get()
+    return runtime().monotonic() - opening.ticket.arrived if opening else 0.0
 
 
 @dataclass
 class Admission:
     """Together its limits bound the gateway's memory."""
 
-    gate: Gate = field(default_factory=Gate)
     places: dict[Size, Slots] = field(default_factory=_places)  # for answers of over one batch
     read_ahead: Quota = field(default_factory=lambda: Quota(READ_AHEAD, READ_AHEAD_EACH))
     # By site.
     windows: dict[str, LinkWindow] = field(default_factory=lambda: defaultdict(LinkWindow))
-    # By site and kind of request, since a site may refuse only large answers.
-    restraints: dict[tuple[str, Size, bool], Restraint] = field(
-        default_factory=lambda: defaultdict(Restraint)
-    )
     guesses: LRUCache[int, Guess] = field(default_factory=lambda: LRUCache(GUESSED, Guess.size))
     large_bodies: FairQueue = field(default_factory=lambda: FairQueue(LARGE_BODIES, 1))
     _requests: FairQueue = field(default_factory=lambda: FairQueue(WAITING, OPENING_EACH))
-    _awaiting: set[Visit] = field(default_factory=set)
-    _waits: Spell = field(default_factory=Spell)  # of points
+    _turns: FairQueue = field(default_factory=lambda: FairQueue(MOST_TURNS))
+    _line: dict[Turn, None] = field(default_factory=dict)  # for those, the oldest first
+    _load: Load = field(
+        default_factory=lambda: Load(FEWEST, PATIENCE)
+    )  # of those, and those at work
+    _awaiting: set[Turn] = field(default_factory=set)
     _surveying: FairQueue = field(default_factory=lambda: FairQueue(MOST_TURNS))
     _surveys: Turnstile = field(default_factory=Turnstile)
 
@@ -204,40 +224,39 @@ class Admission:
     @contextlib.asynccontextmanager
     async def opening(self, analyst: str) -> AsyncIterator[Opening]:
         """From reading a request's body until its sites have answered, or it steps aside."""
-        async with self._own_turn(analyst) as own, self.gate.entering(analyst) as visit:
-            visit.on_end.append(self._adapt)
-            token = current_opening.set(opening := Opening(own, visit, self._awaiting))
+        async with self._own_turn(analyst) as own:
+            opening = self._join_line(own)
+            tokens = current_opening.set(opening), on_reaching_machines.set(opening.end_work)
             try:
+                await opening.turn.wait()
+                self._line.pop(opening.turn, None)
+                if not opening.turn.started:
+                    raise Overloaded("the lake is too busy", retry_after=1.0)
+                opening.make_way_after(LONGEST_TURN)
                 yield opening
             finally:
-                self._awaiting.discard(visit)
-                current_opening.reset(token)
+                opening.step_aside()
+                self._line.pop(opening.turn, None)
+                self._awaiting.discard(opening.turn)
+                current_opening.reset(tokens[0])
+                on_reaching_machines.reset(tokens[1])
 
-    def put_points_first(self, opening: Opening, *, is_point: bool) -> None:
-        """Anything else costs as much as several points, so it is refused while those must wait."""
-        if is_point:
-            if opening.visit.waited > NOTICED_WAIT:
-                self._waits.note()
-        elif self._waits.lasts() and any(places.present for places in self.places.values()):
+    def admit_large(self, opening: Opening) -> None:
+        """A request waits unread, so it is let in as a point until it proves to be more."""
+        if self._load.refuses(opening.ticket._replace(is_large=True)):
             raise Overloaded("the lake is too busy for anything but points", retry_after=5.0)
 
-    def is_too_busy(self, site: str, size: Size, *, may_be_large: bool) -> bool:
-        """While another site has no room for points, it is sent one other request at a time."""
-        own, points = (
-            self.restraints[site, size, may_be_large],
-            self.restraints[site, "small", False],
-        )
-        return own.turns_away() or (may_be_large and points.is_in_force() and not own.is_idle())
+    def _join_line(self, own: Turn) -> Opening:
+        if self._load.refuses(ticket := Ticket.of(request_id.get())):
+            for turn in list(itertools.islice(self._line, self._load.excess())):
+                del self._line[turn]
+                turn.dismiss()
+            raise Overloaded("the lake is too busy", retry_after=1.0)
+        self._line[turn := self._turns.turn(own.subject)] = None
+        self._load.enter(own.subject)
+        return Opening(ticket, own, turn, self._awaiting, self._load)
 
     def _own_turn(self, subject: str) -> Turn:
         if self._requests.present >= WAITING or self._requests.present_of(subject) >= WAITING_EACH:
             raise Overloaded("too many requests are waiting", retry_after=1.0)
         return self._requests.turn(subject)
-
-    def _adapt(self, took: float) -> None:
-        """Large answers work on after their turns, so fewer run while they make requests slow."""
-        places = self.places["small"]
-        if took <= SLOW_OPENING:
-            places.resize(min(places.total + 1, LARGE_ANSWERS))
-        elif places.present >= FEWEST_LARGE_ANSWERS or self.gate.is_crowded:
-            places.resize(max(places.total - 1, FEWEST_LARGE_ANSWERS))

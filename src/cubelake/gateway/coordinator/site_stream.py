@@ -11,7 +11,7 @@ from cubelake import geometry
 from cubelake.errors import NodesSilent, PeerBug, Unavailable
 from cubelake.flow.effort import Size
 from cubelake.flow.tasks import abandon
-from cubelake.gateway.coordinator.admission import Admission, Client, Quota
+from cubelake.gateway.coordinator.admission import Admission, Client, Quota, waited
 from cubelake.gateway.coordinator.read_ahead import ReadAhead
 from cubelake.gateway.coordinator.window import USUAL_WINDOW, WIDEST_WINDOW, LinkWindow
 from cubelake.gateway.federation.routes import Route, Routes
@@ -317,6 +317,8 @@ class SiteStream:
             order.reread,
             order.nearer,
             keeping=order.keeping,
+            waited=waited(),
+            may_be_large=order.may_be_large,
         )
         self._opened = await self._route.call(call, bulk=order.size != "small")
         self.calls.note_opened(self.opened.timings, runtime().monotonic() - self._began)

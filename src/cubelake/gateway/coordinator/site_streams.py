@@ -1,6 +1,5 @@
 """The sites' results for one answer: asked for, brought to agree, and asked for again if lost."""
 
-import contextlib
 import functools
 import logging
 from dataclasses import replace
@@ -8,8 +7,7 @@ from dataclasses import replace
 import msgspec
 
 from cubelake import query
-from cubelake.errors import Missing, NodesSilent, Overloaded, PeerBug, Unavailable
-from cubelake.flow.overload import Restraint
+from cubelake.errors import Missing, NodesSilent, PeerBug, Unavailable
 from cubelake.flow.tasks import all_of
 from cubelake.gateway.coordinator.admission import current_opening
 from cubelake.gateway.coordinator.agreement import Agreement
@@ -125,16 +123,11 @@ class SiteStreams:
         arrived, opening = arrival.get(), current_opening.get()
 
         async def ask(name: str) -> bool:
-            is_here = name == self._routes.here
-            with contextlib.nullcontext() if is_here else self._restraint(name).calling():
-                answered = await self._open_stream(name, known=arrived.known if arrived else None)
-            if opening and is_here:
+            answered = await self._open_stream(name, known=arrived.known if arrived else None)
+            if opening and name == self._routes.here:
                 opening.await_other_sites()
             return answered
 
-        if opening and (busy := next(filter(self._would_refuse, far_first), None)):
-            opening.step_aside()
-            raise Overloaded(f"the site {busy} is too busy", retry_after=1.0)
         if opening and self._routes.here not in far_first:
             opening.await_other_sites()
         try:
@@ -155,14 +148,6 @@ class SiteStreams:
         """So that the client can try again at any gateway, and get the same steps."""
         if pinned := [own for own in self._streams.values() if own.is_only_pinned]:
             await all_of([own.keep() for own in pinned])
-
-    def _restraint(self, name: str) -> Restraint:
-        return self._admission.restraints[name, self._order.size, self._order.may_be_large]
-
-    def _would_refuse(self, name: str) -> bool:
-        order = self._order
-        is_busy = self._admission.is_too_busy(name, order.size, may_be_large=order.may_be_large)
-        return is_busy and self._summaries.may_hold(name, order.request, order.projects)
 
     async def open_passed_over(self) -> None:
         names, self.passed_over = self.passed_over, []

@@ -108,7 +108,8 @@ async def _open_answer(request: web.Request, want: Want) -> Answer:
         lap("admission")
         order = await _read_order(request, reader, want)
         lap("parsing")
-        gateway.admission.put_points_first(opening, is_point=not order.may_be_large)
+        if order.may_be_large:
+            gateway.admission.admit_large(opening)
         kind = ReducedAnswer if order.request.reduce and want != "keys" else Answer
         for size in sizes_for(least_effort(order.request.feature) + order.request.effort):
             if size != "small" and request.content.total_bytes <= LARGE_BODY_BYTES:

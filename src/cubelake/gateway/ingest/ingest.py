@@ -189,7 +189,7 @@ class Ingest:
         source = (terms.stream or named.stream, terms.part)
         nodes = self.volumes.likely_nodes(source, named.variable.identity, size)
         runtime().random.shuffle(nodes)
-        return await deposits.permit(nodes, size, self._nodes.hedges)
+        return await deposits.permit(nodes, size, self._nodes.write_hedges)
 
     async def _counted(self, chunks: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
         async for chunk in chunks:

@@ -135,6 +135,8 @@ class OpenResult(Call[Opened], tag="OpenShare"):
     nearer: Nearer | None = None
     names_only: bool = False  # The fields are chosen as for `want`, but none is read.
     keeping: Keeping | None = None  # of format 6
+    waited: float = 0.0  # seconds, at the entry gateway. It is admitted by these two.
+    may_be_large: bool = False
 
     @property
     def is_partial(self) -> bool:

@@ -18,7 +18,8 @@ from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.view import View
 from cubelake.config import Settings, SiteConfig
-from cubelake.errors import Conflict, Overloaded, Unavailable
+from cubelake.errors import Conflict, Unavailable
+from cubelake.flow.admission import Ticket
 from cubelake.flow.compute_pool import Workshop, analyst
 from cubelake.flow.fair_queue import FairQueue
 from cubelake.flow.tasks import all_of
@@ -132,6 +133,7 @@ class SiteReads:
         return reply
 
     async def _take_snapshot(self, call: OpenResult, watch: Stopwatch) -> Reply[Opened]:
+        admitted_by = Ticket.of(call.request_id, call.waited)
         if call.size not in (None, "small"):  # Its lists are matched on the loop.
             await self._turnstile.enter(call.analyst)
             watch.lap("planning")
@@ -183,12 +185,12 @@ class SiteReads:
                 return Reply(opened(0, 0, batches.gaps))
             if not count:
                 return await self._whole(snapshot, pin, Reply(opened(0, 0, batches.gaps)))
-            # An entry gateway cannot see this, if it is one of many and has few requests.
-            if self._reader.turns_away(call.request_id, bulk=count > 1 or bool(snapshot.reducer)):
-                raise Overloaded(f"the nodes of {self._site_name} are too busy", retry_after=2.0)
+            self._reader.admit(
+                admitted_by._replace(is_large=call.may_be_large),
+                ((own.call, plan.slices[grid], own.seconds) for grid, own in batches.reads.items()),
+            )
             if len(batches.row_ranges) == 1 and not batches.held_cells:
-                with self._reader.ration.serving(call.analyst):
-                    batch = await self._read(snapshot, 0, watch)
+                batch = await self._read(snapshot, 0, watch)
                 gaps = batches.gaps + batch.gaps
                 reply = Reply(opened(0, batch.read_bytes, gaps), batch.frames)
                 return await self._whole(snapshot, pin, reply)

@@ -76,8 +76,7 @@ class Asking:
         self._send, self._site_format = send, site_format
         self._unsent: dict[Hashable, _Call] = {}
         self._shared: _SharedTurn | None = None
-        self.called: set[str] = set()  # disks
-        self.groups = 1  # of stripes, which may each add to a call
+        self.called: set[str] = set()  # machines
 
     def ask(
         self, source: SourceNode, shard: int, ranges: Ints, size: int, manner: Manner
@@ -88,7 +87,7 @@ class Asking:
         if not (call and call.task) or call.size + size > JOINED_BYTES:
             call = self._unsent[key] = _Call()
             call.task = loop.create_task(self._make(key, call, source, manner))
-            self.called.add(source.name)
+            self.called.add(source.node or source.name)
         call.wishes.append(wish := _Wish(shard, ranges, size, loop.create_future()))
         call.size += size
         wish.got.add_done_callback(call.end_if_unwanted)

@@ -1,9 +1,11 @@
-"""Gets ranges of a stripe from the nodes that hold them, or rebuilds just those from the others."""
+"""Gets ranges of a stripe from the nodes that hold them, or rebuilds just those from the others.
+
+Nothing here is hedged. A gateway says which disks to go round, and sends a read again if it must.
+"""
 
 import asyncio
 import contextlib
-import math
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Mapping
 from functools import cache, cached_property
 from itertools import groupby
@@ -18,11 +20,8 @@ from cubelake import sealed
 from cubelake.errors import Unavailable
 from cubelake.flow.disk_queue import longest_wait
 from cubelake.flow.fair_queue import FairQueue, Turn
-from cubelake.flow.hedging import REBUILD_COST, HedgeBudget, Hedging, Pace, first_of, hedge_delay
 from cubelake.flow.right_of_way import RightOfWay
-from cubelake.flow.silence import Silences
 from cubelake.flow.spent import spending
-from cubelake.flow.stragglers import LATE_CALLS, Stragglers
 from cubelake.flow.tasks import abandon, all_of, until_all_end
 from cubelake.host import buffers
 from cubelake.model.arrays import Buffer, Ints, aranges
@@ -38,6 +37,7 @@ from cubelake.node.calls import (
 )
 from cubelake.node.connections import Connections, closing_on_failure
 from cubelake.node.shards.asking import Asking, Got, Manner
+from cubelake.node.shards.awaiting import Awaiting
 from cubelake.node.shards.file import BLOCK, mark_of
 from cubelake.node.shards.scattered import FEWEST_RANGES, WIDEST_GAP
 from cubelake.node.shards.shared import SharedWork
@@ -46,10 +46,9 @@ from cubelake.runtime import runtime
 from cubelake.sealed.read.fetching import FAILURES
 from cubelake.transport import Bundling, Callee, Reply
 
-CALL_COST, RANGE_COST, BYTE_COST = 5e-3, 1e-4, 1e-8  # seconds, which a Pace corrects
-PATIENT_DELAY = 2.0  # before a call that can wait is made of another node too
+CALL_COST, RANGE_COST, BYTE_COST = 5e-3, 1e-4, 3e-8  # seconds that a healthy disk might take
 CALL_WAIT, RANGE_WAIT, LEAST_RATE = 10.0, 3e-3, 5e6
-SOON = 0.02  # seconds, within which most rebuilds have all their replies
+HOLD = 0.02  # seconds for which a reply may wait for those of its node's other disks
 BULK_BYTES = 1 << 20  # from which a thread receives a reply
 # Gathering for bulk reads starts only while less is under way, and so does rebuilding for any read.
 MOST_BYTES, NODE_BYTES = 128 << 20, 1 << 30  # for one disk, and for all of a node's
@@ -71,20 +70,16 @@ class Peers:
         read_own: Callable[[ReadShards], Awaitable[Reply[bytes]]],
         site_format: Callable[[], int] = lambda: FORMAT,
         shared: SharedWork | None = None,
-        hedges: HedgeBudget | None = None,
-        silences: Silences | None = None,
+        awaiting: Awaiting | None = None,
     ) -> None:
-        """The last three are shared with the node's other disks."""
+        """The last two are shared with the node's other disks."""
         self.own_name, self.site_format = own_name, site_format
-        self.hedges = hedges or HedgeBudget(REBUILD_COST)
-        self.silences = silences or Silences()
-        self.stragglers = Stragglers[tuple[str, str]](itemgetter(0))
+        self.awaiting = awaiting or Awaiting()
         self.readers = RightOfWay()  # at this disk
         self.gathering, self.rebuilding = FairQueue(MOST_BYTES), FairQueue(MOST_BYTES)
         self.small_rebuilds = {bulk: FairQueue(MOST_REBUILDS) for bulk in (False, True)}
         self.merge_rebuilds = asyncio.Semaphore(FEWEST_REBUILDS)
         self.shared = shared or SharedWork()
-        self._paces = Pace(), Pace()  # of small calls, and of large
         self._connections, self._read_own = connections, read_own
 
     def share_among(self, disks: int) -> None:
@@ -109,48 +104,24 @@ class Peers:
                     return reply.value, bytes(reply.body)
         raise Unavailable(f"no node gives the head of stripe {stripe}")
 
-    def expect(self, ranges: Ints, times: int = 1) -> float:
-        """The p90 of a call for so many times these."""
-        size = times * _size_of(ranges)
-        estimate = CALL_COST + RANGE_COST * times * len(ranges) + BYTE_COST * size
-        return self._paces[size >= BULK_BYTES].ratio * estimate
-
     async def read(self, source: SourceNode, call: ReadShards, ranges: Ints) -> Reply[bytes]:
         if source.name == self.own_name:
             return await self._read_own(call)
-        size, expected = _size_of(ranges), self.expect(ranges)
-        is_large = size >= BULK_BYTES
-        timeout = CALL_WAIT + RANGE_WAIT * len(ranges) + _passed_over(ranges, size) / LEAST_RATE
-        peer, began, reply = self.to(source, bulk=call.bulk), runtime().monotonic(), None
-        limit = hedge_delay(expected, longest_wait())
-        bundling = Bundling(call.analyst, limit / 4) if source.node and not call.bulk else None
-        machine, _ = _names(source)
-        if not call.bulk:
-            self.silences.begin(machine)
-        try:
-            with closing_on_failure(peer):
-                reply = await peer.call(
-                    call, timeout=timeout, large_reply=is_large, bundling=bundling
-                )
-        finally:
-            now = runtime().monotonic() - (reply.held if reply else 0)
-            if not call.bulk:
-                self.silences.end(machine, answered=bool(reply))
-            if not call.haste:
-                self.stragglers.note(_names(source), began, now, limit, finished=bool(reply))
-                if reply:
-                    self._paces[is_large].observe(late=now - began > expected)
-        return reply
+        size = _size_of(ranges)
+        passed_over, peer = _passed_over(ranges, size), self.to(source, bulk=call.bulk)
+        timeout = CALL_WAIT + RANGE_WAIT * len(ranges) + passed_over / LEAST_RATE
+        work = CALL_COST + RANGE_COST * len(ranges) + BYTE_COST * passed_over + longest_wait()
+        bundling = Bundling(call.analyst, HOLD) if source.node and not call.bulk else None
+        awaiting = self.awaiting.call(self.own_name, source.name, work, bulk=call.bulk)
+        with contextlib.nullcontext() if call.haste else awaiting, closing_on_failure(peer):
+            return await peer.call(
+                call, timeout=timeout, large_reply=size >= BULK_BYTES, bundling=bundling
+            )
 
 
 def _size_of(ranges: Ints) -> int:
     size: int = sum(ranges[:, LENGTH].tolist())  # They are mostly too few for NumPy to pay.
     return size
-
-
-def _names(source: SourceNode) -> tuple[str, str]:
-    """Of its node and its disk."""
-    return source.node or source.name, source.name
 
 
 class StripeGroup:
@@ -172,58 +143,31 @@ class StripeGroup:
         self._bulk = bulk or upkeep
         self._manner = Manner(verify, self._haste, self._bulk)
         self._asking = asking or Asking(peers.read, peers.site_format)
-        self._misses = Counter[int]()  # calls that each shard did not answer in time
-        self._getting, self._last_got = 0, -math.inf
+        self._failed: set[int] = set()  # shards whose nodes did not answer
         self.unreached = False  # A node did not answer, so what is lacking may yet exist.
         self._peers, self._holders, self._verify = peers, holders, verify
         self._needed, self._code = info.data_shards, code_of(info.data_shards, info.parity_shards)
 
     async def get(self, index: int, ranges: Ints) -> Got:
         """From that shard, or from the others if its node is down or slow or its bytes are bad."""
-        if not (source := self._holders.sources[index]):
+        if not self._holders.sources[index]:
             return await self.rebuild(index, ranges)
-        partial: list[Got] = []
-        machine, _ = _names(source)
-
-        async def directly() -> Got:
-            try:
-                got = await self._ask(index, ranges, _size_of(ranges))
-            except Unavailable:
-                self.unreached = True
-                raise
-            if got.is_whole:
-                return got
-            return _patched(got, ranges, await self.rebuild(index, ranges[~got.sound]))
-
-        async def from_others() -> Got:
-            partial.append(await self.rebuild(index, ranges))
-            if not partial[0].is_whole:
-                raise Unavailable("too few shards answer")
-            return partial[0]
-
-        def lags_behind() -> bool:
-            """If the other shards of the read are as slow, rebuilding would only slow them more."""
-            if self._is_own(index) and self._bulk and not (is_slow or self._haste):
-                return False  # Whoever asked this node can judge that better.
-            waited, others_took = runtime().monotonic() - began, self._last_got - began
-            return can_rebuild and self._getting <= self._code.spare and waited > 2 * others_took
-
-        def is_silent() -> bool:
-            return can_rebuild and self._peers.silences.is_silent(machine)
-
-        can_rebuild = self._holders.sources.count(None) < self._code.spare
-        is_slow = can_rebuild and (index in self._slow() or self._misses[index] >= LATE_CALLS)
-        ways = [from_others, directly] if is_slow else [directly, from_others]
-        hedging = Hedging(self._delay(ranges), growth=2, is_useful=lags_behind, is_free=is_silent)
-        began = runtime().monotonic()
-        self._getting += 1
+        rebuilt = await self.rebuild(index, ranges) if self._is_gone_round(index) else None
+        if rebuilt and rebuilt.is_whole:
+            return rebuilt
         try:
-            return await first_of(ways, hedging, self._peers.hedges)
+            got = await self._ask(index, ranges, _size_of(ranges))
         except Unavailable:
-            return partial[0]
-        finally:
-            self._getting, self._last_got = self._getting - 1, runtime().monotonic()
-            self._misses[index] += bool(partial)
+            self.unreached = True
+            self._failed.add(index)
+            return rebuilt or await self.rebuild(index, ranges)
+        if got.is_whole:
+            return got
+        return _patched(got, ranges, await self.rebuild(index, ranges[~got.sound]))
+
+    def _is_gone_round(self, index: int) -> bool:
+        is_slow = index in self._failed or (index in self._holders.slow and not self._is_own(index))
+        return is_slow and self._holders.sources.count(None) < self._code.spare
 
     async def rebuild(self, index: int, ranges: Ints) -> Got:
         size = _size_of(ranges)
@@ -249,30 +193,24 @@ class StripeGroup:
         )
 
     async def _gather(self, index: int | None, ranges: Ints) -> dict[int, Got]:
-        """Asks as few others as will do, and one more whenever one is slow or falls short."""
+        """Asks as few others as will do, and one more for each that fails or falls short."""
         size = _size_of(ranges)
         if self._haste:
             await self._peers.readers.give_way(size, self._haste)
         waiting, answers = self._helpers(index, int(ranges[0, STRIPE])), dict[int, Got]()
         running: dict[asyncio.Future[Got], int] = {}
-        short, extra, asked, waits = self._needed, 0, list[int](), 0
+        short = self._needed
         try:
             while short > 0 and (waiting or running):
-                while waiting and len(running) < short + extra:
+                while waiting and len(running) < short:
                     helper = waiting.pop(0)
                     running[self._ask(helper, ranges, size)] = helper
-                    asked.append(helper)
-                if (waits := waits + 1) == 1:
-                    await until_all_end(running, SOON)
-                else:
-                    wait = self._delay(ranges) - SOON * (waits == 2) if waiting else None
-                    await asyncio.wait(running, timeout=wait, return_when=asyncio.FIRST_COMPLETED)
-                done = [task for task in running if task.done()]
-                extra += waits > 1 and not done
-                for task in done:
+                await until_all_end(running, None)
+                for task in [task for task in running if task.done()]:
                     helper = running.pop(task)
                     if isinstance(task.exception(), Unavailable):
                         self.unreached = True
+                        self._failed.add(helper)
                     else:
                         answers[helper] = task.result()
                 if all(got.is_whole for got in answers.values()):
@@ -281,37 +219,28 @@ class StripeGroup:
                     short = self._needed - np.sum([a.sound for a in answers.values()], 0).min()
         finally:
             abandon(running)
-        self._misses.update(helper for helper in asked if helper not in answers)
         return answers
-
-    def _delay(self, ranges: Ints) -> float:
-        if self._haste:  # A merge's call may wait behind its others to the same disk.
-            return PATIENT_DELAY + (0 if self._verify else _size_of(ranges) / LEAST_RATE)
-        return hedge_delay(self._peers.expect(ranges, self._asking.groups), longest_wait())
-
-    def _slow(self) -> list[int]:
-        """Shards, as the gateway sees it or else as this node does."""
-        if self._holders.slow or not (late := self._peers.stragglers.worst(runtime().monotonic())):
-            return self._holders.slow
-        return [at for at, one in enumerate(self._holders.sources) if one and _names(one) in late]
 
     def _is_own(self, index: int) -> bool:
         source = self._holders.sources[index]
         return source is not None and source.name == self._peers.own_name
 
     def _helpers(self, index: int | None, stripe: int) -> list[int]:
-        """This disk first, and slow ones last.
+        """This disk first, and slow or busy ones last.
 
-        Those that the read calls anyway go before the rest, which take turns, stripe by stripe.
+        Machines that the read calls anyway go before the rest, which take turns, stripe by stripe.
         """
-        sources, slow = self._holders.sources, self._slow()
-        names = {at: one.name for at, one in enumerate(sources) if one and at != index}
+        sources, slow, busy = self._holders.sources, self._holders.slow, self._holders.busy
+        machines = {
+            at: one.node or one.name for at, one in enumerate(sources) if one and at != index
+        }
 
         def rank(at: int) -> tuple[int, ...]:
-            is_new, turn = names[at] not in self._asking.called, (at + stripe) % len(sources)
-            return not self._is_own(at), at in slow, self._misses[at], is_new, turn
+            dislike = at in self._failed, at in slow, busy.index(at) if at in busy else -1
+            is_new, turn = machines[at] not in self._asking.called, (at + stripe) % len(sources)
+            return not self._is_own(at), *dislike, is_new, turn
 
-        return sorted(names, key=rank)
+        return sorted(machines, key=rank)
 
     def _ask(self, index: int, ranges: Ints, size: int) -> asyncio.Future[Got]:
         source = self._holders.sources[index]
@@ -432,7 +361,6 @@ class Gatherer:
     async def _gather_parts(self, wanted: Wanted) -> tuple[list[memoryview], bool]:
         """One call for each shard, however many stripes. Says whether all the ranges were had."""
         by_shard, order = self._by_shard(wanted)
-        self._asking.groups = len({id(group) for group, _ in by_shard})
         got = await all_of([group.get(at, np.array(own)) for (group, at), own in by_shard.items()])
         is_whole = all(one.is_whole for one in got)
         for ((group, _), own), one in () if is_whole else zip(by_shard.items(), got, strict=True):

@@ -1,7 +1,6 @@
 """Whole fields of large cubes: each shard's node decodes its own windows, and one joins them."""
 
 import asyncio
-import functools
 from collections.abc import Awaitable, Callable
 from concurrent.futures import Executor
 from itertools import pairwise
@@ -12,7 +11,6 @@ import numpy as np
 from cubelake.errors import PeerBug, Unavailable
 from cubelake.flow.disk_queue import analyst
 from cubelake.flow.fair_queue import FairQueue
-from cubelake.flow.hedging import HedgeBudget, Hedging, first_of
 from cubelake.flow.tasks import all_of
 from cubelake.model.arrays import Buffer
 from cubelake.node.calls import DecodedWindow, DecodeWindow, Holders, SourceNode
@@ -22,7 +20,6 @@ from cubelake.node.shards.reading import PlainRows, WantedLayer, drive, fetching
 from cubelake.node.shards.shared import ByStep
 from cubelake.node.shards.store import ShardStore
 from cubelake.node.storage.disk import Disk
-from cubelake.runtime import runtime
 from cubelake.sealed import Served
 from cubelake.sealed.head import WHOLE_GRID
 from cubelake.sealed.read import layers
@@ -32,8 +29,7 @@ from cubelake.transport import Reply
 WINDOWS_AT_ONCE = 2  # of one shard, so that its node decodes one while it reads the next
 # A window spans 256 MB, and a busy hard disk may have many others to read first.
 WINDOW_WAIT = 300.0
-# A node lags once it has taken both so long, and so many times the read's longest window.
-LEAST_LAG, LAG_RATIO = 1.0, 4
+WINDOW_WORK = 2.5  # seconds that a healthy disk might take for one
 
 
 class _Lost(Exception):
@@ -94,7 +90,10 @@ class LayerDecoder:
         if source.name == self._peers.own_name:
             return await self.serve(call)
         peer = self._peers.to(source, bulk=True)
-        with closing_on_failure(peer):
+        awaiting = self._peers.awaiting.call(
+            self._peers.own_name, source.name, WINDOW_WORK, bulk=True
+        )
+        with awaiting, closing_on_failure(peer):
             return await peer.call(call, timeout=WINDOW_WAIT)
 
 
@@ -110,8 +109,8 @@ class _Collection:
         self._wanted, self._holders, self._call = wanted, holders, call
         self._parts: dict[Window, list[Buffer]] = {}
         self._read_bytes = 0
-        self._longest: float | None = None  # of the windows so far, in seconds
         self._passed_over = {at for at, source in enumerate(holders.sources) if not source}
+        self._passed_over.update(holders.slow)
 
     async def run(self) -> PlainRows:
         shard, layer, steps, _ = self._wanted
@@ -130,39 +129,10 @@ class _Collection:
 
     async def _drain(self, index: int, windows: list[Window]) -> None:
         while windows:
-            window = windows.pop()
-            try:
-                await self._get(index, window)
-            except PeerBug:
-                raise
-            except Unavailable:
-                raise _Lost(unsure=True) from None
+            await self._get(index, windows.pop())
 
     async def _get(self, index: int, window: Window) -> None:
-        began, decoders = runtime().monotonic(), self._decoders(index)
-
-        def lags() -> bool:
-            """If all are slow, or one has to rebuild, asking another would only slow them more."""
-            if self._longest is None or len(asked) > self._spare():
-                return False
-            ratio = LAG_RATIO * (1 + (asked[-1] != index) * len(self._passed_over))
-            return runtime().monotonic() - began > ratio * self._longest
-
-        async def ask(at: int) -> tuple[int, Reply[DecodedWindow]]:
-            source, (shard, layer, steps, verify) = self._holders.sources[at], self._wanted
-            assert source
-            slow = sorted({*self._passed_over, *asked} - {at})
-            asked.append(at)
-            holders = Holders([layer.volume], self._holders.sources, slow)
-            call = DecodeWindow(layer, shard.info.mark, window, steps, holders, verify, analyst())
-            return at, await self._call(source, call)
-
-        asked: list[int] = []
-        attempts = [functools.partial(ask, at) for at in decoders]
-        hedging = Hedging(LEAST_LAG, growth=1.5, is_useful=lags)
-        winner, reply = await first_of(attempts, hedging, HedgeBudget())
-        self._passed_over.update(asked[: asked.index(winner)])
-        self._longest = max(self._longest or 0.0, runtime().monotonic() - began)
+        reply = await self._ask(index, window)
         if not reply.value.lengths:
             raise _Lost(reply.value.unsure)
         edges = pairwise(np.cumsum([0, *reply.value.lengths]).tolist())
@@ -170,9 +140,21 @@ class _Collection:
         self._parts[window] = [*reply.buffers] if is_apart else [reply.body[a:b] for a, b in edges]
         self._read_bytes += reply.value.read_bytes
 
-    def _spare(self) -> int:
-        """How many more nodes the read can do without."""
-        return self._wanted.shard.info.parity_shards - len(self._passed_over)
+    async def _ask(self, index: int, window: Window) -> Reply[DecodedWindow]:
+        """Each decoder in turn, until one answers."""
+        (shard, layer, steps, verify), sources = self._wanted, self._holders.sources
+        bug = None
+        for at in self._decoders(index):
+            source = sources[at]
+            assert source
+            holders = Holders([layer.volume], sources, sorted(self._passed_over - {at}))
+            call = DecodeWindow(layer, shard.info.mark, window, steps, holders, verify, analyst())
+            try:
+                return await self._call(source, call)
+            except Unavailable as error:
+                bug = str(error) if isinstance(error, PeerBug) else bug
+                self._passed_over.add(at)
+        raise PeerBug(bug) if bug else _Lost(unsure=True)
 
     def _decoders(self, index: int) -> list[int]:
         """The shard's own node, and then those of parity, which have nothing else to decode."""

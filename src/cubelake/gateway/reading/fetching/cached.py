@@ -50,7 +50,7 @@ class CachedReads:
 
     async def read(self, slices: Ints, analyst: str) -> tuple[list[Reply[Tiles]], Ints]:
         """Returns what the copies gave, and the slices that are left."""
-        numbers, slow = set(slices[:, VOLUME].tolist()), self._nodes.gone_round()
+        numbers, slow = set(slices[:, VOLUME].tolist()), self._nodes.waits.verdict(bulk=True).waits
         holders = {
             number: node
             for disk, node in self._nodes.answering(self.by_disk).items()

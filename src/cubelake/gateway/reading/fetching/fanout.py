@@ -11,17 +11,16 @@ import numpy as np
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.state.volume_rows import Volume
 from cubelake.errors import PeerBug, Unavailable
-from cubelake.flow.hedging import LEAST_DELAY, Attempt, HedgeBudget, Hedging, first_of, hedge_delay
-from cubelake.flow.machine_waits import SLOWER
-from cubelake.flow.overload import Backlog
+from cubelake.flow.hedging import Attempt, Hedging, first_of
 from cubelake.flow.tasks import all_of, until_all_end
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.metrics import Metrics
-from cubelake.gateway.reading.fetching.routing import helpers_fields, route, share_among_copies
+from cubelake.gateway.reading.fetching.routing import rebuilt, route, share_among_copies
 from cubelake.gateway.timing import note_call
 from cubelake.kernel.slices import count_fields
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
+from cubelake.membership.waits import Pending
 from cubelake.model.arrays import Ints
 from cubelake.model.ranges import as_ranges, count_cells
 from cubelake.model.slices import COUNT, POSITION, SLOT_POSITIONS, VOLUME, table_of
@@ -36,8 +35,9 @@ SEEKS_A_FIELD = 6  # its own three, to its index and its values, and as many for
 SEEKS_BEFORE_HEDGING = 20  # A rebuild takes about as many, and delays other readers.
 HARD_DISK_RATE = 100e6  # bytes a second, beside other reads
 COLD_MESSAGE_PACE = 3.0  # Gathering it twice would only make slow disks slower.
-OVERDUE_AFTER = 1.0  # seconds from when a call is first hedged
-LOOKS_GROW = 1.5  # the time between one look at a late call and the next
+BULK_MARGIN = 3  # times its p90, from which a large read is late
+FIRST_LOOK = 0.04  # seconds, within which most reads are answered
+NEVER = 86400.0  # seconds
 
 
 class Fetched(msgspec.Struct):
@@ -73,55 +73,18 @@ class Sent(msgspec.Struct):
     node: NodeLink
     slices: Ints
     asked: Asked  # this node too
-    volume: Volume | None  # that of its first slice
+    volumes: list[int]
     cost: float
     queued: float  # that, and the cost of the node's other reads
-    disk_wait: float  # for which a healthy disk may keep it
-    budget: HedgeBudget
     began: float
+    first_look: float  # seconds from then
+    pending: Pending
+    avoided: frozenset[NodeLink]  # the disks that were slow or down then
     reply: asyncio.Future[Reply[Tiles]]
 
     def is_whole(self) -> bool:
         reply = self.reply
         return reply.done() and not (reply.exception() or reply.result().value.lacking)
-
-
-class Watch:
-    """Judges one call that would have ended by now, if its node had nothing else to do.
-
-    Calls pile up at a silent node, so their number excuses it only while it answers some.
-    """
-
-    def __init__(
-        self, nodes: Nodes, node: NodeLink, began: float, limit: float, *, is_small: bool
-    ) -> None:
-        self._nodes, self._node, self._is_small = nodes, node, is_small
-        self._began = self._looked = began
-        self._due = self._began + limit
-
-    def is_stuck(self) -> bool:
-        """Whether its machine is silent, or reads now go round the disk.
-
-        Each look that finds the disk silent counts against it.
-        """
-        looked, self._looked = self._looked, runtime().monotonic()
-        if self._is_silent() and self._is_slow():
-            self._nodes.stragglers.note(self._node, looked, self._looked, 0.0, finished=False)
-        return self._is_slow() and (
-            self._node in self._nodes.gone_round()
-            or self._nodes.silences.is_silent(self._node.section.name)
-        )
-
-    def is_late(self) -> bool:
-        return (self._is_silent() or runtime().monotonic() >= self._due) and self._is_slow()
-
-    def _is_slow(self) -> bool:
-        """If the other machines take nearly as long, a hedge would only add to their queues."""
-        return runtime().monotonic() - self._began > SLOWER * self._nodes.waits.usual()
-
-    def _is_silent(self) -> bool:
-        """Large reads share a node, so none of them may end for a good while."""
-        return self._is_small and self._node.read_at < self._began
 
 
 class Fanout:
@@ -133,17 +96,16 @@ class Fanout:
         nodes: Nodes,
         locator: Locator,
         metrics: Metrics,
-        backlog: Backlog,
         call: Read,
         cost: float,
         bulk: bool = False,
     ) -> None:
         self._catalog, self._nodes, self._locator = catalog, nodes, locator
-        self._metrics, self._backlog = metrics, backlog
+        self._metrics, self._waits = metrics, nodes.waits
         self._call = call
         self._pace = nodes.read_paces["reduce" if call.reduce else call.want, bulk]
         self._cost = cost
-        self._bulk, self._is_small = bulk, not (bulk or call.is_bulk)
+        self._bulk, self._is_bulk = bulk, bulk or call.is_bulk
 
     async def read(self, slices: Ints, asked: Asked = NOBODY) -> Fetched:
         fetched = Fetched()
@@ -169,10 +131,9 @@ class Fanout:
     async def _gather(self, sent: list[Sent]) -> Fetched:
         """Most calls are answered before any hedge is due, and need no task to watch them."""
         fetched, watched = Fetched(), []
-        await until_all_end([one.reply for one in sent], LEAST_DELAY)
+        await until_all_end([one.reply for one in sent], FIRST_LOOK)
         for one in sent:
             if one.is_whole():
-                one.budget.earn()
                 fetched.replies.append(one.reply.result())
             else:
                 watched.append(self._hedged(one))
@@ -180,11 +141,19 @@ class Fanout:
             fetched += part
         return fetched
 
+    def machines_for(self, slices: Ints) -> set[str]:
+        """Those that `read` would call now."""
+        try:
+            return {node.section.name for node in self._assign(slices, NOBODY)}
+        except Unavailable:
+            return set()
+
     def _assign(self, slices: Ints, asked: Asked) -> dict[NodeLink, Ints]:
-        located = self._locator.locate(slices)
-        routes = route(self._nodes, located, self._call, self._cost, asked.tried, self._pace.ratio)
-        if self._call.ranges and self._nodes.usual_disk.must_seek:
-            return share_among_copies(self._nodes, located, routes, asked.tried)
+        nodes, located, call = self._nodes, self._locator.locate(slices), self._call
+        slow = self._waits.verdict(bulk=self._is_bulk).waits
+        routes = route(nodes, located, call, self._cost, asked.tried, self._pace.ratio, slow)
+        if call.ranges and nodes.usual_disk.must_seek:
+            return share_among_copies(nodes, located, routes, asked.tried, slow)
         return routes
 
     def _disk_wait(self, slices: Ints) -> float:
@@ -254,42 +223,59 @@ class Fanout:
         return LOST if certain else UNREACHABLE
 
     def _send(self, node: NodeLink, slices: Ints, asked: Asked) -> Sent:
-        fields, late = count_fields(slices), asked.tried - asked.lacking
+        fields, avoided = count_fields(slices), self._avoided()
         volume = self._catalog.view.volumes.get(slices.item(0, VOLUME))
-        stripe, cost = volume and volume.stripe, self._cost * sum(fields.values())
-        if stripe and self._is_gathered(slices):
+        helped, extra = self._rebuilds(node, fields) if avoided or asked.tried else (0, 0)
+        self._waits.account(0 if asked.tried else len(fields), extra)
+        cost = self._cost * sum(fields.values())
+        if volume and volume.stripe and self._is_gathered(slices):
             cost *= SEALED_MESSAGE_COST
-        holders = self._locator.pack_holders(fields, late)
+        cost += self._cost * helped
+        node.reading += cost
+        holders = self._locator.pack_holders(fields, asked.tried - asked.lacking)
         call = msgspec.structs.replace(
             self._call, slices=slices.tobytes(), bulk=self._bulk, holders=holders
         )
-        budget = self._nodes.rebuilds if stripe and stripe.data_shards > 1 else self._nodes.hedges
-        asked, began = Asked(asked.tried | {node}, asked.lacking), runtime().monotonic()
-        disk_wait = self._disk_wait(slices)
-        if helped := self._helpers_fields(node, slices, is_first_try=len(asked.tried) == 1):
-            # Else it would pass for slow, and its own shards would be rebuilt too. It gets the
-            # time to go round a slow helper itself.
-            cost, disk_wait = cost + self._cost * helped, 2 * disk_wait + LEAST_DELAY
-        # Its reply waits for the node's other disks, but never so long that it would be hedged.
-        bundling = Bundling(call.request, hedge_delay(self._pace.ratio * cost, disk_wait) / 2)
+        is_bulk, began = self._is_bulk or self._is_map(slices), runtime().monotonic()
+        alone, queued = self._allowances(slices, volume, cost, node.reading, is_bulk=is_bulk)
+        # Its reply waits for the node's other disks, but never so long that it would look late.
+        bundling = Bundling(call.request, (alone + self._waits.look_every()) / 2)
         reply = (node.bulk if self._bulk else node.reads).begin(call, bundling)
-        node.reading += cost
-        if self._is_small:
-            self._nodes.silences.begin(node.section.name)
-        if self._is_small and not helped:  # A rebuild's wait may be for any of its helpers.
-            work = min(self._pace.ratio, 1.0) * cost + disk_wait
-            self._nodes.waits.begin(node.section.name, reply, work)
-        sent = Sent(
-            node, slices, asked, volume, cost, node.reading, disk_wait, budget, began, reply
-        )
+        pending = Pending(node, began + queued, is_bulk)
+        if call.analyst and not self._call.is_bulk:  # Downloads and statistics have own queues.
+            pending.analyst = call.analyst
+        self._waits.begin(pending)
+        asked = Asked(asked.tried | {node}, asked.lacking)
+        terms = list(fields), cost, node.reading, began, FIRST_LOOK + alone, pending, avoided
+        sent = Sent(node, slices, asked, *terms, reply)
         reply.add_done_callback(functools.partial(self._observe, sent))
         return sent
 
-    def _helpers_fields(self, node: NodeLink, slices: Ints, *, is_first_try: bool) -> int:
-        nodes = self._nodes
-        if is_first_try and len(nodes.up()) == len(nodes.by_disk) and not nodes.gone_round():
-            return 0
-        return helpers_fields(self._catalog.view.volumes, nodes.disk_of(node), slices, self._call)
+    def _avoided(self) -> frozenset[NodeLink]:
+        return frozenset((*self._waits.verdict(bulk=self._is_bulk).waits, *self._nodes.down()))
+
+    def _rebuilds(self, node: NodeLink, fields: dict[int, int]) -> tuple[int, int]:
+        """The fields that its helpers read, and the stripes that they read only to save time."""
+        nodes, helped, extra = self._nodes, 0, 0
+        stripes = rebuilt(self._catalog.view.volumes, nodes.disk_of(node), fields, self._call)
+        for number, owner, helpers in stripes:
+            helped += fields[number] * helpers
+            extra += helpers * len(nodes.answering([owner]))
+        return helped, extra
+
+    def _allowances(
+        self, slices: Ints, volume: Volume | None, cost: float, queued: float, *, is_bulk: bool
+    ) -> tuple[float, float]:
+        """The seconds that a healthy disk may take: for this alone, and with its other reads."""
+        pace, disk_wait, least = self._pace.ratio, self._disk_wait(slices), 0.0
+        if not is_bulk:  # All that it waits for others counts against the disk.
+            return (work := min(pace, 1.0) * cost + disk_wait), work
+        if volume and volume.stripe and self._is_gathered(slices):
+            pace = max(pace, COLD_MESSAGE_PACE)
+        if volume and volume.stripe and (self._call.reduce or self._is_gathered(slices)):
+            least = self._spanned(volume.bytes, volume.stripe.data_shards) / HARD_DISK_RATE
+        alone = max(least, BULK_MARGIN * pace * cost + disk_wait)
+        return alone, alone + BULK_MARGIN * pace * (queued - cost)
 
     def _is_map(self, slices: Ints) -> bool:
         is_costly = self._cost >= MAP_COST and not self._call.reduce
@@ -300,37 +286,50 @@ class Fanout:
         return self._call.want == "messages" or bool(self._call.ranges and self._is_map(slices))
 
     async def _hedged(self, sent: Sent) -> Fetched:
-        short: list[Fetched] = []
+        """If only a helper is stuck, the same disk may do, once it is told to go round that."""
+        stuck, short = await self._until_stuck(sent), list[Fetched]()
+        asked = sent.asked
+        if stuck and sent.node not in stuck:
+            asked = asked._replace(tried=asked.tried - {sent.node} | set(stuck))
 
         async def elsewhere() -> Fetched:
-            fetched = await self.read(sent.slices, sent.asked)
+            fetched = await self.read(sent.slices, asked)
             short.append(fetched)  # With gaps, it counts only if the first node fails.
             return fetched.insist()
 
         attempts: list[Attempt[Fetched]] = [functools.partial(self._completed, sent), elsewhere]
-        hedging = self._hedging(sent)
         try:
-            with self._backlog.awaiting(self._call.analyst, hedging.delay + OVERDUE_AFTER):
-                return await first_of(attempts, hedging, sent.budget)
+            return await first_of(attempts, Hedging(0.0 if stuck else NEVER))
         except Unavailable as error:
             if isinstance(error, PeerBug) or not short:
                 raise
             return short[0]
 
-    def _hedging(self, sent: Sent) -> Hedging:
-        volume, pace, disk_wait = sent.volume, self._pace.ratio, sent.disk_wait
-        stripe, is_map = volume and volume.stripe, self._is_map(sent.slices)
-        if stripe and self._is_gathered(sent.slices):
-            pace = max(pace, COLD_MESSAGE_PACE)
-        alone, queued = (hedge_delay(pace * work, disk_wait) for work in (sent.cost, sent.queued))
-        if volume and stripe and (self._call.want == "messages" or is_map or self._call.reduce):
-            alone = max(alone, self._spanned(volume.bytes, stripe.data_shards) / HARD_DISK_RATE)
-        is_small = self._is_small and not is_map
-        watch = Watch(self._nodes, sent.node, sent.began, queued, is_small=is_small)
-        elapsed = runtime().monotonic() - sent.began
-        return Hedging(
-            alone, LOOKS_GROW, is_useful=watch.is_late, is_free=watch.is_stuck, elapsed=elapsed
-        )
+    async def _until_stuck(self, sent: Sent) -> list[NodeLink]:
+        """The disks that a hedge should go round, or none if the reply came first."""
+        waits = self._waits
+        await until_all_end([sent.reply], sent.began + sent.first_look - runtime().monotonic())
+        while not sent.reply.done():
+            waits.inquire(sent.node)
+            stuck = waits.stuck(sent.pending)
+            # A helper that the node was told to avoid, and has called, cannot be done without.
+            is_news = sent.node in stuck or self._avoided() != sent.avoided
+            if stuck and is_news and waits.can_afford() and self._has_spare(sent):
+                waits.rest(stuck, bulk=sent.pending.is_bulk)
+                waits.account(0, len(sent.volumes))
+                return stuck
+            await until_all_end([sent.reply], waits.look_every())
+        return []
+
+    def _has_spare(self, sent: Sent) -> bool:
+        """Otherwise a hedge would only wait for a slow disk too, and hold up another."""
+        avoided, volumes = self._avoided(), self._catalog.view.volumes
+        for volume in map(volumes.get, sent.volumes):
+            if not (volume and volume.stripe):
+                return True
+            if len(set(self._nodes.holding(volume.disks)) - avoided) >= volume.stripe.data_shards:
+                return True
+        return False
 
     def _waits_for_a_node(self, tiles: Tiles) -> bool:
         """Whether all that is lacking needs a shard whose node is down.
@@ -363,22 +362,10 @@ class Fanout:
         return fetched
 
     def _observe(self, sent: Sent, reply: asyncio.Future[Reply[Tiles]]) -> None:
-        node, now, finished = sent.node, runtime().monotonic(), not reply.cancelled()
-        node.reading -= sent.cost
-        self._nodes.waits.end(node.section.name, reply, finished=finished)
-        has_failed = finished and reply.exception() is not None
-        if self._is_small:
-            self._nodes.silences.end(node.section.name, answered=finished and not has_failed)
-        if has_failed:
-            return
-        ended = now - reply.result().held if finished else now
-        took, expected = ended - sent.began, self._pace.ratio * sent.queued
-        node.observe(took, expected, finished=finished)
-        limit = hedge_delay(expected, sent.disk_wait)
-        if took > limit:
-            limit = max(limit, SLOWER * self._nodes.waits.usual())
-        self._nodes.stragglers.note(node, sent.began, ended, limit, finished=finished)
-        if finished:
-            note_call(node.section.name, sent.began, ended, reply.result().value.spent)
-            node.read_at = now
-            self._pace.observe(late=took > expected)
+        sent.node.reading -= sent.cost
+        if reply.cancelled() or reply.exception():
+            return self._waits.end(sent.pending, None)
+        answered = runtime().monotonic() - reply.result().held
+        note_call(sent.node.section.name, sent.began, answered, spent := reply.result().value.spent)
+        self._waits.end(sent.pending, answered - spent.helpers)
+        self._pace.observe(late=answered - sent.began > self._pace.ratio * sent.queued)

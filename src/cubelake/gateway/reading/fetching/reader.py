@@ -1,81 +1,44 @@
 """Reads stored fields by address, for requests, writers and upkeep alike."""
 
-import contextlib
 import functools
-from collections.abc import Iterator
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.flow.gate import Gate
-from cubelake.flow.overload import Backlog, Spell
-from cubelake.flow.ration import PATIENCE, Ration, lot_of
-from cubelake.flow.siding import Siding
+from cubelake.errors import Overloaded
+from cubelake.flow.admission import Ticket, on_reaching_machines
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.metrics import Metrics
 from cubelake.gateway.reading.fetching.cached import CachedReads
 from cubelake.gateway.reading.fetching.fanout import Fanout, Fetched
-from cubelake.gateway.reading.fetching.spanning import read_across
-from cubelake.membership.gateways import Gateways, Overdue
+from cubelake.gateway.reading.fetching.spanning import calls_across, read_across
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Ints
 from cubelake.model.slices import COUNT, Address, cut, rows_of, slices_at
 from cubelake.node.calls import Read
 from cubelake.query.completeness.gaps import LOST
 
-# Analysts with overdue reads, by whether those are bulk, from which a site's nodes are behind.
-CROWDS = {False: 12, True: 32}
 DIGEST_BYTES = 16
 CHECKED_BYTES = 64 << 20  # of messages, in one read
 
 
 class FieldReader:
-    def __init__(
-        self, catalog: Replica, nodes: Nodes, gateways: Gateways, locator: Locator, metrics: Metrics
-    ) -> None:
+    def __init__(self, catalog: Replica, nodes: Nodes, locator: Locator, metrics: Metrics) -> None:
         self._catalog, self._nodes, self._locator = catalog, nodes, locator
-        self._gateways, self._metrics = gateways, metrics
-        self._backlogs = {bulk: Backlog() for bulk in (False, True)}  # of calls to nodes
-        self.gate = Gate()
-        self.ration = Ration(CROWDS[False], self.gate.in_line)
-        self._siding, self._crowded = Siding(nodes.waits), Spell()
+        self._metrics = metrics
         self.cached = CachedReads(catalog, nodes, self)
 
-    def overdue(self) -> Overdue:
-        """For the site's other gateways, since each sees only some of the analysts."""
-        small, bulk = (self._backlogs[kind].overdue() for kind in (False, True))
-        small |= self.ration.waiting() | self._queued()
-        return Overdue(sorted(small)[: CROWDS[False]], sorted(bulk)[: CROWDS[True]])
-
-    def turns_away(self, request: str, *, bulk: bool) -> bool:
-        """Points are not refused for the sake of large answers."""
-        if self._is_behind(bulk=False) or self._stays_crowded():
-            self.ration.impose()
-        if bulk and self._is_behind(bulk=True):
-            return True
-        elsewhere = self._overdue_elsewhere(bulk=False)
-        return self.ration.turns_away(lot_of(request), elsewhere, bulk=bulk)
-
-    def _queued(self) -> set[str]:
-        """The analysts with small reads under way, if most machines have too long a queue."""
-        return self.ration.analysts() if self._nodes.waits.usual() > PATIENCE else set()
-
-    def _stays_crowded(self) -> bool:
-        """Gateways that ration already keep the queues just short, and this one must join them."""
-        if self._nodes.waits.usual() <= PATIENCE / 2:
-            return False
-        if len(self._queued().union(self._overdue_elsewhere(bulk=False))) < CROWDS[False]:
-            return False
-        self._crowded.note()
-        return self._crowded.lasts()
-
-    def _is_behind(self, *, bulk: bool) -> bool:
-        return self._backlogs[bulk].is_behind(CROWDS[bulk], self._overdue_elsewhere(bulk=bulk))
-
-    def _overdue_elsewhere(self, *, bulk: bool) -> Iterator[str]:
-        for link in self._gateways.siblings:
-            if link.up and link.presence and (overdue := link.presence.overdue):
-                yield from overdue.bulk if bulk else overdue.small
+    def admit(self, ticket: Ticket, reads: Iterable[tuple[Read, Ints, float]]) -> None:
+        """Refuses a request only if it needs a machine that has no room for it."""
+        on_reaching_machines.get()()
+        if not (full := self._nodes.waits.full_machines(ticket)):
+            return
+        for call, slices, cost in reads:
+            for own in calls_across(self._locator, slices, call):
+                if not full.isdisjoint(self.fanout(own, cost).machines_for(slices)):
+                    site = self._nodes.site
+                    raise Overloaded(f"the nodes of {site} are too busy", retry_after=2.0)
 
     def seconds_a_read(self) -> float:
         return self._nodes.usual_disk.seconds_a_read
@@ -84,17 +47,9 @@ class FieldReader:
         if call.want == "values" and not self._catalog.view.predates_format_5:
             call = replace(call, screened=True)
         site = self._catalog, self._nodes, self._locator, self._metrics
-        return Fanout(*site, self._backlogs[bulk], call, cost, bulk)
+        return Fanout(*site, call, cost, bulk)
 
     async def read(self, call: Read, slices: Ints, cost: float, *, bulk: bool) -> Fetched:
-        """Batches of large answers and of statistics have queues of their own."""
-        if bulk or call.reduce or not call.analyst:
-            return await self._read(call, slices, cost, bulk=bulk)
-        async with self.gate.reading(call.analyst):
-            with contextlib.nullcontext() if call.is_bulk else self._siding.reading():
-                return await self._read(call, slices, cost, bulk=bulk)
-
-    async def _read(self, call: Read, slices: Ints, cost: float, *, bulk: bool) -> Fetched:
         fanout_of = functools.partial(self.fanout, cost=cost, bulk=bulk)
         if call.want != "messages" or not self.cached.by_disk:
             return await read_across(self._locator, slices, call, fanout_of)

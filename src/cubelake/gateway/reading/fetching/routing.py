@@ -8,7 +8,7 @@ of the stripe rebuilds its bytes, which costs a read of each data shard.
 import bisect
 import heapq
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 
 import msgspec
 import numpy as np
@@ -21,7 +21,7 @@ from cubelake.kernel.slices import deal
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Ints
-from cubelake.model.slices import COUNT, ROW, VOLUME, expand, gather
+from cubelake.model.slices import ROW, VOLUME, expand, gather
 from cubelake.node.calls import Read
 from cubelake.sealed.head import WHOLE_GRID
 
@@ -47,17 +47,18 @@ def route(
     cost: float,
     tried: frozenset[NodeLink],
     pace: float = 1.0,
+    slow: Container[NodeLink] = (),
 ) -> dict[NodeLink, Ints]:
     """The slices for each node, in their order.
 
     `cost` is the estimate for one field, and `pace` what reads really take beside theirs.
     """
     portion = PORTION / min(pace, 1.0)
-    owned, held = _bundles(nodes, located, call, cost, tried, portion)
+    owned, held = _bundles(nodes, located, call, cost, tried, slow, portion)
     if held:
         for node, bundle in owned.items():
             held[node].insert(0, bundle)
-        shares = _cover(held, xxhash.xxh32_intdigest(call.ranges), portion)
+        shares = _cover(nodes, held, xxhash.xxh32_intdigest(call.ranges), portion)
     else:
         shares = {node: bundle.volumes for node, bundle in owned.items()}
     if len(shares) == 1:
@@ -72,16 +73,16 @@ def likely_readers(located: Located, call: Read) -> Ints:
     return np.array([numbers.setdefault(disk, len(numbers)) for disk in disks])[located.which]
 
 
-def helpers_fields(
-    volumes: Mapping[int, Volume], disk: str | None, slices: Ints, call: Read
-) -> int:
-    """The fields that further disks read, so that this one can rebuild others' shards."""
-    on_grid, fields = _place_of(call.ranges, call.grid_cells), 0
-    for number, count in slices[:, [VOLUME, COUNT]].tolist():
-        volume = volumes.get(number)
-        if volume and volume.stripe and _owner(volume, on_grid, call) not in (None, disk):
-            fields += count * (volume.stripe.data_shards - 1)
-    return fields
+def rebuilt(
+    volumes: Mapping[int, Volume], disk: str | None, numbers: Iterable[int], call: Read
+) -> Iterator[tuple[int, str, int]]:
+    """The stripes among these for which that disk stands in, with their owners and helpers."""
+    on_grid = _place_of(call.ranges, call.grid_cells)
+    for number in numbers:
+        if (volume := volumes.get(number)) and volume.stripe:
+            owner = _owner(volume, on_grid, call)
+            if owner is not None and owner != disk:
+                yield number, owner, volume.stripe.data_shards - 1
 
 
 def _owner(volume: Volume, on_grid: int | None, call: Read) -> str | None:
@@ -93,7 +94,11 @@ def _owner(volume: Volume, on_grid: int | None, call: Read) -> str | None:
 
 
 def share_among_copies(
-    nodes: Nodes, located: Located, routes: dict[NodeLink, Ints], tried: frozenset[NodeLink]
+    nodes: Nodes,
+    located: Located,
+    routes: dict[NodeLink, Ints],
+    tried: frozenset[NodeLink],
+    slow: Container[NodeLink] = (),
 ) -> dict[NodeLink, Ints]:
     """The same routes, but each usable copy of an unsealed volume gets an equal part of it.
 
@@ -113,7 +118,7 @@ def share_among_copies(
     for disks, numbers in alike.items():
         fields = expand(located.slices[np.isin(located.slices[:, VOLUME], numbers)])
         usable = _usable(nodes, numbers[0], disks, tried)
-        usable = [node for node in usable if node not in nodes.gone_round()] or usable
+        usable = [node for node in usable if node not in slow] or usable
         takers = (fields.column + fields.position // STEPS_TOGETHER) % len(usable)
         for at, node in enumerate(usable):
             if len(own := fields[takers == at]):
@@ -137,12 +142,13 @@ def _bundles(
     call: Read,
     field_cost: float,
     tried: frozenset[NodeLink],
+    slow: Container[NodeLink],
     portion: float,
 ) -> tuple[dict[NodeLink, Bundle], defaultdict[NodeLink, list[Bundle]]]:
     """For each sound node, the stripes whose shard it has, and what else it could serve."""
     on_grid = _place_of(call.ranges, call.grid_cells)
     sealed_cost = field_cost * (SEALED_COST if call.ranges and not call.reduce else 1)
-    by_disk, slow = nodes.by_disk, nodes.gone_round()
+    by_disk, may_rebuild = nodes.by_disk, bool(slow) and nodes.waits.can_afford()
     filling: dict[tuple[str, ...], Bundle] = {}
     owned: defaultdict[NodeLink, Bundle] = defaultdict(Bundle)
     held: defaultdict[NodeLink, list[Bundle]] = defaultdict(list)
@@ -151,8 +157,11 @@ def _bundles(
         cost = fields * (sealed_cost if stripe else field_cost)
         if volume and stripe and (disk := _owner(volume, on_grid, call)) is not None:
             owner = by_disk.get(disk)
-            is_slow = owner in slow and stripe.data_shards <= sum(
-                node not in slow for node in nodes.answering(holders).values()
+            is_slow = (
+                may_rebuild
+                and owner in slow
+                and stripe.data_shards
+                <= sum(node not in slow for node in nodes.answering(holders).values())
             )
             if not (owner and (owner in owned or owner.up)) or is_slow or owner in tried:
                 owner, cost = None, cost * stripe.data_shards
@@ -180,7 +189,7 @@ def _usable(
 
 
 def _cover(
-    held: dict[NodeLink, list[Bundle]], seed: int, portion: float
+    site: Nodes, held: dict[NodeLink, list[Bundle]], seed: int, portion: float
 ) -> dict[NodeLink, list[int]]:
     """Greedy set cover: the node that offers the most for its price takes a portion, and so on.
 
@@ -189,10 +198,8 @@ def _cover(
     shares: defaultdict[NodeLink, list[int]] = defaultdict(list)
     nodes, loads, dislikes, bids = list(held), [], [], []
     for at, node in enumerate(nodes):
-        jitter = 1 + JITTER * xxhash.xxh32_intdigest(node.name.encode(), seed) / 2**32
-        loads.append(CALL + node.reading)
-        # Squared, since a slow node holds up the whole answer, however many calls it saves.
-        dislikes.append(jitter * node.slowness() ** 2)
+        dislikes.append(1 + JITTER * xxhash.xxh32_intdigest(node.name.encode(), seed) / 2**32)
+        loads.append(CALL + node.reading + site.waits.recent(node))
         bids.append((-_offer(held[node], portion)[1] / (loads[at] * dislikes[at]), at))
     heapq.heapify(bids)
     while bids:

@@ -50,6 +50,13 @@ async def read_across(
     return fetched
 
 
+def calls_across(locator: Locator, slices: Ints, call: Read) -> list[Read]:
+    """One for each shard that has any of the cells, or else the call itself."""
+    edges, volumes = memoryview(call.ranges).cast("q"), locator.locate(slices).volumes
+    shards = set[int]().union(*(_shards(volume, edges, call) for volume in volumes if edges))
+    return [msgspec.structs.replace(call, shards=(own,)) for own in sorted(shards)] or [call]
+
+
 def _shards(volume: Volume | None, edges: Sequence[int], call: Read) -> list[int]:
     """Those that have any of the ranges, if it is a stripe of several data shards."""
     if not (volume and volume.stripe and volume.stripe.cuts):

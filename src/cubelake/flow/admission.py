@@ -1,0 +1,117 @@
+"""The one rule by which a busy lake refuses requests.
+
+A queue is full while more analysts wait in it than it has just served, plus a few. That bounds
+the mean wait, whatever is slow, and needs no measure of capacity. Each analyst counts once, so
+that a greedy one shuts nobody out.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Callable
+from contextvars import ContextVar
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import xxhash
+
+from cubelake.flow.decay import Decaying
+from cubelake.runtime import runtime
+
+BURST = 0.75  # seconds for which a queue may be full before it refuses anything
+FIRST_LARGE, FIRST_POINT = 0.7, 1.0  # how full it must be to refuse any large answer, or any point
+ONSET = 1.5  # times that, which it must first have stayed at throughout a burst
+LONGEST_LINE = 3  # times its room, to which an overload cuts what was let in as a burst
+HALF_LIFE = 2.5  # times its patience, of the rates at which it serves and refuses
+# Once a request is at its site's machines, their queues count it, and its gateway's does not.
+on_reaching_machines = ContextVar[Callable[[], None]]("on_reaching_machines", default=lambda: None)
+
+
+class Ticket(NamedTuple):
+    """What a request is admitted by."""
+
+    lot: float  # from 0 to 1. The lowest are refused first.
+    arrived: float  # at the lake, by this process's clock
+    is_large: bool = False
+
+    @classmethod
+    def of(cls, request_id: str, waited: float = 0.0, *, is_large: bool = False) -> "Ticket":
+        """Every site draws the same lot, or each would work for requests that another refuses."""
+        lot = xxhash.xxh32_intdigest(request_id.encode()) / 2**32
+        return cls(lot, runtime().monotonic() - waited, is_large)
+
+    @property
+    def refused_from(self) -> float:
+        """A queue that is twice full admits a quarter of the points. A steeper rule would follow
+        each site's chance ups and downs, and the sites would disagree.
+        """
+        if self.is_large:
+            return FIRST_LARGE + (FIRST_POINT - FIRST_LARGE) * self.lot
+        return FIRST_POINT / math.sqrt(1 - self.lot)
+
+
+@dataclass(slots=True)
+class _Overload:
+    """For one kind of request. It begins after a burst, and is over after a lull."""
+
+    least: float  # how full the queue must be
+    lull: float  # seconds
+    since: float = math.inf  # the start of its burst
+    last: float = -math.inf
+
+    def note(self, fill: float, now: float) -> None:
+        has_begun = self.last > self.since + BURST
+        if fill >= (FIRST_LARGE if has_begun else ONSET * self.least):
+            self.since, self.last = min(self.since, now), now
+        elif not has_begun or now > self.last + self.lull:
+            self.since = math.inf
+
+
+class Load:
+    """Of one queue. It has room for the `fewest` analysts, and those served within `patience`."""
+
+    def __init__(self, fewest: int, patience: float) -> None:
+        self.fewest, self._patience = fewest, patience
+        self._waiting = Counter[str]()
+        self._counted: dict[str, float] = {}  # when each analyst last was as served, in order
+        self._served, self._refused = (Decaying(HALF_LIFE * patience) for _ in range(2))
+        lull = max(BURST, 2 * patience)
+        self._points, self._large = _Overload(FIRST_POINT, lull), _Overload(FIRST_LARGE, lull)
+
+    def enter(self, analyst: str) -> None:
+        self._waiting[analyst] += 1
+
+    def leave(self, analyst: str, *, served: bool) -> None:
+        self._waiting[analyst] -= 1
+        if not self._waiting[analyst]:
+            del self._waiting[analyst]
+        now, counted = runtime().monotonic(), self._counted
+        while counted and counted[first := next(iter(counted))] < now - self._patience:
+            del counted[first]
+        if served and analyst not in counted:
+            counted[analyst] = now
+            self._count(self._served, now)
+
+    def refuses(self, ticket: Ticket) -> bool:
+        """What came in a burst may wait, however long the burst takes to answer."""
+        if len(self._waiting) < self.fewest and self._large.since == math.inf:
+            return False
+        now, fill = runtime().monotonic(), len(self._waiting) / self._room()
+        self._points.note(fill, now)
+        self._large.note(fill, now)
+        since = (self._large if ticket.is_large else self._points).since
+        if refuses := fill >= ticket.refused_from and ticket.arrived > since + BURST:
+            self._count(self._refused, now)
+        return refuses
+
+    def excess(self) -> int:
+        """How many were let in as a burst, if so many follow that it has proved an overload."""
+        if self._refused.at(runtime().monotonic()) <= (room := self._room()):
+            return 0
+        return max(0, len(self._waiting) - int(LONGEST_LINE * room))
+
+    def _room(self) -> float:
+        return self.fewest + self._served.at(runtime().monotonic())
+
+    def _count(self, events: Decaying, now: float) -> None:
+        """It then has about as many as happened within `patience`, but is steadier."""
+        events.set(events.at(now) + math.log(2) / HALF_LIFE, now)

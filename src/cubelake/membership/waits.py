@@ -1,0 +1,208 @@
+"""How long reads wait at each disk of a site, and so which disks a gateway goes round.
+
+A disk's wait is how late its oldest unanswered read is. So it is nil once the disk has answered
+everything, and a slow disk still gets as much as it can do. A disk is slow while it waits longer
+than a rebuild from the others would.
+"""
+
+import asyncio
+import functools
+import math
+from collections import defaultdict
+from collections.abc import Collection, Iterator, Mapping
+from dataclasses import dataclass, field
+from typing import NamedTuple, Protocol
+
+from cubelake.flow.admission import Load, Ticket
+from cubelake.flow.decay import Decaying
+from cubelake.membership.node_link import NodeLink
+from cubelake.node.calls import Awaited, ListWaits
+from cubelake.runtime import runtime
+from cubelake.transport import Reply
+
+IDLE_REBUILD, QUEUES = 0.1, 3  # A rebuild takes so many seconds, and a wait in so many queues.
+STUCK = 2  # times that, from which the reads that a disk already has are hedged
+REST = 1.0  # seconds for which a disk keeps the wait of a read that was hedged
+WEIGHT, HALF_LIFE = 0.3, 1.0  # of a read, in the recent wait
+JUDGE_EVERY = 0.01  # seconds
+# Going round may add this share to the reads of stripes and copies, and so many reads a second.
+EXTRA_SHARE, EXTRA_RATE, MOST_SAVED = 1.0, 200, 2000
+# Of a machine's Load. The site's gateways share the first, but each has at least the second.
+FEWEST, FEWEST_EACH, PATIENCE = 12, 2, 0.25
+
+
+class Site(Protocol):
+    def machines_up(self) -> Mapping[str, Collection[NodeLink]]: ...
+
+    def by_addressee(self) -> Mapping[str, NodeLink]: ...
+
+    def spare_machines(self) -> int: ...
+
+
+@dataclass(slots=True, eq=False)
+class Pending:
+    """A read that one disk has been sent."""
+
+    disk: NodeLink
+    due: float  # when a healthy disk would have answered it
+    is_bulk: bool  # Small reads pass such ones, and so are not judged by them.
+    analyst: str | None = None  # if it counts towards the machine's load
+
+
+@dataclass(slots=True)
+class _Machine:
+    load: Load
+    reads: dict[Pending, None] = field(default_factory=dict)
+    asked: float | None = None  # when, if it has yet to answer a ListWaits
+    heard: float = -math.inf  # its last answer to one
+    awaited: list[Awaited] = field(default_factory=list)  # as of then
+
+
+class Verdict(NamedTuple):
+    limit: float  # the seconds that a rebuild would wait
+    waits: Mapping[NodeLink, float]  # of the disks that are slow
+    busy: list[str]  # the machines that a rebuild should do without, the busiest last
+
+
+class Waits:
+    """As one gateway sees them."""
+
+    def __init__(self, site: Site) -> None:
+        self._site, self._fewest = site, FEWEST
+        self._machines = defaultdict[str, _Machine](lambda: _Machine(Load(self._fewest, PATIENCE)))
+        self._recent = defaultdict[str | NodeLink, Decaying](lambda: Decaying(HALF_LIFE))
+        self._resting: dict[NodeLink, tuple[float, float]] = {}  # its wait, and until when
+        self._verdicts: dict[bool, tuple[float, Verdict]] = {}  # by `bulk`, with when it was made
+        self._saved, self._saved_at = 0.0, -math.inf
+
+    def share_among(self, gateways: int) -> None:
+        self._fewest = max(FEWEST_EACH, FEWEST // max(1, gateways))
+        for machine in self._machines.values():
+            machine.load.fewest = self._fewest
+
+    def begin(self, read: Pending) -> None:
+        machine = self._machines[read.disk.section.name]
+        machine.reads[read] = None
+        if read.analyst is not None:
+            machine.load.enter(read.analyst)
+
+    def end(self, read: Pending, answered: float | None) -> None:
+        """`answered` is when it was, less its waits for other disks. None if it never was."""
+        machine = self._machines[name := read.disk.section.name]
+        del machine.reads[read]
+        if read.analyst is not None:
+            machine.load.leave(read.analyst, served=answered is not None)
+        if answered is None:
+            return
+        self._resting.pop(read.disk, None)
+        if not read.is_bulk:
+            for recent in self._recent[name], self._recent[read.disk]:
+                before = recent.at(now := runtime().monotonic())
+                recent.set(before + WEIGHT * (max(0.0, answered - read.due) - before), now)
+
+    def full_machines(self, ticket: Ticket) -> set[str]:
+        """Those that have no room for this request."""
+        return {name for name, one in self._machines.items() if one.load.refuses(ticket)}
+
+    def recent(self, disk: NodeLink) -> float:
+        """What small reads have lately waited, at it and at its machine."""
+        now = runtime().monotonic()
+        return self._recent[disk].at(now) + self._recent[disk.section.name].at(now)
+
+    def verdict(self, *, bulk: bool = False) -> Verdict:
+        now, known = runtime().monotonic(), self._verdicts.get(bulk)
+        if not known or now >= known[0] + JUDGE_EVERY:
+            known = self._verdicts[bulk] = now, self._judge(now, bulk)
+        return known[1]
+
+    def look_every(self) -> float:
+        """Seconds between looks at a late read. A busy site needs fewer."""
+        return min(self.verdict().limit / QUEUES, REST / 2)
+
+    def inquire(self, disk: NodeLink) -> None:
+        """A read is late there. That counts against the disk only once its node has been asked
+        whether it is waiting for another, and against the node until it has answered.
+        """
+        machine, now = self._machines[disk.section.name], runtime().monotonic()
+        if machine.asked is None and now > machine.heard + self.look_every() / 2:
+            machine.asked = now
+            answer = disk.reads.begin(ListWaits())
+            answer.add_done_callback(functools.partial(self._hear, machine, now))
+
+    def stuck(self, read: Pending) -> list[NodeLink]:
+        """The disks that it is better not to wait for any longer: its own, or its helpers'."""
+        limit, waits, _ = self.verdict(bulk=read.is_bulk)
+        awaited, named = self._machines[read.disk.section.name].awaited, self._site.by_addressee()
+        helpers = [named.get(one.helper) for one in awaited if one.disk == read.disk.source.name]
+        return [
+            disk
+            for disk in (read.disk, *helpers)
+            if disk and (not disk.up or waits.get(disk, 0.0) > STUCK * limit)
+        ]
+
+    def rest(self, disks: Collection[NodeLink], *, bulk: bool) -> None:
+        """Their reads are hedged, and will be cancelled. That must not make them look quick."""
+        until, waits = runtime().monotonic() + REST, self.verdict(bulk=bulk).waits
+        self._resting |= {disk: (waits[disk], until) for disk in disks if disk in waits}
+
+    def can_afford(self) -> bool:
+        """Whether going round has cost less than its share."""
+        now = runtime().monotonic()
+        self._saved = min(self._saved + EXTRA_RATE * (now - self._saved_at), MOST_SAVED)
+        self._saved_at = now
+        return self._saved > 0
+
+    def account(self, needed: int, extra: int) -> None:
+        """Reads of stripes or copies: those that any route would take, and those of going round."""
+        self._saved = min(self._saved + EXTRA_SHARE * needed - extra, MOST_SAVED)
+
+    def _hear(
+        self, machine: _Machine, asked: float, answer: asyncio.Future[Reply[list[Awaited]]]
+    ) -> None:
+        machine.asked, machine.awaited = None, []
+        if answer.cancelled() or answer.exception():
+            return
+        machine.heard, named = runtime().monotonic(), self._site.by_addressee()
+        machine.awaited = answer.result().value
+        for one in machine.awaited:
+            one.late -= machine.heard - asked  # A slow node is slow to notice replies, too.
+            if one.late > 0 and (helper := named.get(one.helper)):
+                self.inquire(helper)
+
+    def _judge(self, now: float, bulk: bool) -> Verdict:
+        """A machine is as slow as its second slowest disk, so one ill disk condemns no others."""
+        up, of_disks = self._site.machines_up(), defaultdict[str, dict[NodeLink, float]](dict)
+        for disk, wait in self._waits_of_disks(now, bulk):
+            own = of_disks[disk.section.name]
+            own[disk] = max(own.get(disk, 0.0), wait)
+        of_machines, ranked = dict[str, float](), []
+        for name in up:
+            asked, waits = self._machines[name].asked, sorted(of_disks[name].values())
+            of_machines[name] = max([0.0 if asked is None else now - asked, *waits[-2:-1]])
+            ranked.append((max(of_machines[name], *waits[-1:], self._recent[name].at(now)), name))
+        ranked.sort()
+        spare = ranked[-max(1, min(self._site.spare_machines(), len(ranked) - 1)) :]
+        usual = ranked[-len(spare) - 1][0] if ranked[1:] else sum(of_machines.values())
+        limit = IDLE_REBUILD + QUEUES * usual
+        self._resting = {disk: one for disk, one in self._resting.items() if one[1] > now}
+        slow = {disk: wait for disk, (wait, _) in self._resting.items() if wait > limit}
+        for worst, name in spare:
+            for disk in up[name] if worst > limit else ():
+                if (wait := max(of_machines[name], of_disks[name].get(disk, 0.0))) > limit:
+                    slow[disk] = max(wait, slow.get(disk, 0.0))
+        return Verdict(limit, slow, [name for wait, name in spare if wait > JUDGE_EVERY])
+
+    def _waits_of_disks(self, now: float, bulk: bool) -> Iterator[tuple[NodeLink, float]]:
+        """As their nodes last told. What a disk waits for another counts against that one."""
+        named = self._site.by_addressee()
+        for machine in self._machines.values():
+            if not machine.reads or now > machine.heard + REST:
+                continue
+            excused = defaultdict[str, float](float)
+            for one in machine.awaited:
+                excused[one.disk] = max(excused[one.disk], one.seconds)
+                if (bulk or not one.is_bulk) and (helper := named.get(one.helper)):
+                    yield helper, one.late
+            for read in machine.reads:
+                if (bulk or not read.is_bulk) and read.due < machine.heard:
+                    yield read.disk, machine.heard - read.due - excused[read.disk.source.name]
