@@ -72,7 +72,7 @@ class Holder(paper.Site):
             (hash_of(self.view.variable(n)), self.version(day, n), other.version(day, n))
             for n in members
         )
-        self.apply(records.NoteSameBytes(NAME, same_bytes.grouped(pairs, self.view.format)))
+        self.apply(records.NoteSameBytes(NAME, same_bytes.grouped(pairs)))
 
 
 def agree(sites):

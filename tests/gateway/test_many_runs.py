@@ -211,7 +211,7 @@ def test_a_restored_site_and_a_sequence_are_refused_among_many_runs():
 def test_links_give_the_position_as_it_was_and_add_at_most_half():
     dice, text, links = random.Random(0), "", 0
     position = Position(0, {"orca": {f"{dice.random()}": Bookmark(1) for _ in range(200)}})
-    trail = Trail(position, may_link=True)
+    trail = Trail(position)
     for position.sequence in range(1, 100):
         trail.moved.add(place := (dice.choice(["orca", "lynx"]), dice.choice("abc")))
         position.marks[place[0]] = f"{position.sequence}.1"

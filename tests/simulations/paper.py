@@ -5,7 +5,6 @@ from cubelake.catalog.rules.apply import apply
 from cubelake.catalog.state.hiding_codes import KINDS, SHOWN, WITHDRAWN
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
-from cubelake.errors import Unavailable
 from cubelake.gateway.ingest.committing.owners import Owners
 from cubelake.gateway.ingest.committing.replacing import Replacement, Replacer
 from cubelake.gateway.ingest.committing.steps import appends_for, number_steps
@@ -72,7 +71,6 @@ class Site:
         If it gives none, a restart is numbered by the time, and its range keeps that number.
         """
         silent = [] if terms.pop("sees_others", False) else ["elsewhere"]
-        is_older = self.view.format < 6 and not terms.pop("by_new_gateway", False)
         if restart:
             highest = attempts.highest_of_run(claims_in(self.record.claims), None).number
             terms.setdefault("attempt", max(highest + 1, round(1000 * (now + self.skew))))
@@ -93,13 +91,10 @@ class Site:
         owners = Owners({NAME: records.Owner(owner)}, {NAME: owner}) if owner else Owners()
         runs = owners.by_run(view, fields)
         older = RunName(NAME, owner), fields, terms, sorting, now
-        try:
-            replacer = Replacer(view, terms, sorting, others, {}, self.name, now)
-            found = replacer.decide(runs) if view.format >= 5 else self._older_replacement(*older)
-        except Unavailable:
-            if not is_older:
-                raise
+        if view.format < 5 or (view.format == 5 and not terms.replace):
             found = self._older_replacement(*older)
+        else:
+            found = Replacer(view, terms, sorting, others, {}, self.name, now).decide(runs)
         fields = [one for one in fields if one in sorting.new + sorting.differing]
         steps = number_steps(view, fields, terms, found.keys | found.first_of_attempt)
         appends = appends_for(steps, 1e9)

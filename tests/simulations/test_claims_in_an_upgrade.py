@@ -38,14 +38,6 @@ def test_new_steps_go_on_with_claims_that_an_older_site_can_read():
         lynx.save(1, 3, attempt=1)
 
 
-def test_no_attempt_replaces_a_field_until_the_upgrade_ends():
-    (orca := Site("orca", version=5)).save(0, 1, attempt=1)
-    with pytest.raises(Unavailable, match="until every site is upgraded"):
-        orca.save(0, 2, attempt=2, by_new_gateway=True)
-    orca.apply(Upgrade(6))
-    assert orca.save(0, 3, attempt=2) == 2
-
-
 def test_a_stored_claim_of_format_5_still_hides_what_it_took():
     orca, lynx = Site("orca", version=5), Site("lynx", version=5)
     orca.save(0, 1, attempt=1)

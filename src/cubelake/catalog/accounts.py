@@ -59,7 +59,7 @@ class OpenAccount:
     ) -> None:
         """Takes another site's copy of a run's record. `judge` finds what a restart spares."""
         own = self.view.record(record.run)
-        if is_news(own, news := news_since(record, own.seen), self.view.format):
+        if is_news(own, news := news_since(record, own.seen)):
             # Only the site itself can answer an order that came late. See late_withdrawals.py.
             now = ((self._site, self._state.index),)
             orders = {

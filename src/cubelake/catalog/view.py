@@ -128,10 +128,6 @@ class View(ProjectView):
     def waiting_sites(self, now: float, reaches: list[Reach]) -> dict[str, float]:
         return elsewhere.waiting_sites(self._tables, now, reaches)
 
-    def format_of(self, site: str) -> int:
-        """The format that another site may still be in."""
-        return elsewhere.format_of(self._tables, site)
-
     @property
     def writers(self) -> Mapping[tuple[str, str], None]:
         """The latest default names that other sites have begun to write, each with its site."""

@@ -257,12 +257,11 @@ class FetchDeposit(Call[int]):
 
 
 class AppendDeposit(Call[None]):
-    """Save and sync it, and then drop it from memory."""
+    """Save and sync it. It stays in memory until DropDeposit, since another volume may need it."""
 
     ticket: bytes
     volume: int
     entries: bytes  # one row
-    keep: bool = False  # until DropDeposit, since another volume may need it
     history: HistoryMark = NO_HISTORY  # as in AppendFields
 
 

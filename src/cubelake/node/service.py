@@ -426,8 +426,7 @@ class DiskService:
         self.disk.append(call.volume, table_of(call.entries, ENTRY_WIDTH), body, index)
 
     async def _append_deposit(self, call: calls.AppendDeposit, body: memoryview) -> None:
-        with self.deposits.using(call.ticket, keep=call.keep) as field:
-            await self._writers.run(self._append, call, *field)
+        await self._writers.run(self._append, call, *self.deposits.field(call.ticket))
         self.disk.counters["deposited_fields"] += 1
 
     async def _fill(self, call: calls.Fill, body: memoryview) -> int:

@@ -19,6 +19,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.model.arrays import Flags
+from cubelake.protocol.formats import FORMAT
 from cubelake.runs import attempts, schedules
 from cubelake.runs.attempts import Claims, Senders, claims_in
 from cubelake.runs.copies import Copies
@@ -125,7 +126,7 @@ def is_behind(seen: Versions, others: Versions) -> bool:
     return any(seen.get(site, 0.0) < stamp for site, stamp in others.items())
 
 
-def merge(one: RunRecord, other: RunRecord, site_format: int = 4) -> RunRecord:
+def merge(one: RunRecord, other: RunRecord, site_format: int = FORMAT) -> RunRecord:
     """Returns all that either knows. It is commutative, associative and idempotent."""
     claims = one.claims
     if other.claims:
@@ -245,7 +246,7 @@ def _between(orders: tuple[Stamped, ...], after: float, until: float) -> tuple[S
     return orders[start:stop]
 
 
-def is_news(record: RunRecord, news: RunRecord, site_format: int = 4) -> bool:
+def is_news(record: RunRecord, news: RunRecord, site_format: int = FORMAT) -> bool:
     """Whether merging the news would change the record."""
     known, told = (
         replace(one, claims=b"", scopes={}, withdrawals={}, orders={}) for one in (record, news)

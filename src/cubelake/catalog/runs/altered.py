@@ -42,7 +42,7 @@ def all_variables(stream: Stream) -> Numbers:
 class Alterations:
     """It remembers what it finds, so it must not be used after the catalog has changed."""
 
-    def __init__(self, simulation: SimulationRow, streams: Streams, version: int) -> None:
+    def __init__(self, simulation: SimulationRow, streams: Streams, version: int = 7) -> None:
         self._simulation, self._streams, self._version = simulation, streams, version
         self._epochs = np.frombuffer(simulation.epochs, EPOCH)
         self._alike: dict[str, list[Numbers]] = {}

@@ -11,7 +11,6 @@ import itertools
 from cubelake.catalog.records import NoteInquiry, NoteRivals, NoteWriter, Reach
 from cubelake.catalog.state.tables import Tables
 from cubelake.model.moments import Moments
-from cubelake.protocol.formats import FORMAT
 
 WRITERS_KEPT = 4096  # An older one has long been known by its steps.
 INQUIRIES_KEPT = 2048
@@ -51,10 +50,6 @@ def _overlap(reaches: list[Reach], others: list[Reach]) -> bool:
         one.name == other.name and one.first <= other.last and other.first <= one.last
         for one, other in itertools.product(reaches, others)
     )
-
-
-def format_of(tables: Tables, site: str) -> int:
-    return tables.formats.get(site) or tables.format_before or FORMAT
 
 
 def note_rivals(tables: Tables, record: NoteRivals) -> None:

@@ -30,16 +30,13 @@ def is_named(origin: tuple[str | int, ...], noted: tuple[str | int, ...]) -> boo
     return origin[: len(noted)] == noted
 
 
-def grouped(pairs: Iterable[Pair], catalog_format: int) -> tuple[SameBytes, ...]:
-    end = 3 if catalog_format >= 6 else 2
+def grouped(pairs: Iterable[Pair]) -> tuple[SameBytes, ...]:
     steps = defaultdict[tuple[Version, Version], set[int]](set)
     for variable, own, other in pairs:
         if own != other and not (own.origin.untraced or other.origin.untraced):
             steps[own, other].add(variable)
     return joined(
-        SameBytes(
-            frozenset(variables), own[:end], other[:end], Moments.of([(number, theirs)]).pack()
-        )
+        SameBytes(frozenset(variables), own[:3], other[:3], Moments.of([(number, theirs)]).pack())
         for ((own, number), (other, theirs)), variables in steps.items()
     )
 

@@ -42,7 +42,7 @@ class Nearest:
     def guess(self, request: Request, sites: list[str]) -> dict[str, Nearer]:
         """For every site, the nearest first. It is empty unless the request may reach a copy."""
         runs = self._summaries.holders.copied(request)
-        if not runs or self._catalog.format < 5:
+        if not runs:
             return {}
         distances = {site: self._distance(site) for site in sites}
         wanted = self._wanted.get(_selection(request), frozenset())

@@ -402,15 +402,11 @@ class Upload:
             body = [b"".join(body)] if len(body) > MANY_PARTS else body
             fields = AppendFields(volume.number, rows, history)
             return await self._append_copies(volume, fields, body, sum(map(len, body)), may_leave)
-        size, keep = slots[0].received.size, self._catalog.format >= 3
-        call = AppendDeposit(deposit.ticket, volume.number, rows, keep, history)
+        size = slots[0].received.size
+        call = AppendDeposit(deposit.ticket, volume.number, rows, history)
         if not await deposit.copy_to(volume.nodes, size, _time_limit(size), may_leave):
             return False
-        if keep:
-            return await self._append_copies(volume, call, [], size, may_leave)
-        await self._append_copies(volume, call, [], size, lambda late: False)
-        deposit.holders = [node for node in deposit.holders if node not in volume.nodes]
-        return True
+        return await self._append_copies(volume, call, [], size, may_leave)
 
     async def _append_copies(
         self, volume: OpenVolume, call: Append, body: list[Buffer], size: int, may_leave: MayLeave

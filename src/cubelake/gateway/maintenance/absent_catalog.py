@@ -42,7 +42,7 @@ class AbsentCatalog:
         in_service: Callable[[], list[str]],
     ) -> None:
         self._own, self._asker, self._site, self._period = own, asker, site, period
-        self.account, self.view, self.format = account, account.view, account.view.format
+        self.account, self.view = account, account.view
         self.reader = cast(FieldReader, AbsentFields(self.view))
         self._followed: tuple[View | None, int] = None, -1  # how far in this site's own catalog
         self._deferred: tuple[r.Deferrable, ...] = ()
@@ -125,10 +125,7 @@ class AbsentCatalog:
 
     async def _defer(self, records: list[r.Deferrable]) -> None:
         """What a user was promised goes to every site, since any of them may be stopped."""
-        if records and self._own.format < 6:
-            call = LogAccount(r.Defer(self._site, self._period, records))
-            await self._log(call, self._in_service)
-        elif records:
+        if records:
             await self._share([self._stamped(records)])
 
     def _stamped(self, records: list[r.Deferrable]) -> r.Deferral:

@@ -82,7 +82,7 @@ class Closer:
             own = await self._advance(max(own.period + 1, int(runtime().wall_time())), "stopping")
         self._require_begun(own, period := own.period)
         view = self._catalog.view
-        digests = await read_digests(view, self._reader) if view.format >= 6 else b""
+        digests = await read_digests(view, self._reader)
         account = await pack_account(self._catalog, digests)
         digest = xxhash.xxh3_128_digest(account)
         pieces = [account[at : at + PIECE_BYTES] for at in range(0, len(account), PIECE_BYTES)]
@@ -91,8 +91,7 @@ class Closer:
 
         async def hand_over(site: str) -> None:
             await pass_records(self._ask, self._here, site)
-            if self._catalog.format >= 6:
-                await self._ask(site, LogBacklog(backlog))
+            await self._ask(site, LogBacklog(backlog))
             for number, piece in enumerate(pieces):
                 await self._log_at(site, AccountPiece(self._here, period, digest, number, piece))
 
@@ -126,12 +125,6 @@ class Closer:
             )
         latest = max([period, *periods.values()])  # A rescue may have lost it.
         is_known = own.stage != "rescued" or latest > period
-        if silent and is_known and own.stage != "stopping" and self._catalog.format < 6:
-            raise Conflict(
-                f"{self._here} stays in maintenance, since {', '.join(silent)} may have extended"
-                " its steps, and it cannot hold them until the upgrade is finished. Start the"
-                " gateways there, or remove a site that will not return"
-            )
         if own.stage in ("closed", "ending"):
             await self._require_keepers(own, others, stopped)
         own = await self._advance(period, "ending")
@@ -168,8 +161,7 @@ class Closer:
     async def _advance(
         self, period: int, stage: MaintenanceStage, keepers: Collection[str] = ()
     ) -> Maintenance:
-        noted = tuple(keepers) if self._catalog.format >= 6 else ()
-        await self._catalog.propose(AdvanceMaintenance(period, stage, noted))
+        await self._catalog.propose(AdvanceMaintenance(period, stage, tuple(keepers)))
         return self._catalog.view.maintenance
 
     def _require_begun(self, own: Maintenance, period: int) -> None:

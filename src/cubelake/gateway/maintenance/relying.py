@@ -115,7 +115,7 @@ class Accounts:
         """Fetches what was acknowledged for the site without this one."""
         view, others = self._catalog.view, self._asker.others
         own = view.maintenance
-        if view.format >= 6 and own.stage == "over" and not view.backlog(site, period).is_whole:
+        if own.stage == "over" and not view.backlog(site, period).is_whole:
             keepers = [one for one in others if one != site]
             told = await answers_from(keepers, lambda one: self._asker.ask(one, FetchBacklogs()))
             await catch_up(self._catalog, self._asker.ask, told, others, own.period)
@@ -126,7 +126,7 @@ class Accounts:
         is_closed = view.maintenance.stage == "closed"
         sites = [one for one in others if is_closed or one not in self._copied]
         is_due = runtime().monotonic() >= self._next_copy and self._gateways.leads()
-        if not (sites and is_due and view.format >= 6):
+        if not (sites and is_due):
             return
         self._next_copy = runtime().monotonic() + COPY_EVERY
         sites = [one for one in sites if self._gateways.partners(one)]
@@ -227,7 +227,7 @@ class Accounts:
         view = await self._catalog.current()
         if call.site == self._routes.here:
             own = view.maintenance
-            if own.stage == "over" and own.period < call.known and view.format >= 6:
+            if own.stage == "over" and own.period < call.known:
                 await self._catalog.propose(HoldSteps(call.known, self._asker.others))
             if own.serves or own.period < call.known:  # It may have been restored from before it.
                 return LatestPeriod(max(own.period, call.known), has_ended=True, is_sure=True)

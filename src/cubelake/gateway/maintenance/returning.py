@@ -45,10 +45,6 @@ class Returner:
         catalog, others = self._catalog, self._asker.others
         own_period = catalog.view.maintenance.period
         told = await self._hear(sites, period, [*sites, self._here], extend=is_known)
-        if catalog.format < 6 and not any(told.values()):
-            for closed in list(catalog.view.sites_in_maintenance.items()):
-                await backlogs.fetch_deferred(catalog, self._ask, sites, *closed)
-            return
         await backlogs.catch_up(catalog, self._ask, told, others, own_period)
         if is_known and (backlog := backlogs.united(told, self._here, period, others)).is_whole:
             await self._finish(period, backlog.changes)
@@ -127,11 +123,8 @@ class Returner:
         await self._catalog.propose(r.EndHold(period))
 
     async def _apply(self, period: int, records: Sequence[r.Deferrable]) -> None:
-        if self._catalog.format >= 6:
-            await self._catalog.propose(r.ApplyDeferred(period, list(records)))
-            await self._pass_on(one for one in records if isinstance(one, r.Lengthen))
-        else:
-            await all_of(list(map(self._catalog.propose, records)))
+        await self._catalog.propose(r.ApplyDeferred(period, list(records)))
+        await self._pass_on(one for one in records if isinstance(one, r.Lengthen))
 
     async def _pass_on(self, extensions: Iterable[r.Lengthen]) -> None:
         """Extends other sites' copies of the fields that were released while they were held."""

@@ -12,7 +12,7 @@ from cubelake import geometry
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.view import View
 from cubelake.config import Settings
-from cubelake.errors import BadRequest, NodesSilent, TooLarge, Unavailable
+from cubelake.errors import NodesSilent, TooLarge, Unavailable
 from cubelake.flow.compute_pool import Workshop
 from cubelake.flow.effort import ALLOWANCE, charge
 from cubelake.gateway.locator import Located
@@ -39,7 +39,7 @@ from cubelake.geometry.targets import Interpolation
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.field import GridSpec
 from cubelake.model.ranges import as_ranges, count_cells
-from cubelake.model.reduction import NEEDS_FORMAT_5, UNCOVERED, Reduction
+from cubelake.model.reduction import UNCOVERED, Reduction
 from cubelake.model.slices import COUNT, ROW, VOLUME
 from cubelake.node.calls import Read
 from cubelake.protocol.answer import Cells, Reach, SiteResult
@@ -213,9 +213,6 @@ class Batcher:
         file = await self.grid_files.find(grid, as_of, plan.past.names)
         coordinates = file.coordinates if file else None
         used = (file.step, file.digest) if file else None
-        is_upgraded = self._catalog.view.format >= 5
-        if reduction and reduction.needs_format_5 and not (is_upgraded or reduction.at_sites):
-            raise BadRequest(NEEDS_FORMAT_5.format(site=site_result.site))
         if reduction and reduction.area:
             if coordinates and reduction.area.fractions and call.size not in (None, "small"):
                 # Work on a grid file has no cap on its memory, so a child tries this part first.
@@ -227,7 +224,7 @@ class Batcher:
             return read
         if how := call.request.interpolation:
             _check_variables(site_result, grid, how)
-        if how and reduction and reduction.is_mapped and is_upgraded:
+        if how and reduction and reduction.is_mapped:
             facts = grid, feature, coordinates, reduction, call.request_id, sealed
             more = how, STRAYS in call.tolerated
             read, cells = await self._work_on(coordinates, plan, call, _mapped, *facts, *more)

@@ -30,7 +30,7 @@ class KeptSnapshots:
     def may_expire(self, plan: Plan, entry: int, deadline: float) -> bool:
         """`plan` was made after that entry."""
         view, end = self._catalog.view, runtime().wall_time() + deadline - runtime().monotonic()
-        return view.format >= 5 and _may_expire(view, plan, entry, end)
+        return _may_expire(view, plan, entry, end)
 
     def name_of(self, ticket: str) -> str:
         """Empty unless it is noted."""

@@ -28,8 +28,7 @@ class Copier:
         """Goes on from `done.after`, and keeps `done` up to date."""
         self._drawer.expiry(expires)
         await self._drawer.run(CopyPass(self._routes, steps, expires, analyst, done))
-        if self._catalog.format >= 6:
-            await self._copy_reinstated(steps, expires, analyst, done)
+        await self._copy_reinstated(steps, expires, analyst, done)
         # Steps that were written here come with no offer, and are to be kept as long.
         done.expires = await self._drawer.keep(steps, expires)
         done.left, done.finished = 0, True

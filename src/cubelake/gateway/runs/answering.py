@@ -12,7 +12,7 @@ from cubelake.catalog.records import NoteInquiry, NoteWriter, Reach, Record
 from cubelake.catalog.runs.numbering import latest_step
 from cubelake.catalog.state.spans import HIDDEN, SUPERSEDED
 from cubelake.catalog.view import View
-from cubelake.errors import Conflict, Unavailable
+from cubelake.errors import Unavailable
 from cubelake.gateway.federation.asking import Asker
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.runs.calls import (
@@ -28,11 +28,11 @@ from cubelake.gateway.runs.calls import (
     Tell,
 )
 from cubelake.gateway.runs.expired_fields import CodedKey, CompareExpired, equal_to
-from cubelake.gateway.runs.occupants import occupants_of, senders_of, steps_with_fields
+from cubelake.gateway.runs.occupants import occupants_of, senders_of
 from cubelake.gateway.runs.selecting import summarize
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moment, Moments
-from cubelake.protocol.api import NO_SUPERSEDE, Changed
+from cubelake.protocol.api import Changed
 from cubelake.runs import doubt
 from cubelake.runs.attempts import Senders, end_of, member_of
 from cubelake.runs.versions import Version
@@ -65,11 +65,10 @@ class Answerer:
         _, is_noted = await asyncio.gather(self._propose(notes), self._note_inquiry(call))
         view, spans = self._catalog.view, call.spans
         held = [_held(view, one) for one in spans]
-        steps = [steps_with_fields(view, one) if has_run(view, one.run) else {} for one in spans]
         writers = known_writers(view, [span.run for span in spans], self._asker.others)
         owners = {name: view.project_by_keys(name) for (name, _, own), *_ in spans if not own}
         taken = {name: own for name, own in owners.items() if own and not doubt.is_stand_in(own)}
-        return Surveyed(held, [], view.format, steps, writers, taken, not is_noted)
+        return Surveyed(held, writers, taken, not is_noted)
 
     async def _note_inquiry(self, call: Survey) -> bool:
         reaches = [Reach(span.run.name, span.first, span.last) for span in call.spans]
@@ -82,12 +81,10 @@ class Answerer:
         return False
 
     async def _compare(self, call: Compare, body: memoryview) -> Compared:
-        if call.ahead:
-            raise Conflict(NO_SUPERSEDE)
         with self._catalog.pinned():
             view, run = await self._catalog.current(), call.span.run
             if not has_run(view, run):
-                return Compared({}, [None] * len(call.variables), occupants=[])
+                return Compared({}, [None] * len(call.variables))
             numbers = [view.numbers.get(variable.identity) for variable in call.variables]
             latest = view.last_of_series(call.variables, call.span.first, end_of(run.base))
             compared = Compared({}, latest, mark=str(view.mark()))
@@ -110,15 +107,14 @@ class Answerer:
             compared.runs_by_name = {name: sorted(runs_under(view, name)) for name in sorted(names)}
             places = {at: Place(s.stream.name, s.sequence, n) for at, (s, n, _) in held.items()}
             compared.unconfirmed = _unconfirmed(view, places)
-            senders = senders_of(view, run.name, places.values()) if view.format >= 6 else {}
+            senders = senders_of(view, run.name, places.values())
             compared.senders = {at: senders[one] for at, one in places.items() if one in senders}
             digests = await self._reader.digests([saved.address for saved, *_ in held.values()])
             for (at, (saved, number, expiry)), digest in zip(held.items(), digests, strict=True):
                 if call.places or not digest:
                     compared.places[at] = places[at]
                     compared.expiries[at] = expiry
-                if view.format >= 5:
-                    compared.versions[at] = saved.stream.version(number, saved.sequence)
+                compared.versions[at] = saved.stream.version(number, saved.sequence)
                 for leftover in saved.stream.leftovers:
                     if leftover.has(number, saved.sequence):
                         compared.mixed[at] = leftover.attempt.number
@@ -147,7 +143,13 @@ class Answerer:
         for name, project in (facts.run for facts in call.facts):
             if has_run(view, Run(name, None, project)) and view.project_by_keys(name) != project:
                 raise Unavailable("what that hides is not known until the run's project is")
-        selections = [one for facts in call.facts for one in view.hidden_by(facts, call.spared)]
+        selections = [
+            one
+            for facts in call.facts
+            for one in view.hidden_by(
+                facts,
+            )
+        ]
         return summarize(view, self._here, view.readable_among(selections))
 
     async def _take_news(self, call: Tell, body: memoryview) -> None:
@@ -220,4 +222,5 @@ def _held(view: View, span: Span) -> Held:
     in_span = any(len(one.readable(None, one.steps_between(first, last))) for one in near)
     start = -math.inf if run.base is None else run.base, -math.inf
     head = latest_step(streams, start, end_of(run.base))
-    return Held(any(one.expiries for one in reversed(streams)), in_span, head)
+    is_occupied = bool(occupants_of(view, span, None, ()))
+    return Held(any(one.expiries for one in reversed(streams)), in_span, head, is_occupied)

@@ -42,14 +42,11 @@ class Held(NamedTuple):
     anything: bool  # that is live, under the name
     in_span: bool
     head: Moment | None  # the latest step that is not hidden
+    is_occupied: bool = False  # whether a step of the span has a field, even a withdrawn one
 
 
 class Surveyed(msgspec.Struct):
     held: list[Held]
-    restarts: list[None]  # A release that knows no format 5 requires it, empty.
-    format: int = 2
-    # For each span and member, the packed moments that have a field, even a withdrawn one.
-    steps: list[dict[int, bytes]] = []
     writers: list[str] = []  # the sites that it knows to have written any of the simulations
     taken: dict[str, str] = {}  # the project that has each open run's keys there, by default name
     is_unnoted: bool = False  # Its catalog was too slow to hold back its own uploads of the steps.
@@ -63,7 +60,6 @@ class Survey(Call[Surveyed]):
 
     caller: str
     spans: list[Span]
-    restarts: list[None]  # as in Surveyed
     saving: bool = False  # whether the caller is about to save those steps
     rehearsing: bool = False  # whether it asks for a dry run
     turn: float = 0.0  # seconds for which the site's own uploads of them should wait, if `saving`
@@ -98,11 +94,11 @@ class Compared(msgspec.Struct):
     mark: str = ""
     in_doubt: bool = False  # Just one of the two sites knows the project, so their records differ.
     expiries: dict[int, float] = {}  # as `places`
-    occupants: list[Occupants] | None = None  # None from a release that knows no format 5
+    occupants: list[Occupants] = []
     versions: dict[int, Version] = {}  # of the fields that it can read or has lost
     mixed: dict[int, int] = {}  # for each left-over field, the attempt that left it
     twins: list[tuple[Variable, list[int]]] = []  # each with the fields whose periods it has
-    senders: dict[int, Senders] = {}  # as `versions`, from format 6 on
+    senders: dict[int, Senders] = {}  # as `versions`
     unconfirmed: list[int] = []  # the fields that have yet to learn their whole expiry
     withdrawn_in: dict[int, str] = {}  # the name under which it has each withdrawn field
     runs_by_name: dict[str, list[str]] = {}  # the default names of the runs under its fields' names
@@ -114,21 +110,16 @@ class Compare(Call[Compared]):
     which: bytes  # int64 for each field: its place among the variables
     moments: bytes
     places: bool = False
-    job: int = 0  # Only a release that knows no format 5 sets these two.
-    ahead: bool = False  # for `supersede`, which is refused
 
 
 class Preview(Call[list[Changed]]):
     """Asks what these facts would hide at the site."""
 
     facts: list[RunRecord]
-    spared: tuple[FieldSelection, ...] = ()  # Only a release that knows no format 6 sets it.
 
 
 class Tell(Call[None]):
-    restarts: list[None] = []  # A release that knows no format 5 sends this and `sent`, empty.
     rivals: list[NoteRivals] = []
-    sent: list[None] = []
 
 
 class StepQuery(msgspec.Struct):
@@ -152,7 +143,6 @@ class StepCounts(msgspec.Struct):
     foreign: bool = False  # whether any is of a project that the caller is not in
     live_at: bytes = b""  # the packed moments of the live steps, and of the expired ones
     expired_at: bytes = b""
-    format: int = 4  # Without it, a gateway of format 4 would change a run and leave this site out.
 
 
 class Amend(Call[StepCounts]):

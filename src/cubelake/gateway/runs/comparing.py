@@ -144,7 +144,7 @@ class Comparer:
         turn: float = 0.0,
     ) -> Surveyed:
         """A stalled catalog may be committing these very keys, so it is given time to go on."""
-        call = Survey(self._here, spans, [], saving, rehearsing, turn)
+        call = Survey(self._here, spans, saving, rehearsing, turn)
         while (surveyed := await self._asker.ask(name, call)).is_unnoted:
             now = runtime().monotonic()
             if now > self._stalls.setdefault(name, now) + STALL_PATIENCE:
@@ -171,9 +171,9 @@ class Comparer:
         moments = {run: [moment for _, moment in own] for run, own in keys.items()}
         spans = [Span(run, min(own), max(own)) for run, own in moments.items()]
         try:
-            for span, held, steps in await self._holdings(name, spans, afresh, found):
-                if held.in_span or steps:
-                    await self._compare_keys(name, span, keys[span.run], steps, found)
+            for span, held in await self._holdings(name, spans, afresh, found):
+                if held.in_span or held.is_occupied:
+                    await self._compare_keys(name, span, keys[span.run], found)
                 if held.head:
                     found.heads[span.run] = max(held.head, found.heads.get(span.run, held.head))
         except Unavailable:
@@ -181,19 +181,18 @@ class Comparer:
 
     async def _holdings(
         self, name: str, spans: list[Span], afresh: bool, found: Elsewhere
-    ) -> list[tuple[Span, Held, dict[int, bytes]]]:
+    ) -> list[tuple[Span, Held]]:
         """Surveys the site, but not for runs that it lately lacked, unless `afresh`."""
         outages = sum(link.outages for link in self._gateways.by_site[name])
         shared = [span for span in spans if not self._lacks(name, span.run, outages)]
         spans, saving = spans if afresh else shared, found.is_for_saving and bool(shared)
         rehearsing = found.is_rehearsal
         asked = name, spans, saving, rehearsing, found.turn
-        surveyed = await self.survey(*asked) if spans else Surveyed([], [])
+        surveyed = await self.survey(*asked) if spans else Surveyed([])
         found.writers.update(surveyed.writers)
         found.taken |= surveyed.taken
-        steps = surveyed.steps or [{}] * len(spans)
-        pairs = list(zip(spans, surveyed.held, steps, strict=True))
-        for span, held, _ in pairs:
+        pairs = list(zip(spans, surveyed.held, strict=True))
+        for span, held in pairs:
             # After a dry run the site must be asked again, to hear that this one writes.
             until = 0.0 if held.anything or rehearsing else runtime().monotonic() + ABSENCE_HOLDS
             self._absences[name, span.run.name] = until, outages
@@ -201,22 +200,13 @@ class Comparer:
             found.holders.add(name)
         return pairs
 
-    async def _compare_keys(
-        self,
-        name: str,
-        span: Span,
-        keys: list[Key],
-        steps: dict[int, bytes],
-        found: Elsewhere,
-    ) -> None:
+    async def _compare_keys(self, name: str, span: Span, keys: list[Key], found: Elsewhere) -> None:
         numbers = sorted({number for number, _ in keys})
         asked = name, span, numbers, keys
         compared = await self.compare(*asked, places=True)
         if await self.agree_on(span.run.of_record, name, compared.seen):
             compared = await self.compare(*asked, places=True)
-        if (occupants := compared.occupants) is None:
-            occupants = [Occupants(member, moments, None) for member, moments in steps.items()]
-        found.occupants.setdefault(span.run, []).extend(occupants)
+        found.occupants.setdefault(span.run, []).extend(compared.occupants)
         found.seen[span.run, name] = compared.seen or {}
         found.marks |= {name: Mark.parse(compared.mark)} if compared.mark else {}
         found.in_doubt.update([name] * compared.in_doubt)

@@ -1,4 +1,4 @@
-"""Takes other sites' news of a run. From format 6 on, no silent site holds that up."""
+"""Takes other sites' news of a run."""
 
 import asyncio
 import contextlib
@@ -45,7 +45,7 @@ class Learner:
         view = self._catalog.view
         is_returning, streams = not view.maintenance.serves, view.streams_of_run(news.run.name)
         keeps_order = streams and (is_returning or _has_restart(news))
-        seen = holes.as_before(view.record(news.run), news, view.format).seen
+        seen = holes.as_before(view.record(news.run), news).seen
         for piece in in_turns(news, seen) if keeps_order else [news]:
             await self._learn(piece)
             if self._lacks(piece):
@@ -53,7 +53,7 @@ class Learner:
 
     def _lacks(self, news: RunRecord) -> bool:
         view = self._catalog.view
-        return holes.as_before(view.record(news.run), news, view.format).lacks(news.seen)
+        return holes.as_before(view.record(news.run), news).lacks(news.seen)
 
     async def _learn(self, news: RunRecord) -> None:
         while earlier := self._comparing.get(news.run):
@@ -91,4 +91,4 @@ def _has_restart(news: RunRecord) -> bool:
 def _meets_rivals(view: View, news: RunRecord) -> bool:
     """A restart from before an upgrade has no fingerprints, so overlaps are compared first."""
     is_bare = any(one.restart and not one.unchanged for one in news.scopes.values())
-    return is_bare and view.format >= 6 and any(name == news.run.name for name, _ in view.rivals)
+    return is_bare and any(name == news.run.name for name, _ in view.rivals)

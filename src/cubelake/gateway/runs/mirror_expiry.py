@@ -131,18 +131,14 @@ def _asked_for(
 
 
 def keeping(view: View, row: MirrorRow, chosen: list[Chosen], expires: float) -> KeepMirrored:
-    """`chosen` has what its selector fits, in each stream that has changed since `row.kept`.
-
-    In format 5 an older gateway may still save steps without the expiry, so it must look again.
-    """
+    """`chosen` has what its selector fits, in each stream that has changed since `row.kept`."""
     own = (one for one in chosen if not selecting.is_foreign(view, [one], row.order.owner.sees))
     lengthen = [
         Lengthen(one.stream.name, first, last, expires)
         for one in (*own, *_in_doubt(view, steps_of(row.order)))
         for first, last in ranges_of(selecting.shown_since(one, row.kept).unfreed)
     ]
-    entry = EVERY_ENTRY if view.format >= 6 else view.index
-    return KeepMirrored(row.order.id, row.changed, entry, lengthen)
+    return KeepMirrored(row.order.id, row.changed, EVERY_ENTRY, lengthen)
 
 
 def _may_keep(projects: Projects, project: str) -> bool:

@@ -77,7 +77,7 @@ class MixedSteps:
         self.handlers: Handlers = {DescribeSteps: self._describe, CheckMarks: self._check_now}
 
     async def check_marks(self) -> None:
-        if not (self._catalog.ready and self._gateways.leads() and self._catalog.format >= 6):
+        if not (self._catalog.ready and self._gateways.leads()):
             return
         view, (searched, index) = self._catalog.view, self._searched
         changed = view.streams_changed_since(index if searched is view else -1)

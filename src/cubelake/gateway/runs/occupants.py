@@ -73,13 +73,5 @@ def senders_of(view: View, default_name: str, places: Iterable[Place]) -> dict[P
     return found
 
 
-def steps_with_fields(view: View, span: Span) -> dict[int, bytes]:
-    """Returns each member's packed moments that have a field, even a withdrawn one."""
-    found = defaultdict[int, list[Times]](list)
-    for one in occupants_of(view, span, None, ()):
-        found[one.member].append(Moments.unpack(one.moments).sortable())
-    return {member: pack_times(np.unique(np.concatenate(own))) for member, own in found.items()}
-
-
 def pack_times(times: Times) -> bytes:
     return Moments(times.real.astype(np.int64), times.imag.astype(np.int64)).pack()

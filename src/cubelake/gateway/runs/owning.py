@@ -136,8 +136,7 @@ class Registry:
         if not self._catalog.ready:
             return
         view = self._catalog.view
-        can_note = view.format >= 6 and self._could_forget_projects()
-        running = self._nodes.connected() if can_note else set()
+        running = self._nodes.connected() if self._could_forget_projects() else set()
         has_news = bool(running - view.acquainted_with) and self._gateways.leads()
         if (view.is_new or has_news) and self._is_acquainted():
             await self._catalog.propose(EndNewness(sorted(running)))
@@ -219,7 +218,7 @@ class Registry:
 
     async def _learn(self, records: list[RunRecord]) -> None:
         view = self._catalog.view
-        news = [one for one in records if is_news(view.record(one.run), one, view.format)]
+        news = [one for one in records if is_news(view.record(one.run), one)]
         await asyncio.gather(*[self._catalog.propose(Learn(one)) for one in news])
 
     async def _find_owners(self, call: FindOwners, body: memoryview) -> dict[str, Holder]:

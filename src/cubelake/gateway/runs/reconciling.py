@@ -97,7 +97,7 @@ class Reconciler:
                     self._catalog.view.rivals.get((default_name, call.site), b"")
                 )
                 unseen = noted[np.isin(noted.sortable(), stream.moments(steps).sortable())]
-                if len(unseen) and self._catalog.format >= 6:
+                if len(unseen):
                     await self._compare_with_expired(call.site, span.run, unseen)
 
     def _run(self, default_name: str) -> Run:
@@ -140,8 +140,7 @@ class Reconciler:
                     name, span, stream, steps, or_lost=True, is_learning=is_learning
                 )
         if gone := [moment for moment in moments if moment not in still]:
-            if self._catalog.format >= 6:
-                await self._compare_with_expired(name, span.run, Moments.of(gone))
+            await self._compare_with_expired(name, span.run, Moments.of(gone))
             settled = NoteRivals(default_name, name, b"", Moments.of(gone).pack())
             await self._catalog.propose(settled)
         return still
@@ -186,7 +185,7 @@ class Reconciler:
         numbers = stream.schema.variables.tolist()
         held = await self._comparer.compare(name, span, numbers, [])
         shared = [number for number, last in zip(numbers, held.latest, strict=True) if last]
-        if shared and self._catalog.format >= 6 and not (is_learning or held.in_doubt):
+        if shared and not (is_learning or held.in_doubt):
             await self._comparer.agree_on(span.run.of_record, name, held.seen)
         for keys in _in_batches(shared, stream.moments(steps).pairs()):
             compared = await self._comparer.compare(name, span, shared, keys)
@@ -247,7 +246,7 @@ class Reconciler:
                 own = stream.version(variable, sequence)
                 pairs[stream.source].append((hash_of(view.variable(variable)), own, theirs))
         for name, some in pairs.items():
-            found, row = same_bytes.grouped(some, view.format), view.simulation(name)
+            found, row = same_bytes.grouped(some), view.simulation(name)
             if row and same_bytes.joined(row.same_bytes, found) != row.same_bytes:
                 await self._catalog.propose(NoteSameBytes(name, found))
 

@@ -61,7 +61,7 @@ class Relearner:
         }
 
     async def compare_records(self) -> None:
-        if not (self._catalog.ready and self._gateways.leads() and self._catalog.format >= 6):
+        if not (self._catalog.ready and self._gateways.leads()):
             return
         view, (searched, index) = self._catalog.view, self._searched
         if searched is not view:

@@ -161,7 +161,7 @@ class Spreader:
         view = await self._catalog.current()
         told = [msgspec.msgpack.decode(one, type=RunRecord) for one in call.news]
         told = [first_writers.signed(news, self._nodes.site) for news in told]
-        unknown = [news for news in told if is_news(view.record(news.run), news, view.format)]
+        unknown = [news for news in told if is_news(view.record(news.run), news)]
         await asyncio.gather(*map(self._learn, unknown))
         return [self._catalog.view.record(news.run).seen for news in told]
 

@@ -173,7 +173,6 @@ class Looked(msgspec.Struct):
     alternatives: dict[str, list[str]] = {}  # to a selector that matches nothing
     sequence: int = 0  # of the named cursor, as far as this site's part of it shows
     begun: dict[str, Begun] = {}  # of the named cursor, by source
-    format: int = 4  # of the catalog
     forgotten: dict[str, int] = {}  # by source: its last withdrawal that the site has forgotten
     rescued: bool = False  # whether a rescue may have lost changes
     kept: dict[LogName, CursorPart] = {}  # of the named cursor, for other sites
@@ -230,7 +229,7 @@ class KeepCursors(Call[None]):
 
 
 class Moved(Cursor, omit_defaults=True):
-    owed: dict[str, KeepCursors] = {}  # from format 6 on: to the run's sites that did not answer
+    owed: dict[str, KeepCursors] = {}  # to the run's sites that did not answer
 
 
 class SaveCursor(Call[Moved]):

@@ -32,7 +32,7 @@ KEEPING_WAIT = 3.0  # seconds. Then the subscriber's gateway tries.
 class Cursors:
     def __init__(self, catalog: Replica, gateways: Gateways, routes: Routes) -> None:
         self._catalog, self._gateways, self._routes = catalog, gateways, routes
-        self._passed: dict[tuple[str, int], set[Passed]] = {}  # by site and format
+        self._passed: dict[str, set[Passed]] = {}  # by site and format
         self.handlers: Handlers = {
             SaveCursor: self._save,
             ForgetCursor: self._forget,
@@ -49,14 +49,14 @@ class Cursors:
             for site in keepers(part[1]):
                 due[site].add(part)
         for site in sorted(due):
-            passed = self._passed.get((site, view.format), set()) & due[site]
+            passed = self._passed.get(site, set()) & due[site]
             news = sorted(due[site] - passed, key=lambda one: one[:3])[:PARTS_A_CALL]
             if news and await self._give(site, KeepCursors(self._routes.here, news, mark)):
-                self._passed[site, view.format] = passed.union(news)
+                self._passed[site] = passed.union(news)
 
     def _mark(self, view: View) -> str:
         """The entries of a closed site's account are not those that the site will have."""
-        return str(view.mark()) if view.format >= 6 and view.site == self._routes.here else ""
+        return str(view.mark()) if view.site == self._routes.here else ""
 
     def _keepers(self, view: View, stream: str, known: Collection[str] = ()) -> list[str]:
         """Returns the run's other sites, whose copies would be news if this one left."""
@@ -72,8 +72,6 @@ class Cursors:
         return False
 
     async def _keep(self, call: KeepCursors, body: memoryview) -> None:
-        if (version := (await self._catalog.sync()).format) < 5:
-            raise Unavailable(f"{self._routes.here} is being upgraded")
         moves = (
             MoveCursor(
                 cursors.at_site(call.site, stream),
@@ -82,7 +80,7 @@ class Cursors:
                 subject,
                 part.bookmark.ahead,
                 part.sequence,
-                mark=call.mark if version >= 6 else "",
+                mark=call.mark,
             )
             for subject, stream, name, part in call.parts
         )
@@ -110,7 +108,7 @@ class Cursors:
         keepers = self._keepers(view, move.stream, call.holders)
         given = await all_of([self._give(site, keep) for site in keepers])
         silent = (site for site, has_it in zip(keepers, given, strict=True) if not has_it)
-        owed = dict.fromkeys(silent, keep) if view.format >= 6 else {}
+        owed = dict.fromkeys(silent, keep)
         return Moved(cursor.site, cursor.stream, cursor.name, part.sequence, owed)
 
     async def _forget(self, call: ForgetCursor, body: memoryview) -> None:

@@ -145,7 +145,7 @@ class Follower:
                 if exchanged or lookout.look_further(unread):
                     continue
             notice = None if (sites := lookout.holders) else self._notice()
-            end = position.linked_text() if lookout.is_upgraded else position.text()
+            end = position.linked_text()
             return Events(start, events, end, notice, self._start, sites), logs
 
     async def _look(self, position: Position, cursor: str | None, asked: list[str]) -> Simulations:
@@ -165,7 +165,7 @@ class Follower:
     ) -> tuple[list[Event], bool]:
         """Returns the events, and whether the position moved at all."""
         events, moved, silence = list[Event](), False, self.lookout.silence
-        trail, room = Trail(position, may_link=self.lookout.is_upgraded), POSITIONS_A_POLL
+        trail, room = Trail(position), POSITIONS_A_POLL
         unfinished = math.inf  # The start of a forecast, for which all later ones wait.
         for logs in simulations:
             if (start := logs[0].forecast_start) is not None and start > unfinished:

@@ -99,7 +99,6 @@ class Logs:
             view.alternatives(request) if request and not heads else {},
             max((part.sequence for part in parts.values()), default=0),
             {name: part.begun for name, part in parts.items() if part.begun},
-            view.format,
             choice.forgotten,
             view.may_lack_runs,
             _kept_for_others(view, call),

@@ -82,11 +82,6 @@ class Lookout:
         return sorted(site for site, own in self.looks.items() if own.sources or own.focus)
 
     @property
-    def is_upgraded(self) -> bool:
-        """Format 4 has no `only`, no links in positions, and no notes of equal versions."""
-        return all(looked.format >= 5 for looked in self.looks.values())
-
-    @property
     def is_narrowed(self) -> bool:
         return any(looked.focus for looked in self.looks.values())
 
@@ -109,7 +104,7 @@ class Lookout:
         asked = [site for site in self.sites if site in only or not only]
         known = {(site, s.name): s.last for site, own in self.looks.items() for s in own.sources}
         self._known |= dict.fromkeys(asked, known)
-        may_narrow = self.followed.request and not every and self._catalog.view.format >= 5
+        may_narrow = self.followed.request and not every
         runs, self._position = self._runs if may_narrow else None, position
         async with self._turn(self.reader.subject):
             self.has_looked = True
@@ -140,7 +135,7 @@ class Lookout:
         """Has the next look bring those of the steps that may have equal bytes at two sites."""
         pairs = (pair for logs in simulations for pair in itertools.permutations(logs, 2))
         twice = {moment for own, other in pairs for moment in own.saved_too(other)}
-        if lacks := not twice <= self._saved_twice and self._catalog.view.format >= 6:
+        if lacks := not twice <= self._saved_twice:
             self._saved_twice |= twice
         return lacks
 
@@ -347,8 +342,6 @@ class Lookout:
         defaults = {name for source in at_named_site for name in source.default_names}
         known = [source.simulation for looked in self.looks.values() for source in looked.sources]
         named_logs = list[tuple[list[str], Log]]()
-        is_upgraded = self.is_upgraded
-        has_eras = all(one.format >= 6 for one in self.looks.values())  # as all gateways then send
         for site, looked in self.looks.items():
             if self.followed.name and at_named_site and site != self.named_site:
                 # A namesake with other keys is no part of the run that was asked for.
@@ -358,13 +351,8 @@ class Lookout:
                 lasts = (own.get((site, source.name), 0) for own in others)
                 owned = (one for one in known if one.startswith(f"{source.simulation} of "))
                 name = next(owned, source.simulation) if source.in_doubt else source.simulation
-                for acts in (source.history or ()) if not has_eras else ():
-                    acts.era = 0
                 log = Log(site, source, looked.mark, min(lasts, default=source.last))
-                if is_upgraded:
-                    log.compared = self._compared[log.place]
-                else:
-                    source.listings = {}
+                log.compared = self._compared[log.place]
                 named_logs.append((_parts_of(name, source.default_names), log))
         simulations, joined = defaultdict[str, list[Log]](list), _joined(n for n, _ in named_logs)
         for names, log in named_logs:

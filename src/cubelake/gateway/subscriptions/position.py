@@ -165,8 +165,8 @@ class Position(msgspec.Struct, array_like=True, omit_defaults=True, dict=True):
 class Trail:
     """Writes a position as it moves: a long one in links, as in protocol/positions.py."""
 
-    def __init__(self, position: Position, *, may_link: bool) -> None:
-        self._position, self._may_link = position, may_link
+    def __init__(self, position: Position) -> None:
+        self._position = position
         self.moved = set[LogName]()  # since the last text
         self._room = 0  # for links, so that they never add more than half to a position's length
 
@@ -178,8 +178,8 @@ class Trail:
             if _fits(text := link.text(), self._room):
                 self._room -= len(LINK + text)
                 return LINK + text
-        text = self._position.linked_text() if self._may_link else self._position.text()
-        self._room = _room_after(text) if self._may_link else 0
+        text = self._position.linked_text()
+        self._room = _room_after(text)
         return text
 
 

@@ -188,7 +188,7 @@ class _SourceWriter:
         self._view, self._selection, self._source = view, selection, source
         self._streams, self._stamps = view.streams_in(source.name), view.stamps(source.name)
         self._simulation = view.simulation(source.name) or SimulationRow(source.name)
-        self._altered = Alterations(self._simulation, self._streams, view.format)
+        self._altered = Alterations(self._simulation, self._streams)
         self._kinds = {all_variables(stream) for stream in self._streams.of_each_kind()}
         self._followed = selection.among(NONE.union(*self._kinds))
         self._keys: dict[tuple[str, Numbers, Numbers], Key] = {}

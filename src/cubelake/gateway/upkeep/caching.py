@@ -50,7 +50,7 @@ class Caching:
         """Returns the call for each disk with a replaced copy. One may keep a part of it."""
         view, (number,), calls = self._catalog.view, call.volumes, dict.fromkeys(nodes, call)
         staying = sorted(disk for disk, node in nodes.items() if node.name not in view.draining)
-        if self._rules and staying and view.format >= 5 and number not in self._trimmed:
+        if self._rules and staying and number not in self._trimmed:
             keeper = staying[xxhash.xxh32_intdigest(b"", number) % len(staying)]
             calls[keeper] = replace(call, cached=self._wanted_of(view, number))
         return calls

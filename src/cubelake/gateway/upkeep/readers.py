@@ -73,7 +73,7 @@ class RunningRequests:
             if ages[name] > deadline or (now is not None and ends.get(name, now) < now):
                 await self._catalog.propose(DropSnapshot(name, ticket))
         undated = [name for name in view.kept_snapshots if name in ages and name not in ends]
-        if now is not None and view.format >= 6 and any(ages[n] > DATE_AFTER for n in undated):
+        if now is not None and any(ages[n] > DATE_AFTER for n in undated):
             await self._catalog.propose(
                 EndSnapshots({n: now - ages[n] + deadline for n in undated})
             )

@@ -4,9 +4,8 @@ Nothing here is promised to anyone. A deposit that is lost makes its writer send
 """
 
 import asyncio
-import contextlib
 import functools
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import Future
 from dataclasses import dataclass
 from typing import Any, TypeVar
@@ -82,15 +81,10 @@ class Deposits:
         taking: dict[type, Handler] = {Deposit: functools.partial(self._take, ticket=ticket)}
         return Grant({"": taking}, "", held.size + GREETING_BYTES, self._prolong(ticket, held))
 
-    @contextlib.contextmanager
-    def using(self, ticket: bytes, *, keep: bool) -> Iterator[tuple[memoryview, Buffer]]:
-        """The message and its index, for the last time unless it is to `keep` them."""
+    def field(self, ticket: bytes) -> tuple[memoryview, Buffer]:
+        """The message and its index."""
         held, message = self._use(ticket)
-        try:
-            yield message, held.index
-        finally:
-            if not keep:
-                self._drop(ticket)
+        return message, held.index
 
     def drop_all(self) -> None:
         """A disk that cannot save them must not keep the memory from the others."""

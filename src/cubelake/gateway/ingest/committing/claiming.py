@@ -237,10 +237,9 @@ class RunUpload:
         self._claim(_Kind(attempts.just_below(self._highest)), member, fields)
 
     def _claim(self, kind: _Kind, member: int, fields: list[UploadedField]) -> None:
-        """From format 6 on, it claims a key again, to tell that this site holds it."""
-        rank, again = rank_from(kind.attempt.rank), self._view.format >= 6
-        if keys := [one.key for one in fields if again or self._ranks[one.key] < rank]:
-            self._claimed[kind, member] += keys
+        """It claims a key again, to tell that this site holds it."""
+        if fields:
+            self._claimed[kind, member] += [one.key for one in fields]
 
     # The claims that follow from `judge`
 

@@ -39,7 +39,6 @@ from cubelake.gateway.ingest.committing.steps import (
     is_ended,
     is_saved,
     lengthenings,
-    mark_mirrored,
     number_steps,
     planned_receipts,
     receipts,
@@ -378,7 +377,7 @@ class Committer:
             sites = [site for site, theirs in others.digests[one.key].items() if theirs != digest]
             alike = {version for site, version in held.items() if version and site not in sites}
             saved = None if one.key in sorting.unknown else replayed.get(one.key)
-            if saved and self._catalog.format >= 5:
+            if saved:
                 alike.add(saved.stream.version(one.variable, saved.sequence))
             if sites := [site for site in sites if held[site] not in alike]:
                 rivals[one.key] = sites
@@ -521,7 +520,7 @@ class Committer:
             record.asked = decision.asked
         if self._mirrors:
             inheriting.add_mirrors_expiries(record, steps, order.owners, view, self._mirrors)
-        if view.format >= 6 and (keys := self._unconfirmed(order, decision)):
+        if keys := self._unconfirmed(order, decision):
             record.correction = correcting.correction_of(
                 keys,
                 steps,
@@ -532,23 +531,19 @@ class Committer:
             )
         add_checksums_and_sizes(record.appends, steps)
         add_parts(record.appends, steps, order.parts_in(view))
-        if view.format >= 5:
-            kept = versions_kept(decision.mirrored, decision.others)
-            note_copies(record.appends, steps, kept | versions_copied(view, order.originals))
-            add_replayed(record, decision.sorting)
-            if not order.originals:
-                add_repeated(record, steps, decision.mirrored, order.terms.upload)
-                remember_replay(view, record, decision.sorting, order.terms.upload)
-        else:
-            mark_mirrored(record.appends, steps, decision.mirrored)
-            record.unchecked = True
+        kept = versions_kept(decision.mirrored, decision.others)
+        note_copies(record.appends, steps, kept | versions_copied(view, order.originals))
+        add_replayed(record, decision.sorting)
+        if not order.originals:
+            add_repeated(record, steps, decision.mirrored, order.terms.upload)
+            remember_replay(view, record, decision.sorting, order.terms.upload)
         if steps:
             owned = order.owners.first_writers(view, order.terms)
             record.facts = [*(AddFacts(one, self._nodes.site, 0.0) for one in owned), *record.facts]
-        if order.completes and view.format >= 5:
+        if order.completes:
             record.unneeded = [one.address for one, _ in decision.sorting.replayed if one.address]
         record.senders = decision.replacement.senders_in(steps)
-        record.unasked = tuple(sorted(decision.others.silent)) if view.format >= 6 else ()
+        record.unasked = tuple(sorted(decision.others.silent))
         record.uncompared = tuple(decision.replacement.uncompared)
         lost = decision.replacement.given_up.items()
         record.given_up = selections_of(Place(s.stream.name, s.sequence, n) for (n, _), s in lost)

@@ -34,7 +34,7 @@ def add_mirrors_expiries(
     for append in record.appends if kept else ():
         numbered = enumerate(append.expires, append.after + 1)
         append.expires = [max(own, kept.get((append.stream, at), 0.0)) for at, own in numbered]
-    if steps and view.format >= 6:
+    if steps:
         record.mirrors_seen = view.index
 
 

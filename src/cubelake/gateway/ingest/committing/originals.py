@@ -131,8 +131,7 @@ def vouched(view: View, lost: Mapping[Key, Saved], others: Elsewhere) -> set[Key
         key
         for key, saved in lost.items()
         for site in others.digests.get(key, ())
-        if view.format >= 5
-        and (version := others.versions.get((key, site)))
+        if (version := others.versions.get((key, site)))
         and version == saved.stream.version(key[0], saved.sequence)
     }
 

@@ -348,7 +348,7 @@ def _is_published(view: View, name: str, project: str, runs: set[SingleRun]) -> 
     published = {run for run in runs if view.is_published(project, run)}
     is_open = named.published if (named := view.owner_by_name(name)) else bool(published)
     unfit = runs - published if is_open else published
-    if unfit and named and (not is_open or view.format < 5):
+    if unfit and named and not is_open:
         unfit = {run for run in unfit if name not in view.names_of(project, run)}
     if unfit and is_open:
         raise Conflict(

@@ -19,7 +19,7 @@ def add_replayed(record: Commit, sorting: Sorting) -> None:
 def remember_replay(view: View, record: Commit, sorting: Sorting, upload: int) -> None:
     """A later try at the upload must not save fields that have been hidden since."""
     known = (view.saved_by(upload, *one.key) for one, _ in sorting.replayed)
-    if upload and view.format >= 6 and not all(known):
+    if upload and not all(known):
         record.upload = upload
 
 

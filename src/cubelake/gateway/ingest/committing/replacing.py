@@ -146,16 +146,17 @@ class Replacer:
         found.retaken.update(upload.saved_before, (key for key, _ in replaced))
         if terms.expires is None:
             self._outlast({key for key, _ in replaced})
-        if upload.may_repeat and self._silent_writers(run) and self._view.format >= 6:
+        if upload.may_repeat and self._silent_writers(run):
             found.may_repeat[run] = upload.may_repeat, rank_from(upload.attempt.rank)
         self._note_senders(upload)
         found.uncompared += self._uncompared(upload) if others.silent else []
         found.first_of_attempt |= upload.first_of_attempt
         corrected = self._corrected(upload) if terms.replace else set()
         by_attempt = f"{BY_ATTEMPT} {upload.attempt.number} at {self._site}"
-        marks = others.marks if self._view.format >= 6 else {}
         orders = tuple(
-            Order("superseded", self._named(versions), reason, attempt=rank).having_seen(marks)
+            Order("superseded", self._named(versions), reason, attempt=rank).having_seen(
+                others.marks
+            )
             for versions, reason, rank in (
                 (replaced, by_attempt, rank_from(upload.attempt.rank)),
                 (corrected, REPLACED, self._rank_above(upload, corrected)),
@@ -180,7 +181,7 @@ class Replacer:
 
     def _rank_above(self, upload: RunUpload, corrected: Versions) -> Rank | None:
         """An attempt that reaches it has come after the correction."""
-        if not corrected or self._view.format < 6 or self._others.in_doubt:
+        if not corrected or self._others.in_doubt:
             return None
         major, minor = max(upload.rank_of(key) for key, _ in corrected)
         return major, minor + 0.5
@@ -200,11 +201,6 @@ class Replacer:
     def _refuse_unless_seen_whole(self, upload: RunUpload, replaced: Versions) -> None:
         """A silent site may have more of the step, so the attempt may be sending only a part."""
         keys, number = upload.joining | {key for key, _ in replaced}, upload.attempt.number
-        if replaced and self._view.format < 6:
-            raise Unavailable(
-                f"nothing was saved, since attempt {number} cannot replace fields until every site"
-                " is upgraded. `cubelake status` shows what that waits for"
-            )
         if keys and (sites := self._silent_writers(upload.run)):
             key = key_of(self._view, next(one for one in upload.fields if one.key in keys))
             raise Unavailable(
@@ -260,7 +256,7 @@ class Replacer:
         return [
             NoteRivals(name, site, Moments.of(sorted(own)).pack())
             for site, own in held.items()
-            if own and view.format >= 6
+            if own
         ]
 
     def _corrected(self, upload: RunUpload) -> Versions:

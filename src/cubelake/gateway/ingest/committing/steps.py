@@ -23,7 +23,6 @@ from cubelake.catalog.view import View
 from cubelake.errors import Conflict
 from cubelake.gateway.ingest.fields import Sorting, Terms, UploadedField, key_of
 from cubelake.gateway.runs.checksums import checksum_of
-from cubelake.gateway.runs.comparing import Key
 from cubelake.model.moments import Moment, Moments, time_key
 from cubelake.model.run_names import simulation_name
 from cubelake.protocol.api import StepReceipt
@@ -175,17 +174,6 @@ def add_parts(
             for one in steps[append.stream, sequence]:
                 digests[places.get(one.key)].append(one.digest)
             append.parts += [(sequence, checksum_of(own)) for own in digests.values()]
-
-
-def mark_mirrored(
-    appends: list[Append], steps: dict[Step, list[UploadedField]], alike: Container[Key]
-) -> None:
-    """`alike` are the keys for which another site serves the same bytes."""
-    for append in appends if alike else ():
-        for at in range(append.after + 1, append.after + 1 + len(append.expires)):
-            fields = steps[append.stream, at]
-            if own := frozenset(one.variable for one in fields if one.key in alike):
-                append.mirrored.append((at, own if len(own) < len(fields) else None))
 
 
 def lengthenings(view: View, replayed: Iterable[Step], expires: float) -> list[Lengthen]:

@@ -68,8 +68,7 @@ def history_of(
     ]
     for name in past.names:
         run = RunName(name, view.project_by_keys(name) or "")
-        if view.format >= 5:
-            history.orders[record_for(*run)] = view.orders_applied(record_for(*run), mark.entry)
+        history.orders[record_for(*run)] = view.orders_applied(record_for(*run), mark.entry)
         facts_applied, claims = view.facts_applied(run, mark.entry), view.record(run).claims
         if facts_applied or run.project:
             latest = attempts.latest_restarts(

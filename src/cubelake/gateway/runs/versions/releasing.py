@@ -79,7 +79,7 @@ class Releaser:
             )
             keep.correction = _unconfirmed(found, [one for one in pairs if one[1].site == keeper])
             calls.append(self._gatherer.ask(keeper, LogMove(keep)))
-        notes = _notes(pairs, self._catalog.format)
+        notes = _notes(pairs)
         calls += (self._gatherer.ask(keeper, LogMove(note)) for keeper, note in notes)
         if not all(await all_of(calls)):
             return False
@@ -174,7 +174,7 @@ def _unconfirmed(found: Gathered, pairs: list[Pair]) -> Correction | None:
     return Correction(runtime().random.getrandbits(63), selections_of(places), (), 0.0)
 
 
-def _notes(pairs: list[Pair], catalog_format: int) -> list[tuple[str, NoteSameBytes]]:
+def _notes(pairs: list[Pair]) -> list[tuple[str, NoteSameBytes]]:
     """Tells keepers of other versions that the bytes are equal, which none can find out later."""
     equal = defaultdict[tuple[str, str], list[same_bytes.Pair]](list)
     for own, kept in pairs:
@@ -182,8 +182,7 @@ def _notes(pairs: list[Pair], catalog_format: int) -> list[tuple[str, NoteSameBy
             pair = same_bytes.hash_for(code), kept.version, own.version
             equal[kept.site, kept.holding.source].append(pair)
     return [
-        (site, NoteSameBytes(name, same_bytes.grouped(own, catalog_format)))
-        for (site, name), own in equal.items()
+        (site, NoteSameBytes(name, same_bytes.grouped(own))) for (site, name), own in equal.items()
     ]
 
 

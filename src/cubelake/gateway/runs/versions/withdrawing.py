@@ -77,8 +77,7 @@ class Withdrawer:
         if not asked.dry_run and (done.hidden or asked.free):
             as_of = tuple((site, Mark.parse(mark).entry) for site, mark in marks.items())
             order = Order("withdrawn", (), reason, done.free_at or 0.0, rank, as_of=as_of)
-            if self._catalog.format >= 6:
-                order = replace(order, eras=tuple(Mark.parse(one).era for one in marks.values()))
+            order = replace(order, eras=tuple(Mark.parse(one).era for one in marks.values()))
             rest = await whole_steps.rest_of(self._gatherer, copies)
             kept = {one.step for one in copies if rest.forbids_freeing(one)}
             freed, spared = await self._threads.run(_apart, named, kept)
@@ -133,7 +132,7 @@ class Withdrawer:
             moments[Run(one.holding.run.name, None, one.holding.run.project)].append(one.moment)
         spans = [Span(run, min(own), max(own)) for run, own in moments.items()]
         turn = min(SHORTEST_TURN + 4 * look_took, 0.9 * LONGEST_TURN)
-        call = Survey(self._nodes.site, spans, [], saving=True, rehearsing=True, turn=turn)
+        call = Survey(self._nodes.site, spans, saving=True, rehearsing=True, turn=turn)
         await all_of([self._gatherer.ask(site, call) for site in self._gatherer.sites])
 
     async def _attempts_around(self, rows: list[Row]) -> Told:

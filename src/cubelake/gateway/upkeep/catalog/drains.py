@@ -13,7 +13,7 @@ from cubelake.membership.nodes import Nodes
 
 async def note_removals(catalog: Replica, nodes: Nodes) -> None:
     view = catalog.view
-    for name in sorted(view.draining) if view.format >= 6 else ():
+    for name in sorted(view.draining):
         if name not in view.removed and not nodes.named(name):
             await catalog.propose(NoteRemoval(name, True))
         elif name in view.removed and _is_back(view, nodes, name):
@@ -25,14 +25,14 @@ def drains_for(view: View, nodes: Nodes, disk: NodeLink) -> list[Drain]:
     known, node = view.disks.get(disk.serial), disk.section.name
     reused = {n for n in (disk.name, node) if n in view.removed and not _is_back(view, nodes, n)}
     has_left = all(one.name not in view.draining for one in nodes.named(node))
-    if known:  # From format 6 on, its enrolment moves its drain.
-        like = known.node if view.format < 6 and known.node in view.draining else ""
+    if known:  # Its enrolment moves its drain.
+        like = ""
     elif node in view.draining and node not in reused and not has_left:
         like = node  # Otherwise the node's drained disks may have left under another name.
     else:
         like = _drained_with_node(view, nodes.named(node))
     if like:
-        return [Drain(disk.name, True, like=like if view.format >= 6 else "")]
+        return [Drain(disk.name, True, like=like)]
     return [Drain(name, False) for name in sorted(reused)]
 
 
@@ -42,8 +42,6 @@ def ordered_drains(view: View, nodes: Nodes, name: str, drain: bool) -> list[Dra
     node = disks[0].section.name
     records = [
         Drain(disk.name, drain, disk.serial if disk.up else "", drain and node == name)
-        if view.format >= 6
-        else Drain(disk.name, drain)
         for disk in disks
     ]
     if node not in nodes.all and (node == name or not drain):

@@ -10,7 +10,7 @@ log = logging.getLogger(__name__)
 
 
 async def name_log_holders(catalog: Replica, gateways: Gateways) -> None:
-    if not (catalog.ready and catalog.format >= 5 and gateways.leads()):
+    if not (catalog.ready and gateways.leads()):
         return
     wanted = catalog.log_replicas.wanted_holders(gateways.config.sites[gateways.site])
     if wanted != list(catalog.view.log_holders) and gateways.siblings_agree():

@@ -31,7 +31,7 @@ class SpentClaims:
         if not (self._catalog.ready and self._gateways.leads()):
             return
         view, pacer = self._catalog.view, Pacer()
-        if view.format >= 5 and view.maintenance.stage == "over" and not view.sites_in_maintenance:
+        if view.maintenance.stage == "over" and not view.sites_in_maintenance:
             for run in view.records_changed_since(-1):
                 if view.record(run).claims:
                     await self._drop_of(run)
