@@ -5,8 +5,9 @@ from cubelake.catalog.rules.apply import apply
 from cubelake.catalog.state.hiding_codes import KINDS, SHOWN, WITHDRAWN
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
+from cubelake.errors import Unavailable
 from cubelake.gateway.ingest.committing.owners import Owners
-from cubelake.gateway.ingest.committing.replacing import Replacement, Replacer
+from cubelake.gateway.ingest.committing.replacing import BY_ATTEMPT, Replacement, Replacer
 from cubelake.gateway.ingest.committing.steps import appends_for, number_steps
 from cubelake.gateway.ingest.fields import Sorting, Terms, UploadedField
 from cubelake.gateway.runs import selecting
@@ -91,10 +92,16 @@ class Site:
         owners = Owners({NAME: records.Owner(owner)}, {NAME: owner}) if owner else Owners()
         runs = owners.by_run(view, fields)
         older = RunName(NAME, owner), fields, terms, sorting, now
-        if view.format < 5 or (view.format == 5 and not terms.replace):
+        try:
+            replacer = Replacer(view, terms, sorting, others, {}, self.name, now)
+            found = replacer.decide(runs) if view.format >= 5 else self._older_replacement(*older)
+        except Unavailable:
+            if view.format > 5:
+                raise
             found = self._older_replacement(*older)
-        else:
-            found = Replacer(view, terms, sorting, others, {}, self.name, now).decide(runs)
+        orders = (order for one in found.facts for order in one.facts.orders.get(self.name, ()))
+        if view.format == 5 and any(BY_ATTEMPT in order.reason for order in orders):
+            found = self._older_replacement(*older)
         fields = [one for one in fields if one in sorting.new + sorting.differing]
         steps = number_steps(view, fields, terms, found.keys | found.first_of_attempt)
         appends = appends_for(steps, 1e9)

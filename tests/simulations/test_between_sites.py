@@ -320,7 +320,8 @@ def test_a_rivalry_stays_while_either_field_is_lost(ours, theirs, stays):
 
     catalog, gateways = Catalog(orca), SimpleNamespace(leads=lambda: True)
     catalog.ready, comparer = True, SimpleNamespace(others=["lynx"], compare=compare)
-    comparer.are_same = lambda *_: asyncio.sleep(0, {})
+    comparer.are_same = comparer.agree_on = lambda *_: asyncio.sleep(0, {})
     reader = SimpleNamespace(digests=lambda addresses: asyncio.sleep(0, [ours] * len(addresses)))
-    asyncio.run(Reconciler(catalog, gateways, None, reader, comparer).recheck_rivals())
+    nothing_expired = SimpleNamespace(ask=lambda *_: asyncio.sleep(0, []))
+    asyncio.run(Reconciler(catalog, gateways, nothing_expired, reader, comparer).recheck_rivals())
     assert bool(orca.view.rivals) == stays
