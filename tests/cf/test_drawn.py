@@ -63,7 +63,7 @@ def draw(seed, folder):
 def test_series_are_xarrays_and_statistics_follow_the_calendar(lake, seed, tmp_path, monkeypatch):
     monkeypatch.setattr(slabs, "BLOCK_VALUES", 200)
     source, ta = draw(seed, tmp_path)
-    receipt = lake.ingest(source)
+    receipt = lake.ingest(source, set={"valid_range": "mask"})
     assert (receipt.fields, receipt.skipped) == (2 * len(ta.time), [])
     ta = ta.astype(np.float64).transpose("time", "plev", "lat", "lon")
     request = {"model": f"m{seed}", "param": "ta", "levelist": "850/500", "date": "all"}

@@ -5,7 +5,7 @@ import pytest
 from pytest import approx
 
 import cubelake
-from cubelake.model.units import rate_of
+from cubelake.model.units import are_same, rate_of
 from tests.as_a_user import POINT
 from tests.datasets import dataset, months, saved
 from tests.reductions.series import stored, values
@@ -73,9 +73,22 @@ def test_means_with_uneven_stamps_are_one_series(lake):
 
 def test_rain_with_a_timespan_has_a_daily_total(lake):
     hours, about = np.arange(48.0), {"units": "m", "GRIB_stepType": "accum"}
-    data = dataset("tp", hours, (hours + 1) / 24, None, "proleptic_gregorian", **about)
+    data = dataset("tp", hours % 2, (hours + 1) / 24, None, "proleptic_gregorian", **about)
     request = stored(lake, saved(data.rename(time="valid_time")), timespan="1h", timeoffset="end")
-    assert values(lake, request, "daily-total") == [276, 852]
+    assert values(lake, request, "daily-total") == [12, 12]
+
+
+def test_both_ways_that_a_running_totals_refusal_names_give_its_total(lake):
+    hours, about = np.arange(48.0), {"units": "m", "GRIB_stepType": "accum"}
+    keys, ends = {"timespan": "1h", "timeoffset": "end"}, (hours + 1) / 24
+    data = dataset("tp", hours + 1, ends, **about)
+    with pytest.raises(cubelake.BadRequest, match="running total"):
+        saved_as(lake, "running", data, **keys)
+    assert not lake.simulations("model=running").simulations
+    data.tp.values = np.diff(data.tp, axis=0, prepend=0)
+    assert values(lake, saved_as(lake, "running", data, **keys), "daily-total") == [24, 24]
+    bounded = dataset("tp", hours, ends, np.c_[hours / 24, ends], **about)
+    assert values(lake, saved_as(lake, "rising", bounded, **keys), "daily-total") == [276, 852]
 
 
 @pytest.mark.parametrize(
@@ -157,3 +170,105 @@ def test_a_period_stamped_at_its_end_is_kept_beside_the_next_stamped_at_its_star
         lake.ingest(saved(data), set={"model": "restamped"})
     result = lake.extract({"model": "restamped", "date": "all", "feature": POINT})
     assert result.to_xarray()["rain"].sum() == 21
+
+
+def saved_as(lake, model, data, **keys):
+    lake.ingest(saved(data), set={"model": model} | keys)
+    return {"model": model, "date": "all", "time": "all", "feature": POINT}
+
+
+def total_of(lake, request, reduce):
+    [series] = lake.extract(request, reduce=reduce).series()
+    return approx(series.values[:, 0].tolist()), series.units
+
+
+@pytest.mark.parametrize("day", [0, 15, -1])
+def test_a_monthly_instant_stands_for_its_month(lake, day):
+    ends = months(2001, 36, "standard")
+    times = ends[:, 1] - 1 if day < 0 else ends[:, 0] + day
+    data = dataset("pr", np.ones(36), times, calendar="standard", units="mm/day")
+    request = saved_as(lake, f"instants{day}", data)
+    assert total_of(lake, request, "yearly-total") == ([365] * 3, "mm")
+    assert total_of(lake, request | {"date": "20011201/to/20020228"}, "seasonal-total")[0] == [90]
+    assert total_of(lake, request, "monthly-total")[0] == np.ptp(ends, axis=1).tolist()
+    assert total_of(lake, request, "calendar-month-mean")[0] == [1] * 12
+
+
+@pytest.mark.parametrize("every", [2, 3, 6])
+def test_instants_that_are_months_apart_cover_their_year(lake, every):
+    times = months(2001, 36)[::every, 0] + 15
+    data = dataset("pr", np.ones(len(times)), times, units="mm/day")
+    lake.ingest(saved(data), set={"model": f"apart{every}"}, schedule=f"every={every}mo")
+    request = {"model": f"apart{every}", "date": "all", "feature": POINT}
+    assert total_of(lake, request, "yearly-total")[0] == [365] * 3
+
+
+def test_a_days_sum_in_a_rates_units_has_an_amount_for_its_total(lake):
+    days, about = np.c_[0:31, 1:32] * 1.0, {"cell_methods": "area: mean time: sum"}
+    data = dataset("prcp", np.full(31, 2.0), days.mean(1), days, units="mm/day", **about)
+    assert total_of(lake, saved_as(lake, "daymet", data), "monthly-total") == ([62], "mm")
+    data.prcp.attrs["units"] = "kg m-2 s-1"
+    with pytest.raises(cubelake.BadRequest, match="has no total"):
+        total_of(lake, saved_as(lake, "summed", data), "monthly-total")
+
+
+def test_means_of_daily_totals_count_once_a_day(lake):
+    about = {"units": "m", "long_name": "Total precipitation", "GRIB_stepType": "avgad"}
+    data = dataset("tp", np.full(12, 0.002), months(2001, 12)[:, 0], **about)
+    request = saved_as(lake, "moda", data, timespan="1mo")
+    assert total_of(lake, request, "yearly-total") == ([0.73], "m")
+    assert total_of(lake, request, "yearly-mean") == ([0.002], "m day**-1")
+
+
+@pytest.mark.parametrize(
+    ("units", "january", "year", "amount"),
+    [
+        ("mm/month", 1, 12, "mm"),
+        ("kg m-2 yr-1", 31 / 365, 1, "kg m-2"),
+        ("mm/Day", 31, 365, "mm"),
+    ],
+)
+def test_a_rate_may_be_per_month_or_per_year(lake, units, january, year, amount):
+    request = saved_as(lake, f"per{year}", monthly("pr", np.ones(12), units=units))
+    assert total_of(lake, request, "yearly-total") == ([year], amount)
+    assert total_of(lake, request, "yearly-mean/overall-total") == ([year], amount)
+    assert values(lake, request, "monthly-total")[0] == approx(january)
+
+
+@pytest.mark.parametrize(
+    ("about", "wanted"),
+    [
+        ({"long_name": "Soil type", "units": "1"}, 1),
+        ({"long_name": "Vegetation class", "units": "~"}, 1),
+        ({"long_name": "Cover", "standard_name": "land_cover_lccs", "units": "none"}, 1),
+        ({"long_name": "Fraction of each soil type", "units": "1"}, 3.4),
+    ],
+)
+def test_codes_without_flags_are_not_interpolated(lake, about, wanted):
+    data = dataset("slt", np.ones(1), [0.0], **about)
+    data.slt[:, :, 2] = 7
+    request = saved_as(lake, "codes" + about["long_name"][0].lower(), data)
+    request |= {"interpolation": "linear", "feature": {"type": "timeseries", "points": [[50, 14]]}}
+    assert values(lake, request, None) == approx([wanted])
+
+
+@pytest.mark.parametrize(
+    ("units", "same", "others"),
+    [
+        (
+            "kg kg-1",
+            ["kg/kg", "kg kg**-1", "kilogram per kilogram"],
+            ["mol/mol", "g/g", "1", "g/kg"],
+        ),
+        ("m3 m-3", ["m3/m3", "m**3 m**-3", "m^3/m^3"], ["m2/m2", "m/m"]),
+        ("kg kg-1 s-1", ["kg/kg/s"], ["s-1"]),
+    ],
+)
+def test_a_ratio_may_be_spelt_in_any_way(units, same, others):
+    assert [own for own in same + others if are_same(units, own)] == same
+
+
+def test_a_mean_over_numbers_names_the_realizations(lake):
+    request = ensemble(lake, "huss", "realization", [{}, {}])
+    with pytest.raises(cubelake.BadRequest, match="`realization-mean`"):
+        lake.extract(request, reduce="ensemble-mean")

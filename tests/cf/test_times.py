@@ -103,3 +103,76 @@ def test_snapshots_with_bounds_stay_snapshots():
     bounds = months(2001, 3)
     for times, about in (bounds[:, 0], {}), (bounds.mean(1), {"cell_methods": "time: point"}):
         assert read(dataset("v", times, times, bounds, **about)).keys("timespan") == [(None,)] * 3
+
+
+def counted(units, times, calendar="proleptic_gregorian"):
+    data = dataset("v", np.ones(len(times)), times, calendar=calendar)
+    data.time.attrs["units"] = units
+    return data
+
+
+@pytest.mark.parametrize(
+    ("units", "times", "calendar", "wanted"),
+    [
+        (
+            "day as %Y%m%d.%f",
+            [20000229.75, 20000301 + 1 / 72],
+            "standard",
+            "20000229T1800 20000301T0020",
+        ),
+        ("day as %Y%m%d.%f", [20000230, 20000301], "360_day", "20000230T0000 20000301T0000"),
+        ("months since 1999-12-15 06:00", [-12, 2], "noleap", "19981215T0600 20000215T0600"),
+        ("months since 2000-01-01", [0.5, 1.5], "360_day", "20000116T0000 20000216T0000"),
+        ("years since 1850-7-1", np.float32([0, 150]), "standard", "18500701T0000 20000701T0000"),
+    ],
+)
+def test_a_models_own_time_axis_is_read(units, times, calendar, wanted):
+    got = read(saved(counted(units, times, calendar))).keys("date", "time")
+    assert " ".join(map("T".join, got)) == wanted
+
+
+@pytest.mark.parametrize(
+    ("units", "times", "cause"),
+    [
+        ("months since 2000-01-01", [0.5], "parts of months"),
+        ("day as %Y%m%d.%f", np.float32([20000102]), "float32"),
+    ],
+)
+def test_a_time_axis_that_means_no_one_time_is_refused(units, times, cause):
+    with pytest.raises(BadRequest, match=cause):
+        read(saved(counted(units, times)))
+
+
+@pytest.mark.parametrize(
+    ("start", "lead"),
+    [
+        ({"standard_name": "forecast_reference_time"}, ((), np.timedelta64(72, "h"))),
+        ({}, ((), np.timedelta64(72, "h"))),
+        ({"standard_name": "forecast_reference_time"}, ((), 3, {"units": "day"})),
+        ({"standard_name": "forecast_reference_time"}, ("lead", [72], {"units": "h"})),
+    ],
+)
+def test_a_lead_is_never_dropped(start, lead):
+    data = dataset("v", np.ones(1), [0.0])
+    data = (data.expand_dims(lead=1) if lead[0] else data).assign_coords(lead=lead)
+    data.time.attrs |= start
+    with pytest.raises(BadRequest, match="nothing says what lead counts from"):
+        read(data)
+    data.time.attrs["standard_name"] = "forecast_reference_time"
+    data.lead.attrs["standard_name"] = "forecast_period"
+    if "units" in data.lead.attrs:
+        data.lead.attrs["units"] = {"day": "days", "h": "hours"}[data.lead.units]
+    assert read(data).keys("date", "step") == [("20000101", "72")]
+
+
+def test_a_lead_beside_a_valid_time_moves_nothing():
+    data = dataset("v", np.ones(1), [0.0]).assign_coords(lead=np.timedelta64(72, "h"))
+    data.time.attrs["standard_name"] = "time"
+    assert read(data).keys("date") == [("20000101",)]
+
+
+def test_the_options_for_totals_move_no_instant():
+    data = dataset("t2m", np.ones(2), [0.0, 1], GRIB_stepType="instant")
+    with pytest.raises(BadRequest, match="t2m holds instants by its `GRIB_stepType`"):
+        read(data, timespan="1h", timeoffset="end")
+    assert read(data, timespan="24h").keys("date") == [("20000101",), ("20000102",)]

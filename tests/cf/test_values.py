@@ -1,12 +1,17 @@
 """Files, stores and Datasets give the same values, or are refused."""
 
+import os
+from pathlib import Path
+
 import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
 
 from cubelake import grib
+from cubelake.client.cf.fields import Reader
 from cubelake.errors import BadRequest
+from tests.as_a_user import POINT
 from tests.cf.datasets import cmip
 from tests.cf.reading import read
 from tests.datasets import dataset, saved
@@ -46,16 +51,35 @@ def given(request, tmp_path):
     ],
     ids=["unsigned", "packed", "a range that is not packed", "one end"],
 )
-@pytest.mark.filterwarnings("ignore:WARNING. valid_range not used")
 def test_values_outside_the_valid_range_are_missing(stored, about, wanted):
-    got = read(saved(dataset("v", stored, DAYS, **about))).first_cells()
+    got = read(saved(dataset("v", stored, DAYS, **about)), valid_range="mask").first_cells()
     np.testing.assert_allclose(got, wanted, rtol=1e-6)
 
 
-@pytest.mark.parametrize("values", [DAYS + 70, np.arange(50.0, 80), np.linspace(-40, 110, 300)])
-def test_a_stale_range_is_refused(values):
-    with pytest.raises(BadRequest, match=r"of v lies? outside its `valid_range`"):
-        read(saved(dataset("v", values, values, valid_range=[-90.0, 60])))
+@pytest.mark.parametrize(
+    "values", [DAYS + 70, np.arange(50.0, 80), np.linspace(-40, 64, 300), np.r_[np.ones(299), 61]]
+)
+def test_a_range_makes_no_value_missing_unasked(values):
+    path = saved(dataset("v", values, np.arange(float(len(values))), valid_range=[-90.0, 60]))
+    with pytest.raises(BadRequest, match=r"of v lie outside its `valid_range`.*valid_range=ignore"):
+        read(path)
+    assert read(path, valid_range="ignore").first_cells() == values.tolist()
+    with pytest.raises(BadRequest, match="valid_range is mask or ignore, not 'keep'"):
+        read(path, valid_range="keep")
+
+
+def test_the_choice_for_a_range_is_no_key(shared_cluster):
+    lake, keys = shared_cluster.connect("orca"), {"model": "ranged"}
+    data = dataset("v", np.array([1.0, 70, 2]), DAYS, valid_max=60.0)
+    with pytest.raises(BadRequest, match="such as 70"):
+        lake.ingest(saved(data), set=keys)
+    assert not lake.simulations("ranged").simulations
+    lake.ingest(saved(data.isel(time=[0, 1])), set=keys | {"valid_range": "mask"})
+    with lake.step(set=keys | {"valid_range": "ignore"}) as step:
+        step.put(data.isel(time=[2]))
+    [series] = lake.extract(keys | {"date": "all"}, feature=POINT).series()
+    np.testing.assert_array_equal(series.values[:, 0], [1, np.nan, 2])
+    assert "valid_range" not in series.key
 
 
 @pytest.mark.parametrize(
@@ -70,7 +94,7 @@ def test_a_stale_range_is_refused(values):
 def test_many_outliers_of_a_true_range_are_missing(outliers, valid):
     values = np.r_[outliers, np.full(valid, 5.0)]
     days = np.arange(float(len(values)))
-    got = read(saved(dataset("v", values, days, valid_min=0.0))).first_cells()
+    got = read(saved(dataset("v", values, days, valid_min=0.0)), valid_range="mask").first_cells()
     np.testing.assert_array_equal(got, np.where(values < 0, np.nan, values))
 
 
@@ -164,16 +188,70 @@ def test_blank_labels_keep_out_only_their_variable(blank):
         read(data.drop_vars("pr"))
 
 
-def test_a_range_from_high_to_low_is_refused():
-    with pytest.raises(BadRequest, match="27 of the 27 values of v lie outside"):
-        read(saved(dataset("v", DAYS + 280, DAYS, valid_range=[350.0, 150])))
+def test_a_range_from_high_to_low_is_none():
+    got = read(saved(dataset("v", DAYS + 280, DAYS, valid_range=[350.0, 150])))
+    assert got.first_cells() == [280, 281, 282]
     falling = {"scale_factor": -1.0, "valid_range": np.int16([0, 5])}
-    got = read(saved(dataset("v", np.int16([1, 9, 3]), DAYS, **falling))).first_cells()
+    got = read(
+        saved(dataset("v", np.int16([1, 9, 3]), DAYS, **falling)), valid_range="mask"
+    ).first_cells()
     np.testing.assert_array_equal(got, [-1, np.nan, -3])
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/1113-valid-range-leaves-only-nan.md")
-def test_a_stale_range_that_masks_few_values_is_refused():
-    values = np.linspace(-40, 64, 1000)
-    with pytest.raises(BadRequest):
-        read(saved(dataset("v", values, np.arange(1000.0), valid_range=[-90.0, 60])))
+@pytest.mark.filterwarnings("ignore:.*multiple fill values")
+@pytest.mark.parametrize(
+    ("stored", "code"),
+    [
+        (np.float32(1e20), np.float64(1e20)),
+        (np.float64(1e20), np.float32(1e20)),
+        (np.float32(-99.9), "-99.9f"),
+        (np.int16(-999), "-999"),
+    ],
+)
+@pytest.mark.parametrize("is_opened", [False, True])
+def test_a_missing_value_may_have_another_type(stored, code, is_opened):
+    data = dataset("v", np.array([1, stored, 2], stored.dtype), DAYS)
+    with netCDF4.Dataset(path := saved(data, encoding={"v": {"_FillValue": None}}), "a") as file:
+        file["v"].setncattr("missing_value", code)
+    got = read(xr.load_dataset(path) if is_opened else path).first_cells()
+    np.testing.assert_array_equal(got, [1, np.nan, 2])
+
+
+def test_repeated_labels_keep_out_only_their_variable():
+    data = dataset("pr", DAYS, DAYS)
+    data["parts"] = data.pr.expand_dims(tile=["grass", "tree", "grass"])
+    assert "parts of the Dataset: two places along tile have the same label" in read(data).skipped
+    with pytest.raises(BadRequest, match="two places along tile"):
+        read(data.drop_vars("pr"))
+
+
+@pytest.mark.parametrize("form", ["NETCDF4", "NETCDF3_CLASSIC"])
+@pytest.mark.parametrize(("times", "written", "fill"), [(5, 4, None), (5, 2, -999), (1, 0, None)])
+def test_a_record_that_is_not_written_is_no_step(form, times, written, fill):
+    days = np.arange(float(times))
+    path = saved(dataset("tas", days, days), format=form, unlimited_dims=["time"])
+    with netCDF4.Dataset(path, "a") as file:
+        file.createVariable("ts", "f4", ("time", "lat", "lon"), fill_value=fill)
+        file["ts"][:written] = np.ones((written, 3, 3))
+    with pytest.raises(BadRequest, match="ts has no value at its last time"):
+        read(path)
+    assert len(read(xr.load_dataset(path)).fields) == 2 * times
+    with netCDF4.Dataset(path, "a") as file:
+        file["ts"][times - 1] = 1
+    assert len(read(path).fields) == 2 * times
+
+
+def test_a_store_that_lacks_its_last_chunk_is_refused(tmp_path):
+    encoding = {"v": {"chunks": (1, 3, 3)}}
+    dataset("v", DAYS, DAYS).to_zarr(tmp_path, zarr_format=2, encoding=encoding)
+    (tmp_path / "v" / "2.0.0").unlink()
+    with pytest.raises(BadRequest, match="v has no value at its last time"):
+        read(tmp_path)
+
+
+def test_a_file_that_changes_while_it_is_read_is_refused():
+    fields = Reader({"model": "toy"}).fields(path := Path(saved(dataset("v", DAYS, DAYS))))
+    next(fields)
+    os.utime(path, (0, 0))
+    with pytest.raises(BadRequest, match="changed while it was being read"):
+        list(fields)

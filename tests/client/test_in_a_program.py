@@ -19,8 +19,12 @@ import eccodes as ec
 import numpy as np
 import requests
 import xarray as xr
+from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK
 
+from cubelake.client.resources.netcdf_lock import NETCDF_LOCK
+from tests import datasets
 from tests.as_a_user import attempt, day, grib, lake
+from tests.cf.reading import read
 
 
 def test_a_child_that_is_forked_during_a_pickle_can_pickle():
@@ -219,3 +223,17 @@ def test_an_edr_collection_keeps_its_run():
         time.sleep(6)
         after = value()
     assert before == after, f"{name} gave {before}, and now gives {after}"
+
+
+def test_no_netcdf_call_runs_beside_one_of_xarrays():
+    path, fields = datasets.saved(datasets.dataset("v", np.ones(2), [0.0, 1])), []
+    read(path)  # Its imports are done.
+    reader = threading.Thread(target=lambda: fields.extend(read(path).fields))
+    with NETCDF_LOCK:
+        assert NETCDF4_PYTHON_LOCK.locked()
+    with NETCDF4_PYTHON_LOCK:
+        reader.start()
+        reader.join(0.5)
+        assert not fields
+    reader.join()
+    assert len(fields) == 2 and not NETCDF4_PYTHON_LOCK.locked()

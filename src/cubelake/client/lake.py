@@ -36,6 +36,7 @@ from cubelake.client.write.options import (
     as_texts,
     attempt_number,
     expiry_text,
+    keys_among,
 )
 from cubelake.client.write.sealing import seal_sites
 from cubelake.client.write.step import Step
@@ -330,7 +331,7 @@ class Lake:
             site=self._gateways.site_named(site),
             stream=stream,
             expires=expires,
-            overrides=as_texts(set),
+            overrides=keys_among(set),
             project=project,
             part=part,
             of=of,
@@ -381,7 +382,7 @@ class Lake:
             site=self._gateways.site_named(site),
             stream=stream,
             expires=expires,
-            overrides=as_texts(set),
+            overrides=keys_among(set),
             project=project,
             part=part,
             of=of,
@@ -393,7 +394,7 @@ class Lake:
             turn = zlib.crc32((stream or "").encode()) + (part or 0)
         else:  # only the gateway will know the stream's name
             turn = self._own_turn
-        arrays = Arrays(self, site, options.overrides)
+        arrays = Arrays(self, site, as_texts(set))
         return Step(self._gateways, options, self._affinity(site, turn), arrays)
 
     def restart(

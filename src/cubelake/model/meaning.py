@@ -10,7 +10,8 @@ from dataclasses import dataclass
 from functools import lru_cache
 from typing import Literal
 
-from cubelake.model.dating import Dating, dating_of
+from cubelake.model.calendars import CALENDAR_KEY
+from cubelake.model.dating import STEP_MONTH, STEP_YEAR, Dating, dating_of
 from cubelake.model.field import ACROSS_RUNS, CELL_METHODS, Variable
 from cubelake.model.moments import DAY
 from cubelake.model.units import rate_of
@@ -23,13 +24,16 @@ Accrual = Literal["total", "rate", "per_day", "none"]
 # ECMWF's monthly means of daily means. An accumulation in one of these is that of a day.
 DAILY_MEAN_STREAMS = frozenset({"moda", "edmo", "wamd"})
 MEAN_OF_DAILY_TOTALS = "avgad"  # a step type
+OF_DAILY_TOTALS = "time: sum within days time: mean over days"  # the same, as CF's methods
 
 _STATISTICS: dict[str, Statistic] = {"accum": "total", "sum": "total", "max": "max", "min": "min"}
 _DEGREES = re.compile(r"((arc_?|angular_)?deg(\.|s|rees?)?|°)([ _]?t(rue)?| coming from)?")
 _CF_DIRECTION = re.compile(r"\w+_(from|to)_direction(_at_\w+)?|direction_of_\w+")
 _NO_DIRECTION = re.compile(r"directional|deviation|spread|difference|anomaly|gradient")
 _CODED_UNITS = re.compile(r"code|categor|flag table")
-_NO_UNITS = re.compile(r"|-|numeric|index|dimensionless|integer.*")
+_NO_UNITS = re.compile(r"|-|1|~|none|n/a|unitless|no units?|numeric|index|dimensionless|integer.*")
+_CF_CATEGORY = re.compile(r"\w+_(type|category|classification|flag)|land_cover(_lccs)?")
+_OF_A_CATEGORY = re.compile(r"fraction|probabilit|proportion|share|ratio|\b(by|per|each)\b")
 _CATEGORY = re.compile(
     r"\b(type|categor(y|ical)|class(ification)?|weather (interpretation|code))\b|\bweather$"
 )
@@ -57,7 +61,16 @@ _SPREADS = {"sd", "spread", "es", "taes", "ses"}  # as values of the keys `deriv
 # The units that a process of format 5 takes for those of a direction, and of a rate.
 _FORMAT_5_DEGREES = re.compile(r"deg(\.|rees?)?( true| coming from)?")
 _FORMAT_5_RATE = re.compile(r"(?<!\w)s(\*\*|\^)?-1(?!\d)|/ ?s(?!\w)|(?<!\w)W(?!\w)")
-_KEYS = ("components", "stream", "type", "derived", "threshold", "percentile", "quantile")
+_KEYS = (
+    "components",
+    "stream",
+    "type",
+    "derived",
+    "threshold",
+    "percentile",
+    "quantile",
+    CALENDAR_KEY,
+)
 
 
 @dataclass(frozen=True, slots=True)
@@ -89,6 +102,7 @@ def _meaning(
     # A file's monthly values are taken for means if it states no method, as GRIB's are.
     is_unstated = step_type.startswith(f"instant{CELL_METHODS}") and dating.months == 1
     step_type = "avg" if is_unstated else step_type
+    step_type = MEAN_OF_DAILY_TOTALS if OF_DAILY_TOTALS in step_type else step_type
     step_type = step_type.partition(CELL_METHODS)[0].removesuffix(ACROSS_RUNS)
     statistic, quantity = (
         _statistic(step_type, dating),
@@ -101,6 +115,9 @@ def _meaning(
     is_spread = not _SPREADS.isdisjoint([key["derived"], key["type"], step_type])
     is_difference = is_spread or step_type == "diff" or bool(_DIFFERENCE.search(name))
     accrual = _accrual(statistic, step_type, key["stream"], name, units)
+    if step_type == "sum" and (stated := rate_of(units)):
+        # A day's sum in mm/day is a rate as well. Nothing says what other sums of rates are of.
+        accrual = "rate" if stated.seconds == dating.length else "none"
     ranked = key["percentile"] or key["quantile"] or key["derived"] in ("min", "max")
     if is_spread or key["threshold"]:
         quantity = "number"
@@ -115,12 +132,19 @@ def _meaning(
     along_grid = key["components"] == "grid"
     signs = is_difference, never_negative, may_pile_up and not never_negative
     rate = rate_of(units) if accrual == "rate" else None
-    per_seconds = rate.seconds if rate else DAY
+    per_seconds = _in_calendar(rate.seconds, key[CALENDAR_KEY]) if rate else DAY
     is_new = bool(rate and (rate.seconds != 1 or not _FORMAT_5_RATE.search(units)))
     if quantity == "direction":
         is_new = not (_names_a_direction(name) and _FORMAT_5_DEGREES.fullmatch(units.lower()))
     is_new |= is_unstated
     return Meaning(dating, statistic, quantity, along_grid, accrual, *signs, per_seconds, is_new)
+
+
+def _in_calendar(seconds: int, calendar: str | None) -> int:
+    """The mean length of a month or a year."""
+    days = {"noleap": 365, "all_leap": 366, "360_day": 360, "julian": 365.25}.get(calendar or "")
+    year = round((days or 365.2425) * DAY)
+    return {STEP_MONTH: year // 12, STEP_YEAR: year}.get(seconds, seconds)
 
 
 def _statistic(step_type: str, dating: Dating) -> Statistic:
@@ -141,7 +165,11 @@ def _quantity(name: str, units: str, standard_name: str) -> Quantity:
     is_named_so = _CF_DIRECTION.fullmatch(standard_name) or _names_a_direction(name)
     if is_named_so and _DEGREES.fullmatch(units):
         return "direction"
-    if _CODED_UNITS.search(units) or (_NO_UNITS.fullmatch(units) and _CATEGORY.search(name)):
+    names_codes = _CATEGORY.search(name) and not _OF_A_CATEGORY.search(name)
+    has_codes = _NO_UNITS.fullmatch(units) and (
+        names_codes or _CF_CATEGORY.fullmatch(standard_name)
+    )
+    if has_codes or _CODED_UNITS.search(units):
         return "category"
     return "number"
 

@@ -14,6 +14,7 @@ from cubelake.model.field import Variable
 from cubelake.model.meaning import (
     DAILY_MEAN_STREAMS,
     MEAN_OF_DAILY_TOTALS,
+    OF_DAILY_TOTALS,
     Accrual,
     Meaning,
     Quantity,
@@ -89,7 +90,7 @@ def shared_units(variables: Iterable[Variable]) -> str:
 def may_change_units(variable: Variable) -> bool:
     """False where `measure_of` is sure to keep a stored field's units. It is far quicker."""
     per_day = variable.key.get("stream") in DAILY_MEAN_STREAMS
-    per_day |= variable.step_type == MEAN_OF_DAILY_TOTALS
+    per_day |= variable.step_type == MEAN_OF_DAILY_TOTALS or OF_DAILY_TOTALS in variable.step_type
     return per_day or "threshold" in variable.key or _is_a_rate_added_up(variable)
 
 
@@ -155,10 +156,10 @@ def _usual_statistics(variable: Variable, meaning: Meaning) -> Iterator[tuple[st
         return Stage("time", (statistic,), period=period), statistic
 
     yield "area-mean", ((Stage("area", ("mean",)), "mean"),)
-    statistics = ["mean", "max", "min", "p90"]
+    statistics, words = ["mean", "max", "min", "p90"], f"{variable.units} {variable.long_name}"
     if meaning.accrual == "total":  # The others depend on how long each step happens to be.
         statistics = ["total"]
-    elif meaning.accrual == "per_day" or _FLOWS.search(f"{variable.units} {variable.long_name}"):
+    elif meaning.accrual == "per_day" or meaning.statistic == "total" or _FLOWS.search(words):
         statistics.append("total")
     for period, adjective in ADJECTIVES.items():
         for statistic in statistics:
@@ -194,8 +195,8 @@ def _senseless(measure: Measure, stage: Stage, statistic: str) -> str | None:
     if statistic == "total" and measure.accrual == "none":
         return (
             "is here neither a rate nor an amount over a known time, so it has no total."
-            " Use `sum` to add its values as they are. Amounts whose file states no period"
-            " need `--set timespan` at ingest"
+            " Amounts whose file states no period need `--set timespan` at ingest. `sum` adds the"
+            " values as they are, which is no total of running totals, means or rates"
         )
     if statistic == "degree_days" and measure.accrual == "total":
         return "is an amount and no level, so it has no degree days. Ask for its `excess`"

@@ -6,12 +6,17 @@ from fractions import Fraction
 from functools import lru_cache
 from typing import NamedTuple
 
+from cubelake.model.dating import STEP_MONTH, STEP_YEAR
+
 _SECONDS = {
     **dict.fromkeys(["s", "sec", "second", "seconds"], 1),
     **dict.fromkeys(["min", "minute", "minutes"], 60),
     **dict.fromkeys(["h", "hr", "hour", "hours"], 3600),
     **dict.fromkeys(["d", "day", "days"], 86400),
+    **dict.fromkeys(["mon", "month", "months"], STEP_MONTH),  # A calendar has its own lengths.
+    **dict.fromkeys(["yr", "year", "years"], STEP_YEAR),
 }
+_SECONDS |= {word.title(): seconds for word, seconds in _SECONDS.items() if len(word) > 2}
 _ENERGIES = {"W": "J", "mW": "mJ", "kW": "kJ", "MW": "MJ"}
 _ENERGIES |= dict.fromkeys(["watt", "watts", "Watt", "Watts"], "J")
 _SPELLINGS = {
@@ -29,6 +34,7 @@ _SPELLINGS = {
 _SYMBOLS = {word: symbol for symbol, words in _SPELLINGS.items() for word in words.split()}
 _SYMBOLS |= {word: f"{seconds} s" for word, seconds in _SECONDS.items()}
 _WORD = re.compile(r"[^\W\d_⁰¹²³⁴-⁹]+")
+_NAME = re.compile(rf"(?<![\w.])(?!per\b){_WORD.pattern}(?!_)\b")
 # What UDUNITS allows and Pint does not: a power without a sign, and a dot between factors.
 _BARE_POWER = re.compile(r"(?<=[A-Za-z)])(?<![\d.][eE])(?=[-+]?\d)")
 _POWER_OF_TEN = re.compile(r"^10(?:\*\*|\^|(?=-))(-?\d\d?)(?= )")
@@ -81,10 +87,10 @@ def are_same(units: str, others: str) -> bool:
 def spelt_alike(units: str) -> Hashable:
     """Equal for the same units. What cancels counts too, since `kg/kg` is not `mol/mol`."""
     powers = _powers(units)
-    cancelled = set(_WORD.findall(units)) - {*_WORD.findall(" ".join(powers)), "per"}
-    if not powers or cancelled:
-        return units
-    return tuple(sorted((_SYMBOLS.get(name, name), power) for name, power in powers.items()))
+    if set(_WORD.findall(units)) - {*_WORD.findall(" ".join(powers)), "per"}:
+        powers = _powers(units, keeping_apart=True)
+    named = ((name.rstrip("_"), power) for name, power in powers.items())
+    return tuple(sorted((_SYMBOLS.get(name, name), power) for name, power in named)) or units
 
 
 def _rate_in_words(units: str) -> Rate | None:
@@ -95,8 +101,11 @@ def _rate_in_words(units: str) -> Rate | None:
     return None
 
 
-def _powers(units: str) -> dict[str, Fraction]:
-    """Of each name, in the order written. A factor comes first, as a name of its own."""
+def _powers(units: str, *, keeping_apart: bool = False) -> dict[str, Fraction]:
+    """Of each name, in the order written. A factor comes first, as a name of its own.
+
+    `keeping_apart`, each name ends in its own number of underscores, so that none cancels.
+    """
     from pint.util import ParserHelper  # It is slow to import.
 
     labels: dict[str, str] = {}
@@ -115,6 +124,8 @@ def _powers(units: str) -> dict[str, Fraction]:
     # A power of a number takes any time to compute, and `mm/3h` is meant as mm/(3 h).
     if re.search(r"[\d⁰¹²³⁴-⁹][\s.)]*(\*\*|\^)|\d[\s.)]*[⁰¹²³⁴-⁹]|/[\s(]*\d", text):
         return {}
+    if keeping_apart:
+        text = _NAME.sub(lambda name: name[0] + "_" * (1 + name.start()), text)
     try:
         parsed = ParserHelper.from_string(text)
         factor = {} if parsed.scale == 1 else {f"{parsed.scale:g}": Fraction(1)}

@@ -12,10 +12,14 @@ from cubelake import grib
 from cubelake.client.cf.grids import Grid, Grids, named_apart
 from cubelake.client.cf.keys import keys_along, run_keys, scalar_keys
 from cubelake.client.cf.opening import Region, Source, name_of, opened
+from cubelake.client.cf.ranges import IGNORE, MASK
 from cubelake.client.cf.slabs import slabs
 from cubelake.client.cf.times import Times, times_of
+from cubelake.client.cf.watching import Amounts, Records
+from cubelake.client.write.options import RANGE_OPTION, keys_among
 from cubelake.errors import BadRequest
 from cubelake.grib.naming.overrides import REQUEST_WORDS, Overrides
+from cubelake.grib.naming.stated import method_over_time
 from cubelake.grib.writer import FieldWriter
 from cubelake.model.arrays import Floats
 from cubelake.model.calendars import CALENDAR_KEY, Calendar
@@ -39,6 +43,10 @@ class Reader:
         grid_file: Path | None = None,
         stored_calendar: Callable[[str], Calendar | None] = lambda name: None,
     ) -> None:
+        self._range_choice, overrides = overrides.get(RANGE_OPTION), keys_among(overrides)
+        if self._range_choice not in (None, MASK, IGNORE):
+            raise BadRequest(f"{RANGE_OPTION} is {MASK} or {IGNORE}, not {self._range_choice!r}")
+        self._amounts: dict[object, Amounts] = {}  # by series, which may go on in the next file
         self._as_given, self._stored_calendar = overrides, cache(stored_calendar)
         parsed = Overrides.parse(overrides.items())
         self._overrides, self._grid_file = parsed.keys, grid_file
@@ -54,7 +62,7 @@ class Reader:
     def fields(self, given: Any, *, may_wait: bool = False) -> Iterator[bytes]:
         """A constant takes the calendar of its run, as read before or else as stored."""
         with opened(given) as source:
-            keys = run_keys(source.attributes)
+            keys, source.range_choice = run_keys(source.attributes), self._range_choice
             found, reasons = self._fields_in(source)
             if "model" not in keys and self._overrides.keys().isdisjoint(SIMULATION_KEYS):
                 raise BadRequest("no attribute names its model: name the run by `--set model=NAME`")
@@ -68,7 +76,7 @@ class Reader:
                 if times.is_constant:
                     calendar = self._calendars.get(simulation)
                     if not calendar and CALENDAR_KEY not in self._overrides:
-                        field = next(_fields_of(source, name, grid, times, keys))
+                        field = next(_fields_of(source, name, grid, times, keys, {}))
                         calendar = self._stored_calendar(grib.peek(field, self._as_given)[0])
                     times = times._replace(calendar=calendar or times.calendar)
                 elif CALENDAR_KEY not in self._overrides:  # which holds for constants too
@@ -78,7 +86,7 @@ class Reader:
                     own = grid.keys["uuidOfHGrid"], run
                     if own not in self.areas or _is_areas(source, name):
                         self.areas[own] = grid.columns[2]
-                yield from _fields_of(source, name, grid, times, keys)
+                yield from _fields_of(source, name, grid, times, keys, self._amounts)
                 if times.begins_empty:
                     why = "its period has no length"
                     self.skipped.append(f"the first time of {name} of {name_of(given)}: {why}")
@@ -119,9 +127,9 @@ class Reader:
             times = grid and times_of(source, name, self._overrides)
             if not (grid and times and set(grid.dimensions).isdisjoint(times.dimensions)):
                 reasons[name] = _UNPLACED
-            elif blank := _unlabelled(source, name, grid):
-                reasons[name] = f"the labels along {blank} are blank"
-                blanks.append(reasons[name])
+            elif fault := _unlabelled(source, name, grid, times):
+                reasons[name] = fault
+                blanks.append(fault)
             else:
                 found[name] = grid, times
         self._has_placed |= grids.has_used_file
@@ -150,19 +158,25 @@ def _candidates(source: Source) -> list[str]:
     return [name for name in numbers if name not in describing]
 
 
-def _unlabelled(source: Source, name: str, grid: Grid) -> str | None:
-    """A dimension whose labels would give keys, if they had been written."""
+def _unlabelled(source: Source, name: str, grid: Grid, times: Times) -> str | None:
+    """Why some dimension's labels give no keys."""
     for axis, size in source.variables[name].sizes.items():
-        labels = source.variables.get(str(axis))
-        if size > 1 and axis not in grid.dimensions and labels is not None:
-            is_text = labels.dtype.kind in "SUO"
-            if labels.isnull().all() or (is_text and not any(labels.values)):
-                return str(axis)
+        if size > 1 and axis not in (*grid.dimensions, *times.dimensions):
+            labels = [tuple(keys.values()) for keys in keys_along(source, name, str(axis))]
+            if {label[-1].lower() for label in labels} <= {"nan", "none"}:
+                return f"the labels along {axis} are blank"
+            if len(set(labels)) < size:
+                return f"two places along {axis} have the same label"
     return None
 
 
 def _fields_of(
-    source: Source, name: str, grid: Grid, times: Times, keys: dict[str, str]
+    source: Source,
+    name: str,
+    grid: Grid,
+    times: Times,
+    keys: dict[str, str],
+    amounts: dict[object, Amounts],
 ) -> Iterator[bytes]:
     variable, placed = source.take(name), (*times.dimensions, *grid.dimensions)
     others = [str(axis) for axis in variable.dims if axis not in placed]
@@ -188,10 +202,21 @@ def _fields_of(
 
     shape, chunks = ([own[at] for at in order] for own in (variable.shape, source.chunks_of(name)))
     dated = len(times.dimensions)
+    may_run = method_over_time(times.cell_methods) == "sum" and not times.has_bounds
+    has_code = not variable.encoding.keys().isdisjoint(["_FillValue", "missing_value"])
+    can_grow = dated == 1 and source.can_grow(times.dimensions[0])
+    records, watched = Records(name, shape[0], has_code) if can_grow else None, set[Amounts]()
     for place, values in slabs(read, shape, chunks, dated + len(others)):
         if when := times.at(place[:dated], shape[:dated]):
             yield writer(*place[dated:]).field_at(_at_places(name, values, grid), when)
-    source.range_of(name).check()
+            if records:
+                records.see(place[0], values)
+            if may_run and when.start is not None:
+                series = name, *keys.items(), place[dated:]
+                watched.add(own := amounts.setdefault(series, Amounts(name)))
+                own.see(when.start, values)
+    for watcher in filter(None, [records, *watched]):
+        watcher.check()
 
 
 def _at_places(name: str, values: NDArray, grid: Grid) -> NDArray:

@@ -6,7 +6,6 @@ from decimal import Decimal
 from typing import Any
 
 from cubelake.client.cf.opening import Source
-from cubelake.errors import BadRequest
 from cubelake.query.match.explain import KNOWN_KEYS
 from cubelake.query.parse.spelling import number_text
 
@@ -71,8 +70,6 @@ def keys_along(source: Source, name: str, dimension: str) -> list[Keys]:
         is_taken = key in KNOWN_KEYS or key in _ATTRIBUTES or not key[0].isalpha()
         key = "number" if key in _MEMBERS else "dim_" * is_taken + key
         found = [{key: _word(label)} for label in labels]
-    if len({tuple(keys.values()) for keys in found}) < len(found):
-        raise BadRequest(f"two places along {dimension} have the same label")
     return found
 
 

@@ -13,11 +13,12 @@ import xarray as xr
 import zarr
 from numpy.typing import NDArray
 
-from cubelake.client.cf.ranges import ValidRange
+from cubelake.client.cf.ranges import IGNORE, ValidRange
 from cubelake.client.inputs.links import refuse_hdf5_links, refuse_store_links
 from cubelake.client.inputs.netcdf3 import refuse_cut_file
 from cubelake.client.resources.netcdf_lock import NETCDF_LOCK
-from cubelake.errors import BadRequest
+from cubelake.errors import BadGrib, BadRequest
+from cubelake.grib.messages.files import require_unchanged
 
 Region = tuple[slice, ...]
 
@@ -26,14 +27,26 @@ _ONLY_VALUES: dict[str, Any] = dict.fromkeys(
 )
 _DEFAULT_FILL = netCDF4.default_fillvals["f4"]
 _CHUNK_CACHE_BYTES = 1 << 10  # Each chunk is read once, and the default is 64 MB a variable.
-_FAULTS = (BadRequest, OSError, RuntimeError, ValueError, KeyError, OverflowError, TypeError)
+_FAULTS = (
+    BadRequest,
+    BadGrib,
+    OSError,
+    RuntimeError,
+    ValueError,
+    KeyError,
+    OverflowError,
+    TypeError,
+)
 
 
 class Source:
     """In `variables`, a file's times are still numbers, and those of a user's Dataset are dates."""
 
-    def __init__(self, dataset: xr.Dataset, file: netCDF4.Dataset | None = None) -> None:
-        self._stored, self._file = dataset, file
+    def __init__(
+        self, dataset: xr.Dataset, file: netCDF4.Dataset | None = None, *, is_store: bool = False
+    ) -> None:
+        self._stored, self._file, self._is_store = dataset, file, is_store
+        self._unlimited = () if file is None else dataset.encoding.get("unlimited_dims", ())
         decoded = xr.decode_cf(dataset, **_ONLY_VALUES)
         self.variables = {str(name): own for name, own in decoded.variables.items()}
         self.attributes = dataset.attrs
@@ -42,6 +55,7 @@ class Source:
             *(self.text(name, "coordinates").split() for name in self.variables)
         )
         self.used: set[str] = set()  # the variables that are saved, or that describe saved ones
+        self.range_choice: str | None = None  # what to do with values outside a valid range
         self._ranges: dict[str, ValidRange] = {}
 
     def text(self, name: str, attribute: str) -> str:
@@ -80,33 +94,33 @@ class Source:
         return tuple(min(stored.get(axis, 1), size) for axis, size in own.sizes.items())
 
     def read(self, name: str, region: Region) -> NDArray:
-        """With NaN wherever xarray or netCDF4 masks a value."""
-        if self._file is None:
-            is_of_a_file = "source" in self.variables[name].encoding  # that its user has opened
-            with NETCDF_LOCK if is_of_a_file else contextlib.nullcontext():
-                values, masked = self.variables[name][region].values, np.ma.getmask(0)
+        """With NaN for each code of a missing value, and for NetCDF's default ones."""
+        if self._file is None:  # xarray locks a file that its user has opened.
+            values = self.variables[name][region].values
+            masked: Any = False
         else:
-            stored, variable = self._stored.variables[name], self._file[name]
-            variable.set_auto_scale(False)
-            variable.set_auto_mask("_Unsigned" not in stored.attrs)  # It would compare with signs.
+            stored = self._stored.variables[name]
             with NETCDF_LOCK:
-                raw = variable[region]
-            piece = xr.Dataset({"values": (stored.dims, np.ma.getdata(raw), stored.attrs)})
-            values, masked = (
-                xr.decode_cf(piece, **_ONLY_VALUES)["values"].values,
-                np.ma.getmask(raw),
-            )
-        unwritten = values == _DEFAULT_FILL
-        masked = masked | unwritten | self.range_of(name).mask(values, unwritten)
+                (variable := self._file[name]).set_auto_maskandscale(False)
+                raw, is_filled = variable[region], variable.get_fill_value() is not None
+            has_default = stored.attrs.keys().isdisjoint(["_FillValue", "_Unsigned"])
+            has_default &= is_filled or raw.itemsize > 1
+            masked = has_default and raw == netCDF4.default_fillvals[raw.dtype.str[1:]]
+            piece = xr.Dataset({"values": (stored.dims, raw, stored.attrs)})
+            values = xr.decode_cf(piece, **_ONLY_VALUES)["values"].values
+        masked = self.range_of(name).mask(values, masked | (values == _DEFAULT_FILL))
         return np.where(masked, np.nan, values) if masked.any() else values
 
     def range_of(self, name: str) -> ValidRange:
-        """Only a NetCDF file's counts. xarray keeps a range on sums that have outgrown it."""
+        """Only a NetCDF file's counts unasked. xarray keeps one on sums that have outgrown it."""
         if name not in self._ranges:
-            self._ranges[name] = ValidRange(
-                name, self.variables[name], only_flags=self._file is None
-            )
+            choice = self.range_choice or (IGNORE if self._file is None else None)
+            self._ranges[name] = ValidRange(name, self.variables[name], choice)
         return self._ranges[name]
+
+    def can_grow(self, dimension: str) -> bool:
+        """Whether a writer may still be adding to it."""
+        return self._is_store or dimension in self._unlimited
 
 
 @contextlib.contextmanager
@@ -115,7 +129,10 @@ def opened(given: Any) -> Iterator[Source]:
     try:
         with contextlib.ExitStack() as stack:
             stack.enter_context(warnings.catch_warnings(action="ignore", category=RuntimeWarning))
+            before = given.stat() if isinstance(given, Path) and given.is_file() else None
             yield _open(given, stack)
+        if before:
+            require_unchanged("it", before, given.stat())
     except _FAULTS as error:
         cause = error.strerror if isinstance(error, OSError) and error.strerror else error
         raise BadRequest(f"{name_of(given)}: {cause}") from error
@@ -148,7 +165,7 @@ def _open(given: Any, stack: contextlib.ExitStack) -> Source:
         store = xr.open_dataset(
             local, engine="zarr", consolidated=False, decode_cf=False, cache=False
         )
-        return Source(stack.enter_context(store)[sorted(store.variables, key=str)])
+        return Source(stack.enter_context(store)[sorted(store.variables, key=str)], is_store=True)
     with NETCDF_LOCK:
         return _open_netcdf(given, stack)
 

@@ -1,6 +1,7 @@
 """When a variable's fields hold."""
 
 import contextlib
+import datetime
 import re
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
@@ -8,6 +9,7 @@ from typing import NamedTuple
 import cftime
 import numpy as np
 import xarray as xr
+from numpy.typing import NDArray
 
 from cubelake.client.cf.opening import Source
 from cubelake.client.results.times import UNITS
@@ -33,6 +35,8 @@ from cubelake.model.field import TIME_OFFSET_KEY
 _FREQUENCIES = {"1hr": "1h", "3hr": "3h", "6hr": "6h", "day": "24h", "mon": "1mo", "yr": "1y"}
 _NAMES = ("time", "times", "time_counter", "valid_time")
 _LENGTHS = ("seconds", "minutes", "hours", "days", "months", "years")
+_ANY_LENGTH = re.compile(r"(?i)(s|sec|second|min|minute|h|hr|hour|d|day|week|month|yr|year)s?")
+_ABSOLUTE = "day as %Y%m%d.%f"  # as ICON, ECHAM and CDO write
 _REFERENCE = re.compile(
     r"(?P<date>[+-]?\d+-\d\d?-\d\d?)"
     r"([ T_](?P<hour>\d\d?)(?P<rest>:\d\d?(:\d\d?(\.\d+)?)?)?)?"
@@ -46,6 +50,7 @@ _LONGEST_STEP = 366 * DAY  # of an axis that has only one time
 _MOST_OVERHANG = 0.1  # of a period, by which bounds that stand for it may reach beyond it
 # A file that was converted from GRIB, as the CDS's are, may state its method in no other way.
 _GRIB_METHODS = {"accum": "sum", "avg": "mean", "max": "maximum", "min": "minimum"}
+_GRIB_METHODS["avgad"] = "sum within days time: mean over days"
 _GIVE_A_LENGTH = "Say how long each period is, as in `--set timespan=24h` or `--set timespan=1mo`"
 
 
@@ -55,6 +60,7 @@ class Times(NamedTuple):
     each: Whens | None  # in the order of a flattened array. A constant has none.
     cell_methods: str  # in which time is called `time`
     begins_empty: bool = False  # with a period of no length, which is not in `each`
+    has_bounds: bool = False
 
     @property
     def is_constant(self) -> bool:
@@ -88,7 +94,12 @@ def times_of(source: Source, name: str, overrides: Mapping[str, str]) -> Times:
     time = _the_time(source, name, dated)
     methods = re.sub(rf"(?<!\w){re.escape(time)}:", "time:", methods)
     if "timespan" in overrides and "time:" not in methods:
-        method = _GRIB_METHODS.get(source.text(name, "GRIB_stepType"))
+        method = _GRIB_METHODS.get(step_type := source.text(name, "GRIB_stepType"))
+        if step_type == "instant" and overrides.get(TIME_OFFSET_KEY) == END:
+            raise BadRequest(
+                f"{name} holds instants by its `GRIB_stepType`, which `timeoffset=end` would move:"
+                " ingest it by itself without that and `timespan`, or give it `cell_methods`"
+            )
         methods = f"{methods} time: {method}".strip() if method else methods
     if method_over_time(methods) == INSTANT:
         time = _own_time(source, name, time, overrides)
@@ -110,7 +121,9 @@ def times_of(source: Source, name: str, overrides: Mapping[str, str]) -> Times:
     stated = None if ends is None else (ends[..., 0].ravel()[first:], ends[..., -1].ravel()[first:])
     stamps = stamps[first:]
     each = periods_between(*_periods(source, name, time, stamps, stated, overrides), stamps)
-    return _along(variable, each, methods)._replace(begins_empty=bool(first))
+    return _along(variable, each, methods)._replace(
+        begins_empty=bool(first), has_bounds=bool(stated)
+    )
 
 
 def _start_and_lead(source: Source, name: str, dated: list[str]) -> tuple[str, str] | None:
@@ -120,12 +133,18 @@ def _start_and_lead(source: Source, name: str, dated: list[str]) -> tuple[str, s
     start, lead = roles.get("forecast_reference_time"), roles.get("forecast_period")
     if start and lead and set(dated).intersection(dimensions) <= {start}:
         return start, lead
-    for own in filter(dimensions.__contains__, coordinates):
-        if (
-            own == lead
-            or source.variables[own].dtype.kind == "m"
-            or source.text(own, "units") in _LENGTHS
-        ):
+    has_valid = any(
+        "valid_time" in own or source.text(own, "standard_name") == "time" for own in dated
+    )
+    for own in coordinates:
+        variable, units = source.variables[own], source.text(own, "units")
+        is_lead = own == lead or variable.dtype.kind == "m"
+        is_lead |= bool(start and _ANY_LENGTH.fullmatch(units))
+        if own in dimensions:
+            is_doubt = is_lead or units in _LENGTHS
+        else:
+            is_doubt = is_lead and not has_valid and bool(variable.values.astype(bool).any())
+        if is_doubt:
             raise BadRequest(
                 f"nothing says what {own} counts from: a forecast needs the standard names"
                 " forecast_period and forecast_reference_time, and no other dimension of time"
@@ -307,7 +326,34 @@ def _holds_dates(source: Source, name: str) -> bool:
     own = source.variables[name]
     if own.dtype.kind == "O":
         return bool(own.size) and isinstance(own.values.flat[0], cftime.datetime)
-    return own.dtype.kind == "M" or " since " in source.text(name, "units")
+    units = source.text(name, "units")
+    return own.dtype.kind == "M" or " since " in units or units == _ABSOLUTE
+
+
+def _dates(time: str, values: NDArray, units: str, calendar: str) -> NDArray:
+    """Whole months and years are those of the calendar, and not UDUNITS' mean ones."""
+
+    def absolute(number: float) -> cftime.datetime:
+        day, share = divmod(number, 1)
+        date = cftime.datetime(*divmod(int(day) // 100, 100), int(day) % 100, calendar=calendar)
+        return date + datetime.timedelta(share)
+
+    def later(months: float) -> cftime.datetime:
+        year, month = divmod(12 * origin.year + origin.month - 1 + int(months), 12)
+        return origin.replace(year=year, month=month + 1)
+
+    if units == _ABSOLUTE:
+        if values.dtype == np.float32:
+            raise BadRequest(f"{time} is in float32, which is too short for {_ABSOLUTE!r}")
+        return np.asarray(np.vectorize(absolute, "O")(values))
+    unit, _, reference = _spelt_out(time, units).partition(" ")
+    months = {"month": 1, "year": 12}.get(unit.lower().removesuffix("s"))
+    if not months or (months == 1 and calendar == "360_day"):
+        return np.asarray(cftime.num2date(values, f"{unit} {reference}", calendar))
+    if (values % 1).any():
+        raise BadRequest(f"{time} counts parts of {unit}, whose lengths differ: count it in days")
+    origin = cftime.num2date(0, f"days {reference}", calendar)
+    return np.asarray(np.vectorize(later, "O")(values.astype(np.int64) * months))
 
 
 def _spelt_out(time: str, units: str) -> str:
@@ -348,7 +394,7 @@ def _seconds(
                 raise BadRequest(
                     f"{time} has the calendar {stated!r}: give one by `--set calendar=`"
                 )
-            values = np.asarray(cftime.num2date(values, _spelt_out(time, units), stated))
+            values = _dates(time, values, units, stated)
         calendar = BY_NAME[values.flat[0].calendar]
         seconds = cftime.date2num(values.ravel(), UNITS, calendar.name).reshape(values.shape)
     if variable.encoding.get("dtype", variable.dtype) == np.float32:

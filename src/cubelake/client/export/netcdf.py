@@ -49,9 +49,8 @@ def write_netcdf(result: Extraction, path: Path, progress: Progress | None) -> N
     dataset = dataset.transpose(*times, ..., missing_dims="ignore")
     if times == RUNS_AND_STEPS:
         dataset = _with_valid_times(dataset)
-    with NETCDF_LOCK:
-        _write_coordinates(dataset, path)
-    with NETCDF_LOCK, netCDF4.Dataset(path, "a") as file:
+    with NETCDF_LOCK, netCDF4.Dataset(path, "w") as file:
+        _write_coordinates(dataset, file)
         for name, size in dataset.sizes.items():
             if name not in file.dimensions:
                 file.createDimension(str(name), size)
@@ -176,7 +175,7 @@ def _label(value: object) -> str:
     return iso_time(int(value.astype(np.int64))) if isinstance(value, np.datetime64) else str(value)
 
 
-def _write_coordinates(dataset: xr.Dataset, path: Path) -> None:
+def _write_coordinates(dataset: xr.Dataset, file: netCDF4.Dataset) -> None:
     frame = dataset.drop_vars(list(dataset.data_vars)).copy()
     time = VALID if VALID in frame.dims else "time"
     for_cdo = [*_PLACE, time]
@@ -194,7 +193,8 @@ def _write_coordinates(dataset: xr.Dataset, path: Path) -> None:
             variable.attrs |= HIDDEN
     # Of several time axes, CDO takes the one that can grow.
     unlimited = [time] if time in frame.dims else []
-    encoded(frame).to_netcdf(path, engine="netcdf4", unlimited_dims=unlimited)
+    store = xr.backends.NetCDF4DataStore(file, mode="w", lock=NETCDF_LOCK)
+    encoded(frame).dump_to_store(store, unlimited_dims=unlimited)
 
 
 def _encoding(coordinate: xr.Variable, time: str) -> dict[str, object]:

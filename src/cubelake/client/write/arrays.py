@@ -1,10 +1,12 @@
 """Lets an upload take NetCDF, Zarr and xarray's objects beside GRIB. Only they load xarray."""
 
+import contextlib
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from cubelake.client.write.sources import holds_arrays
+from cubelake.client.write.sources import flatten, holds_arrays
+from cubelake.client.write.unpacking import packs_netcdf, unpacked
 from cubelake.host.extras import naming_extras
 from cubelake.model.arrays import Buffer
 from cubelake.model.calendars import Calendar, calendar_at
@@ -36,13 +38,20 @@ class Arrays:
         return self._reader.skipped if self._reader else []
 
     def as_grib(self, sources: Iterable[Any]) -> Iterator[Path | Buffer]:
-        for source in sources:
-            if holds_arrays(source):
-                yield from self.fields_of(source, may_wait=isinstance(source, Path))
-            else:
-                yield source
-        for path in self._reader.waiting if self._reader else ():
-            yield from self.fields_of(path)
+        with contextlib.ExitStack() as stack:
+            for source in sources:
+                if not holds_arrays(source):
+                    yield source
+                elif isinstance(source, Path) and source.is_file() and packs_netcdf(source):
+                    for path in flatten(unpacked(source, stack)):
+                        if holds_arrays(path):
+                            yield from self.fields_of(path, may_wait=True)
+                        elif isinstance(path, Path):  # The folder goes before GRIB is sent.
+                            yield path.read_bytes()
+                else:
+                    yield from self.fields_of(source, may_wait=isinstance(source, Path))
+            for path in self._reader.waiting if self._reader else ():
+                yield from self.fields_of(path)
 
     def save_grid_files(self, *, replace: bool = False, dry_run: bool = False) -> None:
         """The site keeps one that it has, unless a file was named. Then it raises Conflict."""

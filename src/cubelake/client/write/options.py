@@ -12,10 +12,15 @@ from cubelake.model.calendars import CALENDAR_KEY
 from cubelake.query.parse.spelling import canonical_key
 
 Expiry = str | date | timedelta
+RANGE_OPTION = "valid_range"  # It is set as keys are, and only the reader of NetCDF takes it.
 
 
 def as_texts(overrides: Mapping[str, Any] | None) -> dict[str, str]:
     return {str(key): str(value) for key, value in (overrides or {}).items()}
+
+
+def keys_among(overrides: Mapping[str, Any] | None) -> dict[str, str]:
+    return {key: text for key, text in as_texts(overrides).items() if key != RANGE_OPTION}
 
 
 def attempt_number(attempt: object) -> int:

@@ -7,22 +7,22 @@ from functools import partial
 from pathlib import Path
 from typing import Any, BinaryIO
 
+from cubelake.client.write.unpacking import NETCDF, packs_netcdf
 from cubelake.errors import BadRequest
 from cubelake.grib.messages.bundles import is_a_note, is_hidden
 from cubelake.model.arrays import Buffer
 
-_NETCDF = (b"CDF\x01", b"CDF\x02", b"CDF\x05", b"\x89HDF")
 _ZARR = ("zarr.json", ".zgroup")
 
 
 def holds_arrays(source: Any) -> bool:
     """Whether it is NetCDF, Zarr or an object of xarray. A pipe is not looked into."""
     if not isinstance(source, Path):
-        return is_xarrays(source) or bytes(source[:4]) in _NETCDF
+        return is_xarrays(source) or bytes(source[:4]) in NETCDF
     if not _is_readable(source):
         return _is_zarr(source)
     with _opened(source) as file:
-        return file.read(4) in _NETCDF
+        return file.read(4) in NETCDF or packs_netcdf(source)
 
 
 def is_xarrays(source: Any) -> bool:

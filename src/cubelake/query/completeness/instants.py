@@ -30,10 +30,18 @@ def instants_due(series: Timetable, moments: Moments, starts: Ints, stops: Ints)
     if is_one_run and all(rule.declares_steps for rule in rules):
         steps = distinct(np.concatenate([rule.steps.listed for rule in rules]))
         counts[_are_cut(moments.base[0] + steps, starts, stops)] = UNKNOWN
-    elif not any(declares_bases):
+    elif not (any(declares_bases) or is_monthly(series, moments)):
         # One instant says nothing of how often a month or a year was to be sampled.
         counts[(counts == 1) & (stops - starts > DAY)] = UNKNOWN
     return counts
+
+
+def is_monthly(series: Timetable, moments: Moments) -> bool:
+    """Whether it is declared, or has shown, to have one instant in every month."""
+    if series.schedule.month_stride != 1 or np.ptp(moments.lead):
+        return False
+    rules = series.rules(days_between(int(moments.base.min()), int(moments.base.max())))
+    return all(rule.months == len(rule.times) == len(rule.steps.listed) == 1 for rule in rules)
 
 
 def are_next_steps(series: Timetable, moments: Moments) -> np.ndarray:

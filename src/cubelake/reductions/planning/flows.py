@@ -42,6 +42,7 @@ from cubelake.reductions.aggregator import (
 from cubelake.reductions.cascade import GroupedStage, Program
 from cubelake.reductions.planning import members, periods, sense, windows
 from cubelake.reductions.planning.calendar import unit_of
+from cubelake.reductions.planning.lengths import in_units_of
 from cubelake.reductions.planning.parameters import by_stages
 from cubelake.reductions.planning.totals import in_key_order, refuse_overlaps, successive
 from cubelake.reductions.planning.tracks import (
@@ -352,7 +353,7 @@ class _Planner:
             grouping = self._checked[alike]
         factors = dict(grouping.factors)
         if SECONDS in factors and accrual in ("per_day", "rate"):
-            factors[SECONDS] = factors[SECONDS] / track.meaning.per_seconds
+            factors[SECONDS] = in_units_of(track.meaning.per_seconds, factors[SECONDS])
         else:
             factors.pop(SECONDS, None)
         variable = msgspec.structs.replace(track.variable, axes=periods.axes_of(stage))

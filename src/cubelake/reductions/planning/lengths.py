@@ -6,9 +6,10 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake.model.arrays import Flags, Floats, Ints, distinct
+from cubelake.model.calendars import month_starts
 from cubelake.model.moments import DAY
 from cubelake.model.reduction import SPELLS, Stage, weighs_by_length
-from cubelake.query.completeness.instants import are_next_steps
+from cubelake.query.completeness.instants import are_next_steps, is_monthly
 from cubelake.query.completeness.timetable import days_between
 from cubelake.reductions.aggregator import (
     CENTRED,
@@ -47,6 +48,14 @@ class Lengths(NamedTuple):
 
 def needs_lengths(stage: Stage) -> bool:
     return any(weighs_by_length(name) or name in BY_LENGTH | SPELLS for name in stage.statistics)
+
+
+def in_units_of(unit: int, seconds: Floats) -> Floats:
+    """A rate per month or per year counts once in each, though their lengths differ."""
+    counts = seconds / unit
+    whole = np.rint(counts)
+    are_whole = (unit >= 28 * DAY) & (whole > 0) & (np.abs(counts - whole) * unit < 3 * DAY)
+    return np.where(are_whole, whole, counts)
 
 
 def of_fields(
@@ -160,14 +169,18 @@ def _until_the_next(
     stored: Times, pieces: Pieces, filled: Flags, shift: int, ends_at_a_row: bool
 ) -> Ints:
     """Where instants are lacking, each of the others lasts for the series' shortest interval."""
+    if is_monthly(stored.history, stored.moments):
+        return month_starts(stored.begin, 1) - month_starts(stored.begin)
     held = pieces.sizes > 0
-    _, stops, first, sizes = (own[held] for own in pieces)
+    starts, stops, first, sizes = (own[held] for own in pieces)
     last, gaps = first + sizes - 1, np.diff(stored.begin, append=0)
     stride = int(gaps[:-1].min()) if len(stored) > 1 else stored.history.interval or 1
     gaps[last] = np.where(sizes > 1, gaps[last - 1], stride)
     even = np.minimum.reduceat(gaps, first) == np.maximum.reduceat(gaps, first)
     even[-1] |= ends_at_a_row
-    gaps[last] = np.maximum(gaps[last] * even, stops - shift - stored.begin[last])
+    # The last of uneven instants, or of those months apart, makes up for the time before the first.
+    before = (stored.begin[first] + shift - starts) * (~even | (stride >= 28 * DAY))
+    gaps[last] = np.maximum(gaps[last] * even, stops - shift - stored.begin[last] + before)
     return np.where(filled[held].repeat(sizes), gaps, stride)
 
 

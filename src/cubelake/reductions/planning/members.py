@@ -39,6 +39,8 @@ def ensembles(tracks: list[InputSeries], stage: Stage, known: Iterable[Variable]
     """`known` are all variables that matched the request, so absent members are missed."""
     if not any(stage.over in track.variable.key for track in tracks):
         message = f"reduce: the fields asked for have no key {stage.over} to reduce over"
+        if stage.over == "number" and any("realization" in one.variable.key for one in tracks):
+            message += ". Their members are named by `realization`, as in `realization-mean`"
         raise _too_few(message, stage.over, ["all"])
     keys = [variable.key for variable in known]
     kinds = _kinds(stage.over, [*(track.variable.key for track in tracks), *keys])
