@@ -9,8 +9,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from cubelake.catalog import applying as rules
 from cubelake.catalog import records
-from cubelake.catalog.rules import apply as rules
 from cubelake.catalog.state.indexed import State
 from cubelake.config import Settings
 from cubelake.gateway.ingest.placing.lanes import FEW_LANES, MOST_LANES

@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 
 from cubelake.catalog import records
+from cubelake.catalog.applying import apply_entry
 from cubelake.catalog.entries import encode_entry
-from cubelake.catalog.rules.apply import apply_entry
 from cubelake.catalog.state import checkpoints
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.summaries.listing import list_streams, tally

@@ -7,7 +7,7 @@ import pytest
 
 from cubelake import BadRequest
 from cubelake.catalog import records
-from cubelake.catalog.rules.apply import apply
+from cubelake.catalog.applying import apply
 from cubelake.catalog.view import View
 from cubelake.gateway.reading.planning.plan import Planner
 from cubelake.query import judge, parse_request

@@ -3,8 +3,8 @@
 import pytest
 
 from cubelake.catalog import records
+from cubelake.catalog.applying import apply
 from cubelake.catalog.rules import forgetting
-from cubelake.catalog.rules.apply import apply
 from cubelake.catalog.runs.bookmarks import Bookmark
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View

@@ -8,8 +8,9 @@ import random
 import pytest
 
 from cubelake.catalog import records
-from cubelake.catalog.migrations.upgrading import supersedes
-from cubelake.catalog.rules.apply import apply
+from cubelake.catalog.applying import apply
+from cubelake.catalog.migrations.upgrading import supersedes, with_epochs
+from cubelake.catalog.runs import changes
 from cubelake.catalog.runs.bookmarks import Bookmark
 from cubelake.catalog.state.hiding_codes import ranges_of
 from cubelake.catalog.state.indexed import State
@@ -140,7 +141,9 @@ def test_every_snapshot_and_the_log_follow_the_model(seed):
             )
             assert (listed.fields, listed.steps) == (len(live), len({day for _, day in live}))
     numbers = Bookmark().unheard(site.view.last_change(NAME))
-    told = [(c.kind, c.moment, c.hiding, c.epoch) for c in site.view.changes(NAME, numbers)]
+    row, streams = with_epochs(site.state, site.view.simulation(NAME)), site.view.streams_in(NAME)
+    in_format_2 = changes.read(site.state.tables, row, streams, numbers)
+    told = [(c.kind, c.moment, c.hiding, c.epoch) for c in in_format_2]
     site.apply(records.Upgrade(3))
     site.state = State(0, site.state.index, site.state.pack())
     assert site.read() == live and all(site.read(entry) == then for entry, then in past.items())

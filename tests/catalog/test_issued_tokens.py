@@ -1,7 +1,7 @@
 """The catalog keeps what each issued token says, until it has expired."""
 
+from cubelake.catalog.applying import apply
 from cubelake.catalog.records import NoteToken
-from cubelake.catalog.rules.apply import apply
 from cubelake.catalog.state.indexed import State
 from cubelake.security.tokens import Identity
 

@@ -4,8 +4,8 @@ from random import Random
 
 import pytest
 
+from cubelake.catalog import applying as rules
 from cubelake.catalog import records as r
-from cubelake.catalog.rules import apply as rules
 from cubelake.catalog.state.indexed import State
 from cubelake.gateway.ingest.committing.steps import appends_for
 from cubelake.gateway.ingest.fields import UploadedField

@@ -7,7 +7,7 @@ import pandas as pd
 import pytest
 
 from cubelake.catalog import records
-from cubelake.catalog.rules.apply import apply
+from cubelake.catalog.applying import apply
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
 from cubelake.gateway.ingest.committing.steps import appends_for

@@ -7,7 +7,7 @@ import pytest
 from cubelake import Timeouts
 from cubelake.errors import Unavailable
 from cubelake.protocol.formats import FORMAT
-from tests.as_a_user import day, grib, lake, open_bug
+from tests.as_a_user import day, grib, lake
 from tests.cluster.failures.test_restores import copy_aside
 from tests.compatibility.test_earlier_releases import release, restart
 from tests.compatibility.test_maintenance_across_an_upgrade import end_maintenance, formats
@@ -31,7 +31,6 @@ def restore_kestrel(cluster):
     cluster.start(*cluster.names("kestrel"))
 
 
-@open_bug(1755, is_race=True)
 def test_it_saves_nothing_while_another_site_answers_for_it(release, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", release(5)["PYTHONPATH"])
     with lake(**SHAPE) as c:
@@ -46,7 +45,6 @@ def test_it_saves_nothing_while_another_site_answers_for_it(release, monkeypatch
             c.connect("kestrel", timeouts=Timeouts(retry=0)).ingest(grib(day(1)), site="kestrel")
 
 
-@open_bug(2742, is_race=True)
 def test_it_applies_later_takeovers_though_it_was_closed(release, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", release(5)["PYTHONPATH"])
     with lake(**SHAPE) as c:

@@ -5,7 +5,7 @@ import time
 
 from cubelake.errors import Conflict, Unavailable
 from cubelake.protocol.formats import FORMAT
-from tests.as_a_user import day, grib, lake, open_bug
+from tests.as_a_user import day, grib, lake
 from tests.cluster.failures.test_restores import copy_aside, restore
 from tests.compatibility.test_earlier_releases import release, restart
 from tests.lake import eventually
@@ -69,7 +69,6 @@ def test_a_correction_has_an_extension_from_format_5(release, monkeypatch):
     assert set(got.messages()) == {STEPS[0], fixed, *STEPS[2:]}
 
 
-@open_bug(2742)
 def test_a_closed_site_applies_a_takeover_of_format_5(release, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", release(5)["PYTHONPATH"])
     with lake(sites=["kestrel", "orca"], nodes=1, copies=1, gateways=1) as c:
@@ -86,7 +85,6 @@ def test_a_closed_site_applies_a_takeover_of_format_5(release, monkeypatch):
     assert got.messages() == retaken[:1]
 
 
-@open_bug(2742)
 def test_a_site_that_is_restored_to_format_5_applies_its_takeovers(release, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", release(5)["PYTHONPATH"])
     with lake(sites=["kestrel", "orca"], nodes=1, copies=1, gateways=1) as c:

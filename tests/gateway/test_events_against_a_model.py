@@ -7,8 +7,8 @@ from collections import Counter
 
 import pytest
 
+from cubelake.catalog.applying import apply
 from cubelake.catalog.records import Expire
-from cubelake.catalog.rules.apply import apply
 from cubelake.catalog.runs import stamps
 from cubelake.catalog.runs.bookmarks import Bookmark
 from cubelake.gateway.subscriptions.calls import Followed

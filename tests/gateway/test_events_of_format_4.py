@@ -9,8 +9,8 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from cubelake.catalog.records import Expire, Upgrade
-from cubelake.catalog.rules.apply import apply
+from cubelake.catalog.applying import apply
+from cubelake.catalog.records import Expire
 from cubelake.catalog.runs import stamps
 from cubelake.catalog.runs.bookmarks import Bookmark
 from cubelake.gateway.subscriptions.calls import Followed
@@ -27,7 +27,13 @@ from tests.gateway.test_events_against_a_model import (
     VARIABLES,
     named_by,
 )
+from tests.simulations.older_readers import read_copies_as_format_4
 from tests.simulations.paper import NAME, Site
+
+
+@pytest.fixture(autouse=True)
+def older_reader(monkeypatch):
+    read_copies_as_format_4(monkeypatch)
 
 
 class Lake:
@@ -174,7 +180,7 @@ def follow(seed, acts, say=None):
     lagging.catch_up(dice)
     late.catch_up(dice)
     for site in lake.sites:
-        site.apply(Upgrade(5))
+        site.upgrade()
     assert live.catch_up(dice) == ({}, {})
     resumed.catch_up(dice)
     Subscriber(lake, selector).catch_up(dice)

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 import pytest
 
-from cubelake.catalog.records import AddFacts, Expire, NoteRivals, Upgrade
+from cubelake.catalog.records import AddFacts, Expire, NoteRivals
 from cubelake.catalog.runs.bookmarks import Bookmark
 from cubelake.errors import BadRequest, Conflict, TooLarge
 from cubelake.gateway.subscriptions.calls import Entry, Followed, SiteSource
@@ -20,6 +20,7 @@ from cubelake.model.moments import DAY, Moments
 from cubelake.runs.attempts import claims_in
 from cubelake.runs.record import FieldSelection, RunRecord, Withdrawal, news_since
 from tests.gateway.holders import Holder, agree
+from tests.simulations.older_readers import read_copies_as_format_4
 from tests.simulations.paper import NAME, RUN, VARIABLES, date
 
 
@@ -658,7 +659,10 @@ def test_the_same_bytes_that_were_saved_behind_a_cut_come_once_though_the_first_
 
 
 @pytest.mark.parametrize("upgraded", [False, True])
-def test_a_move_of_format_4_is_no_news_though_its_step_was_once_noted_as_rivalled(upgraded):
+def test_a_move_of_format_4_is_no_news_though_its_step_was_once_noted_as_rivalled(
+    upgraded, monkeypatch
+):
+    read_copies_as_format_4(monkeypatch)
     sites = orca, lynx = Site("orca", version=4), Site("lynx", version=4)
 
     def hide(kind, now):
@@ -676,7 +680,7 @@ def test_a_move_of_format_4_is_no_news_though_its_step_was_once_noted_as_rivalle
     hide("withdrawn", 4)
     agree(sites)
     for site in sites if upgraded else ():
-        site.apply(Upgrade(5))
+        site.upgrade()
     for events in *heard_in_each_order(*sites), live.catch_up(sites):
         assert [kind for kind, *_ in events] == ["step", "withdrawn", "step"]
 

@@ -3,8 +3,8 @@
 import random
 from dataclasses import replace
 
+from cubelake.catalog import applying as rules
 from cubelake.catalog import records
-from cubelake.catalog.rules import apply as rules
 from cubelake.membership.health_table import HealthTable
 from cubelake.placement.health import WAITED_FOR
 from cubelake.runtime import Runtime

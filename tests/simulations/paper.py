@@ -1,7 +1,8 @@
 """A site's real catalog and its rules for writers, with no servers."""
 
 from cubelake.catalog import records
-from cubelake.catalog.rules.apply import apply
+from cubelake.catalog.applying import apply
+from cubelake.catalog.migrations.replaying import migrate
 from cubelake.catalog.state.hiding_codes import KINDS, SHOWN, WITHDRAWN
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
@@ -54,6 +55,11 @@ class Site:
     def apply(self, record):
         self.state.index += 1
         return apply(self.state, record)
+
+    def upgrade(self):
+        """As when its gateway starts with this release."""
+        migrate(self.state)
+        self.view = View(self.state)
 
     def save(
         self,

@@ -5,7 +5,6 @@ from types import SimpleNamespace
 
 import pytest
 
-from cubelake.catalog.records import Upgrade
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.runs.learning import Learner
 from cubelake.runs.record import news_since
@@ -27,9 +26,44 @@ def learn(site, other, theirs=None):
     asyncio.run(learner.learn(news_since(other.record, site.record.seen)))
 
 
-def test_new_steps_go_on_with_claims_that_an_older_site_can_read():
+def test_a_stored_claim_of_format_5_still_hides_what_it_took():
+    orca, lynx = Site("orca", version=5), Site("lynx", version=5)
+    orca.save(0, 1, attempt=1)
+    lynx.save(0, 2, attempt=2)
+    orca.hear(lynx)
+    orca.upgrade()
+    assert not orca.holds(0)
+
+
+@pytest.mark.parametrize("theirs", [b"same", b"other"])
+def test_a_migrated_site_compares_an_upload_of_format_5_before_it_takes_its_restart(theirs):
+    orca, lynx = Site("orca", version=5), Site("lynx", version=5)
+    orca.save(0, 1, attempt=1)
+    lynx.save(0, 2, attempt=2)
+    lynx.restart(0, 3, attempt=2)
+    orca.upgrade(), lynx.upgrade()
+    learn(orca, lynx, theirs)
+    assert not orca.record.lacks(lynx.record.seen)
+    assert bool(orca.holds(0)) == (theirs == b"same")
+
+
+def test_an_unheard_takeover_of_format_5_waits_for_its_site_and_a_later_one_hides_nothing():
+    orca, lynx = Site("orca", version=5), Site("lynx", version=5)
+    for day in 0, 1:
+        orca.save(day, 1, attempt=1)
+    lynx.save(0, 2, attempt=2)
+    orca.upgrade(), lynx.upgrade()
+    lynx.save(1, 3, attempt=2)
+    learn(orca, lynx)
+    assert orca.holds(0) and orca.record.lacks(lynx.record.seen)
+    learn(orca, lynx, b"other")
+    assert not orca.holds(0) and orca.holds(1) and not orca.record.lacks(lynx.record.seen)
+
+
+def test_new_steps_go_on_with_claims_that_a_migrated_site_obeys():
     orca, lynx = Site("orca"), Site("lynx", version=5)
     lynx.save(2, 1)
+    lynx.upgrade()
     for day, attempt in enumerate([0, 2, None]):
         orca.save(day, 2, attempt=attempt)
     learn(lynx, orca)
@@ -38,40 +72,9 @@ def test_new_steps_go_on_with_claims_that_an_older_site_can_read():
         lynx.save(1, 3, attempt=1)
 
 
-def test_a_stored_claim_of_format_5_still_hides_what_it_took():
-    orca, lynx = Site("orca", version=5), Site("lynx", version=5)
-    orca.save(0, 1, attempt=1)
-    lynx.save(0, 2, attempt=2)
-    orca.hear(lynx)
-    orca.apply(Upgrade(6))
-    assert not orca.holds(0)
-
-
-@pytest.mark.parametrize("theirs", [b"same", b"other"])
-def test_a_site_in_format_5_compares_an_upload_before_it_takes_its_restart(theirs):
-    orca, lynx = Site("orca", version=5), Site("lynx", version=5)
-    orca.save(0, 1, attempt=1)
-    lynx.save(0, 2, attempt=2)
-    lynx.restart(0, 3, attempt=2)
-    learn(orca, lynx, theirs)
-    assert not orca.record.lacks(lynx.record.seen)
-    assert bool(orca.holds(0)) == (theirs == b"same")
-
-
-def test_news_of_a_silent_sites_upload_waits_until_it_hides_nothing():
-    orca, lynx = Site("orca", version=5), Site("lynx")
-    orca.save(0, 1, attempt=1)
-    lynx.save(0, 2, attempt=2)
-    learn(orca, lynx)
-    assert orca.holds(0) and orca.record.lacks(lynx.record.seen)
-    orca.apply(Upgrade(6))
-    learn(orca, lynx)
-    assert orca.holds(0) and not orca.record.lacks(lynx.record.seen)
-
-
 def test_a_job_that_passed_supersede_before_the_upgrade_goes_on_with_no_number():
     (orca := Site("orca", version=4)).save(0, 1, attempt=2, restart=True)
-    orca.apply(Upgrade(5))
+    orca.upgrade()
     assert orca.save(1, 2) == 0
     with pytest.raises(Conflict, match="belongs to attempt 2"):
         orca.save(2, 3, attempt=1)

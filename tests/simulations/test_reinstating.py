@@ -12,6 +12,7 @@ from cubelake.catalog.view import View
 from cubelake.model.field import Variable
 from cubelake.model.moments import DAY
 from tests.catalog import test_history_against_a_model as format_2
+from tests.simulations.older_readers import read_hidings_as_format_3
 from tests.simulations.paper import NAME, Site, date
 
 KEYS = [(member, param) for member in "12" for param in ("167", "165")]
@@ -76,7 +77,7 @@ def test_random_withdrawals_corrections_and_restarts_follow_the_manual(seed):
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_an_upgrade_changes_no_snapshot_and_no_event(seed):
+def test_an_upgrade_changes_no_snapshot_and_no_event(seed, monkeypatch):
     site, past = Site("orca", variables=VARIABLES, version=3), {}
     try:
         for _ in random_history(site, seed):
@@ -88,8 +89,11 @@ def test_an_upgrade_changes_no_snapshot_and_no_event(seed):
         changes = site.view.changes(NAME, Bookmark().unheard(site.view.last_change(NAME)))
         return [(c.kind, c.moment, c.variables, c.hiding and c.hiding.reason) for c in changes]
 
-    told = events()
+    with monkeypatch.context() as patch:
+        read_hidings_as_format_3(patch)
+        told = events()
     take_up_format_4(site)
+    site.upgrade()
     assert all(readable(site, entry) == then for entry, then in past.items())
     assert events() == told
 

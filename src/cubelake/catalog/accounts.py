@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from cubelake.catalog import records as r
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.migrations.upgrading import migrate
+from cubelake.catalog.migrations.replaying import foresee, migrate
 from cubelake.catalog.rules.returning import carry_out
 from cubelake.catalog.runs.recording import take_news
 from cubelake.catalog.state import checkpoints
@@ -15,7 +15,14 @@ from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.maintenance import Account, Maintenance
 from cubelake.catalog.state.tables import Tables
 from cubelake.catalog.view import View
-from cubelake.runs.record import RunRecord, Versions, in_turns, is_news, news_since
+from cubelake.runs.record import (
+    RunRecord,
+    in_turns,
+    is_news,
+    news_since,
+    news_until,
+    older_stamps,
+)
 
 
 async def pack_account(catalog: Replica, digests: bytes) -> bytes:
@@ -28,12 +35,6 @@ def _pack(snapshot: Tables) -> bytes:
     return checkpoints.pack(
         replace(storage, tokens={}, kept_digests={}, accounts={}, maintenance=Maintenance())
     )
-
-
-def news_until(record: RunRecord, seen: Versions, until: Versions) -> RunRecord:
-    """Returns what a copy that has `seen` so much lacks of the record as it was earlier."""
-    reached = {site: min(last, until.get(site, 0.0)) for site, last in record.seen.items()}
-    return news_since(replace(record, seen=reached), seen)
 
 
 class OpenAccount:
@@ -58,6 +59,10 @@ class OpenAccount:
         self, record: RunRecord, judge: Callable[[RunRecord], Awaitable[r.Learn]]
     ) -> None:
         """Takes another site's copy of a run's record. `judge` finds what a restart spares."""
+        if (own := self.view.record(record.run)).lacks(older := older_stamps(record)):
+            self._state.index += 1
+            foresee(self._state, news_until(record, own.seen, older))
+            self._note_changes()
         own = self.view.record(record.run)
         if is_news(own, news := news_since(record, own.seen)):
             # Only the site itself can answer an order that came late. See late_withdrawals.py.

@@ -466,10 +466,14 @@ class Learn(Record):
 
     news: RunRecord
     same: tuple[FieldSelection, ...] = ()  # whose bytes its attempts only repeat
-    uncompared: tuple[FieldSelection, ...] = ()  # Only format 5 has it, and `at`.
+    uncompared: tuple[FieldSelection, ...] = ()  # Only older facts have it, and `at`.
     # If this is given, the news is not taken while it contests a field that is in none of these.
     different: tuple[FieldSelection, ...] | None = None
     at: float = 0.0  # for the stamps of what this site has found
+
+
+class LearnOlder(Learn):
+    """Facts that were stated before format 6. They have the effect that they had then."""
 
 
 class Publish(Record):
@@ -836,4 +840,5 @@ AnyRecord = (
     | NoteHeard
     | EndHold
     | NoteEras
+    | LearnOlder
 )

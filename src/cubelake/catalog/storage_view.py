@@ -18,7 +18,7 @@ from cubelake.membership.clocks import ClockNote
 from cubelake.membership.register import Enrolled
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.slices import COUNT
-from cubelake.node.calls import NO_HISTORY, HistoryMark, Vitals
+from cubelake.node.calls import HistoryMark, Vitals
 
 SAMPLED_VOLUMES = 1000  # Of more, a sample tells what share has expired.
 
@@ -45,7 +45,7 @@ class StorageView:
     @property
     def predates_format_5(self) -> bool:
         """Whether any of its fields may have been saved in an earlier format."""
-        return self.format < 5 or bool(self._tables.format_before)
+        return bool(self._tables.format_before)
 
     @property
     def awaits_eras(self) -> bool:
@@ -55,7 +55,7 @@ class StorageView:
     @property
     def history(self) -> HistoryMark:
         """What disks note, to be told from those of a copy of the lake."""
-        return self._state.mark() if self.format >= 4 else NO_HISTORY
+        return self._state.mark()
 
     @property
     def lake(self) -> str:

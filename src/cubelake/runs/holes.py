@@ -8,7 +8,6 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from cubelake.protocol.formats import FORMAT
 from cubelake.runs import attempts
 from cubelake.runs.attempts import claims_in
 from cubelake.runs.record import RunRecord, Versions, given_between
@@ -51,9 +50,9 @@ def lacking(record: RunRecord, news: RunRecord) -> RunRecord:
     return passed_over(news, record.seen, np.concatenate(held))
 
 
-def as_before(record: RunRecord, news: RunRecord, site_format: int = FORMAT) -> RunRecord:
+def as_before(record: RunRecord, news: RunRecord) -> RunRecord:
     """Returns the record as one that has not seen the news, if that is all from a hole."""
-    if site_format < 6 or not news.seen or record.lacks(news.seen):
+    if not news.seen or record.lacks(news.seen):
         return record
     if lacking(record, news) != news:
         return record

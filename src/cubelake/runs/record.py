@@ -19,7 +19,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.model.arrays import Flags
-from cubelake.protocol.formats import FORMAT
 from cubelake.runs import attempts, schedules
 from cubelake.runs.attempts import Claims, Senders, claims_in
 from cubelake.runs.copies import Copies
@@ -112,6 +111,7 @@ class RunRecord(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
     orders: dict[str, tuple[Order, ...]] = {}  # by the site that took each
     scopes: Scopes = {}  # of the claims
     spent: dict[str, Spent] = {}  # by the site that made the claims
+    older: Versions = {}  # Facts up to these stamps were stated before format 6.
 
     @property
     def reserves_for_any_project(self) -> bool:
@@ -126,7 +126,7 @@ def is_behind(seen: Versions, others: Versions) -> bool:
     return any(seen.get(site, 0.0) < stamp for site, stamp in others.items())
 
 
-def merge(one: RunRecord, other: RunRecord, site_format: int = FORMAT) -> RunRecord:
+def merge(one: RunRecord, other: RunRecord) -> RunRecord:
     """Returns all that either knows. It is commutative, associative and idempotent."""
     claims = one.claims
     if other.claims:
@@ -142,7 +142,7 @@ def merge(one: RunRecord, other: RunRecord, site_format: int = FORMAT) -> RunRec
         one.run,
         one.sites | other.sites,
         one.published | other.published,
-        schedules.merge(one.schedule, other.schedule, site_format),
+        schedules.merge(one.schedule, other.schedule),
         claims,
         _united(one.withdrawals, other.withdrawals),
         latest(one.seen, other.seen),
@@ -153,6 +153,7 @@ def merge(one: RunRecord, other: RunRecord, site_format: int = FORMAT) -> RunRec
         _united(one.orders, other.orders),
         scopes,
         spent,
+        latest(one.older, other.older),
     )
 
 
@@ -233,6 +234,17 @@ def _until(record: RunRecord, seen: Versions, stamp: float) -> RunRecord:
     return news_since(replace(record, seen=reached), seen)
 
 
+def news_until(record: RunRecord, seen: Versions, until: Versions) -> RunRecord:
+    """Returns what a copy that has `seen` so much lacks of the record as it was earlier."""
+    reached = {site: min(last, until.get(site, 0.0)) for site, last in record.seen.items()}
+    return news_since(replace(record, seen=reached), seen)
+
+
+def older_stamps(news: RunRecord) -> Versions:
+    """Returns how far its facts were stated before format 6."""
+    return {site: min(last, news.older.get(site, 0.0)) for site, last in news.seen.items()}
+
+
 def given_between(orders: BySite[Stamped], after: Versions, until: Versions) -> BySite[Stamped]:
     return {
         site: own
@@ -246,12 +258,12 @@ def _between(orders: tuple[Stamped, ...], after: float, until: float) -> tuple[S
     return orders[start:stop]
 
 
-def is_news(record: RunRecord, news: RunRecord, site_format: int = FORMAT) -> bool:
+def is_news(record: RunRecord, news: RunRecord) -> bool:
     """Whether merging the news would change the record."""
     known, told = (
         replace(one, claims=b"", scopes={}, withdrawals={}, orders={}) for one in (record, news)
     )
-    return merge(known, told, site_format) != known
+    return merge(known, told) != known
 
 
 def stamped(
@@ -264,6 +276,8 @@ def stamped(
     claims, stamp = claims_in(record.claims), max([now, *record.seen.values()])
     new, rows, orders = claims_in(facts.claims).copy(), [], []
     new["site"] = attempts.code_of(site)
+    if site in record.older:  # Its claims from before format 6 must keep their stamps.
+        claims = attempts.chosen(claims, claims["stamp"] > record.older[site])
     lengthened = set()
     for claim in new:
         claim["born"] = stamp = math.nextafter(stamp, math.inf)

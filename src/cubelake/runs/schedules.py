@@ -12,7 +12,6 @@ from cubelake.query.schedules.declared import Declarations, covers
 from cubelake.query.selection import KeyValues
 
 MOST_ORDERS = 20_000  # of one simulation. A further one is refused.
-KEPT_BEFORE_FORMAT_5 = 256
 TICK = 0.001  # seconds by which an order follows the last, if the clock is behind that
 
 
@@ -65,7 +64,7 @@ def check_room(packed: bytes, news: list[Order]) -> None:
         )
 
 
-def merge(one: bytes, other: bytes, site_format: int = 5) -> bytes:
+def merge(one: bytes, other: bytes) -> bytes:
     """The orders of both, without those that later ones replace. Their order does not matter."""
     if one == other or not (one and other):
         return one or other
@@ -74,12 +73,4 @@ def merge(one: bytes, other: bytes, site_format: int = 5) -> bytes:
     only_ours, only_theirs = ours.keys() - theirs.keys(), theirs.keys() - ours.keys()
     both, pairs = ours | theirs, map(sorted, product(only_ours, only_theirs))
     replaced = {earlier for earlier, later in pairs if both[later].replaces(both[earlier])}
-    kept = [both[rank] for rank in sorted(both.keys() - replaced)]
-    return pack(kept if site_format >= 5 else _last_few(kept, site_format))
-
-
-def _last_few(orders: list[Order], site_format: int) -> list[Order]:
-    """What the stored entries of earlier formats leave in a record."""
-    lasting = [at for at, order in enumerate(orders) if site_format == 4 and order.is_for_good]
-    places = {*range(len(orders))[-KEPT_BEFORE_FORMAT_5:], *lasting[-KEPT_BEFORE_FORMAT_5:]}
-    return [orders[at] for at in sorted(places)]
+    return pack([both[rank] for rank in sorted(both.keys() - replaced)])

@@ -3,8 +3,8 @@
 import pytest
 
 import cubelake
+from cubelake.catalog.applying import apply
 from cubelake.catalog.records import MoveCursor, Upgrade
-from cubelake.catalog.rules.apply import apply
 from cubelake.catalog.runs import cursors
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View

@@ -3,8 +3,8 @@
 import numpy as np
 from msgspec.structs import replace
 
+from cubelake.catalog import applying as rules
 from cubelake.catalog import records
-from cubelake.catalog.rules import apply as rules
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
 from cubelake.config import NodeConfig, Settings

@@ -6,8 +6,8 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from cubelake.catalog import applying as rules
 from cubelake.catalog import records
-from cubelake.catalog.rules import apply as rules
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.upkeep.caching import Caching
 from cubelake.gateway.upkeep.reclaim import Reclaimer

@@ -6,8 +6,8 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from cubelake.catalog import applying as rules
 from cubelake.catalog import records
-from cubelake.catalog.rules import apply as rules
 from cubelake.errors import StorageFull
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.upkeep.sealing.assigning import Round

@@ -4,10 +4,10 @@ import asyncio
 import logging
 from collections.abc import Callable
 
+from cubelake.catalog.applying import HalfApplied, apply_entry
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.creating import CreationOrder
 from cubelake.catalog.log.log_replicas import LogReplicas
-from cubelake.catalog.rules.apply import HalfApplied, apply_entry
 from cubelake.catalog.state import checkpoints
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.stores.base import Checkpoint, LogStore, Page

@@ -17,6 +17,7 @@ from typing import NoReturn, Protocol
 import msgspec
 
 from cubelake.catalog import records
+from cubelake.catalog.applying import HalfApplied, apply_entry
 from cubelake.catalog.entries import decode_entry, encode_entry, join_entries
 from cubelake.catalog.eras import Mark, new_era
 from cubelake.catalog.log.batches import SHARED_ENTRY_BYTES, Batch, Batches, unowned_entry
@@ -29,7 +30,6 @@ from cubelake.catalog.log.recovery_quorum import ReplicaStanding
 from cubelake.catalog.log.waiting import Waiter, WaitingLine, answer_all, still_waiting
 from cubelake.catalog.migrations.upgrading import upgrades_from
 from cubelake.catalog.records import Record
-from cubelake.catalog.rules.apply import HalfApplied, apply_entry
 from cubelake.catalog.rules.maintenance import REFUSED, refusal
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.stores.base import (

@@ -15,4 +15,4 @@ def migrate(state: State) -> None:
             for step in sequences_in(steps).tolist()
         ]
         if stream.last:
-            name_steps(state, stream, 0, copies, era=0)
+            name_steps.present(state, stream, 0, copies, era=0)

@@ -35,7 +35,7 @@ def migrate(state: State) -> None:
         for run in sorted(runs_in(state, live), key=str):
             record = _record(state, RunName(run.name, tables.simulations[name].project))
             state.put_record(record.run, replace(record, published=record.published | {str(run)}))
-    open_names(state, set[str]().union(*state.unpublished.values()))
+    open_names.present(state, set[str]().union(*state.unpublished.values()))
     for record in (_record(state, run) for run in sorted(tables.lapsed) if run.project):
         if not (record.sites or doubt.is_stand_in(record.run.project)):
             state.put_record(record.run, replace(record, sites=frozenset([tables.site])))

@@ -16,13 +16,13 @@ from msgspec.structs import replace
 from cubelake.catalog.migrations import (
     first_versions,
     older_hiding,
+    older_orders,
     publishing,
     scheduling,
-    site_orders,
 )
 from cubelake.catalog.records import Restart, Upgrade
 from cubelake.catalog.rules.scheduling import note_restart
-from cubelake.catalog.runs import epochs, hiding, numbering
+from cubelake.catalog.runs import epochs, hiding, numbering, site_orders
 from cubelake.catalog.runs.stamps import Stamps
 from cubelake.catalog.runs.step_expiry import share_expiries
 from cubelake.catalog.state.hiding_codes import ranges_of
@@ -50,12 +50,6 @@ from cubelake.runs.record import (
 def upgrades_from(stored: int) -> list[Upgrade]:
     """Returns the records that migrate a site. Formats 1 to 3 reach format 4 in one step."""
     return [Upgrade(newer) for newer in (4, 5, FORMAT) if newer > stored]
-
-
-def migrate(state: State) -> None:
-    """For a state that has no log of its own."""
-    for record in upgrades_from(state.tables.format):
-        upgrade(state, record.format)
 
 
 def upgrade(state: State, newer: int) -> None:
@@ -90,6 +84,15 @@ def upgrade(state: State, newer: int) -> None:
 
 def _leave_format_6(state: State) -> None:
     tables = state.tables
+    if tables.format < 6:
+        records = (one for own in tables.runs.values() for one in own.values())
+        tables.seen_in_format_5 = {one.run: one.seen for one in records if one.claims}
+    for run, seen in tables.seen_in_format_5.items():
+        if record := tables.runs.get(run.name, {}).get(run.project):
+            tables.runs[run.name] = tables.runs[run.name] | {
+                run.project: replace(record, older=seen)
+            }
+    tables.seen_in_format_5 = {}
     tables.awaits_eras = tables.format < 6  # That was reached only once every disk had one.
 
 
@@ -134,8 +137,8 @@ def _number_changes(state: State) -> None:
         if stream.schema not in samples:
             variables = (tables.variables[n].variable for n in stream.schema.variables.tolist())
             samples[stream.schema] = {simulation_name(one): one for one in variables}.values()
-        numbering.enter(state, stream)
-        numbering.learn_names(state, stream, samples[stream.schema])
+        numbering.enter.present(state, stream)
+        numbering.learn_names.present(state, stream, samples[stream.schema])
         simulation = tables.simulations[stream.simulation]
         kind = numbering.ChangeKind.BACKFILL if simulation.last else numbering.ChangeKind.STEP
         place = len(simulation.streams) - 1
@@ -149,19 +152,19 @@ def _number_changes(state: State) -> None:
         state.put_simulation(grown.name, grown)
         if simulation.last:
             state.note_change(stream)
-        share_expiries(state, [(stream, np.arange(stream.first_kept, stream.last + 1))])
+        share_expiries.present(state, [(stream, np.arange(stream.first_kept, stream.last + 1))])
     state.index_streams()
 
 
 def _give_fields_their_states(state: State) -> None:
     older_hiding.migrate(state)
-    site_orders.supersede_all_saved_again(state)
-    site_orders.supersede_all_outlived(state)
+    older_orders.supersede_all_saved_again(state)
+    older_orders.supersede_all_outlived(state)
     runs = state.tables.runs
     for record in (runs[name][project] for name in sorted(runs) for project in sorted(runs[name])):
         for _, orders in sorted(record.withdrawals.items()):
             for order in orders:
-                site_orders.supersede_corrected(state, record.run, order)
+                site_orders.supersede_corrected.present(state, record.run, order)
 
 
 def _make_records(state: State) -> None:

@@ -1,10 +1,7 @@
 """How each record changes the state. Deterministic: every gateway must come to the same result."""
 
 from cubelake.catalog import records as r
-from cubelake.catalog.entries import decode_entry
 from cubelake.catalog.eras import ERAS_KEPT, Era
-from cubelake.catalog.migrations import upgrading
-from cubelake.catalog.migrations.apply import apply_frozen
 from cubelake.catalog.rules import (
     backlogs,
     commits,
@@ -24,33 +21,12 @@ from cubelake.catalog.rules.forgetting import forget, forget_if_misdescribed
 from cubelake.catalog.runs import cursors, elsewhere, mixing, projects, recording, same_bytes
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.variable_rows import Known
-from cubelake.errors import CubelakeError
 from cubelake.query import Schedule
 from cubelake.query.schedules.declared import Declarations
 
 
-class HalfApplied(CubelakeError):
-    """A rule raised. The state may hold part of the entry, and must never be used again."""
-
-    def __init__(self, index: int) -> None:
-        super().__init__(f"entry {index} of the catalog cannot be applied")
-        self.index = index
-
-
-def apply_entry(state: State, entry: bytes) -> list[int]:
-    """The outcome of each record: 0 if it was turned down, any new volume's number, else 1."""
-    records = decode_entry(entry)
-    state.index += 1
-    try:
-        return [int(apply(state, record)) for record in records]
-    except Exception as error:
-        raise HalfApplied(state.index) from error
-
-
 def apply(state: State, record: r.AnyRecord) -> int:
     tables = state.tables
-    if tables.format < 5 and (outcome := apply_frozen(state, record)) is not None:
-        return outcome
     if maintenance.refuses(tables.maintenance, record):
         return maintenance.REFUSED
     match record:
@@ -76,7 +52,7 @@ def apply(state: State, record: r.AnyRecord) -> int:
         case r.ConfirmCorrection():
             tables.corrections.pop(record.id, None)
         case r.AdvanceMaintenance():
-            maintenance.advance(tables, record, state.index)
+            maintenance.advance(state, record)
         case r.AccountPiece() | r.RelyOnAccount() | r.Defer() | r.EndAccount():
             return maintenance.change_account(tables, record)
         case r.BeginBacklog() | r.AddToBacklog() | r.MergeBacklog():
@@ -97,8 +73,6 @@ def apply(state: State, record: r.AnyRecord) -> int:
             elsewhere.note_writer(tables, record)
         case r.NoteInquiry():
             elsewhere.note_inquiry(tables, record, state.index)
-        case r.NoteFormat():
-            tables.formats[record.site] = record.format
         case r.NoteSameBytes():
             same_bytes.note(state, record)
         case r.NoteSenders():
@@ -167,7 +141,7 @@ def apply(state: State, record: r.AnyRecord) -> int:
                 tables.revoked[name] = max(tables.revoked.get(name, 0.0), when)
         case r.NoteToken():
             known = (*tables.tokens.values(), record.token)
-            admins = (one for one in known if one.role == "admin" and tables.format >= 6)
+            admins = (one for one in known if one.role == "admin")
             tables.admins |= {(one.subject, one.site or "") for one in admins}
             tables.tokens = {token.id: token for token in known if token.expires > record.now}
         case r.ListGateways():
@@ -178,8 +152,6 @@ def apply(state: State, record: r.AnyRecord) -> int:
             tables.editions[record.gateway] = record.edition
         case r.EndNewness():
             tables.is_new, tables.acquainted_with = False, frozenset(record.running)
-        case r.Retire():
-            tables.retired = frozenset(record.nodes)
         case r.NameHolders():
             tables.log_holders, tables.retired = tuple(record.nodes), frozenset()
         case r.WriteOff():
@@ -192,8 +164,6 @@ def apply(state: State, record: r.AnyRecord) -> int:
             tables.eras = [*tables.eras[1 - ERAS_KEPT :], Era(state.index, record.name)]
         case r.NoteEras():
             tables.awaits_eras = False
-        case r.Upgrade():
-            upgrading.upgrade(state, record.format)
     return True
 
 

@@ -39,7 +39,7 @@ def change(tables: Tables, record: r.BacklogRecord) -> bool:
 def leave_service(tables: Tables) -> None:
     """From now on, changes for other sites may be acknowledged without this one."""
     in_force = [(site, one.period) for site, one in tables.accounts.items() if one.in_force]
-    for key in [*tables.backlogs, *in_force] if tables.format >= 6 else ():
+    for key in [*tables.backlogs, *in_force]:
         if tables.maintenance.stage == "rescued" or not _has_ended(tables, *key):
             tables.backlogs[key] = replace(tables.backlogs.get(key, Backlog()), is_whole=False)
 

@@ -8,7 +8,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog import records as r
-from cubelake.catalog.migrations import upgrading
 from cubelake.catalog.rules import corrections, filling, mirroring, revising, scheduling, staging
 from cubelake.catalog.rules.forgetting import forgotten_steps
 from cubelake.catalog.runs import (
@@ -31,6 +30,7 @@ from cubelake.catalog.runs.twins import twins_of
 from cubelake.catalog.state.extents import FIRST, IN_VOLUME, LENGTH, SPACING
 from cubelake.catalog.state.hiding_codes import sequences_in
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.revisions import revised
 from cubelake.catalog.state.stream import PART, SAVING, UPLOAD, Stream
 from cubelake.catalog.state.tables import Tables
 from cubelake.model.arrays import distinct
@@ -55,8 +55,7 @@ def lengthen(state: State, *records: r.Lengthen) -> bool:
         stream.lengthen(sequences, expires)
         state.note_change(stream)
         lengthened.append((stream, sequences))
-    if state.tables.format >= 2:
-        share_expiries(state, lengthened)
+    share_expiries(state, lengthened)
     return bool(ranges)
 
 
@@ -68,50 +67,40 @@ def expire(state: State, now: float) -> None:
     )
     for _, name in state.live_streams.up_to(now):
         stream = state.tables.streams[name]
-        if state.tables.format >= 5:
-            stream.note_lifetimes(now, state.index, kept_since)
-        if state.tables.format >= 6:
-            stream.note_endings(now)
+        stream.note_lifetimes(now, state.index, kept_since)
+        stream.note_endings(now)
         state.note_shrunk(stream.expire(now))
-        if state.tables.format >= 2:
-            stream.expired_at = state.index
+        stream.expired_at = state.index
         state.note_change(stream)
 
 
 def commit(state: State, record: r.Commit) -> bool:
-    tables = state.tables
     completed = [record.completes, *record.also_completes] if record.completes else []
-    if not _may_commit(state, record, completed):
-        return False
+    if is_allowed := may_commit(state, record, completed):
+        save(state, record, completed)
+    return is_allowed
+
+
+@revised
+def save(state: State, record: r.Commit, completed: list[tuple[str, float]]) -> None:
+    tables = state.tables
     parts = [part for step, _ in completed for part in tables.staged[step].parts.values()]
     for step, begun in completed:
         staging.unstage(state, step, begun, is_saved=True)
-    for restart in record.restarts:
-        upgrading.apply_restart(state, restart)
     for added in record.facts:
         recording.add_facts(state, added)
     if record.given_up:
         _give_up(state, record)
-    for append in record.appends if tables.format >= 4 else ():
-        _supersede_earlier_versions(state, append)
-    owners = record.ownership or r.Ownership()
-    newcomers = {append.stream: _append(state, append, owners) for append in record.appends}
-    for append in record.appends if record.copied else ():
-        tables.streams[append.stream].note_copied(append.after + 1)
     for append in record.appends:
-        tables.streams[append.stream].note_mirrored(append.mirrored)
-    for append in record.appends if record.unchecked else ():
-        tables.streams[append.stream].note_unchecked(append.after + 1, record.at)
+        supersede_earlier_versions(state, append)
+    newcomers = append_all(state, record)
     for append in record.appends if record.unasked else ():
         tables.streams[append.stream].note_unasked(append.after + 1, record.unasked)
     if record.correction:
         tables.corrections[record.correction.id] = record.correction
-    if record.mirror and tables.format < 6:
-        mirroring.note_saved(state, record.mirror)
     resaved.note(state, record.resaved)
     _fill_volumes(state, record)
-    if tables.format >= 2:  # A stored log may begin with entries of format 1.
-        _add_to_simulations(state, record, parts, newcomers)
+    add_to_simulations(state, record, parts, newcomers)
     for append in record.appends:
         for facts in apply_orders.saved_again(state, append):
             recording.add_facts(state, r.AddFacts(facts, tables.site, record.at))
@@ -128,7 +117,6 @@ def commit(state: State, record: r.Commit) -> bool:
         revising.finish_staged(tables, step, [append.stream for append in record.appends])
     lengthen(state, *record.lengthen)
     staging.discard(state, record.unneeded)
-    return True
 
 
 def _give_up(state: State, record: r.Commit) -> None:
@@ -145,11 +133,12 @@ def _give_up(state: State, record: r.Commit) -> None:
     state.note_shrunk(places)
 
 
-def _supersede_earlier_versions(state: State, append: r.Append) -> None:
+@revised
+def supersede_earlier_versions(state: State, append: r.Append) -> None:
     """A withdrawn field whose key is saved again stays hidden, even once the new one has gone."""
     moments, alike = Moments.unpack(append.moments), defaultdict(list)
     steps = moments.pairs()
-    for variable, first, length, spacing in _extents(append):
+    for variable, first, length, spacing in extents_of(append):
         latest, start = state.tables.variables[variable].latest, first - append.after - 1
         if latest is not None and steps[start] <= latest:
             alike[start, start + length * spacing, spacing].append(variable)
@@ -157,19 +146,20 @@ def _supersede_earlier_versions(state: State, append: r.Append) -> None:
         hiding.supersede_withdrawn(state, variables, moments[slice(*places)])
 
 
-def _add_to_simulations(
+@revised
+def add_to_simulations(
     state: State, record: r.Commit, parts: list[r.StagePart], newcomers: dict[str, list[int]]
 ) -> None:
     """Logs the new steps for subscribers, and gives new variables their owner and schedule."""
     tables = state.tables
     _log_steps(state, record)
-    for append in record.appends if tables.format >= 5 else ():
+    for append in record.appends:
         stream = tables.streams[append.stream]
         versioning.name_steps(state, stream, append.after, append.copies, state.mark().era)
     uploads = [*dict.fromkeys([record.upload, *(part.upload for part in parts)])]
     _remember_uploads(tables, uploads, record)
     _note_repeats(state, uploads, record.repeated, state.index)
-    if record.repeated and tables.format >= 6:
+    if record.repeated:
         lost_orders.note_repeat(state, record.at)
     _note_repeats(state, uploads, _merely_replayed(tables, record), 0)
     for name, variables in newcomers.items():
@@ -178,17 +168,14 @@ def _add_to_simulations(
         scheduling.adopt(state, tables.streams[name], variables)
 
 
-def _may_commit(state: State, record: r.Commit, completed: list[tuple[str, float]]) -> bool:
+@revised
+def may_commit(state: State, record: r.Commit, completed: list[tuple[str, float]]) -> bool:
     """Whether all that the proposer relied on still holds."""
     tables, streams = state.tables, [append.stream for append in record.appends]
     # Staged parts are kept through a volume's closing. Anything else in it may be gone.
     if not completed and not state.open_volumes.issuperset(record.sizes):
         return False
-    if (
-        tables.format >= 4
-        and record.at
-        and not all(_are_live(tables, one) for one in record.lengthen)
-    ):
+    if record.at and not all(_are_live(tables, one) for one in record.lengthen):
         return False  # The upload repeats a step that has expired meanwhile.
     if not all(
         len(stream.readable(alike[0], steps)) == len(steps)
@@ -201,21 +188,23 @@ def _may_commit(state: State, record: r.Commit, completed: list[tuple[str, float
         return False
     if record.asked and elsewhere.inquirers(tables, *record.asked):
         return False
-    if record.restarts_seen not in (None, len(tables.restarts)):
-        return False
     if any(tables.runs_changed.get(run, 0) != entry for run, entry in record.records_seen):
         return False
     if any(step not in tables.staged or tables.staged[step].begun != at for step, at in completed):
         return False
     leaving: defaultdict[str, list[FieldSelection]] = defaultdict(list)
-    for selection in record.given_up:
+    for selection in hidden_first(state, record):
         leaving[selection.stream].append(selection)
-    for added in record.facts:
-        for selection in recording.hidden_by(state, added.facts, added.spared):
-            leaving[selection.stream].append(selection)
     return projects.allows(state, record.ownership or r.Ownership(), streams) and all(
-        _may_append(state, append, record.restarts, leaving) for append in record.appends
+        _may_append(state, append, leaving) for append in record.appends
     )
+
+
+@revised
+def hidden_first(state: State, record: r.Commit) -> list[FieldSelection]:
+    """Returns the fields that the commit hides before it saves its own."""
+    hidden = (recording.hidden_by(state, added.facts, added.spared) for added in record.facts)
+    return [*record.given_up, *(selection for own in hidden for selection in own)]
 
 
 def _are_live(tables: Tables, steps: r.Lengthen) -> bool:
@@ -248,14 +237,14 @@ def _remember_uploads(tables: Tables, uploads: list[int], record: r.Commit) -> N
     repeated = [(one.stream, *ends) for one in again for ends in one.steps]
     for upload in filter(None, uploads):
         tables.uploads[upload] = (*tables.uploads.get(upload, ()), *spans, *repeated)
-        for name, first, last in spans if tables.format >= 4 else ():
+        for name, first, last in spans:
             tables.streams[name].uploads += np.array((first, last, upload), UPLOAD).tobytes()
     while len(tables.uploads) > UPLOADS_KEPT:
         del tables.uploads[next(iter(tables.uploads))]
 
 
 def _merely_replayed(tables: Tables, record: r.Commit) -> tuple[FieldSelection, ...]:
-    is_known = tables.format >= 6 and record.upload and not (record.appends or record.repeated)
+    is_known = record.upload and not (record.appends or record.repeated)
     return record.replayed if is_known else ()
 
 
@@ -273,7 +262,6 @@ def _note_repeats(
 def _may_append(
     state: State,
     append: r.Append,
-    restarts: list[r.Restart],
     leaving: dict[str, list[FieldSelection]],
 ) -> bool:
     """The stream has not moved on, and these keys are free once the fields `leaving` are hidden."""
@@ -281,7 +269,7 @@ def _may_append(
     if (stream.last if stream else 0) != append.after:
         return False
     steps = Moments.unpack(append.moments).pairs()
-    for variable, first, length, spacing in _extents(append):
+    for variable, first, length, spacing in extents_of(append):
         known = state.tables.variables[variable]
         if not known.variable.key:  # forgotten during the upload
             return False
@@ -293,27 +281,31 @@ def _may_append(
             for moment in steps[start : start + length * spacing : spacing]:
                 if (saved := state.locate(variable, moment)) and not (
                     any(one.has(variable, saved.sequence) for one in leaving[saved.stream.name])
-                    or any(upgrading.supersedes(one, known.variable, moment) for one in restarts)
                 ):
                     return False
     return True
 
 
-def _extents(append: r.Append) -> Iterator[tuple[int, int, int, int]]:
+def extents_of(append: r.Append) -> Iterator[tuple[int, int, int, int]]:
     """Each extent's variable, first sequence, length and spacing, without a list for each."""
     rows = np.frombuffer(append.extents, r.APPENDED_EXTENT)
     first, length, spacing = rows["extent"].T[[FIRST, LENGTH, SPACING]].tolist()
     return zip(rows["variable"].tolist(), first, length, spacing, strict=True)
 
 
+@revised
+def append_all(state: State, record: r.Commit) -> dict[str, list[int]]:
+    owners = record.ownership or r.Ownership()
+    return {append.stream: _append(state, append, owners) for append in record.appends}
+
+
 def _append(state: State, append: r.Append, owners: r.Ownership) -> list[int]:
     """Returns the variables that are new to the stream."""
     if append.stream not in state.tables.streams:
         state.tables.streams[append.stream] = new = Stream(intern(append.stream))
-        if state.tables.format >= 2:
-            new.born = state.index
-            project = owners.of_stream(new.name).project
-            numbering.enter(state, new, forgotten_steps(state.tables, new.name, [project]))
+        new.born = state.index
+        project = owners.of_stream(new.name).project
+        numbering.enter(state, new, forgotten_steps(state.tables, new.name, [project]))
     stream, moments = state.tables.streams[append.stream], Moments.unpack(append.moments)
     stream.add_steps(moments, append.expires, append.checksums, append.sizes)
     if append.parts:
@@ -331,7 +323,7 @@ def _append(state: State, append: r.Append, owners: r.Ownership) -> list[int]:
 
 def _note_schedules(state: State, stream: Stream, append: r.Append) -> None:
     steps_of: defaultdict[int, list[tuple[int, int, int]]] = defaultdict(list)
-    for number, first, length, spacing in _extents(append):
+    for number, first, length, spacing in extents_of(append):
         steps_of[number].append((first, length, spacing))
     together: defaultdict[tuple[tuple[int, int, int], ...], list[int]] = defaultdict(list)
     for number, extents in steps_of.items():
@@ -357,8 +349,7 @@ def _introduce(state: State, stream: Stream, newcomers: list[int]) -> None:
             shared = axes if stream.axes == UNDATED_AXES else stream.axes
             stream.axes = tuple(axis for axis in shared if axis in axes)
     state.add_streams((stream,), newcomers)
-    if state.tables.format >= 2:
-        numbering.learn_names(state, stream, (known.variable for known in knowns))
+    numbering.learn_names(state, stream, (known.variable for known in knowns))
 
 
 def _fill_volumes(state: State, record: r.Commit) -> None:

@@ -3,6 +3,8 @@
 from msgspec.structs import replace
 
 from cubelake.catalog.records import Drain
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.revisions import revised
 from cubelake.catalog.state.tables import Tables
 from cubelake.membership.register import Enrolled
 
@@ -13,13 +15,15 @@ def drain(tables: Tables, record: Drain) -> None:
         return
     _list(tables, record.node, record.drain)
     serial = record.serial if serving else _last_at(tables, record.node)
-    if tables.format >= 6 and serial:
+    if serial:
         marked = replace(tables.disks[serial], drained=record.drain, with_node=record.with_node)
         tables.disks = tables.disks | {serial: marked}
 
 
-def follow_disk(tables: Tables, serial: str, before: Enrolled | None) -> None:
+@revised
+def follow_disk(state: State, serial: str, before: Enrolled | None) -> None:
     """For a disk that has just been enrolled. A new one is drained if its name is."""
+    tables = state.tables
     name = tables.disks[serial].node
     for other, disk in tables.disks.items():
         if other != serial and disk.node == name and disk.drained is None:

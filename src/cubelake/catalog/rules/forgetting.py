@@ -20,6 +20,7 @@ from cubelake.catalog.runs.numbering import LOG_ROW
 from cubelake.catalog.runs.publications import open_names
 from cubelake.catalog.state.extents import IN_VOLUME
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.revisions import revised
 from cubelake.catalog.state.simulation_rows import Lapsed, SimulationRow
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Tables
@@ -31,7 +32,7 @@ from cubelake.model.quantities import quantity_of
 from cubelake.model.slices import table_of
 from cubelake.query import Request, VariableIndex
 from cubelake.query.parse.spelling import canonical_key
-from cubelake.runs.record import RunName
+from cubelake.runs.record import RunName, RunRecord
 
 SPENT_KEPT = 1000  # streams with no live step, whose keys still read as `expired`
 FORGOTTEN_AT_ONCE = 250
@@ -69,7 +70,14 @@ def _of_withdrawals(project: str, name: str) -> str:
     return f"{project}\n{name}\nwithdrawn"
 
 
-def _last_withdrawal(simulation: SimulationRow, stream: Stream) -> int:
+@revised
+def last_number(state: State, simulation: SimulationRow, secret: str) -> dict[str, int]:
+    """Only the project whose secret it is may know of it."""
+    return {_within(secret, simulation.name) if secret else simulation.name: simulation.last}
+
+
+@revised
+def last_withdrawal(state: State, simulation: SimulationRow, stream: Stream) -> int:
     rows = np.frombuffer(simulation.log, LOG_ROW)
     is_own = rows["place"] == simulation.streams.index(stream.name)
     rows = rows[is_own & np.isin(rows["kind"], WITHDRAWALS)]
@@ -136,20 +144,14 @@ def forget(state: State, names: list[str]) -> None:
         state.put_simulation(
             simulation.name, replace(simulation, streams=kept) if any(kept) else None
         )
-        secret = simulation.project and not simulation.published
-        if tables.format >= 3:
-            _note_lapsed(tables, stream, simulation.project if secret else "")
-        used = {stream.name: 0}
-        if not (any(kept) or secret):
-            used[simulation.name] = simulation.last
-        elif not any(kept) and tables.format >= 4:  # Only its project is to know of it.
-            used[_within(simulation.project, simulation.name)] = simulation.last
-        if tables.format >= 5 and stream.hidings and (last := _last_withdrawal(simulation, stream)):
-            used[_of_withdrawals(simulation.project if secret else "", simulation.name)] = last
+        secret = "" if simulation.published else simulation.project
+        note_lapsed(state, stream, secret)
+        used = {stream.name: 0} | ({} if any(kept) else last_number(state, simulation, secret))
+        if stream.hidings and (last := last_withdrawal(state, simulation, stream)):
+            used[_of_withdrawals(secret, simulation.name)] = last
         traces += [(name_hash(name), last) for name, last in used.items()]
         tables.unread.pop(stream.name, None)
-    if tables.format >= 4:
-        cursors.forget(tables, {stream.simulation for stream in gone} - tables.simulations.keys())
+    cursors.forget(state, {stream.simulation for stream in gone} - tables.simulations.keys())
     state.lapsed_spans = None
     tables.forgotten += np.array(traces, TRACE).tobytes()
     unheld = set(state.remove_streams(gone)).difference(state.staged_fields()["variable"].tolist())
@@ -157,8 +159,7 @@ def forget(state: State, names: list[str]) -> None:
     variables = {number: tables.variables[number].variable for number in sorted(unheld)}
     state.searchable.remove_all(variables)
     _forget_variables(state, variables)
-    if tables.format >= 5:
-        open_names(state, {stream.simulation for stream in gone})
+    open_names(state, {stream.simulation for stream in gone})
 
 
 def is_unused(state: State, number: int) -> bool:
@@ -183,21 +184,26 @@ def _forget_variables(state: State, variables: dict[int, Variable]) -> None:
         del state.numbers[variable.identity]
         tables.variables[number] = NO_VARIABLE
     state.note_reshaped(list(variables))
-    if variables and tables.format >= 5:
-        scheduling.forget_changes(tables)
+    if variables:
+        scheduling.forget_changes(state)
 
 
 def _forget_records(state: State, names: set[str]) -> None:
     """Forgets the records that have become no more than a name. All that a writer stated stays."""
     for name in sorted(names - state.by_default_name.keys()):
         for record in list(state.tables.runs.get(name, {}).values()):
-            is_stated = (record.published or record.schedule) and state.tables.format >= 4
-            is_stated = is_stated or (bool(record.run.project) and state.tables.format >= 5)
-            if not (record.seen or is_stated) and record.sites <= {state.tables.site}:
+            if not is_stated(state, record) and record.sites <= {state.tables.site}:
                 state.put_record(record.run, None)
 
 
-def _note_lapsed(tables: Tables, stream: Stream, project: str) -> None:
+@revised
+def is_stated(state: State, record: RunRecord) -> bool:
+    return bool(record.seen or record.published or record.schedule or record.run.project)
+
+
+@revised
+def note_lapsed(state: State, stream: Stream, project: str) -> None:
+    tables = state.tables
     variables = [tables.variables[number].variable for number in stream.schema.variables.tolist()]
     names = frozenset(name for variable in variables for name in variable.key)
     bases, entries = (stream.begins[0], stream.ends[0]), (stream.born, stream.expired_at)

@@ -6,7 +6,9 @@ from msgspec.structs import replace
 
 from cubelake.catalog import records as r
 from cubelake.catalog.rules.backlogs import is_outdated, leave_service
+from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.maintenance import Account, Maintenance
+from cubelake.catalog.state.revisions import revised
 from cubelake.catalog.state.tables import Tables
 
 REFUSED = -1  # the outcome of a record that would make the site's account untrue
@@ -55,12 +57,18 @@ def allow_for_lost_period(tables: Tables) -> None:
         leave_service(tables)
 
 
-def advance(tables: Tables, record: r.AdvanceMaintenance, index: int) -> None:
+@revised
+def advance(state: State, record: r.AdvanceMaintenance) -> None:
+    if record.stage == "rescued":  # as a restored site notes
+        allow_for_lost_period(state.tables)
+    else:
+        go_forward(state.tables, record, state.index)
+
+
+def go_forward(tables: Tables, record: r.AdvanceMaintenance, index: int) -> None:
     """A period's stages only go forward, so a record that comes late or twice does nothing."""
     before = tables.maintenance
-    if record.stage == "rescued" and tables.format >= 6:  # as a restored site notes
-        allow_for_lost_period(tables)
-    elif record.stage == "stopping" and before.stage == "over" and record.period > before.period:
+    if record.stage == "stopping" and before.stage == "over" and record.period > before.period:
         tables.maintenance = Maintenance(record.period, "stopping")
     elif record.period == before.period:
         stage = max(before.stage, record.stage, key=_STAGES.index)

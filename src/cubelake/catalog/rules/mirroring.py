@@ -47,12 +47,6 @@ def any_ordered_since(tables: Tables, entry: int) -> bool:
     return any(row.changed > entry for row in tables.mirrors.values())
 
 
-def note_saved(state: State, basis: MirrorBasis) -> None:
-    """Only format 5 notes this."""
-    known = state.tables.mirrors[basis.id]
-    state.tables.mirrors[basis.id] = replace(known, saved=(*known.saved, state.index))
-
-
 def note_kept(tables: Tables, record: KeepMirrored) -> bool:
     """False if the order has changed, or another gateway has come as far."""
     known = tables.mirrors.get(record.id)

@@ -8,6 +8,7 @@ from cubelake.catalog.rules import scheduling
 from cubelake.catalog.rules.forgetting import is_unused
 from cubelake.catalog.rules.relabelling import relabel
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.revisions import revised
 from cubelake.catalog.state.spans import Streams
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Tables
@@ -21,10 +22,15 @@ def finish_staged(tables: Tables, step: str, streams: list[str]) -> None:
         tables.unread |= {name: (0, tables.streams[name].last) for name in streams}
 
 
+@revised
+def may_be_described_anew(state: State, number: int) -> bool:
+    return is_unused(state, number)
+
+
 def redescribe(state: State, number: int, variable: Variable) -> None:
     """Replaces the description of an older release, and one that no saved field has."""
     tables, known = state.tables, state.tables.variables[number]
-    if tables.format >= 6 and variable != known.variable and is_unused(state, number):
+    if variable != known.variable and may_be_described_anew(state, number):
         tables.variables[number] = replace(known, variable=variable.with_shared_texts())
     if number in tables.outdated:
         tables.outdated.remove(number)

@@ -8,12 +8,10 @@ from collections.abc import Callable, Container, Iterable
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog.migrations import scheduling as frozen
-from cubelake.catalog.migrations.old_schedule import OldSchedule
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.revisions import revised
 from cubelake.catalog.state.spans import ALL_TIME, FEW, SUPERSEDED, Streams
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.tables import Tables
 from cubelake.catalog.state.variable_rows import Known, Redeclared, Rescheduled
 from cubelake.model.arrays import Ints
 from cubelake.model.moments import DAY
@@ -32,13 +30,10 @@ LONG_RUN = 10_000  # steps
 def note_steps(state: State, stream: Stream, variables: Iterable[int], sequences: Ints) -> None:
     """These variables have been saved in each of these ascending steps of the stream."""
     knowns, latest = state.tables.variables, stream.moment(int(sequences[-1]))
-    is_older, changed, ended = state.tables.format < 5, [], {}
-    with_steps = (
-        frozen.with_steps(state, stream, sequences) if is_older else _with_steps(stream, sequences)
-    )
+    changed, ended, extended = [], {}, with_steps(state, stream, sequences)
     for number in variables:
         known = knowns[number]
-        packed, has_changed, goes_on = with_steps(known)
+        packed, has_changed, goes_on = extended(known)
         entry = known.rescheduled if goes_on else state.index
         knowns[number] = Known(known.variable, max(known.latest or latest, latest), packed, entry)
         changed += [number] * has_changed
@@ -50,7 +45,10 @@ def note_steps(state: State, stream: Stream, variables: Iterable[int], sequences
         state.note_reshaped(changed)
 
 
-def _with_steps(stream: Stream, sequences: Ints) -> Callable[[Known], tuple[bytes, bool, bool]]:
+@revised
+def with_steps(
+    state: State, stream: Stream, sequences: Ints
+) -> Callable[[Known], tuple[bytes, bool, bool]]:
     """Gives a variable's new record, whether its outline changed, and whether it only went on."""
     new = Schedule.of(stream.moments(sequences))
 
@@ -63,8 +61,9 @@ def _with_steps(stream: Stream, sequences: Ints) -> Callable[[Known], tuple[byte
     return lambda known: changed(known.cadence)
 
 
-def _unpack(state: State, packed: bytes) -> Schedule:
-    return (Schedule if state.tables.format >= 5 else OldSchedule).unpack(packed)
+@revised
+def read_schedule(state: State, packed: bytes) -> Schedule:
+    return Schedule.unpack(packed)
 
 
 def learn(state: State, run: RunName, packed: bytes, known: bytes) -> None:
@@ -104,9 +103,9 @@ def declare(state: State, variables: list[int], declarations: Declarations) -> N
 
     @functools.cache
     def declared(packed: bytes, streams: Streams) -> bytes:
-        schedule = _unpack(state, packed).declaring(declarations)
+        schedule = read_schedule(state, packed).declaring(declarations)
         if len(schedule.declared.in_order) > FEW_DECLARATIONS:
-            schedule = replace(schedule, declared=_still_needed(state, schedule, streams))
+            schedule = replace(schedule, declared=still_needed(state, schedule, streams))
         return schedule.pack()
 
     changed: defaultdict[bytes, list[int]] = defaultdict(list)  # by their records until now
@@ -115,7 +114,7 @@ def declare(state: State, variables: list[int], declarations: Declarations) -> N
         if (packed := declared(before, state.streams_of[number])) != before:
             knowns[number] = replace(knowns[number], cadence=packed)
             changed[before].append(number)
-    _note_redeclared(state, changed)
+    note_redeclared(state, changed)
     state.note_reshaped(variables)
     _touch_streams(state, variables)
 
@@ -126,10 +125,9 @@ def _touch_streams(state: State, variables: Iterable[int]) -> None:
         state.note_change(stream)
 
 
-def _still_needed(state: State, schedule: Schedule, streams: Streams) -> Declarations:
+@revised
+def still_needed(state: State, schedule: Schedule, streams: Streams) -> Declarations:
     """A declaration is dropped only once its days have been saved, and have expired."""
-    if state.tables.format < 4:
-        return Declarations(schedule.declared.in_order[-FEW_DECLARATIONS:])
     live = ((one, one.all_steps()[one.are_live(one.all_steps())]) for one in streams)
     bases = [stream.moment(int(steps[0]))[0] for stream, steps in live if len(steps)]
     if not bases:
@@ -137,9 +135,8 @@ def _still_needed(state: State, schedule: Schedule, streams: Streams) -> Declara
     return schedule.declared.without_those_ending(schedule.first // DAY, min(bases) // DAY - 1)
 
 
-def _note_redeclared(state: State, by_record: dict[bytes, list[int]]) -> None:
-    if state.tables.format < 5:
-        return frozen.note_redeclared(state, by_record)
+@revised
+def note_redeclared(state: State, by_record: dict[bytes, list[int]]) -> None:
     declared = functools.cache(lambda packed: Schedule.unpack(packed).declared)
     alike: defaultdict[tuple[bytes, bytes], list[int]] = defaultdict(list)
     for packed, numbers in by_record.items():
@@ -173,7 +170,9 @@ def declared_by(
 def copy_spacing(state: State, variables: list[int], original: Schedule) -> None:
     """Makes the steps that a copy has left out between its own count as gaps."""
     knowns = state.tables.variables
-    spaced = functools.cache(lambda packed: _unpack(state, packed).spaced_like(original).pack())
+    spaced = functools.cache(
+        lambda packed: read_schedule(state, packed).spaced_like(original).pack()
+    )
     changed = _reschedule(
         state, {n: spaced(knowns[n].cadence) for n in variables if knowns[n].latest}
     )
@@ -224,8 +223,11 @@ def _note_rescheduled(state: State, ended: dict[int, Known]) -> None:
         Rescheduled(since, state.index, pack_set(np.array(own)), cadence)
         for (since, cadence), own in alike.items()
     ]
-    if state.tables.format < 5:
-        return frozen.keep_rescheduled(state, rows)
+    keep_rescheduled(state, rows)
+
+
+@revised
+def keep_rescheduled(state: State, rows: list[Rescheduled]) -> None:
     for row in rows:
         inferred = replace(Schedule.unpack(row.cadence), declared=Declarations())
         state.tables.rescheduled.append(replace(row, cadence=inferred.pack()))
@@ -242,8 +244,10 @@ def recorded_at(entry: int, rescheduled: list[Rescheduled]) -> dict[int, bytes]:
     }
 
 
-def forget_changes(tables: Tables) -> None:
+@revised
+def forget_changes(state: State) -> None:
     """Snapshots need the changes of a schedule until the site has forgotten all its variables."""
+    tables = state.tables
 
     @functools.cache
     def is_held(variables: bytes) -> bool:

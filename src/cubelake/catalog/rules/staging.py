@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from cubelake.catalog import records as r
 from cubelake.catalog.rules.volumes import close
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.revisions import revised
 from cubelake.catalog.state.upload_rows import Staged
 from cubelake.model.slices import Address
 
@@ -25,7 +26,7 @@ def stage(state: State, record: r.StagePart) -> bool:
         return False
     staged = state.tables.staged.setdefault(record.step, Staged(record.at, {}))
     kept = {number: part for number, part in staged.parts.items() if not record.replaces(part)}
-    if state.tables.format >= 4 and _lasts_longer(record, staged):
+    if lasts_longer(state, record, staged):
         # Begun anew, so that no commit with the shorter expiry follows.
         longer = replace(staged.parts[record.part], expires=record.expires, at=record.at)
         begun = max(record.at, math.nextafter(staged.begun, math.inf))
@@ -40,7 +41,8 @@ def stage(state: State, record: r.StagePart) -> bool:
     return True
 
 
-def _lasts_longer(record: r.StagePart, staged: Staged) -> bool:
+@revised
+def lasts_longer(state: State, record: r.StagePart, staged: Staged) -> bool:
     """Whether it is a part that waits, sent again with a later expiry."""
     first = staged.parts.get(record.part, record)
     return record.fits(first) and record.digest == first.digest and record.expires > first.expires
@@ -54,12 +56,13 @@ def unstage(state: State, step: str, begun: float, *, is_saved: bool = False) ->
     del state.tables.staged[step]
     fields = np.frombuffer(b"".join(part.fields for part in staged.parts.values()), r.STAGED_FIELD)
     volumes = np.unique(fields["volume"]).tolist()
-    if state.tables.format >= 4 and not is_saved:
+    if not is_saved:
         discard(state, fields[fields["volume"] > 0][["volume", "column", "position"]].tolist())
     state.note_shrunk(set(volumes) - state.open_volumes)
     return volumes
 
 
+@revised
 def discard(state: State, addresses: list[Address]) -> None:
     """Lets upkeep free these staged fields without keeping them aside."""
     for number, own in itertools.groupby(sorted(addresses), itemgetter(0)):

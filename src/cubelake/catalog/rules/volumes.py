@@ -32,8 +32,8 @@ def enrol(state: State, record: r.Enrol) -> bool:
     else:
         return False
     state.tables.disks = disks | {record.serial: enrolled}
-    if state.tables.format >= 6 and record.copy is None:
-        drains.follow_disk(state.tables, record.serial, known)
+    if record.copy is None:
+        drains.follow_disk(state, record.serial, known)
     return True
 
 

@@ -42,8 +42,8 @@ def all_variables(stream: Stream) -> Numbers:
 class Alterations:
     """It remembers what it finds, so it must not be used after the catalog has changed."""
 
-    def __init__(self, simulation: SimulationRow, streams: Streams, version: int = 7) -> None:
-        self._simulation, self._streams, self._version = simulation, streams, version
+    def __init__(self, simulation: SimulationRow, streams: Streams) -> None:
+        self._simulation, self._streams = simulation, streams
         self._epochs = np.frombuffer(simulation.epochs, EPOCH)
         self._alike: dict[str, list[Numbers]] = {}
         self._reaches: dict[str, Ints] = {}
@@ -90,7 +90,7 @@ class Alterations:
 
     def _history(self, stream: Stream, step: int, entry: int) -> list[Altered]:
         """What that entry, or else any, did to the step."""
-        if entry and self._version >= 4:
+        if entry:
             return [
                 Altered(one.variables or self.saved_in(stream, step), one)
                 for one in stream.hidings_made_by(entry)
@@ -105,7 +105,7 @@ class Alterations:
                 if changed := named & hidden if one.kind == "reinstated" else named - hidden:
                     history.append(Altered(changed, one))
                     hidden ^= changed
-        return [one for one in history if entry in (0, one.hiding.entry)]
+        return history
 
     def _changes_of(self, stream: Stream, step: int, entry: int) -> dict[int, bool]:
         """Whether each change of the step by that entry, or else any, reinstates.

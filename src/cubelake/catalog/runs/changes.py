@@ -62,7 +62,7 @@ def step_key(stream: Stream, sequence: int) -> dict[str, str]:
 def read(
     tables: Tables, simulation: SimulationRow, streams: Streams, numbers: Ints
 ) -> list[Change]:
-    altered = Alterations(simulation, streams, tables.format)
+    altered = Alterations(simulation, streams)
     rows = (row for ends in ranges_of(np.sort(numbers)) for row in log_rows(simulation, *ends))
     found = {c.number: c for row in rows for c in _changes_in(tables, simulation, altered, row)}
     changes, logged = [], epochs.rows_for(simulation, numbers).tolist()

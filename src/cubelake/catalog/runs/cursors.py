@@ -8,6 +8,8 @@ from msgspec.structs import replace
 
 from cubelake.catalog.records import DropCursor, MoveCursor
 from cubelake.catalog.runs.bookmarks import Bookmark, CursorPart
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.revisions import revised
 from cubelake.catalog.state.tables import Tables
 
 MOST_CURSORS = 1000  # of one subject, at one site
@@ -87,8 +89,10 @@ def lagging(tables: Tables) -> set[str]:
     }
 
 
-def forget(tables: Tables, forgotten: set[str]) -> None:
+@revised
+def forget(state: State, forgotten: set[str]) -> None:
     """Drops the parts that selectors' cursors have in these simulations, which they cannot find."""
+    tables = state.tables
     for subject, own in list(tables.own_cursors.items()):
         if gone := {key for key in own if log_of(key[0])[1] in forgotten and "\n" in key[1]}:
             tables.own_cursors[subject] = {key: own[key] for key in own if key not in gone}

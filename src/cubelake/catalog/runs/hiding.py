@@ -10,7 +10,6 @@ from typing import Literal
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog.migrations import older_hiding
 from cubelake.catalog.runs import epochs, numbering, stamps
 from cubelake.catalog.runs.field_states import change_fields, steps_in, variables_in
 from cubelake.catalog.runs.step_expiry import share_expiries
@@ -23,6 +22,7 @@ from cubelake.catalog.state.hiding_codes import (
     sequences_in,
 )
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.revisions import revised
 from cubelake.catalog.state.spans import HIDDEN
 from cubelake.catalog.state.spans import SUPERSEDED as SUPERSEDED_STREAM
 from cubelake.catalog.state.stream import Stream
@@ -40,13 +40,14 @@ def free(state: State, selections: list[FieldSelection], at: float) -> None:
     for stream, own in by_stream(state, selections):
         steps = steps_in(own)
         steps = without(steps, stream.unhidden(None, steps))
-        if state.tables.format >= 4 and len(steps):
-            steps = without(steps, _go_on_beside(state, stream, steps))
+        if len(steps):
+            steps = without(steps, go_on_beside(state, stream, steps))
         stream.shorten(steps, at)
         state.note_change(stream)
 
 
-def _go_on_beside(state: State, stream: Stream, steps: Ints) -> Ints:
+@revised
+def go_on_beside(state: State, stream: Stream, steps: Ints) -> Ints:
     """Those with a withdrawn field whose member has a readable one then, in another stream."""
     ends = stream.moment(int(steps[0])), stream.moment(int(steps[-1]))
 
@@ -76,6 +77,7 @@ def hide(
     return hide_as(state, selections, Hiding((), None, state.index, kind, reason, at=at), epoch)
 
 
+@revised
 def hide_as(
     state: State, selections: Iterable[FieldSelection], blank: Hiding, epoch: complex
 ) -> Moment | None:
@@ -84,23 +86,23 @@ def hide_as(
         rivalled = _rivalled(state, stream) if blank.kind == "withdrawn" else ()
         blank = replace(blank, rivalled=rivalled)
         before = len(stream.hidings)
-        if state.tables.format >= 4:
-            hidings = _hide_in(stream, own, blank)
-        else:
-            hidings = older_hiding.hide_in(stream, own, blank, state.tables.format)
+        hidings = hide_in(state, stream, own, blank)
         if len(stream.hidings) > before:
             state.note_change(stream)
         if hidings:
             hidden[stream.simulation].append((stream, steps_in(hidings)))
     for name, steps in hidden.items():
-        last = _begin_changes(state, name, epoch)
+        last = begin_changes(state, name, epoch)
         numbering.log_hidden(state, name, steps)
         stamps.stamp(state, name, last, blank.at)
     ends = (stream.moment(int(steps[-1])) for own in hidden.values() for stream, steps in own)
     return max(ends, default=None)
 
 
-def _hide_in(stream: Stream, selections: list[FieldSelection], blank: Hiding) -> tuple[Hiding, ...]:
+@revised
+def hide_in(
+    state: State, stream: Stream, selections: list[FieldSelection], blank: Hiding
+) -> tuple[Hiding, ...]:
     """Returns the hidings that took out readable fields. Withdrawn ones are superseded for good."""
     if blank.kind == "superseded" and stream.hiding_codes:
         change_fields(stream, selections, WITHDRAWN, blank)
@@ -152,6 +154,7 @@ def _reinstatable(state: State, selection: FieldSelection) -> list[FieldSelectio
     return [FieldSelection(selection.stream, s, frozenset(own)) for s, own in free.items() if s]
 
 
+@revised
 def reinstate(
     state: State, selections: Iterable[FieldSelection], blank: Hiding, epoch: complex
 ) -> None:
@@ -166,19 +169,18 @@ def reinstate(
             state.note_new_steps()
             shown[stream.simulation].append(own)
     for name, some in shown.items():
-        last = _begin_changes(state, name, epoch)
+        last = begin_changes(state, name, epoch)
         steps = [(stream, steps_in(own)) for stream, own in by_stream(state, some)]
-        if state.tables.format >= 4:
-            share_expiries(state, steps)
+        share_expiries(state, steps)
         numbering.log_reinstated(state, name, steps)
         stamps.stamp(state, name, last, blank.at)
 
 
-def _begin_changes(state: State, name: str, epoch: complex) -> int:
+@revised
+def begin_changes(state: State, name: str, epoch: complex) -> int:
     """Notes that this entry makes the simulation's next changes. Returns its last one so far."""
     simulation = state.tables.simulations[name]
-    if state.tables.format >= 3:
-        state.put_simulation(name, epochs.begin(simulation, epoch, state.index))
+    state.put_simulation(name, epochs.begin(simulation, epoch, state.index))
     return simulation.last
 
 

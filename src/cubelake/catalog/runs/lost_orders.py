@@ -12,10 +12,12 @@ from cubelake.catalog.eras import ERAS_KEPT, Mark
 from cubelake.catalog.runs import field_attempts
 from cubelake.catalog.state.hiding_codes import ranges_of
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.revisions import revised
 from cubelake.runs.orders import Order
 from cubelake.runs.record import FieldSelection, RunRecord
 
 
+@revised
 def note_repeat(state: State, now: float) -> None:
     tables = state.tables
     rows, era = tables.first_repeats, tables.eras[-1].start if tables.eras else 0

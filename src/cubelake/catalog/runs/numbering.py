@@ -17,6 +17,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.revisions import revised
 from cubelake.catalog.state.simulation_rows import SimulationRow
 from cubelake.catalog.state.spans import ALL_TIME, HIDDEN, NO_STREAMS, Bound, Streams
 from cubelake.catalog.state.stream import Stream
@@ -94,14 +95,16 @@ def owner_of(state: State, stream: str) -> str:
     return side[1] if side and parent and not parent.any_terminated else stream
 
 
+@revised
 def enter(state: State, stream: Stream, numbers_used: int = 0) -> None:
-    """Adds a stream to its simulation, when it is new or the site takes up format 2."""
+    """Adds a stream to its simulation, when it is new."""
     stream.simulation = name = owner_of(state, stream.name)
     simulation = state.tables.simulations.get(name) or SimulationRow(name, last=numbers_used)
     state.put_simulation(name, replace(simulation, streams=(*simulation.streams, stream.name)))
     state.file_under(state.by_simulation, name, stream)
 
 
+@revised
 def learn_names(state: State, stream: Stream, variables: Iterable[Variable]) -> None:
     names = {simulation_name(one) for one in variables if GRID_FILE_KEY not in one.key}
     for name in sorted(names.difference(stream.default_names)):
@@ -122,15 +125,16 @@ def log_saved(state: State, name: str, steps: list[tuple[Moment, Stream, int]]) 
             others = (other for other in siblings if other is not stream)
             kind = ChangeKind.ADDITION if has_step(others, moment) else ChangeKind.BACKFILL
         changes.append(Logged(kind, stream, sequence))
-    state.put_simulation(name, replace(_with_changes(state, simulation, changes), head=head))
+    state.put_simulation(name, replace(with_changes(state, simulation, changes), head=head))
 
 
+@revised
 def log_hidden(state: State, name: str, steps: Steps) -> None:
     """Logs one withdrawal for a step that goes whole, and otherwise one for each of its streams."""
     simulation, streams = state.tables.simulations[name], streams_of(state, name)
-    changes, hidden = list[Logged](), _in_time_order(steps)
+    changes, hidden = list[Logged](), in_time_order(steps)
     ends, left = (hidden[0][0], hidden[-1][0]), set[Moment]()
-    for stream in streams.reaching(*ends, HIDDEN) if state.tables.format >= 3 else ():
+    for stream in streams.reaching(*ends, HIDDEN):
         left.update(stream.moments(stream.readable(None, stream.steps_between(*ends))).pairs())
     for moment, own in itertools.groupby(hidden, lambda step: step[0]):
         places = [(stream, sequence) for _, stream, sequence in own]
@@ -140,34 +144,31 @@ def log_hidden(state: State, name: str, steps: Steps) -> None:
                 kind = ChangeKind.THINNING if is_emptied else ChangeKind.WITHDRAWAL
                 changes.append(Logged(kind, stream, at))
         else:
-            is_spread = len(places) > 1 and state.tables.format >= 3
-            kind = ChangeKind.CLEARING if is_spread else ChangeKind.WITHDRAWAL
+            kind = ChangeKind.CLEARING if len(places) > 1 else ChangeKind.WITHDRAWAL
             changes.append(Logged(kind, *places[0]))
-    simulation = _with_amendments(state, simulation, changes)
+    simulation = with_amendments(state, simulation, changes)
     state.put_simulation(name, replace(simulation, head=latest_step(streams, *ALL_TIME)))
 
 
 def log_reinstated(state: State, name: str, steps: Steps) -> None:
     simulation = state.tables.simulations[name]
     head, changes = simulation.head, []
-    for moment, stream, sequence in _in_time_order(steps):
+    for moment, stream, sequence in in_time_order(steps):
         is_latest = head is None or moment > head
         head = moment if is_latest else head
         kind = ChangeKind.STEP_AGAIN if is_latest else ChangeKind.BACKFILL_AGAIN
         changes.append(Logged(kind, stream, sequence))
-    state.put_simulation(name, replace(_with_amendments(state, simulation, changes), head=head))
+    state.put_simulation(name, replace(with_amendments(state, simulation, changes), head=head))
 
 
-def _with_amendments(state: State, row: SimulationRow, changes: list[Logged]) -> SimulationRow:
-    """Before format 6, a simulation that a rescue had ended logged none."""
+@revised
+def with_amendments(state: State, row: SimulationRow, changes: list[Logged]) -> SimulationRow:
     if streams_of(state, row.name).any_terminated:
-        if state.tables.format < 6:
-            return row
         row = replace(row, ended_after=row.ended_after or row.last)
-    return _with_changes(state, row, changes)
+    return with_changes(state, row, changes)
 
 
-def _in_time_order(steps: Steps) -> list[tuple[Moment, Stream, int]]:
+def in_time_order(steps: Steps) -> list[tuple[Moment, Stream, int]]:
     each = (
         (moment, stream, sequence)
         for stream, own in steps
@@ -225,9 +226,10 @@ def _place_of(simulation: SimulationRow, stream: str) -> int:
     return place if is_there else simulation.streams.index(stream)
 
 
-def _with_changes(state: State, simulation: SimulationRow, changes: list[Logged]) -> SimulationRow:
+@revised
+def with_changes(state: State, simulation: SimulationRow, changes: list[Logged]) -> SimulationRow:
     """A change lengthens the log's last row if it continues it, and else begins a new one."""
-    if changes and state.tables.format >= 6 and not simulation.first_of_format_6:
+    if changes and not simulation.first_of_format_6:
         simulation = replace(simulation, first_of_format_6=simulation.last + 1)
     log = bytearray(simulation.log)
     names = {change.stream.name for change in changes}

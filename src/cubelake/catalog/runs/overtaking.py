@@ -125,8 +125,7 @@ def hide_for_attempt(
     is_news = (selections or restarts) and site != state.tables.site
     late_for = _late_for(state, before.run, claims, rank) if is_news else []
     if selections:
-        number = int(rank.real) if state.tables.format >= 5 else None
-        blank = Hiding((), None, state.index, "superseded", reason, attempt=number)
+        blank = Hiding((), None, state.index, "superseded", reason, attempt=int(rank.real))
         hiding.hide_as(state, selections, blank, rank)
     for simulation in map(state.tables.simulations.__getitem__, late_for):
         late = epochs.with_late(simulation, rank, claims["first"].min(), claims["last"].max())

@@ -2,11 +2,11 @@
 
 from msgspec.structs import replace
 
-from cubelake.catalog.migrations import publishing as frozen
 from cubelake.catalog.records import AcceptGridFile, Owner, Ownership
 from cubelake.catalog.runs import numbering
 from cubelake.catalog.runs.publications import change_owner, open_names
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.revisions import revised
 from cubelake.catalog.state.spans import NO_STREAMS
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Tables
@@ -46,12 +46,7 @@ def allows(state: State, ownership: Ownership, streams: list[str]) -> bool:
         owner = owner_by_name(state, stream)
         if owner and owner.project != ownership.of_stream(stream).project:
             return False
-        if (
-            owner
-            and owner.project
-            and state.tables.format >= 5
-            and owner != ownership.of_stream(stream)
-        ):
+        if owner and owner.project and not is_as_seen(state, owner, ownership.of_stream(stream)):
             return False
     claims, charges = ownership.by_keys.items(), ownership.charges.items()
     return all(project_by_keys(state, name) in (None, own) for name, own in claims) and all(
@@ -59,32 +54,35 @@ def allows(state: State, ownership: Ownership, streams: list[str]) -> bool:
     )
 
 
+@revised
+def is_as_seen(state: State, owner: Owner, seen: Owner) -> bool:
+    return owner == seen
+
+
+@revised
 def give(state: State, stream: Stream, owner: Owner) -> None:
     """Sets the project of a stream's simulation, if that has just begun."""
-    simulation, is_older = state.tables.simulations[stream.simulation], state.tables.format < 5
+    simulation = state.tables.simulations[stream.simulation]
     if owner.project and not simulation.project:
-        shown = is_older and frozen.is_born_published(state, stream, owner)
-        given = replace(simulation, project=owner.project, published=shown)
+        given = replace(simulation, project=owner.project, published=False)
         state.put_simulation(simulation.name, given)
-        open_names(state, [] if is_older else [simulation.name])
+        open_names(state, [simulation.name])
 
 
+@revised
 def publish(state: State, names: list[str], project: str) -> None:
     """Follows a record of the project that has just gained these published names."""
-    if state.tables.format < 5:
-        frozen.publish(state, names, project)
-    elif names:
+    if names:
         open_names(state, state.unpublished.get(project, ()))
 
 
+@revised
 def reassign(state: State, doubtful: RunName, record: RunRecord) -> None:
     """Gives the simulations that were saved in doubt to the record's project."""
-    is_older = state.tables.format < 5
     for name in sorted(state.by_default_name.get(doubtful.name, NO_STREAMS).sources):
         if (simulation := state.tables.simulations[name]).project == doubtful.project:
-            project, shown = record.run.project, is_older and name in record.published
-            change_owner(state, replace(simulation, project=project, published=shown))
-            open_names(state, [] if is_older else [name])
+            change_owner(state, replace(simulation, project=record.run.project, published=False))
+            open_names(state, [name])
 
 
 def set_quota(tables: Tables, project: str, most: int | None) -> None:

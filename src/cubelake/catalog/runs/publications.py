@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from cubelake.catalog.runs import numbering
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.revisions import revised
 from cubelake.catalog.state.schema import Schema
 from cubelake.catalog.state.simulation_rows import SimulationRow
 from cubelake.catalog.state.stream import Stream
@@ -64,6 +65,7 @@ def runs_in(
     return runs
 
 
+@revised
 def open_names(state: State, names: Iterable[str]) -> None:
     """Opens those of the names whose runs are all published."""
     for row in filter(None, map(state.tables.simulations.get, sorted(names))):
@@ -78,12 +80,13 @@ def open_names(state: State, names: Iterable[str]) -> None:
         if any(one and one.published for one in records.values()) and all(
             run.is_published(records.get(run.name)) for run in runs_in(state, streams)
         ):
-            if state.tables.format >= 6 and _has_other_keys(state, streams.of_each_kind(), records):
+            if has_other_keys(state, streams.of_each_kind(), records):
                 continue
             change_owner(state, replace(row, published=True))
 
 
-def _has_other_keys(
+@revised
+def has_other_keys(
     state: State, streams: Iterable[Stream], records: dict[str, RunRecord | None]
 ) -> bool:
     """Whether any keys only share the default name of those that were published."""

@@ -7,15 +7,6 @@ from operator import itemgetter
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog.migrations import (
-    contests,
-    findings,
-    half_steps,
-    older_attempts,
-    site_orders,
-    takeovers,
-)
-from cubelake.catalog.migrations.findings import Contest
 from cubelake.catalog.records import AddFacts, Learn, NoteSenders
 from cubelake.catalog.rules import scheduling
 from cubelake.catalog.runs import (
@@ -28,9 +19,11 @@ from cubelake.catalog.runs import (
     overlaps,
     overtaking,
     projects,
+    site_orders,
 )
 from cubelake.catalog.runs.overtaking import Comparison
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.revisions import revised
 from cubelake.catalog.state.tables import Tables
 from cubelake.runs import attempts, doubt, holes
 from cubelake.runs.attempts import Claims, claims_in
@@ -44,7 +37,6 @@ from cubelake.runs.record import (
     stamped,
     with_uploaders,
 )
-from cubelake.runs.scopes import scopes_of
 
 
 def record_of(tables: Tables, run: RunName) -> RunRecord:
@@ -82,50 +74,41 @@ def hidden_by(
 
     A claim on keys that were found free is not, so a field that has come since stops its commit.
     """
-    before, new = record_of(state.tables, facts.run), claims_in(facts.claims)
-    if state.tables.format < 5:
-        selections = older_attempts.overtaken(state, before, new, spared)
-    elif state.tables.format < 6:
-        scopes = scopes_of(new, before.scopes | facts.scopes)
-        free = [code for code, one in scopes.items() if one.variables and not one.replaces_step]
-        meant = attempts.chosen(new, ~attempts.has_scope(new, free))
-        overtaken = takeovers.overtaken(state, before, meant, scopes)
-        selections = overtaking.apart_from(overtaken, spared)
-    else:
-        overtaken = overtaking.overtaken(state, before, new, facts.scopes)
-        selections = overtaking.apart_from(overtaken, spared)
+    selections = overtaken_by(state, facts, spared)
     named = (fields for order in apply_orders.orders_in([facts]) for fields in order.fields)
     selections += apply_orders.held_of(state, facts.run.name, named)
     orders = (order for own in facts.withdrawals.values() for order in own)
     return selections + [one for o in orders if o.site == state.tables.site for one in o.fields]
 
 
+@revised
+def overtaken_by(
+    state: State, facts: RunRecord, spared: Sequence[FieldSelection]
+) -> list[FieldSelection]:
+    before, new = record_of(state.tables, facts.run), claims_in(facts.claims)
+    return overtaking.apart_from(overtaking.overtaken(state, before, new, facts.scopes), spared)
+
+
 def comparisons_for(state: State, news: RunRecord) -> list[Comparison]:
     """Returns the fields whose bytes must be compared with those that the news's restarts carry."""
-    if state.tables.format < 6 or not any(one.unchanged for one in news.scopes.values()):
+    if not any(one.unchanged for one in news.scopes.values()):
         return []
-    before, unheard = _as_it_stands(state, news)
+    before, unheard = as_it_stands(state, news)
     return overtaking.to_compare(state, before, attempts.joined(unheard.values()), news.scopes)
 
 
-def contested_by(state: State, news: RunRecord) -> list[Contest]:
-    """Returns the fields whose keys the uploads in the news take, by the rules of format 5."""
-    if state.tables.format != 5 or news.run.name not in state.by_default_name:
-        return []
-    before, unheard = _as_it_stands(state, news)
-    return contests.contested(state, before, news, unheard)
-
-
-def _as_it_stands(state: State, news: RunRecord) -> tuple[RunRecord, dict[str, Claims]]:
+def as_it_stands(state: State, news: RunRecord) -> tuple[RunRecord, dict[str, Claims]]:
     """Returns the record that ranks this site's fields, and each site's claims that are new.
 
     Fields in doubt count if they may be of the run, since nothing is compared when a doubt ends.
     """
-    before = holes.as_before(record_of(state.tables, news.run), news, state.tables.format)
-    if doubtful := _may_become(state, news.run):
+    before = holes.as_before(record_of(state.tables, news.run), news)
+    if doubtful := may_become(state, news.run):
         before = replace(record_of(state.tables, doubtful), seen=before.seen)
     known, seen = claims_in(before.claims), before.seen
-    return before, {site: _unheard(known, news, site, seen.get(site, 0.0)) for site in news.seen}
+    return before, {
+        site: unheard_claims(known, news, site, seen.get(site, 0.0)) for site in news.seen
+    }
 
 
 def record_here(state: State, name: str) -> RunRecord:
@@ -135,39 +118,33 @@ def record_here(state: State, name: str) -> RunRecord:
     return record_of(state.tables, RunName(name, project))
 
 
-def _may_become(state: State, run: RunName) -> RunName | None:
+def may_become(state: State, run: RunName) -> RunName | None:
     here = record_here(state, run.name).run
     return here if doubt.may_become(here.project, run.project) else None
 
 
+@revised
 def add_facts(state: State, added: AddFacts) -> None:
     """Takes facts that were stated at this site."""
-    before = record_of(state.tables, run := added.facts.run)
+    before = record_of(state.tables, added.facts.run)
     news = stamped(before, added.facts, added.site, added.at, urgent=added.urgent)
-    contested = [] if added.same is None else contested_by(state, news)
-    found = findings.stated(state, run, contested, added.same or ())
-    _learn(state, news, added.spared, found, added.at)
-    if added.digests:
-        contests.keep_digests(state.tables.kept_digests, run.name, added.digests)
+    _learn(state, news, added.spared)
 
 
+@revised
 def take_news(state: State, told: Learn) -> None:
     """Takes facts that other sites have stated."""
-    run, contested = told.news.run, contested_by(state, told.news)
-    due = [one.fields for one in contested or comparisons_for(state, told.news)]
+    run, due = told.news.run, [one.fields for one in comparisons_for(state, told.news)]
     if told.different is not None:
-        judged = told.same + told.uncompared + told.different
+        judged = told.same + told.different
         if any(overtaking.apart_from(fields, judged) for fields in due):
             return  # A field has been saved since the comparison.
-    spared, found = hiding.readable_among(state, told.same + told.uncompared), RunRecord(run)
-    if due and _may_become(state, run):
+    spared = hiding.readable_among(state, told.same)
+    if due and may_become(state, run):
         earlier = state.tables.spared_in_doubt.get(run, ())
         kept = overtaking.apart_from(earlier, told.different or ()) + spared
         state.tables.spared_in_doubt[run] = tuple(kept)
-    else:
-        found = findings.stated(state, run, contested, told.same)
-    _learn(state, told.news, spared, found, told.at, is_told=True)
-    contests.note_uncompared(state, contested, told)
+    _learn(state, told.news, spared, is_told=True)
 
 
 def note_senders(state: State, told: NoteSenders) -> None:
@@ -184,36 +161,23 @@ def _learn(
     state: State,
     news: RunRecord,
     spared: Sequence[FieldSelection],
-    found: RunRecord,
-    now: float,
     *,
     is_told: bool = False,
 ) -> None:
-    """Merges news into the site's copy of a record. Every change of a record comes through here.
-
-    `found` has the site's findings, which only format 5 stated.
-    """
+    """Merges news into the site's copy of a record. Every change of a record comes through here."""
     tables, run = state.tables, news.run
-    before = holes.as_before(stored := record_of(tables, run), news, tables.format)
-    if not is_news(before, news, tables.format):
+    before = holes.as_before(stored := record_of(tables, run), news)
+    if not is_news(before, news):
         return
-    after = merge(stored, news, tables.format)
-    if found.claims:
-        found = stamped(after, found, tables.site, now, urgent=True)
-        after = merge(after, found, tables.format)
-    _store(state, after)
+    store(state, after := merge(stored, news))
     if after.schedule != before.schedule:
         scheduling.learn(state, run, after.schedule, before.schedule)
     known = claims_in(before.claims)
     for site in sorted(news.seen, key=news.seen.__getitem__):
-        new = _unheard(known, news, site, seen := before.seen.get(site, 0.0))
+        new = unheard_claims(known, news, site, seen := before.seen.get(site, 0.0))
         _hide_overtaken(state, before, new, after, site, spared)
-        for order in news.withdrawals.get(site, ()):
-            if order.site == tables.site and order.stamp > seen:
-                site_orders.obey(state, order, epoch_of(tables, [run]))
-            if order.copies and order.stamp > seen:
-                site_orders.obey_for_copies(state, run, order, epoch_of(tables, [run]))
-    _note_half_steps(state, after, _added(known, claims_in(news.claims + found.claims)))
+        if orders := news.withdrawals.get(site):
+            site_orders.obey_new(state, run, orders, seen, epoch_of(tables, [run]))
     given = (
         apply_orders.obey(state, before, news, epoch_of(tables, [run]), is_told=is_told)
         if news.orders
@@ -222,11 +186,10 @@ def _learn(
     for obeyed in given:
         if facts := late_withdrawals.answer(state, run, obeyed):
             add_facts(state, AddFacts(facts, tables.site, obeyed.stamp))
-    if tables.format >= 6:
-        _note_overlaps(state, before, after, _added(known, claims_in(news.claims)))
-        for obeyed in (one for one in given if one.kind == "reinstated"):
-            streams = apply_orders.streams_of_run(state, run.name).reaching(*obeyed.ends, 0)
-            mixing.mark_reinstated(state, record_here(state, run.name), streams)
+    _note_overlaps(state, before, after, added_claims(known, claims_in(news.claims)))
+    for obeyed in (one for one in given if one.kind == "reinstated"):
+        streams = apply_orders.streams_of_run(state, run.name).reaching(*obeyed.ends, 0)
+        mixing.mark_reinstated(state, record_here(state, run.name), streams)
     projects.publish(state, sorted(news.published - before.published), run.project)
     settle_doubts(state, run.name)
 
@@ -239,35 +202,28 @@ def _hide_overtaken(
     site: str,
     spared: Sequence[FieldSelection],
 ) -> None:
-    if state.tables.format < 5:
-        return older_attempts.hide_overtaken(state, before, new, site, spared)
     for rank in np.unique(new["rank"]) if before.run.name in state.by_default_name else ():
         own = attempts.chosen(new, new["rank"] == rank)
         restarts, scopes = attempts.chosen(own, attempts.is_restart(own)), after.scopes
-        if state.tables.format < 6:
-            taken = takeovers.hide_overtaken(state, before, own, scopes, site, spared)
-        elif len(restarts):
+        if len(restarts):
             taken = fresh_starts.reached_to_the_end(state, before, restarts, scopes)
             taken += overtaking.hide_restarted(state, before, restarts, scopes, site, spared)
-        else:
-            continue
-        if taken:
-            fresh_starts.start_afresh(state, before.run, restarts, scopes, taken)
+            if taken:
+                fresh_starts.start_afresh(state, before.run, restarts, scopes, taken)
 
 
 def _note_overlaps(state: State, before: RunRecord, after: RunRecord, new: Claims) -> None:
-    if state.tables.format >= 6 and field_attempts.streams_reached(state, after.run, new):
+    if field_attempts.streams_reached(state, after.run, new):
         overlaps.note_overlaps(state, before, after, new)
         mixing.follow_claims(state, after, new)
 
 
-def _note_half_steps(state: State, record: RunRecord, new: Claims) -> None:
-    if state.tables.format == 5 and len(new):
-        half_steps.note_leftovers(state, record, new)
-        half_steps.end_leftovers(state, record, new)
+@revised
+def merged(state: State, record: RunRecord, news: RunRecord) -> RunRecord:
+    return merge(record, news)
 
 
-def _store(state: State, record: RunRecord) -> None:
+def store(state: State, record: RunRecord) -> None:
     state.put_record(record.run, record)
     before = facts_applied(state.tables, record.run)
     urgent = record.urgent.items()
@@ -278,7 +234,7 @@ def _store(state: State, record: RunRecord) -> None:
         state.tables.facts_applied[record.run] = (*steps, (state.index, now))
 
 
-def _unheard(known: Claims, news: RunRecord, site: str, seen: float) -> Claims:
+def unheard_claims(known: Claims, news: RunRecord, site: str, seen: float) -> Claims:
     """Returns a site's new claims. One that has grown longer begins where it used to end."""
     claims = claims_in(news.claims)
     new = attempts.chosen(
@@ -289,7 +245,7 @@ def _unheard(known: Claims, news: RunRecord, site: str, seen: float) -> Claims:
     return new
 
 
-def _added(known: Claims, told: Claims) -> Claims:
+def added_claims(known: Claims, told: Claims) -> Claims:
     """Returns the claims without any step that was known of them."""
     new = told.copy()
     for claim, earlier in _with_earlier_forms(known, new):
@@ -329,24 +285,19 @@ def settle_doubts(state: State, name: str, *, after_commit: bool = False) -> Non
     if (project := doubt.settled(here, owners, is_open=all(map(is_open, names)))) is not None:
         pairs = [[record_of(tables, RunName(own, one)) for one in (here, project)] for own in names]
         for doubtful, record in pairs:
-            _hide_what_lost(state, doubtful, record)
+            hide_what_lost(state, doubtful, record)
         for doubtful, record in pairs:
             _join(state, doubtful, record)
 
 
-def _hide_what_lost(state: State, doubtful: RunRecord, record: RunRecord) -> None:
+@revised
+def hide_what_lost(state: State, doubtful: RunRecord, record: RunRecord) -> None:
     """Hides the steps in doubt that higher attempts had claimed under the run's real owner."""
-    theirs, both = claims_in(record.claims), merge(doubtful, record, state.tables.format)
-    by_site = {one: _unheard(claims_in(doubtful.claims), record, one, 0.0) for one in record.seen}
-    is_contested = state.tables.format == 5 and record.run.name in state.by_default_name
-    contested = contests.contested(state, doubtful, record, by_site) if is_contested else []
+    theirs, both = claims_in(record.claims), merge(doubtful, record)
     spared = state.tables.spared_in_doubt.pop(record.run, ())
-    found = findings.stated(state, doubtful.run, contested, spared)
     for site in sorted(record.seen):
         news = attempts.chosen(theirs, theirs["site"] == attempts.code_of(site))
         _hide_overtaken(state, doubtful, news, both, site, spared)
-    both = replace(both, scopes=both.scopes | found.scopes)
-    _note_half_steps(state, both, claims_in(record.claims + found.claims))
     _note_overlaps(state, doubtful, both, theirs)
 
 
@@ -358,6 +309,6 @@ def _join(state: State, doubtful: RunRecord, record: RunRecord) -> None:
     facts = replace(facts, run=record.run, sites=frozenset([here]), withdrawals={}, spent={})
     now = max(doubtful.seen.values(), default=0.0)
     news = stamped(record, facts, here, now, urgent=True)
-    _store(state, joined := merge(record, news, state.tables.format))
+    store(state, joined := merged(state, record, news))
     if joined.schedule:
         scheduling.learn(state, record.run, joined.schedule, b"")

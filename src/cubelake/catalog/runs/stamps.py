@@ -1,7 +1,7 @@
 """When a simulation's changes were saved, to order them among other sites'.
 
 A run that only this site has keeps the times of its first and latest changes. The others come
-before all that a second site does with it. From then on, in format 4, every time is kept.
+before all that a second site does with it. From then on every time is kept.
 """
 
 import bisect
@@ -12,8 +12,8 @@ from numpy.typing import NDArray
 
 from cubelake.catalog.runs.numbering import ONE_ROW
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.revisions import revised
 from cubelake.catalog.state.simulation_rows import SimulationRow
-from cubelake.catalog.state.tables import Tables
 from cubelake.model.arrays import Ints
 
 # The first and last changes of one entry, the site's time, and whether it was behind another site.
@@ -72,14 +72,16 @@ def stamp(state: State, name: str, after: int, at: float, *, behind: bool = Fals
     if at and simulation.last > after:
         row = np.array((after + 1, simulation.last, at, behind), STAMP)
         packed = simulation.stamps + row.tobytes()
-        if len(packed) > STAMPS_KEPT * size and not _keeps_all(state.tables, simulation):
+        if len(packed) > STAMPS_KEPT * size and not keeps_all(state, simulation):
             packed = packed[:size] + packed[2 * size :]
         state.put_simulation(name, replace(simulation, stamps=packed))
 
 
-def _keeps_all(tables: Tables, simulation: SimulationRow) -> bool:
+@revised
+def keeps_all(state: State, simulation: SimulationRow) -> bool:
     """Whether another site has had the run that the last change is of."""
+    tables = state.tables
     _, _, place, _, _ = ONE_ROW.unpack_from(simulation.log, -ONE_ROW.size)
-    names = tables.streams[simulation.streams[place]].default_names if tables.format >= 4 else ()
+    names = tables.streams[simulation.streams[place]].default_names
     records = (record for name in names for record in tables.runs.get(name, {}).values())
     return any(record.sites - {tables.site} for record in records)

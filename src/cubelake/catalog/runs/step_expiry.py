@@ -7,11 +7,13 @@ import numpy as np
 
 from cubelake.catalog.runs import numbering
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.revisions import revised
 from cubelake.catalog.state.spans import HIDDEN, Streams
 from cubelake.catalog.state.stream import Stream
 from cubelake.model.arrays import Ints
 
 
+@revised
 def share_expiries(state: State, steps: Iterable[tuple[Stream, Ints]]) -> None:
     """Every stream's part of these steps gets the latest of their expiries.
 
@@ -21,7 +23,7 @@ def share_expiries(state: State, steps: Iterable[tuple[Stream, Ints]]) -> None:
     for stream, sequences in steps:
         by_name[stream.simulation].append((stream, sequences))
     for given in by_name.values():
-        if len(streams := _of_the_name(state, given[0][0])) > 1:
+        if len(streams := of_the_name(state, given[0][0])) > 1:
             readable = ((one, one.readable(None, sequences)) for one, sequences in given)
             if chosen := [(one, sequences) for one, sequences in readable if len(sequences)]:
                 _share(state, streams, chosen)
@@ -46,11 +48,12 @@ def _share(state: State, streams: Streams, chosen: list[tuple[Stream, Ints]]) ->
             state.note_change(other)
 
 
-def _of_the_name(state: State, stream: Stream) -> Streams:
-    """From format 6 on, the streams in which a run went on after a rescue are among them."""
+@revised
+def of_the_name(state: State, stream: Stream) -> Streams:
+    """The streams in which a run went on after a rescue are among them."""
     own = numbering.streams_of(state, stream.simulation)
     first = numbering.without_side(stream.simulation)
-    if state.tables.format < 6 or not numbering.streams_of(state, first).any_terminated:
+    if not numbering.streams_of(state, first).any_terminated:
         return own
     names = numbering.continuations(lambda name: numbering.streams_of(state, name), first)
     every = (one for name in names for one in numbering.streams_of(state, name))

@@ -9,10 +9,12 @@ from cubelake.catalog.records import CopiedFields
 from cubelake.catalog.runs.numbering import numbers_of
 from cubelake.catalog.state.hiding_codes import Variables
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.revisions import revised
 from cubelake.catalog.state.stream import Stream
 from cubelake.runs.versions import Origin, Version
 
 
+@revised
 def name_steps(
     state: State, stream: Stream, after: int, copies: Iterable[CopiedFields], era: int
 ) -> None:

@@ -202,7 +202,7 @@ class WholeLog:
 
     def _read(self, simulation: SimulationRow) -> None:
         first, work, tables = self.last + 1, 0, self._state.tables
-        altered = Alterations(simulation, streams_of(self._state, simulation.name), tables.format)
+        altered = Alterations(simulation, streams_of(self._state, simulation.name))
         for number, count, place, sequence, kind in log_rows(simulation, first, simulation.last):
             is_plain = kind < ChangeKind.WITHDRAWAL
             taken = count if is_plain else min(count, CHANGES_A_TURN)
@@ -269,12 +269,6 @@ class WholeLog:
         tables, offset = self._state.tables, numbers[0] - steps[0]
         for alike in stream.alike(all_variables(stream)):
             own = stream.steps_of(alike[0], steps)
-            if tables.format < 5:
-                self.last_untraced = int(numbers[-1])
-                mirrored = (r for among, r in stream.mirrored if among is None or alike[0] in among)
-                own = own[np.isin(own, sequences_in(sum(mirrored, stream.copied)))]
-                yield from [(Numbers(alike), None, own, 0 * own)] if len(own) else ()
-                continue
             for origin, some, originals in stream.versions_of(alike[0], own):
                 if origin.untraced or not origin.era:  # Versions from before format 5 have none.
                     self.last_untraced = max(self.last_untraced, int(some.max() + offset))

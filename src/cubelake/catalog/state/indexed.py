@@ -1,8 +1,9 @@
 """What a site holds, as of one entry of its log. No I/O and no clock."""
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Container, Iterable
+from collections.abc import Callable, Container, Iterable, Mapping
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
@@ -51,6 +52,7 @@ class State:
     def __init__(self, generation: int = 0, index: int = 0, packed: bytes | None = None) -> None:
         self.generation, self.index = generation, index
         self.tables = tables = checkpoints.unpack(packed) if packed else Tables()
+        self.older_rules: Mapping[object, Callable[..., Any]] = {}  # see revisions.py
         self.appended = 0  # the index of the last entry that added steps
         self.shrunk: dict[int, int] = {}  # by volume, the last entry that freed fields; in order
         streams = tables.streams.values()

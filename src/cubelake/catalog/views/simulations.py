@@ -8,7 +8,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from cachetools import LRUCache
 from msgspec.structs import replace
 
-from cubelake.catalog.migrations import upgrading
+from cubelake.catalog.migrations import older_news
 from cubelake.catalog.migrations.findings import Contest
 from cubelake.catalog.rules import forgetting
 from cubelake.catalog.runs import (
@@ -56,7 +56,7 @@ class SimulationView(FieldView):
         return recording.hidden_by(self._state, facts, spared)
 
     def contested_by(self, news: RunRecord) -> list[Contest]:
-        return recording.contested_by(self._state, news)
+        return older_news.contested_by(self._state, news)
 
     def comparisons_for_news(self, news: RunRecord) -> list[Comparison]:
         return recording.comparisons_for(self._state, news)
@@ -133,11 +133,7 @@ class SimulationView(FieldView):
     @property
     def last_stamp(self) -> float:
         """The stamp of the last urgent fact that was stated here. For a snapshot it is unknown."""
-        return self._tables.last_stamp if self.as_of is None and self.format >= 3 else math.inf
-
-    @property
-    def seen_in_format_5(self) -> dict[RunName, Versions]:
-        return self._tables.seen_in_format_5
+        return self._tables.last_stamp if self.as_of is None else math.inf
 
     def kept_digests(self, default_name: str) -> bytes:
         return self._tables.kept_digests.get(default_name, b"")
@@ -208,18 +204,15 @@ class SimulationView(FieldView):
     def whole_log(self, name: str) -> tuple[WholeLog, bool]:
         """Reads on in a simulation's log, and also says whether that has reached its end."""
         simulation, logs = self._logged(name), self._whole_logs
-        # It starts anew if a stream is forgotten. Before format 3, epochs are worked out each time.
-        key = name, len(self._tables.forgotten), self.format, len(self._tables.restarts)
+        # It starts anew if a stream is forgotten.
+        key = name, len(self._tables.forgotten)
         log = logs.get(key) or WholeLog(self._state)
         is_read = log.catch_up(simulation)
         logs[key] = log
         return log, is_read
 
     def _logged(self, name: str) -> SimulationRow:
-        simulation = self.simulation(name) or SimulationRow(name, last=self.last_change(name))
-        return (
-            upgrading.with_epochs(self._state, simulation) if self._tables.restarts else simulation
-        )
+        return self.simulation(name) or SimulationRow(name, last=self.last_change(name))
 
     def stamps(self, name: str) -> Stamps:
         return Stamps(simulation.stamps if (simulation := self.simulation(name)) else b"")

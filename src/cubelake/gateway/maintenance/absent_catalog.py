@@ -8,7 +8,7 @@ from collections.abc import Callable
 from typing import cast
 
 from cubelake.catalog import records as r
-from cubelake.catalog.accounts import OpenAccount, news_until
+from cubelake.catalog.accounts import OpenAccount
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
@@ -21,7 +21,7 @@ from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.runs import sparing
 from cubelake.gateway.subscriptions.sources import runs_in
 from cubelake.host.process import Pacer
-from cubelake.runs.record import RunRecord
+from cubelake.runs.record import RunRecord, news_until
 from cubelake.runtime import runtime
 
 

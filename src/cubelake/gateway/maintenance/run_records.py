@@ -4,7 +4,6 @@ from typing import Any
 
 import msgspec
 
-from cubelake.catalog.accounts import news_until
 from cubelake.gateway.maintenance.calls import ListRecords
 from cubelake.gateway.runs.spreading import (
     RECORDS_A_CALL,
@@ -13,7 +12,7 @@ from cubelake.gateway.runs.spreading import (
     encode_record,
     relay,
 )
-from cubelake.runs.record import RunName, RunRecord, Versions, is_behind
+from cubelake.runs.record import RunName, RunRecord, Versions, is_behind, news_until
 from cubelake.transport import Call
 
 

@@ -15,12 +15,12 @@ from typing import BinaryIO
 import numpy as np
 
 from cubelake import grib
-from cubelake.catalog import records
+from cubelake.catalog import applying, records
 from cubelake.catalog.eras import Era, new_era
 from cubelake.catalog.log.log_replicas import longest_history
 from cubelake.catalog.log.rebuilding import new_generation, replay
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.migrations.upgrading import migrate
+from cubelake.catalog.migrations.replaying import migrate
 from cubelake.catalog.rules import apply as rules
 from cubelake.catalog.rules import overdue
 from cubelake.catalog.rules.maintenance import allow_for_lost_period
@@ -282,7 +282,7 @@ def _name_of_disk(state: State, node: NodeLink) -> str:
 def _replay_what_applies(checkpoint: Checkpoint, entries: list[bytes]) -> tuple[State, int | None]:
     try:
         return replay(checkpoint, entries), None
-    except rules.HalfApplied as error:
+    except applying.HalfApplied as error:
         return replay(checkpoint, entries[: error.index - checkpoint.index - 1]), error.index
 
 

@@ -14,7 +14,7 @@ from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.runs import older_news, sparing
 from cubelake.host.process import Background
 from cubelake.runs import holes
-from cubelake.runs.record import RunName, RunRecord, in_turns
+from cubelake.runs.record import RunName, RunRecord, in_turns, news_until, older_stamps
 from cubelake.transport.server import Handlers
 
 ROUNDS = 5  # of comparing, since fields may be saved during each
@@ -37,7 +37,15 @@ class Learner:
         }
 
     async def learn(self, news: RunRecord) -> None:
-        """Leaves the record as it is if the news cannot be taken yet.
+        """Leaves the record as it is if the news cannot be taken yet."""
+        if _is_older(view := self._catalog.view, news):
+            seen = view.record(news.run).seen
+            await self._learn_in_turns(news_until(news, seen, older_stamps(news)))
+        if not _is_older(self._catalog.view, news):
+            await self._learn_in_turns(news)
+
+    async def _learn_in_turns(self, news: RunRecord) -> None:
+        """Takes it as it was stated.
 
         Subscribers have gone on during a maintenance, so the site must log its changes in the order
         in which they were made. What a restart hides depends on that order too.
@@ -59,7 +67,7 @@ class Learner:
         while earlier := self._comparing.get(news.run):
             await asyncio.wait([earlier])
         view = self._catalog.view
-        if view.contested_by(news) or view.comparisons_for_news(news) or _meets_rivals(view, news):
+        if _is_older(view, news) or view.comparisons_for_news(news) or _meets_rivals(view, news):
             # After a long cut this takes longer than the caller waits, and must then go on.
             self._comparing[news.run] = task = self._background.spawn(self._compare_and_learn(news))
             await asyncio.wait([task])
@@ -79,9 +87,13 @@ class Learner:
             del self._comparing[news.run]
 
     async def _judged(self, news: RunRecord) -> Learn:
-        if (view := self._catalog.view).format < 6:
+        if _is_older(view := self._catalog.view, news):
             return await older_news.judged(view, self._reader, self._asker, news)
         return await sparing.judged(view, self._reader, news)
+
+
+def _is_older(view: View, news: RunRecord) -> bool:
+    return view.record(news.run).lacks(older_stamps(news))
 
 
 def _has_restart(news: RunRecord) -> bool:

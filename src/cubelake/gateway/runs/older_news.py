@@ -1,4 +1,4 @@
-"""Compares fields with an upload's while a site is in format 5, where its claims may hide them."""
+"""Compares fields with those of an upload from before format 6, whose claims may hide them."""
 
 import itertools
 from collections import defaultdict
@@ -8,7 +8,7 @@ import numpy as np
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.migrations.contests import digests_brought
 from cubelake.catalog.migrations.findings import Contest
-from cubelake.catalog.records import Learn
+from cubelake.catalog.records import LearnOlder
 from cubelake.catalog.view import View
 from cubelake.gateway.federation.asking import Asker
 from cubelake.gateway.reading.fetching.reader import FieldReader
@@ -47,7 +47,7 @@ async def answer(
     return readable | digests_brought(kept, call.attempt, keys)
 
 
-async def judged(view: View, reader: FieldReader, asker: Asker, news: RunRecord) -> Learn:
+async def judged(view: View, reader: FieldReader, asker: Asker, news: RunRecord) -> LearnOlder:
     """Raises Unavailable if an uploading site is silent."""
     verdicts = defaultdict[bool | None, set[Place]](set)  # by whether they are the same
     for contest in view.contested_by(news):
@@ -58,7 +58,7 @@ async def judged(view: View, reader: FieldReader, asker: Asker, news: RunRecord)
                 verdicts[one == theirs[place] if one and place in theirs else None].add(place)
     same = selections_of(verdicts[True] - verdicts[None] - verdicts[False])
     uncompared = selections_of(verdicts[None] - verdicts[False])
-    return Learn(news, same, uncompared, selections_of(verdicts[False]), runtime().wall_time())
+    return LearnOlder(news, same, uncompared, selections_of(verdicts[False]), runtime().wall_time())
 
 
 async def _brought(

@@ -3,33 +3,28 @@
 A record may bring one to a site that has since been upgraded, where it has the effect that it had.
 """
 
-from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
 import numpy as np
 
 from cubelake.catalog.eras import Mark
-from cubelake.catalog.runs import numbering, stamps
 from cubelake.catalog.runs.field_states import change_fields
 from cubelake.catalog.runs.hiding import (
-    SAVED_AGAIN,
-    are_saved,
     free,
     groups_in,
     hide,
     reinstate,
-    supersede_withdrawn,
 )
 from cubelake.catalog.state.hiding_codes import (
     KINDS,
     SHOWN,
     WITHDRAWN,
     Hiding,
-    Ranges,
     ranges_of,
     sequences_in,
 )
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.revisions import revised
 from cubelake.catalog.state.spans import NO_STREAMS
 from cubelake.catalog.state.spans import SUPERSEDED as SUPERSEDED_STREAM
 from cubelake.catalog.state.stream import Stream
@@ -40,18 +35,31 @@ from cubelake.runs.orders import code_of
 from cubelake.runs.record import FieldSelection, RunName, Withdrawal
 
 
+def obey_new(
+    state: State, run: RunName, orders: Iterable[Withdrawal], seen: float, epoch: complex
+) -> None:
+    for order in (one for one in orders if one.stamp > seen):
+        if order.site == state.tables.site:
+            obey(state, order, epoch)
+        if order.copies:
+            obey_for_copies(state, run, order, epoch)
+
+
 def obey(state: State, order: Withdrawal, epoch: complex) -> None:
     """Carries out an order for this site, unless the site has since lost the history it names."""
     if not state.has_passed(mark := Mark.parse(order.mark)):
         return
     if order.kind == "reinstated":
-        at = order.stamp if state.tables.format >= 4 else 0.0
-        blank = Hiding((), None, state.index, "reinstated", "", at=at)
+        blank = Hiding((), None, state.index, "reinstated", "", at=order.stamp)
         reinstate(state, _unchanged_since(state, order, WITHDRAWN, mark.entry), blank, epoch)
         return
-    # A withdrawal spares what was reinstated after its caller had looked. A correction does not.
-    seen = state.index if order.kind == "superseded" and state.tables.format >= 4 else mark.entry
-    _carry_out(state, _unchanged_since(state, order, SHOWN, seen), order, epoch)
+    _carry_out(state, _unchanged_since(state, order, SHOWN, reach_of(state, order)), order, epoch)
+
+
+@revised
+def reach_of(state: State, order: Withdrawal) -> int:
+    """A withdrawal spares what was reinstated after its caller looked. A correction does not."""
+    return state.index if order.kind == "superseded" else Mark.parse(order.mark).entry
 
 
 def _unchanged_since(
@@ -76,10 +84,10 @@ def obey_for_copies(state: State, run: RunName, order: Withdrawal, epoch: comple
             steps = steps[steps > stream.last_at(Mark.parse(mark).entry)] if mark else steps
             selections += _with_keys(state, stream, steps, meant.keys)
     _carry_out(state, selections, order, epoch)
-    if state.tables.format >= 4:
-        supersede_corrected(state, run, order)
+    supersede_corrected(state, run, order)
 
 
+@revised
 def supersede_corrected(state: State, run: RunName, order: Withdrawal) -> None:
     """Supersedes the fields with a correction's keys that had been withdrawn here before it."""
     if order.kind != "superseded" or not order.copies:
@@ -128,59 +136,3 @@ def _changed_since(stream: Stream, variable: int, steps: Ints, kind: int, entry:
     """Returns which of these fields came to be shown, or withdrawn, after that entry."""
     codes = stream.codes_at(variable, steps)
     return (codes % KINDS == kind) & (codes // KINDS > stream.count_hidings_by(entry))
-
-
-def supersede_all_saved_again(state: State) -> None:
-    """Does so for the keys that were saved again before format 4, and can still be read."""
-    for stream in (state.tables.streams[name] for name in sorted(state.tables.streams)):
-        for alike in stream.alike(stream.schema.variables.tolist()) if stream.hiding_codes else ():
-            times = stream.moments(stream.in_state(WITHDRAWN, alike[0], stream.all_steps()))
-            by_moments: defaultdict[bytes, list[int]] = defaultdict(list)
-            for variable in alike if len(times) else ():
-                by_moments[times[are_saved(state, variable, times)].pack()].append(variable)
-            for packed, variables in by_moments.items():
-                if len(moments := Moments.unpack(packed)):
-                    supersede_withdrawn(state, variables, moments)
-
-
-def supersede_all_outlived(state: State) -> None:
-    """Supersedes the withdrawn fields whose keys were saved again, and have expired since."""
-    blank = Hiding((), None, state.index, "superseded", SAVED_AGAIN)
-    for stream in (state.tables.streams[name] for name in sorted(state.tables.streams)):
-        selections = []
-        for alike in stream.alike(stream.schema.variables.tolist()) if stream.hiding_codes else ():
-            steps = stream.in_state(WITHDRAWN, alike[0], stream.all_steps())
-            steps, outlived = steps[stream.are_live(steps)], defaultdict[Ranges, list[int]](list)
-            for variable in alike if len(steps) else ():
-                own = steps[_have_expired_successors(state, stream, variable, steps)]
-                outlived[ranges_of(own)].append(variable)
-            selections += [
-                FieldSelection(stream.name, s, frozenset(v)) for s, v in outlived.items()
-            ]
-        if change_fields(stream, [one for one in selections if one.steps], WITHDRAWN, blank):
-            state.note_change(stream)
-
-
-def _have_expired_successors(state: State, stream: Stream, variable: int, steps: Ints) -> Flags:
-    """Changes are numbered in order under one name. Between two names, the stamps must tell."""
-    simulations, moments = state.tables.simulations, stream.moments(steps)
-    found = np.zeros(len(steps), bool)
-    for other in state.streams_of[variable].reaching(*moments.ends()):
-        theirs = other.steps_of(variable, other.steps_at(moments))
-        if not len(theirs := theirs[~other.are_live(theirs)]):
-            continue
-        at = np.searchsorted(moments.sortable(), other.moments(theirs).sortable())
-        numbers = numbering.numbers_of(simulations[other.source], other.name, theirs)
-        if other.source == stream.source:
-            own = numbering.numbers_of(simulations[stream.source], stream.name, steps[at])
-            found[at] |= numbers > own
-        else:
-            saved = map(
-                stamps.Stamps(simulations[other.source].stamps).not_before, numbers.tolist()
-            )
-            hidings, places = stream.hidings_of(variable, steps[at])
-            withdrawn = np.take([one.at or np.inf for one in hidings], places)
-            found[at] |= (np.array([*saved]) > withdrawn) | (
-                steps[at] <= stream.last_at(other.born)
-            )
-    return found
