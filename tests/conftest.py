@@ -9,19 +9,9 @@ import pytest
 
 from cubelake.grib import codes
 from cubelake.local import LocalCluster
+from tests import choosing, scheduling
 
-LONGEST_FILES = {
-    "test_long_histories.py",
-    "test_model_histories.py",
-    "test_open_histories.py",
-    "test_old_bugs.py",
-    "test_rolling_upgrade.py",
-    "test_runs.py",
-    "test_promise_bugs.py",
-    "test_manual.py",
-    "test_planted_bugs.py",
-    "test_under_faults.py",
-}
+CHANGES = pytest.StashKey()
 # Short enough for tests to wait on, long enough for two busy cores.
 FAST_SETTINGS = {
     "heartbeat": 0.25,
@@ -95,9 +85,35 @@ def _text(argument):
     return str(argument.folder if isinstance(argument, LocalCluster) else argument)
 
 
-def pytest_collection_modifyitems(items):
-    """The longest files start first, so that no worker is left to run one of them alone."""
-    items.sort(key=lambda item: item.path.name not in LONGEST_FILES)
+def pytest_addoption(parser):
+    parser.addoption("--quick", action="store_true", help="run the cheap tests and a change's own")
+    parser.addoption("--since", default="main", help="the revision that --quick compares with")
+
+
+def pytest_configure(config):
+    """Workers are told the change, since they must choose alike while files are being edited."""
+    if hasattr(config, "workerinput"):
+        config.stash[CHANGES] = config.workerinput["changes"]
+    elif config.option.quick:
+        config.stash[CHANGES] = choosing.changes_since(config.option.since)
+
+
+@pytest.hookimpl(optionalhook=True)
+def pytest_configure_node(node):
+    node.workerinput["changes"] = node.config.stash.get(CHANGES, None)
+
+
+def pytest_report_header(config):
+    if config.option.quick:
+        return f"quick: {len(config.stash[CHANGES])} files changed since {config.option.since}"
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(config, items):
+    units = scheduling.units_of(items, scheduling.read_durations())
+    if config.option.quick:
+        units = choosing.choose(units, config.stash[CHANGES])
+    items[:] = scheduling.hand_out(units)
 
 
 def pytest_runtest_setup():
