@@ -26,8 +26,8 @@ def aranges(first: Ints | int, counts: Ints) -> Ints:
 
 def distinct(values: NDArray[Number]) -> NDArray[Number]:
     """The values once each, ascending. np.unique takes 80 times as long if nearly in order."""
-    if len(values) < 2:
-        return values
+    if (values[1:] > values[:-1]).all():
+        return values.copy()
     values = np.sort(values, kind="stable")
     return values[np.concatenate([[True], values[1:] != values[:-1]])]
 
@@ -35,7 +35,12 @@ def distinct(values: NDArray[Number]) -> NDArray[Number]:
 def without(values: NDArray[Number], others: NDArray[Number]) -> NDArray[Number]:
     """As np.setdiff1d, at the speed of `distinct`."""
     values, others = distinct(values), distinct(others)
-    return values[others.searchsorted(values) == others.searchsorted(values, "right")]
+    if not len(others):
+        return values
+    first = values.searchsorted(others[0])
+    if np.array_equal(values[first : first + len(others)], others):  # as when nothing is lacking
+        return np.delete(values, slice(first, first + len(others)))
+    return values[others.take(others.searchsorted(values), mode="clip") != values]
 
 
 def changes(*columns: Ints) -> Ints:

@@ -16,7 +16,8 @@ def instants_due(series: Timetable, moments: Moments, starts: Ints, stops: Ints)
 
     So a period is whole where this is the number delivered.
     """
-    leads, delivered = series.schedule.lead_bounds, np.sort(moments.base + moments.lead)
+    leads, delivered = series.schedule.lead_bounds, moments.base + moments.lead
+    delivered.sort(kind="stable")  # which is quick if they are in order
     is_one_run = leads[0] < leads[1] and not np.ptp(moments.base)
     axes = _axes_between(int(starts[0]), int(stops[-1]) - 1, moments, is_one_run)
     rules, counts = series.rules(axes[0]), _count(delivered, starts, stops)

@@ -32,9 +32,10 @@ def comparable(
     """
     times, cause = track.times, _spoilt(track, stages[-1])
     if not lacking:
-        compared = times[grouping.takes[(grouping.sizes > 1).repeat(grouping.sizes)]]
-        if cause and not (compared.are_instants or common_length(compared)):
-            raise BadRequest(cause)
+        if cause:
+            compared = times[grouping.takes[(grouping.sizes > 1).repeat(grouping.sizes)]]
+            if not (compared.are_instants or common_length(compared)):
+                raise BadRequest(cause)
         return grouping
     taken = {name for stage in stages for name in stage.statistics}
     adds_up = not cause and taken <= {"mean", "sum", "total"}
