@@ -1,15 +1,15 @@
-"""Upgrades a lake of two sites from an earlier release, and uses it all the while.
+"""Stops a lake of two sites that an earlier release wrote, and starts it as this checkout.
 
-    python -m checks.upgrade [--format 4] [--catalog etcd] [--order nodes-first] [--seed 1]
+    python -m checks.upgrade [--format 4] [--catalog etcd] [--seed 1]
 
 The release of that format writes the lake, and from format 2 on seals it. If it is the last one,
-its processes are restarted as this checkout one at a time. An older release is stopped first.
+it also carries the load below until it is stopped. The migration is then cut short after each of
+its durable steps in turn, by killing every process, before it may finish.
 
-Meanwhile a writer saves one run's steps at both sites, short streams expire, a reader compares what
-it gets and a subscriber counts. Another run is run again, corrected, withdrawn and reinstated, and
-only those calls may have to wait for the upgrade. After format 2, nodes are killed in turn until
-every stripe is rewritten as cubes. It exits with 1 if any call failed, any answer was wrong, or an
-upgraded site lacks anything.
+As a load, a writer saves one run's steps at both sites, short streams expire, a reader compares
+what it gets and a subscriber counts. Another run is run again, corrected, withdrawn, reinstated and
+restarted. After format 2, nodes are killed in turn until every stripe is rewritten as cubes. It
+exits with 1 if any call failed, any answer was wrong, or an upgraded site lacks anything.
 """
 
 import contextlib
@@ -41,10 +41,8 @@ RELEASES = {1: "5a6c5d5", 2: "5957533", 3: "69555ef5", 4: "238e1e2e", 5: "00f00b
 SITES = ("kestrel", "lynx")
 SETTLE_WAIT, REWRITE_WAIT = 120.0, 600.0
 BOX = {"type": "boundingbox", "points": [[10, 10], [40, 60]]}
-ORDERS = {
-    "nodes-first": ("node", "catalog", "gateway"),
-    "gateways-first": ("gateway", "catalog", "node"),
-}
+STORES = {"embedded": "sqlite:SqliteStore", "etcd": "etcd.store:EtcdStore"}
+NODES = "cubelake.catalog.log.log_replicas:LogReplicas"
 
 
 def when(day: int) -> datetime:
@@ -81,13 +79,11 @@ class Load:
         self.failures: list[str] = []
         self.longest_wait = 0.0
         self._cluster = cluster
-        self._amended = b""  # what can be read of the run that is changed
         self._dice = random.Random(seed)
         self._stopped = threading.Event()
         jobs = [self._write, self._write_short_lived, self._read, self._listen, self._amend]
         jobs += [self._write_numbered]
-        self.upgraded = threading.Event()
-        self._threads = [threading.Thread(target=self._repeat, args=[job]) for job in jobs]
+        self._jobs, self._threads = jobs, list[threading.Thread]()
 
     def write_old_streams(self) -> None:
         with self._cluster.connect() as lake:
@@ -95,13 +91,14 @@ class Load:
                 lake.ingest([field(run, day) for day in range(days)], stream=run)
 
     def __enter__(self) -> "Load":
+        self._stopped.clear()
+        self._threads = [threading.Thread(target=self._repeat, args=[job]) for job in self._jobs]
         for thread in self._threads:
             thread.start()
         return self
 
     def __exit__(self, *_: object) -> None:
         self._stopped.set()
-        self.upgraded.set()
         for thread in self._threads:
             thread.join()
 
@@ -134,21 +131,10 @@ class Load:
         run, attempt = "9998", self.done["amend"] + 1
         sent = [field(run, day, 2 * attempt) for day in range(3)]
 
-        def check(*allowed: bytes) -> None:
-            got = lake.download(request(run, 3), partial=True)
-            assert isinstance(got, bytes) and got in allowed, f"attempt {attempt}"
-
         def change(call: Callable[[], object], days: int) -> None:
-            before, self._amended = self._amended, b"".join(sent[:days])
-            while not self.upgraded.is_set():
-                try:
-                    call()
-                    break
-                except cubelake.Unavailable:
-                    check(before, self._amended)
-            else:
-                call()
-            check(self._amended)
+            call()
+            got = lake.download(request(run, 3), partial=True)
+            assert isinstance(got, bytes) and got == b"".join(sent[:days]), f"attempt {attempt}"
 
         change(lambda: lake.ingest(sent, SITES[attempt % 2], attempt=2 * attempt), days=3)
         sent[1] = field(run, 1, 2 * attempt + 1)
@@ -156,8 +142,7 @@ class Load:
         last = {"expver": run, "date": f"{when(2):%Y%m%d}"}
         change(lambda: lake.withdraw(last, "a trial"), days=2)
         change(lambda: lake.reinstate(last), days=3)
-        if self.upgraded.is_set():  # The last release's gateways lack this call.
-            change(lambda: lake.restart(last, attempt=2 * attempt + 1), days=2)
+        change(lambda: lake.restart(last, attempt=2 * attempt + 1), days=2)
 
     def _read(self, lake: cubelake.Lake) -> None:
         check_run(lake, *self._dice.choice(list(self.saved.items())))
@@ -204,6 +189,26 @@ def settle(cluster: LocalCluster) -> None:
 
 def formats_of(lake: cubelake.Lake) -> set[int]:
     return {lake.status(site)["catalog"].get("format", 1) for site in SITES}
+
+
+def kill_after_each_step(cluster: LocalCluster, catalog: str) -> None:
+    """Each start goes on from what the last one left. Only one gateway of each site runs."""
+    store = f"cubelake.catalog.stores.{STORES[catalog]}"
+    steps = [f"{NODES}.save_checkpoint", f"{store}.append", f"{NODES}.save_entry"]
+    steps += [f"{store}.commit", f"{NODES}.save_checkpoint", f"{store}.save_checkpoint"]
+    gateways = [cluster.names(site, "gateway")[0] for site in SITES]
+    others = [*cluster.names(role="catalog"), *cluster.names(role="node")]
+    path = [str(Path(__file__).parent / "killing"), os.environ.get("PYTHONPATH", "")]
+    for step in steps:
+        env = {"PYTHONPATH": os.pathsep.join(path), "KILL_AFTER": step}
+        cluster.start(*others, wait=False)
+        cluster.start(*gateways, env=env, wait=False)
+        deadline = time.monotonic() + SETTLE_WAIT
+        while any(map(cluster.pid, gateways)):
+            assert time.monotonic() < deadline, f"the migration never came to {step}"
+            time.sleep(0.02)
+        cluster.kill(*others)
+        click.echo(f"killed every process after {step.rpartition(':')[2]}")
 
 
 def wait_for_the_format(cluster: LocalCluster) -> None:
@@ -274,33 +279,28 @@ def last_tracebacks(cluster: LocalCluster) -> list[str]:
 
 @click.command(help=__doc__)
 @click.option("--catalog", type=click.Choice(["embedded", "etcd"]), default="embedded")
-@click.option("--order", type=click.Choice(["shuffled", *ORDERS]), default="shuffled")
 @click.option("--nodes", default=5)
 @click.option("--seed", default=0)
 @click.option("--streams", default=12, help="That the earlier release writes.")
 @click.option("--steps", default=20, help="Of each. With more, kills meet more of the rewriting.")
 @click.option("--format", "stored", default=max(RELEASES), help="That of the earlier release.")
-def main(
-    catalog: str, order: str, nodes: int, seed: int, streams: int, steps: int, stored: int
-) -> None:
+def main(catalog: str, nodes: int, seed: int, streams: int, steps: int, stored: int) -> None:
     with tempfile.TemporaryDirectory() as scratch, LocalCluster(Path(scratch, "lake")) as cluster:
         earlier = running(stored, Path(scratch))
         configure(cluster, earlier, sites=SITES, nodes=nodes, catalog=catalog)
-        names = [name for role in ORDERS.get(order, [None]) for name in cluster.names(role=role)]
-        if order == "shuffled":
-            random.Random(seed).shuffle(names)
-        cluster.start(*names, env=earlier)
+        cluster.start(*cluster.names(), env=earlier)
         with cluster.connect() as lake:
             assert formats_of(lake) == {stored}, f"{earlier} is not that release"
         load = Load(cluster, seed, streams, steps)
         load.write_old_streams()
-        if stored > 1:
-            seal(cluster, stored)
+        with load if stored == max(RELEASES) else contextlib.nullcontext():
+            if stored > 1:
+                seal(cluster, stored)
         cluster.down()
-        cluster.start(*names)
+        kill_after_each_step(cluster, catalog)
+        cluster.up()
         with load:
             wait_for_the_format(cluster)
-            load.upgraded.set()
             kill_nodes_until_rewritten(cluster, random.Random(seed))
             time.sleep(5)
         click.echo(f"{dict(load.done)}; the longest call took {load.longest_wait:.1f} s")

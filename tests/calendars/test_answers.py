@@ -176,7 +176,7 @@ def test_the_shell_and_the_listing_show_a_calendars_dates(lake, shared_cluster, 
     assert "2020-02-30 00:00:00" in run_cli("extract", shared_cluster, request).stdout
 
 
-def test_an_older_client_gets_no_date_of_a_calendar(lake, monkeypatch):
+def test_a_reader_of_frames_gets_a_calendars_times_only_if_it_asks(lake, monkeypatch):
     monkeypatch.setattr("cubelake.client.net.exchange.CALENDARS_HEADER", "Unknown")
     lake.ingest(Simulation().steps([0]), "lynx")
     Simulation().check_readable(lake, [0])
@@ -185,7 +185,6 @@ def test_an_older_client_gets_no_date_of_a_calendar(lake, monkeypatch):
             lake.extract(ask("noleap"), reduce=reduce)
     with pytest.raises(BadRequest, match="too old"):
         lake.keys({"model": "julian", "site": "orca"})
-    assert all(one.dated != bool(one.calendar) for one in lake.simulations().simulations)
 
 
 def test_no_cftime_object_is_made_for_a_file(lake, monkeypatch, tmp_path):

@@ -1,8 +1,11 @@
 """Lakes that the earlier releases' own processes write, before this one opens them."""
 
+import contextlib
 import functools
+import os
 import shutil
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -159,3 +162,46 @@ def test_a_stored_run_with_a_side_streams_name_goes_on_and_stays_private(make_cl
     outsider = lake.with_token(lake.issue_token("outsider", "read")["token"])
     assert outsider.download(request("0001", 1)).messages()
     assert not outsider.download(request("0002", 2), partial=True).messages()
+
+
+@pytest.mark.parametrize("stored", [4, 5, 6])
+def test_an_earlier_client_is_told_to_upgrade_and_changes_nothing(shared_cluster, release, stored):
+    script = f"""if True:
+        import cubelake, sys
+        lake = cubelake.connect({str(shared_cluster.folder)!r})
+        for call in lambda: lake.ingest(sys.stdin.buffer.read()), lake.simulations:
+            try:
+                call()
+            except cubelake.BadRequest as error:
+                print(error)
+    """
+    command, env = [sys.executable, "-c", script], os.environ | release(stored)
+    said = subprocess.check_output(command, input=field("0001", 0), env=env).decode()
+    assert said.count("upgrade it with pip") == 2
+    assert not shared_cluster.connect().simulations().simulations
+
+
+def test_a_site_that_is_half_upgraded_names_the_rest_and_can_go_back(make_cluster, release):
+    cluster = lake_of(make_cluster, release(LAST))
+    (lake := cluster.connect(NEW, timeouts=AT_ONCE)).ingest(field("0001", 0), NEW)
+    (gateway,), nodes = cluster.names(NEW, "gateway"), cluster.names(NEW, "node")
+
+    def troubles():
+        with contextlib.suppress(cubelake.Unavailable):
+            return [node["trouble"] or "" for node in lake.status(NEW)["nodes"]]
+        return [""]
+
+    cluster.stop(gateway)
+    cluster.start(gateway, wait=False)
+    eventually(lambda: all("runs another release" in one for one in troubles()))
+    with pytest.raises(cubelake.Unavailable):
+        lake.ingest(field("0001", 1), NEW)
+    cluster.stop(gateway)
+    restart(cluster, nodes)
+    cluster.start(gateway, env=release(LAST), wait=False)
+    eventually(lambda: all(f"runs format {FORMAT}" in one for one in troubles()))
+    with pytest.raises(cubelake.Unavailable):
+        lake.ingest(field("0001", 1), NEW)
+    restart(cluster, cluster.names(NEW), release(LAST))
+    assert formats_of(lake) == {LAST}
+    check_run(cluster.connect(NEW), "0001", 1)

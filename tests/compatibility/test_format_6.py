@@ -84,7 +84,9 @@ def test_the_closed_site_applies_what_was_acknowledged_for_it(lake):
 
 def test_its_cached_copies_are_read(cluster, lake):
     def hits():
-        Simulation(CACHED).check_readable(lake, CACHED_DAYS)
+        run = Simulation(CACHED)
+        sent = {run.field(day, param) for day in CACHED_DAYS for param in ("2t", "msl")}
+        assert set(lake.download(run.request(CACHED_DAYS)).messages()) == sent
         return sum(
             counter(lake, node, "cached_fields_read") for node in cluster.names("kestrel", "node")
         )

@@ -8,7 +8,6 @@ from scipy.interpolate import RegularGridInterpolator
 from cubelake import BadRequest, TooLarge, grib
 from cubelake.client.results.reduced import ReducedAssembly
 from cubelake.frontends.polytope import regridding
-from cubelake.protocol.answer import Format4Basis, Format5Basis
 from cubelake.protocol.api import Query
 from tests import gribs
 from tests.client.test_netcdf import cdo
@@ -89,19 +88,21 @@ def test_statistics_through_time_come_before_interpolation(lake):
 
 
 @pytest.mark.parametrize("where", [{"feature": AT_POINTS}, {"grid": "30/30"}])
-def test_a_client_of_the_last_release_interpolates_its_own_statistics(lake, monkeypatch, where):
+def test_a_reader_of_frames_that_asks_for_no_maps_interpolates_its_own_statistics(
+    lake, monkeypatch, where
+):
     asked = request("healpix", interpolation="linear", reduce="overall-mean") | where
     kinds, begin = [], ReducedAssembly.__init__
 
     def noting(assembly, basis, *rest):
-        kinds.append(type(basis))
+        kinds.append(basis.reduction.is_mapped)
         begin(assembly, basis, *rest)
 
     monkeypatch.setattr(ReducedAssembly, "__init__", noting)
     [by_sites] = lake.extract(asked).series()
     monkeypatch.setattr("cubelake.client.net.exchange.MAPS_HEADER", "Unknown")
     [by_client] = lake.extract(asked).series()
-    assert kinds == [Format5Basis, Format4Basis]
+    assert kinds == [True, False]
     assert by_client.values.tobytes() == by_sites.values.tobytes()
 
 

@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 from pytest import approx
 
-from cubelake.reductions.planning import kept
 from tests.datasets import means
 from tests.reductions.series import marks, stored, values
 from tests.reductions.test_meanings import field, rain, total
@@ -117,14 +116,3 @@ def test_selected_hours_hold_through_all_stages(lake, hourly):
 def test_periods_of_days_count_from_the_first_daily_total(lake):
     request = stored(lake, [total(0, 0, step) for step in range(6, 241, 6)])
     assert values(lake, request | {"step": "24/to/72"}, "daily-total/3d-total") == [rain(0, 72)]
-
-
-@pytest.mark.parametrize(("steps", "is_new"), [("6/to/96", False), ("72/to/168", True)])
-def test_an_older_client_is_told_if_it_would_count_from_another_day(
-    lake, monkeypatch, steps, is_new
-):
-    request = stored(lake, [total(0, 0, step) for step in range(6, 241, 6)]) | {"step": steps}
-    sent, plan_from = [], kept.plan_from
-    monkeypatch.setattr(kept, "plan_from", lambda basis: sent.append(basis) or plan_from(basis))
-    lake.extract(request, reduce="daily-total/2d-total", partial=True)
-    assert (b"basis of format 6" in sent[0]) == is_new

@@ -1,19 +1,11 @@
 """Totals that are not what they seem: per day, emptied without notice, or coarsely packed."""
 
-import io
-
 import eccodes
-import msgspec
 import numpy as np
 import pytest
 
 import cubelake
-from cubelake.client.read.frames import FrameReader
-from cubelake.protocol.answer import Basis, Format4Basis
-from cubelake.protocol.tiles import TILES_HEADER
-from cubelake.reductions.planning import plan_reduction
 from tests import gribs
-from tests.frontends.conftest import Http
 from tests.reductions.test_meanings import BOX, POINT, by_day, field, load, total
 
 CELLS = 496
@@ -112,26 +104,6 @@ def test_the_packing_decides_how_far_a_total_may_fall(make_cluster, sealed):
     assert lake.extract(request | {"case": 8}).series()[0].values[1].tolist() == [0] * 81
     with pytest.raises(cubelake.BadRequest, match="more than its packing explains"):
         lake.extract(request | {"case": 12})
-
-
-def test_an_older_process_gets_only_plans_that_it_would_make_too(shared_cluster, lake):
-    def basis_of(reduce):
-        with Http(shared_cluster) as http:
-            body = {"request": request | {"reduce": reduce}, "partial": True}
-            answer = http.post("/v1/extract", json=body, headers={TILES_HEADER: "4"})
-        assert answer.ok, answer.text
-        reader = FrameReader(io.BytesIO(answer.content))
-        frames = [frame for frame, length in reader if reader.read(length) is not None]
-        return next(frame for frame in frames if isinstance(frame, Basis))
-
-    request = load(lake, "older", running(np.outer([1, 2], np.ones(CELLS)))) | {"feature": BOX}
-    assert type(basis_of("daily-sum")) is Format4Basis
-    request = load(lake, "newer", [balance(hours) for hours in (24, 48)])
-    newer = basis_of("daily-sum")
-    with pytest.raises(msgspec.ValidationError, match="needs a newer cubelake"):
-        msgspec.msgpack.decode(msgspec.msgpack.encode(newer), type=Basis | Format4Basis)
-    with pytest.raises(cubelake.Unavailable, match="must be upgraded"):
-        plan_reduction(Format4Basis(*msgspec.structs.astuple(newer)))
 
 
 def balance(hours):

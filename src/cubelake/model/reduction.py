@@ -20,7 +20,6 @@ EXCESSES = {"excess", "degree_days"}  # and of how far they lie beyond one
 INCOMPLETE = "incomplete"  # the reason that is given for a result that lacks steps or members
 UNCOVERED = "uncovered"  # and for an area that a grid covers in part, or not at all
 SHARE_COVERED = "share_covered"  # the key that then says how much
-NEEDS_FORMAT_5 = "this statistic needs format 5: finish the upgrade of {site}, or name other sites"
 
 
 class Mask(msgspec.Struct, frozen=True):

@@ -165,22 +165,6 @@ class Basis(msgspec.Struct, tag="basis"):
     lacking: bool = False  # some key that was asked for is not delivered
 
 
-class Format3Basis(Basis, tag="basis of format 3, which needs a newer cubelake"):
-    """A gateway of format 4 sends this, or a plain Basis, where such a process would agree."""
-
-
-class Format4Basis(Basis, tag="basis of format 4, which needs a newer cubelake"):
-    """One from which a process of format 4 makes the same plan."""
-
-
-class Format5Basis(Basis, tag="basis of format 5, which needs a newer cubelake"):
-    """One from which it would make another. Its error shows the tag."""
-
-
-class Format6Basis(Format5Basis, tag="basis of format 6, which needs a newer cubelake"):
-    """One from which a process of format 5 might make another plan."""
-
-
 class End(msgspec.Struct, tag="end"):
     sites: list[str]
     missing: list[Missing] = []
@@ -202,17 +186,7 @@ class Failure(msgspec.Struct, tag="failure"):
 Frame = SiteResult | Basis | Values | Partials | Messages | End | Failure
 decode_series = msgspec.msgpack.Decoder(list[SeriesRows]).decode
 _decode = msgspec.msgpack.Decoder(
-    PackedResult
-    | Basis
-    | Format3Basis
-    | Format4Basis
-    | Format5Basis
-    | Format6Basis
-    | Values
-    | Partials
-    | Messages
-    | End
-    | Failure
+    PackedResult | Basis | Values | Partials | Messages | End | Failure
 ).decode
 _decode_known = functools.lru_cache(16)(decode_series)
 KNOWN_BYTES = 1 << 19

@@ -59,7 +59,7 @@ class Request(msgspec.Struct, omit_defaults=True):
     as_of: dict[str, str] | None = None  # a mark for each site
     runs: tuple[dict[str, KeyValues], ...] = ()  # if any, `join` takes only these, in this order
     pooled: tuple[str, ...] = ()  # keys whose `all` means the members, for a statistic over them
-    # If any, a variable must fit one of these too. A gateway of format 4 would ignore them.
+    # If any, a variable must fit one of these too.
     only: tuple[dict[str, KeyValues], ...] = ()
     calendar_name: str = GREGORIAN.name  # in which `axes` and `valid` count
     written: dict[str, str] = {}  # `date` and `valid` as they were written, if those say less

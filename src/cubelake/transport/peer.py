@@ -30,7 +30,7 @@ from cubelake.transport.slices import SharedSlices
 from cubelake.transport.spreading import NAME_BYTES, PARTS, Gathering
 
 R = TypeVar("R")
-NOT_UNDERSTOOD = "ValidationError"  # begins the reply to a call that could not be decoded
+NOT_UNDERSTOOD = ("ValidationError", "the call needs format")  # begin such releases' replies
 _CALLS = attrgetter("calls")
 
 

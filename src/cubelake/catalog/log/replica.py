@@ -88,6 +88,7 @@ class Replica:
         self.view = View(self.state)  # perhaps a little behind; replaced with the state
         self.changed = asyncio.Event()  # set and replaced whenever the state moves
         self.checkpointed = 0  # the index of the store's checkpoint
+        self.migrated_at = 0  # the index of the entry that ended an older format, if applied here
         self.logged_bytes = 0  # applied since then
         self.replay_seconds = 0.0  # that applying them took, as it will for a gateway that starts
         self.last_step: float | None = None  # when one was last applied, by the monotonic clock
@@ -552,6 +553,8 @@ class Replica:
         for index, entry in enumerate(entries, first):
             if index == state.index + 1:
                 began = (clock := runtime().thread_clock())()
+                if state.tables.format < FORMAT:
+                    self.migrated_at = index
                 try:
                     outcomes = apply_entry(state, entry)
                 except HalfApplied as error:

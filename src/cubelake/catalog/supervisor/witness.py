@@ -46,7 +46,7 @@ class Supervisors:
         voters = {peer: one for peer, one in answers if one and one.phase == "voting"}
         self._confirmed_at = began if any(one.confirmed for one in voters.values()) else -math.inf
         new = {peer: one.turn for peer, one in voters.items() if one.turn and not one.confirmed}
-        if len(new) < len(voters):  # A supervisor of an older release has no turn, and cannot tell.
+        if len(new) < len(voters):
             self._no_restart_at = began
         elif new:
             self._restart_seen_at = runtime().monotonic()

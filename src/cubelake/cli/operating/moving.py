@@ -12,7 +12,7 @@ from cubelake.config import LakeConfig
 from cubelake.deploy.bundles import Federation, next_config, write_federation
 from cubelake.deploy.description import Description, read_description
 from cubelake.deploy.earlier import running_config
-from cubelake.errors import BadRequest, NotFound, Unavailable
+from cubelake.errors import BadRequest, Unavailable
 from cubelake.local.control import call_gateway
 from cubelake.protocol.moves import MOVE_PATH, MOVED_TO, MoveOrder
 
@@ -93,8 +93,6 @@ def tell_gateways(
         wait = STOPPED_WAIT if gateway.name in stopped else ANSWER_WAIT
         try:
             send_order(config, folder, gateway, MOVE_PATH, order, wait)
-        except NotFound as error:
-            raise BadRequest(f"{gateway.name} runs an earlier release: upgrade it first") from error
         except Unavailable as error:
             if gateway.name in stopped:
                 continue

@@ -11,6 +11,7 @@ from cubelake.client.net.connection import NETWORK_ERRORS, Endpoint
 from cubelake.client.net.lateness import Lateness, Overtaken
 from cubelake.errors import CubelakeError, Overloaded, Problem, Unauthorized, Unavailable
 from cubelake.model.arrays import Buffer
+from cubelake.protocol.formats import FORMAT, FORMAT_HEADER
 from cubelake.protocol.tiles import (
     CALENDARS_HEADER,
     MAPS_HEADER,
@@ -64,7 +65,7 @@ class Exchange:
             raise self._lost(error) from error
         http = self._connection.http
         http.putrequest(method, endpoint.prefix + target)
-        reads = {TILES_HEADER: str(NEWEST_TILES)}
+        reads = {FORMAT_HEADER: str(FORMAT), TILES_HEADER: str(NEWEST_TILES)}
         reads |= dict.fromkeys((STRAYS_HEADER, CALENDARS_HEADER, MAPS_HEADER), "1")
         for name, value in {**headers, **reads}.items():
             http.putheader(name, value)

@@ -25,9 +25,6 @@ from cubelake.model.reduction import Mask, Reduction
 from cubelake.protocol.answer import (
     Basis,
     End,
-    Format4Basis,
-    Format5Basis,
-    Format6Basis,
     SiteResult,
     frame_head,
 )
@@ -285,8 +282,7 @@ def _basis(request: query.Request, results: list[SiteResult], ruling: Ruling) ->
     bare = [msgspec.structs.replace(untold(own), cells={}, alternatives={}) for own in results]
     points = is_points(request.feature) and not request.interpolation
     facts = ruling.omitted, ruling.last_known, lacks_fields(ruling.missing)
-    kind = Format5Basis if request.reduce.needs_format_5 else Format4Basis
-    return kind(request.reduce, points, bare, *facts)
+    return Basis(request.reduce, points, bare, *facts)
 
 
 def _checked_and_packed(request: query.Request, basis: Basis, settled: bool) -> bytes:
@@ -315,10 +311,6 @@ def _sites_can_blend(basis: Basis) -> bool:
 
 def _plan_round(request: query.Request, basis: Basis, packed: bytes) -> _Round:
     plan = plan_from(packed)
-    if plan.needs_format_5 or plan.needs_format_6:
-        kind = Format6Basis if plan.needs_format_6 else Format5Basis
-        basis = kind(*msgspec.structs.astuple(basis))
-        packed = pack_basis(basis)
     names = getattr(request.feature, "regions", None)
     missing = [*incomplete_results(plan), *uncovered_regions(plan, basis, names)]
     work = {result.site: work_of(plan, result) for result in basis.site_results}

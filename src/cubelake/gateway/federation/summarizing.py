@@ -65,7 +65,7 @@ class Summary(msgspec.Struct):
     simulation_of: dict[str, str] = {}
     wholes: list[StreamListing] = []
     projects: dict[str, Owner] = {}  # by stream, of those that have one
-    reaches: dict[str, StreamReach] = {}  # by stream. A release without format 5 gives none.
+    reaches: dict[str, StreamReach] = {}  # by stream
 
 
 class Summarize(Call[Summary]):

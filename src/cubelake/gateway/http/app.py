@@ -2,7 +2,7 @@
 
 import logging
 
-from aiohttp import web
+from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
 from cubelake.errors import BadRequest, CubelakeError, Problem
@@ -29,6 +29,8 @@ from cubelake.gateway.http.common import (
 )
 from cubelake.gateway.http.observing import add_id_and_timings, observe
 from cubelake.host.process import request_id
+from cubelake.protocol.formats import FORMAT, FORMAT_HEADER
+from cubelake.protocol.tiles import TILES_HEADER
 from cubelake.transport import LongLink
 from cubelake.transport.encrypted import Encrypted
 
@@ -56,6 +58,20 @@ async def answer_errors(request: web.Request, handler: Handler) -> web.StreamRes
         return refusal(CubelakeError(f"the gateway failed; its log has request {request_id.get()}"))
 
 
+@web.middleware
+async def refuse_other_clients(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """An earlier release's client names no format, and is known by having no User-Agent either."""
+    headers = request.headers
+    is_earlier = TILES_HEADER in headers and hdrs.USER_AGENT not in headers
+    if headers.get(FORMAT_HEADER, "" if is_earlier else str(FORMAT)) != str(FORMAT):
+        raise BadRequest(
+            f"the lake runs format {FORMAT}, and this client is of"
+            " another: upgrade it with pip to the lake's release, and the same program will work."
+            " A program that reads frames itself must send a User-Agent"
+        )
+    return await handler(request)
+
+
 async def ask_for_bbr(request: web.Request, response: web.StreamResponse) -> None:
     """An analyst may be as far away as another site."""
     LongLink.under(request.transport)
@@ -69,7 +85,7 @@ async def close_if_worn(request: web.Request, response: web.StreamResponse) -> N
 
 
 def make_app(gateway: Gateway) -> web.Application:
-    middlewares = [observe, answer_errors, catch_up_first]
+    middlewares = [observe, answer_errors, refuse_other_clients, catch_up_first]
     app = web.Application(middlewares=middlewares, client_max_size=MOST_JSON_BYTES)
     app[GATEWAY], app[ANONYMOUS] = gateway, AnonymousConnections()
     app.on_response_prepare.extend([add_id_and_timings, ask_for_bbr, close_if_worn])

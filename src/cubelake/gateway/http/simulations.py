@@ -4,11 +4,8 @@ from typing import Annotated
 
 import msgspec
 from aiohttp import web
-from msgspec.structs import replace
 
 from cubelake.gateway.http.common import GATEWAY, authorize, read_query, reply
-from cubelake.protocol.simulations import Simulations
-from cubelake.protocol.tiles import CALENDARS_HEADER, TILES_HEADER
 
 routes = web.RouteTableDef()
 
@@ -29,11 +26,4 @@ async def simulations(request: web.Request) -> web.Response:
             listed = await gateway.threads.run(survey.one, asked.name)
         else:
             listed = await gateway.threads.run(survey.listing, asked.search, asked.limit)
-        is_older = TILES_HEADER in request.headers and CALENDARS_HEADER not in request.headers
-        return reply(_without_calendars_dates(listed) if is_older else listed)
-
-
-def _without_calendars_dates(listed: Simulations) -> Simulations:
-    """An older client shows no times of a simulation that is not `dated`."""
-    shown = [replace(one, dated=False) if one.calendar else one for one in listed.simulations]
-    return replace(listed, simulations=shown)
+        return reply(listed)

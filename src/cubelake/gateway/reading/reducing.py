@@ -38,7 +38,7 @@ from cubelake.protocol.job import PartialHead
 from cubelake.reductions import wire
 from cubelake.reductions.aggregator import VALUES, seconds_a_value
 from cubelake.reductions.cascade import DEEP_RUN_STEPS, RUN_STEPS, Cascade, Columns, Ground, Program
-from cubelake.reductions.planning.kept import agreed_plan, is_among, planning_size
+from cubelake.reductions.planning.kept import is_among, plan_from, planning_size
 from cubelake.reductions.planning.portions import Portion, work_of
 
 PORTION_SECONDS = 0.1  # of work, after which other analysts get their turn
@@ -149,7 +149,7 @@ class Reducer:
     def _work(self, inputs: ReductionInputs) -> _Work:
         if not is_among(self._plan.site_result, inputs.basis):
             raise Unavailable("the reduction was planned for other fields")
-        plan, flows = agreed_plan(inputs.basis), {}
+        plan, flows = plan_from(inputs.basis), {}
         for number, flow in enumerate(plan.distributed):
             if read := self._reads.get(flow.grid):
                 ranges, program = as_ranges(read.call.ranges), flow.program

@@ -13,14 +13,12 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import OPEN, AddFacts, Commit, EndNewness, Learn
-from cubelake.catalog.runs.publications import SingleRun
+from cubelake.catalog.records import AddFacts, Commit, EndNewness, Learn
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.flow.tasks import answers_from
 from cubelake.gateway.federation.asking import Asker
 from cubelake.gateway.runs.access import require_owner
-from cubelake.gateway.runs.calls import Run
 from cubelake.gateway.runs.spreading import Spreader
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes
@@ -40,12 +38,6 @@ class FindOwners(Call[dict[str, Holder]]):
     """Asks for the owner of each of these default names that the site has."""
 
     names: list[str]
-
-
-class FindStarts(Call[list[tuple[Run, bool]]]):
-    """A gateway of format 4 asks which of these forecasts the site has, and has published."""
-
-    starts: list[Run]
 
 
 class Reserve(Call[bool]):
@@ -95,7 +87,6 @@ class Registry:
         self._without_projects: set[str] = set()  # the other sites that were heard to know none
         self.handlers: Handlers = {
             FindOwners: self._find_owners,
-            FindStarts: self._find_starts,
             Reserve: self._reserve,
         }
 
@@ -231,14 +222,6 @@ class Registry:
             elif project is None and (former := view.forgotten_projects(name)):
                 found[name] = Holder(min(former), [])
         return found
-
-    async def _find_starts(self, call: FindStarts, body: memoryview) -> list[tuple[Run, bool]]:
-        view = await self._catalog.current()
-        return [
-            (start, (view.owner_by_name(name) or OPEN).published)
-            for start in call.starts
-            for name in sorted(view.names_of(start.project, SingleRun(start.name, start.base)))
-        ]
 
     async def _reserve(self, call: Reserve, body: memoryview) -> bool:
         await self._catalog.current()

@@ -6,15 +6,10 @@ import threading
 import msgspec
 from cachetools import LRUCache, cached
 
-from cubelake.errors import Unavailable
 from cubelake.flow.effort import Size
 from cubelake.model.reduction import Reduction
 from cubelake.protocol.answer import (
     Basis,
-    Format3Basis,
-    Format4Basis,
-    Format5Basis,
-    Format6Basis,
     SiteResult,
 )
 from cubelake.query.completeness.runs import untold
@@ -23,28 +18,12 @@ from cubelake.reductions.planning.flows import ReductionPlan, make_plan
 KEPT_FIELDS = 500_000  # Each takes about 150 bytes.
 LARGE_PLAN = 1_000_000  # fields, counted once for each window
 A_SERIES, A_PLAN = 20, 1000  # take as much memory as so many fields
-_decode = msgspec.msgpack.Decoder(
-    Basis | Format3Basis | Format4Basis | Format5Basis | Format6Basis
-).decode
+_decode = msgspec.msgpack.Decoder(Basis).decode
 
 
 def plan_reduction(basis: Basis) -> ReductionPlan:
     """Raises BadRequest if the stages make no sense for these fields. Do not change the plan."""
-    return agreed_plan(pack_basis(basis))
-
-
-def agreed_plan(packed_basis: bytes) -> ReductionPlan:
-    """As `plan_from`, for a basis from another process, which must have made the same plan."""
-    plan = plan_from(packed_basis)
-    for is_needed, kind, number in (
-        (plan.needs_format_6, Format6Basis, 6),
-        (plan.needs_format_5, Format5Basis, 5),
-    ):
-        if is_needed and not isinstance(_decode(packed_basis), kind):
-            raise Unavailable(
-                f"this statistic needs format {number}: the gateway asked must be upgraded"
-            )
-    return plan
+    return plan_from(pack_basis(basis))
 
 
 def planning_size(reduction: Reduction, results: list[SiteResult]) -> Size:

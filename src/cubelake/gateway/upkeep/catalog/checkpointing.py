@@ -1,4 +1,7 @@
-"""A checkpoint when the log has grown as large as the state, or a node may have lost its copy."""
+"""A checkpoint when the log has grown as large as the state, or a node may have lost its copy.
+
+One also follows a migration, so that no older entry is replayed again.
+"""
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.membership.nodes import Nodes
@@ -36,7 +39,7 @@ class Checkpointer:
             or catalog.replay_seconds > LONGEST_REPLAY
             or catalog.logged_bytes > max(MOST_BYTES, self._last_bytes)
         )
-        if routine or owed:
+        if routine or owed or catalog.checkpointed < catalog.migrated_at:
             self._last_bytes = await catalog.checkpoint()
             self.owed -= owed
             self._rests_until = runtime().monotonic() + 10 * (runtime().monotonic() - began)
