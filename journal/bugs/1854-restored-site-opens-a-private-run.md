@@ -1,6 +1,6 @@
 # A site restored from before the first project opens a private run's step
 
-**Status.** Fixed. Open: the cost below, while no other site answers.
+**Status.** Fixed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -10,7 +10,8 @@
 
 **Fix.** A catalog that knows no project records which of its node processes ran when it last knew that no other site has one. It believes that only while one of those processes still runs, and otherwise hears from every site again. The first try did so after each gateway's start. Then one gateway's restart during another site's outage hid an admin's new run from every reader, in a lake that never had a project.
 The second waited for every other site, so one dead site hid new runs after any reboot, and their jobs got `Forbidden`. Since the first project needs every site's consent, the word of one site that is in service and is itself sure is now enough, and a job is told to wait. If no such site answers, a reboot and a restore cannot be told apart. The run then stays hidden, which ends by itself, while a leak does not.
+Such an upload is [now refused](../no-project-in-doubt.md) instead, so nothing is hidden.
 
-**Cost.** In a lake without projects, after all of a site's nodes have stopped, a run that an admin of every site begins there without a `project` is hidden from readers until it has heard from one site that kept running, or from all. The project `-` or `never_restored` avoids that. Such a lake also logs one entry for each start of a node.
+**Cost.** In a lake without projects, after all of a site's nodes have stopped, an admin of every site must give a new run there a `project` or `-`, until the site has heard from one that kept running, or from all. `never_restored` avoids that. Such a lake also logs one entry for each start of a node.
 
-**Tests.** `tests/security/test_restored_sites.py`. What remains is a test in `tests/security/test_open_limits.py`, which is expected to fail.
+**Tests.** `tests/security/test_restored_sites.py`.

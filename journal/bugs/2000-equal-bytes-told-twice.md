@@ -1,6 +1,6 @@
 # 2000. Equal bytes told twice
 
-**Status.** Fixed if the two sites saved the same fields for the step. Open if one saved only a part, as in [1709](1709-lost-or-expired-field-counts-as-different.md), or once the stream has had 1,024 more expiries.
+**Status.** Fixed if the two sites saved the same fields for the step, or if one call hid both versions and neither has expired. Open if one has expired and the other site saved only a part of its step, as in [1709](1709-lost-or-expired-field-counts-as-different.md), or once the stream has had 1,024 more expiries.
 
 **Found by.** A model reproducing earlier suspicions.
 
@@ -10,6 +10,7 @@
 
 **Fix.** A field that was saved unseen is compared with the other site's expired step by its checksum, and the two versions are noted as equal. A subscriber that comes first has the site do so at once.
 If both have expired, the subscriber's gateway compares the two checksums. For that, a stream notes which sites were silent when it saved a step, since bytes that are saved again after a known expiry are news.
+Hidden fields stay on disk until they expire, so a site now sends their digests with the step's checksum, and they are compared one by one. [What is left](../what-sites-cannot-know.md#bytes-that-have-expired) needs the digests of expired fields.
 
 **Cost.** One comparison before a step that follows another site's expired version. A stream keeps two numbers for each outage of another site during which it was written.
 

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `test_a_run_that_was_once_in_doubt_hides_no_later_one` in `tests/security/test_restored_sites.py`.
+**Tests.** `test_a_restarted_site_asks_for_no_project_once_it_has_heard_the_others` in `tests/security/test_restored_sites.py`.

@@ -1,6 +1,6 @@
 # 2858. A new grant revives an older token
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the fixes of rights.
 
@@ -8,8 +8,8 @@
 
 **Cause.** Such a token names no grant. `with_grants_named` in `security/claims.py` takes it to come from all the present grants, and no sign-in has ruled out the new one.
 
-**Fix.** None has been tried.
+**Fix.** Such a token counts as coming from the grants that its issuer is recorded to have or to have lost. Only if there is no such record does it count as coming from all, which are then recorded.
 
-**Cost.** None.
+**Cost.** Each call with such a token looks through the site's revocations.
 
-**Tests.** `test_a_grant_to_another_group_revives_no_token` in `tests/security/test_lost_grants.py` is expected to fail. It covers the token, and not the mirror.
+**Tests.** `test_a_grant_to_another_group_revives_no_token` in `tests/security/test_lost_grants.py`. A mirror's owner goes through the same function.

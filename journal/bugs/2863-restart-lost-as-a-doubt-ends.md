@@ -9,7 +9,8 @@
 **Cause.** The restart went into the record of the doubt, just after that had been joined to the run's own.
 
 **Fix.** A restart of a run in doubt looks for the run again once it is recorded. If the owner has been settled meanwhile, it is done again, which is safe.
+That has since been replaced: a run that is stored in doubt takes no restart. See [the design](../no-project-in-doubt.md).
 
-**Cost.** One more call to each site for such a restart.
+**Cost.** None.
 
 **Tests.** `tests/simulation/doubt_scenes.py`.

@@ -9,7 +9,8 @@
 **Cause.** The declaration went into the record of the doubt, just after that had been joined to the run's own.
 
 **Fix.** As for a restart. `withdraw` and `extend` held in 30 such races. `publish`, `reinstate` and takeovers were not tried.
+That has since been replaced: a run that is stored in doubt takes no declaration. See [the design](../no-project-in-doubt.md).
 
-**Cost.** One more call to each site for such a declaration.
+**Cost.** None.
 
 **Tests.** `tests/simulation/doubt_scenes.py`.

@@ -1,6 +1,6 @@
 # 2865. A restart is lost at a silent site whose doubt has ended
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the fixes of runs in doubt.
 
@@ -8,8 +8,8 @@
 
 **Cause.** Facts that reach the record of a doubt after it has been joined to the run's own are never carried over. The fix of [2863](2863-restart-lost-as-a-doubt-ends.md) covers only sites that answer.
 
-**Fix.** None has been tried. The catalog could join such facts as they come, which would also replace the fixes of 2863 and 2864.
+**Fix.** [No step is saved without its project](../no-project-in-doubt.md) any more, and a run that is stored in doubt takes no restart.
 
 **Cost.** None.
 
-**Tests.** `tests/simulation/open_doubt_scenes.py` is expected to fail.
+**Tests.** `tests/simulation/project_scenes.py` and `tests/simulation/doubt_scenes.py`.

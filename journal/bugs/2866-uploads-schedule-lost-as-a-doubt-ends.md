@@ -1,6 +1,6 @@
 # 2866. An upload's schedule is lost as the doubt about its run ends
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the fixes of runs in doubt.
 
@@ -8,8 +8,8 @@
 
 **Cause.** It seems to be that of [2864](2864-declaration-lost-as-a-doubt-ends.md), whose fix covers only `declare`.
 
-**Fix.** None has been tried. See [2865](2865-restart-lost-at-a-silent-site-in-doubt.md).
+**Fix.** [No step is saved without its project](../no-project-in-doubt.md) any more, so no schedule enters the record of a doubt.
 
 **Cost.** None.
 
-**Tests.** None yet.
+**Tests.** `tests/simulation/project_scenes.py` and `tests/simulation/doubt_scenes.py`.

@@ -1,6 +1,9 @@
 """What a site's result tells the others of restarts."""
 
-from cubelake.gateway.coordinator.histories import Lag, lagging, uncompared
+import pytest
+
+from cubelake.errors import Unavailable
+from cubelake.gateway.coordinator.histories import Lag, lagging, refuse_two_owners
 from cubelake.gateway.reading.calls import Opened, ResultHistory, RunHistory
 from cubelake.gateway.reading.packing import pack
 from cubelake.gateway.reading.planning.history import history_of
@@ -22,7 +25,7 @@ def test_a_restart_is_told_even_if_the_new_run_has_not_reached_the_days_asked():
     assert [list(run.facts_applied) for run in history.runs] == [["orca"]]
 
 
-def test_a_site_in_doubt_must_hear_of_an_attempt_though_its_author_delivers_nothing():
+def test_steps_in_doubt_wait_for_an_attempt_though_its_author_delivers_nothing():
     """That attempt may have superseded the steps in doubt."""
 
     def opened(run, facts_applied):
@@ -30,7 +33,8 @@ def test_a_site_in_doubt_must_hear_of_an_attempt_though_its_author_delivers_noth
         return Opened(pack(SiteResult("site")), SiteCost(), 0, history=history)
 
     results = {"orca": opened(RunName(NAME, "?p"), {}), "lynx": opened(RUN, {"lynx": 1.0})}
-    assert lagging(results) == {"orca": [Lag(RUN, "lynx", in_doubt=True)]}
+    with pytest.raises(Unavailable, match="without knowing its project"):
+        refuse_two_owners(results, parse_request({"expver": NAME}))
 
 
 def test_a_site_that_delivers_a_joined_run_must_have_heard_of_its_attempts():
@@ -45,16 +49,3 @@ def test_a_site_that_delivers_a_joined_run_must_have_heard_of_its_attempts():
         return Opened(pack(plan.site_result), SiteCost(), 0, history=history)
 
     assert lagging({"orca": opened(orca), "lynx": opened(lynx)}) == {"orca": [Lag(RUN, "lynx")]}
-
-
-def test_an_answer_that_leaves_out_steps_in_doubt_is_marked_though_the_run_has_no_attempts():
-    """They may be on another grid, or have other bytes, than those that are delivered."""
-    orca = Site("orca")
-    orca.save(1, 1, projects=("p",), owner="?p")
-    request = parse_request({"expver": NAME, "number": "1", "date": date(1)})
-    plan = Planner(orca.view, "orca", request, 100).plan()
-    history = history_of(orca.view, orca.view.mark(), request, plan.site_result, plan.past)
-    opened = Opened(pack(plan.site_result), SiteCost(), 0, history=history)
-    assert [(one.reason, one.site) for one in uncompared("orca", opened)] == [
-        ("unreachable", "orca")
-    ]

@@ -8,11 +8,12 @@ from contextlib import closing
 
 import pytest
 
+from cubelake import Timeouts
 from cubelake.catalog.entries import decode_entry
 from cubelake.catalog.log.stalls import LONGEST_GAP
 from cubelake.catalog.records import NoteEdition
 from cubelake.config import save_config
-from cubelake.errors import BadRequest, Forbidden, Unauthorized
+from cubelake.errors import BadRequest, Forbidden, Unauthorized, Unavailable
 from cubelake.host.file_systems import IN_LOCAL_CLUSTER
 from cubelake.protocol.api import Access
 from tests.lake import Simulation, eventually
@@ -92,17 +93,18 @@ def notes_of_editions(cluster, after=0):
     return [one for (e,) in entries for one in decode_entry(e) if isinstance(one, NoteEdition)]
 
 
-def test_a_new_site_keeps_a_run_private_until_it_has_reached_the_others(make_cluster):
+def test_a_new_site_opens_no_run_before_it_has_reached_the_others(make_cluster):
     cluster = make_cluster(nodes=1)
     outsider = cluster.connect().issue_token("outsider", "read")["token"]
     cluster.connect().ingest(RUN.steps([0]), project="p1")
     cluster.stop(FIRST)
     cluster.configure(sites=["orca"], nodes=1, gateways=1)
     cluster.start(*cluster.names("orca"))
-    (access,) = cluster.connect("orca").ingest(RUN.steps([1])).access.values()
-    assert not access.open
+    with pytest.raises(Unavailable, match="name the `project`"):
+        cluster.connect("orca", timeouts=Timeouts(retry=0)).ingest(RUN.steps([1]))
     cluster.start(FIRST)
-    eventually(lambda: cluster.connect("orca").status()["projects"][0]["project"] == "p1")
+    (access,) = cluster.connect("orca").ingest(RUN.steps([1])).access.values()
+    assert access == Access("p1", open=False)
     assert not cluster.connect("orca", token=outsider).simulations().simulations
 
 
@@ -210,7 +212,10 @@ def test_a_member_who_names_no_project_opens_nothing(cluster):
         assert access == Access()
 
     cluster.stop(*cluster.names("orca", "gateway"))
-    (name,) = member.ingest(parted.steps([0])).access
+    hasty = cluster.connect("kestrel", timeouts=Timeouts(retry=0)).with_token(token)
+    with pytest.raises(Unavailable, match="name the `project`"):
+        hasty.ingest(parted.steps([0]))
+    (name,) = member.ingest(parted.steps([0]), project="p1").access
     cluster.start(*cluster.names("orca", "gateway"))
     private = [Access("p1", open=False)]
     eventually(lambda: member.simulations(name=name).simulations[0].access == private)

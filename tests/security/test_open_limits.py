@@ -4,7 +4,6 @@ import pytest
 
 from cubelake.security import tokens
 from tests.client.test_grid_files import csv_file, field
-from tests.lake import Simulation
 from tests.security.test_federation import init
 from tests.security.test_issuers import token_from, works
 from tests.security.test_redeploying import hosts, site
@@ -44,13 +43,3 @@ def test_older_tokens_end_with_an_admin_who_left_no_trace(make_cluster):
     older = lake.with_token(tokens.issue(cluster.config.secret(), "spare", "admin", lifetime=600))
     lake.revoke(subject="eve")
     assert not works(older)
-
-
-@is_open("a site that hears no other cannot tell a reboot from a restore")
-def test_a_new_run_is_open_after_a_reboot_while_the_only_other_site_is_down(make_cluster):
-    cluster, run = make_cluster(sites=["kestrel", "orca"], nodes=1, copies=1), Simulation()
-    ana, _ = token_from(lake := cluster.connect("kestrel"), "ana", "read")
-    cluster.stop(*cluster.names())
-    cluster.start(*cluster.names("kestrel"))
-    lake.ingest(run.steps([0]))
-    assert ana.download(run.request([0]), partial=True)

@@ -33,6 +33,11 @@ def wait_until_none_is_new(cluster):
     )
 
 
+def refuse(cluster, site, steps):
+    with pytest.raises(cubelake.Unavailable, match="Nothing was saved: name the `project`"):
+        cluster.connect(site, timeouts=cubelake.Timeouts(retry=0)).ingest(steps)
+
+
 def test_a_site_that_is_restored_from_before_the_first_project_opens_no_run(make_cluster, tmp_path):
     cluster, run = make_cluster(sites=["kestrel", "orca"], nodes=1, copies=1), Simulation()
     ana, _ = token_from(lake := cluster.connect("kestrel"), "ana", "read")
@@ -49,7 +54,7 @@ def test_a_site_that_is_restored_from_before_the_first_project_opens_no_run(make
         shutil.copytree(tmp_path / folder.name, folder)
     cluster.start(*names)
     lake.maintenance("kestrel", end=True, stopped=["orca"])
-    lake.ingest(run.steps([1]))
+    refuse(cluster, "kestrel", run.steps([1]))
     assert not ana.download(run.request([1]), partial=True)
 
 
@@ -76,9 +81,11 @@ def test_a_restored_site_opens_no_run_of_which_another_has_only_the_record(make_
         shutil.copytree(tmp_path / folder.name, folder)
     cluster.start(*names)
     lake.maintenance("kestrel", end=True, stopped=["orca"])
-    lake.ingest(run.steps([1]))
+    refuse(cluster, "kestrel", run.steps([1]))
     cluster.start(*cluster.names("orca"))  # It sends the records of its later runs first.
-    eventually(lambda: "p1" in projects_at("kestrel"), 60)
+    patient = cubelake.Timeouts(retry=60)
+    (access,) = cluster.connect("kestrel", timeouts=patient).ingest(run.steps([1])).access.values()
+    assert access.project == "p1"
     lake.ingest(run.steps([2]), project="p1")
     assert not ana.download(run.request([1, 2]), partial=True)
 
@@ -107,23 +114,22 @@ def test_one_sites_word_shows_a_restarted_one_that_the_lake_has_no_project(make_
     assert ana.download(run.request([0]), partial=True)
 
 
-def test_a_job_is_told_to_wait_for_a_run_that_a_restarted_site_cannot_yet_open(make_cluster):
+def test_a_restarted_site_that_hears_no_other_hides_no_new_run(make_cluster):
     cluster, run = make_cluster(sites=["kestrel", "orca"], nodes=1, copies=1), Simulation()
-    lake = cluster.connect("kestrel")
-    token = lake.issue_token("job", "write", "kestrel")["token"]
-    hasty = cluster.connect("kestrel", timeouts=cubelake.Timeouts(retry=0)).with_token(token)
+    ana, _ = token_from(lake := cluster.connect("kestrel"), "ana", "read")
+    job = lake.with_token(lake.issue_token("job", "write", "kestrel")["token"])
     wait_until_none_is_new(cluster)
     cluster.stop(*cluster.names())
     cluster.start(*cluster.names("kestrel"))
-    lake.ingest(run.steps([0]))
-    with pytest.raises(cubelake.Unavailable, match="once that site answers"):
-        hasty.ingest(run.steps([1]))
-    cluster.start(*cluster.names("orca"))
-    lake.with_token(token).ingest(run.steps([1]))
-    run.check_readable(hasty, [0, 1])
+    eventually(lake.status)
+    refuse(cluster, "kestrel", run.steps([0]))
+    assert not lake.download(run.request([0]), partial=True)
+    lake.ingest(run.steps([0]), project="-")
+    job.ingest(run.steps([1]))
+    assert len(ana.download(run.request([0, 1], ["2t"], site="kestrel")).messages()) == 2
 
 
-def test_a_run_that_was_once_in_doubt_hides_no_later_one(make_cluster):
+def test_a_restarted_site_asks_for_no_project_once_it_has_heard_the_others(make_cluster):
     cluster = make_cluster(sites=["kestrel", "orca"], nodes=1, copies=1)
     ana, _ = token_from(lake := cluster.connect("kestrel"), "ana", "read")
     first, later = Simulation("0001"), Simulation("0002")
@@ -131,7 +137,7 @@ def test_a_run_that_was_once_in_doubt_hides_no_later_one(make_cluster):
     cluster.stop(*cluster.names())
     before = stored_tables(cluster, "kestrel").acquainted_with
     cluster.start(*cluster.names("kestrel"))
-    lake.ingest(first.steps([0]))
+    lake.ingest(first.steps([0]), project="-")
     cluster.start(*cluster.names("orca"))
     eventually(lambda: ana.download(first.request([0]), partial=True))
     eventually(lambda: stored_tables(cluster, "kestrel").acquainted_with - before)

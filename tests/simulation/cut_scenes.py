@@ -251,34 +251,19 @@ def a_restart_spares_what_its_attempt_sent_again_though_nobody_reaches_the_uploa
 
 
 @scene()
-def a_restart_spares_equal_bytes_that_were_saved_in_doubt(cluster):
-    _, orca, lynx = start(cluster)
-    lynx.ingest(Simulation("0002").field(0), project="ice")
-    openly = cluster.connect("lynx", token=lynx.issue_token("job", "write", "lynx")["token"])
-    cut(cluster, "orca", "kestrel")  # The doubt lasts until every site has answered.
-    orca.ingest(OLD.steps([0]), attempt=1)
-    openly.ingest(OLD.field(0) + NEW.field(0, "msl"), attempt=2)
-    OLD.restart(lynx, 0, attempt=2)
-    heal(cluster, "lynx", "orca")
-    heal(cluster, "kestrel")
-    assert read(orca, site="orca")[0] == {OLD.field(0)}
-    assert read(orca) == ({OLD.field(0), NEW.field(0, "msl")}, [])
-
-
-@scene()
-def a_version_keeps_its_attempt_when_its_rivals_doubt_ends(cluster):
+def an_answer_that_is_partial_for_a_silent_sites_rival_stays_so_in_its_snapshot(cluster):
     kestrel, orca, lynx = start(cluster)
-    lynx.ingest(Simulation("0002").field(0), project="ice")
     cut(cluster, "orca")
-    orca.ingest(OLD.steps([0]), attempt=1, project="ice")
-    lynx.ingest(NEW.steps([0]), attempt=2)
-    kestrel.ingest(NEW.steps([1]), attempt=2)
-    cut(cluster, "lynx")
-    heal(cluster, "orca", "kestrel")
-    heal(cluster, "lynx")
-    assert_rivals(kestrel)
-    OLD.restart(kestrel, 0, attempt=2)
-    assert read(kestrel) == ({NEW.field(0), NEW.field(0, "msl")}, [])
+    orca.ingest(OLD.field(0))
+    lynx.ingest(NEW.field(0))
+    request = OLD.in_full([0], ["2t"])
+    unaware = kestrel.download(request)
+    heal(cluster, "orca")
+    cut(cluster, "orca")
+    first = kestrel.download(request, partial=True)
+    again = kestrel.download(request, partial=True, as_of=first.snapshot)
+    assert first.partial and (again.missing, again.snapshot) == (first.missing, first.snapshot)
+    assert not kestrel.download(request, partial=True, as_of=unaware.snapshot).partial
 
 
 @scene()

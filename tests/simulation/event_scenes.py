@@ -2,6 +2,7 @@
 
 import functools
 import time
+from collections import Counter
 
 import pytest
 
@@ -48,6 +49,26 @@ def versions_that_one_restart_hid_are_told_by_their_bytes(cluster, how):
     heal(cluster, "orca")
     due = [("step", True), ("withdrawn", True)] * (1 if how == "equal" else 2)
     assert of_day_1(orca) == of_day_1(orca, position) == due
+
+
+@scene("before", "behind")
+def equal_fields_that_one_restart_hid_are_told_once_whatever_came_with_them(cluster, how):
+    """Orca saves its step before the cut or behind it. Lynx repeats one field and changes one."""
+    _, orca, lynx = start(cluster)
+    orca.ingest(OLD.field(0))
+    cut(cluster, *["orca"] * (how == "behind"))
+    orca.ingest(OLD.steps([1], ["2t", "msl", "10u"]))
+    cut(cluster, "orca")
+    lynx.ingest(OLD.field(1) + NEW.field(1, "msl"))
+    OLD.restart(lynx, 1, 2)
+    heal(cluster, "orca")
+    told = Counter(
+        param
+        for event in orca.subscribe(RUN, timeout=2)
+        for param in event.key["param"].split("/")
+        if event.key["date"] == "19900102" and event.kind != "withdrawn"
+    )
+    assert told == {"167": 1, "151": 2, "165": 1}
 
 
 @scene()

@@ -14,7 +14,7 @@ from cubelake.errors import Unavailable
 from cubelake.gateway.replication.target import Drawer
 from tests.lake import Simulation, eventually
 from tests.simulation.drain_scenes import also_with_late_reloads, deploy
-from tests.simulation.mirror_scenes import TWO, WHOLE, catch_up, fields, held, user
+from tests.simulation.mirror_scenes import TWO, WHOLE, catch_up, fields, held
 from tests.simulation.scenes import scene_in
 from tests.simulation.site_scenes import RIVAL, RUN, start, trouble
 
@@ -96,25 +96,6 @@ def an_order_extends_a_run_though_anothers_calendar_lacks_its_dates(cluster):
     lynx.ingest(Simulation("0002").steps([0]))
     lynx.mirror({"expver": "all", "date": "19900101/19900230"}, "lynx", "300d")
     assert days_left(lynx.ingest(RUN.steps([0]), set=keys, expires="1h")) == [300]
-
-
-@scene("before", "after")
-def a_mirror_keeps_steps_whose_project_is_in_doubt_if_it_is_ordered(cluster, how):
-    orca, lynx = start(cluster, TWO)
-    ana = user(cluster, lynx, "ana", projects=["p1", "p2"])
-    bob = user(cluster, lynx, "bob", projects=["p1"])
-    cluster.links.cut(*TWO)
-    time.sleep(5)
-    orca.ingest(RUN.steps([1]), project="p1")
-    if how == "before":
-        bob.mirror(WHOLE, "lynx", "1y")
-    ana.ingest(RUN.steps([0]), expires="30s")
-    assert not held(bob)
-    if how == "after":
-        bob.mirror(WHOLE, "lynx", "1y")
-    cluster.links.heal(*TWO)
-    time.sleep(60)
-    assert held(bob) == fields(RUN, [0, 1])
 
 
 @scene("extend", "replay", "mirror", "extend and a restart")

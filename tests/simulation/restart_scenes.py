@@ -1,5 +1,6 @@
 """A restart hides no member, forecast or run that it did not name. See scenes.py."""
 
+import asyncio
 import functools
 import time
 
@@ -7,8 +8,9 @@ import eccodes
 import pytest
 
 from cubelake.errors import BadRequest, Unavailable
+from cubelake.gateway.ingest.committing.commit import Committer
 from tests.lake import Simulation, when
-from tests.simulation.cut_scenes import NEW, OLD, cut, heal
+from tests.simulation.cut_scenes import NEW, OLD, cut, heal, read
 from tests.simulation.scenes import scene_in
 from tests.simulation.site_scenes import start
 
@@ -118,3 +120,24 @@ def a_run_that_was_moved_and_restarted_from_its_beginning_shows_its_interval_ane
     lake.ingest(NEW.steps(range(0, 12, 2)), attempt=2)
     time.sleep(5)
     assert len(lake.download(run | {"date": "all", "param": "2t"}).messages()) == 6
+
+
+@scene()
+def a_restarted_job_gets_no_conflict_from_a_site_that_has_yet_to_hear(cluster):
+    """Its site hears of the restart just after it has compared the step with the third site."""
+    kestrel, orca, lynx = start(cluster)
+    lynx.ingest(OLD.steps([0]), attempt=1)
+    kestrel.ingest(OLD.steps([1]), attempt=1)
+    cut(cluster, "lynx")
+    OLD.restart(lynx, 1, attempt=2)
+    compare = Committer._rivals
+
+    async def once_the_restart_is_heard(self, *arguments):
+        Committer._rivals = compare
+        cluster.links.heal("lynx", "orca")
+        await asyncio.sleep(15)
+        return await compare(self, *arguments)
+
+    Committer._rivals = once_the_restart_is_heard
+    cluster.connect("orca").ingest(NEW.steps([1]), attempt=2)
+    assert read(orca, day=1) == ({NEW.field(1), NEW.field(1, "msl")}, [])

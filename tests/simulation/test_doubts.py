@@ -1,16 +1,12 @@
-"""A call holds though the doubt about its run's project ends while it runs."""
+"""No upload is saved without its project, and those that once were stay whole and private."""
 
-from tests.as_a_user import open_bug
+import pytest
+
 from tests.simulation.scenes import failures_of
 
 
-def test_each_scene():
-    failures = failures_of("tests.simulation.doubt_scenes")
+@pytest.mark.parametrize("module", ["project_scenes", "doubt_scenes"])
+def test_each_scene(module):
+    failures = failures_of(f"tests.simulation.{module}")
     assert failures
     assert not any(failures.values()), "\n".join(filter(None, failures.values()))
-
-
-@open_bug(2865)
-def test_a_restart_reaches_a_site_whose_doubt_has_ended():
-    [failure] = failures_of("tests.simulation.open_doubt_scenes").values()
-    assert not failure, failure

@@ -216,15 +216,10 @@ def test_a_site_that_dies_before_it_has_passed_on_its_news_is_the_one_left_out(m
     assert list(sites.in_order()) == ["lynx"]
 
 
-@pytest.mark.parametrize(
-    ("project", "is_cut", "error"),
-    [("", False, Conflict), ("?", False, Unavailable), ("", True, Unavailable)],
-)
+@pytest.mark.parametrize(("is_cut", "error"), [(False, Conflict), (True, Unavailable)])
 def test_two_attempts_are_rivals_only_once_their_sites_surely_share_one_record(
-    monkeypatch, project, is_cut, error
+    monkeypatch, is_cut, error
 ):
-    """A site may end its doubt after it was read. The record in doubt then hides nothing there."""
-
     async def relay(*_):
         if is_cut:
             raise Unavailable("it is silent")
@@ -235,7 +230,7 @@ def test_two_attempts_are_rivals_only_once_their_sites_surely_share_one_record(
     routes.here, routes.ask = "orca", lambda site, *_, **__: asyncio.sleep(0, [site.encode()])
     order = SiteOrder(parse_request({"expver": NAME}), "messages", "ana", partial=True)
     asked = site_streams.SiteStreams(shared := shared_with(routes), order)
-    history = ResultHistory(runs=[RunHistory(RUN._replace(project=project), {"orca": 1.0}, b"")])
+    history = ResultHistory(runs=[RunHistory(RUN, {"orca": 1.0}, b"")])
     asked._streams = {
         site: SimpleNamespace(opened=SimpleNamespace(history=own), reread=None)
         for site, own in (("orca", history), ("lynx", ResultHistory()))

@@ -11,7 +11,7 @@ import numpy as np
 
 from checks.promises.record import Change, Key, Send, Simulation, Try, date_text
 from checks.promises.workload import fields
-from checks.promises.workload.clients import Clients
+from checks.promises.workload.clients import OPEN, Clients
 from checks.promises.workload.writers import KEPT, RETRY_PAUSE
 from cubelake import Conflict, Overloaded, StorageFull, Unavailable
 
@@ -109,6 +109,7 @@ def send(clients: Clients, dice: random.Random, simulation: Simulation, change: 
                 break
             except (Conflict, Overloaded, StorageFull, Unavailable) as error:
                 call.refusals.append(Try(began, time.monotonic(), error.code))
+                change.names_project |= "name the `project`" in str(error)
                 if isinstance(error, Conflict):
                     call.conflicts.append((time.monotonic(), str(error)))
                 if clients.final or not clients.rest(dice, RETRY_PAUSE):
@@ -131,7 +132,8 @@ def _send_once(clients: Clients, simulation: Simulation, change: Change) -> str 
 
 
 def _upload(clients: Clients, simulation: Simulation, change: Change) -> str:
-    lake, project = clients.lakes[change.site], simulation.project if change.names_project else None
+    lake = clients.lakes[change.site]
+    project = (simulation.project or OPEN) if change.names_project else None
     if change.restarts_from is not None and change.attempt is not None:
         onwards = {"date": f"{date_text(change.restarts_from)}/to/.."}
         lake.restart(simulation.selector() | onwards, attempt=change.attempt)

@@ -185,4 +185,5 @@ class Clients:
         return not self.stopping.wait(dice.uniform(0, 2 * mean))
 
 
+OPEN = "-"  # A job that must go on through a cut gives its uploads their project, or this for none.
 Role = Callable[[Clients, random.Random, float], None]  # The last is its mean pause.

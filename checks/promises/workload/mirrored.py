@@ -32,7 +32,7 @@ from checks.promises.record import (
 )
 from checks.promises.workload import fields
 from checks.promises.workload.changes import PARAMS
-from checks.promises.workload.clients import Clients, Role
+from checks.promises.workload.clients import OPEN, Clients, Role
 from checks.promises.workload.subscribers import QUIET
 from checks.promises.workload.writers import KEPT, RETRY_PAUSE
 
@@ -166,7 +166,9 @@ def _send(clients: Clients, run: _Run, call: MirroredChange) -> str | None:
             lake.withdraw(step, "a check")
         else:
             gribs, corrects = list(call.messages.values()), call.kind == "correct"
-            receipt = lake.ingest(gribs, site=call.site, expires=f"{KEPT}s", replace=corrects)
+            receipt = lake.ingest(
+                gribs, site=call.site, expires=f"{KEPT}s", project=OPEN, replace=corrects
+            )
             call.unasked = list(receipt.unasked)
     return call.error
 

@@ -16,7 +16,7 @@ from checks.promises import record
 from checks.promises.record import Key, Mend, MendedRead, MendKind, date_text
 from checks.promises.workload import fields
 from checks.promises.workload.changes import PARAMS, REALIZATIONS
-from checks.promises.workload.clients import Clients
+from checks.promises.workload.clients import OPEN, Clients
 from checks.promises.workload.writers import KEPT, RETRY_PAUSE
 from cubelake import NotFound, Overloaded, StorageFull, Unavailable
 
@@ -132,7 +132,9 @@ class _Modeller:
     ) -> None:
         def send(call: Mend) -> None:
             grib = b"".join(messages.values())
-            receipt = self._clients.lakes[site].ingest(grib, expires=f"{KEPT}s", **terms)
+            receipt = self._clients.lakes[site].ingest(
+                grib, expires=f"{KEPT}s", project=OPEN, **terms
+            )
             call.hidden, call.unasked = sum(one.fields for one in receipt.hidden), receipt.unasked
             if until_heard_at in receipt.unasked:
                 raise Unavailable(f"{until_heard_at} has not heard of it")
@@ -161,7 +163,9 @@ class _Modeller:
 
         def send(call: Mend) -> None:
             lake = self._clients.lakes[site]
-            with lake.step(expires=f"{KEPT}s", part=part, of=len(PARAMS), attempt=attempt) as step:
+            with lake.step(
+                expires=f"{KEPT}s", project=OPEN, part=part, of=len(PARAMS), attempt=attempt
+            ) as step:
                 step.put(messages[PARAMS[part]])
 
         self._insist(Mend(run=self._run, kind=kind, day=day, site=site, messages=messages), send)

@@ -17,7 +17,7 @@ import numpy as np
 
 from checks.promises.record import Extend, Key, Message, Saved, Write, date_text, day_of
 from checks.promises.workload import fields
-from checks.promises.workload.clients import Clients, Progress
+from checks.promises.workload.clients import OPEN, Clients, Progress
 from cubelake import Unavailable
 from cubelake.client import Lake
 from cubelake.protocol.api import IDEMPOTENCY_KEY, Receipt
@@ -184,7 +184,7 @@ class Writer:
         part, of, attempt = (call.part, call.parts, 0) if call.parts > 1 else (None, None, None)
         with self.clients.calling(call):
             with self._lake_for(call).step(
-                stream=name, expires=_expiry(call), part=part, of=of, attempt=attempt
+                stream=name, expires=_expiry(call), project=OPEN, part=part, of=of, attempt=attempt
             ) as step:
                 for message in messages:
                     step.put(message)
@@ -198,7 +198,9 @@ class Writer:
                 Path(folder, f"{number}.grib2").write_bytes(b"".join(messages[number::2]))
             with self.clients.calling(call):
                 call.receipt = _steps(
-                    self._lake_for(call).ingest(folder, None, _expiry(call), self._given_name)
+                    self._lake_for(call).ingest(
+                        folder, None, _expiry(call), self._given_name, project=OPEN
+                    )
                 )
                 self.progress.name = call.receipt[0].name
         return call

@@ -146,7 +146,7 @@ class Gateway:
         self.directory = Directory(threads, summaries)
         reads = SiteReads(site, section, catalog, reader, settings, threads)
         self.metrics.selections = {"plan": reads.plans.outcomes, "verdict": self.judge.outcomes}
-        self._logs, self.crowd = Logs(site, catalog, settings), Crowd()
+        self._logs, self.crowd = Logs(site, catalog, settings, reader), Crowd()
         self._cursors = Cursors(catalog, gateways, routes)
 
         # Writes.

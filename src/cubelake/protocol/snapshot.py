@@ -7,12 +7,18 @@ from urllib.parse import quote, unquote
 from cubelake.errors import BadRequest
 
 NOT_HEARD = "-"  # a site that did not answer, or was not asked
-_PART = re.compile(r"([\w.%-]+):(-[0-9]{0,18}|[0-9]{1,18}\.[0-9a-f]{1,8})", re.ASCII)
+_HAD_RIVAL = "r"
+_PART = re.compile(r"([\w.%-]+):(-[0-9]{0,18}r?|[0-9]{1,18}\.[0-9a-f]{1,8})", re.ASCII)
 
 
-def silent_since(last_heard: float) -> str:
+def silent_since(last_heard: float, *, has_rival: bool = False) -> str:
     """The mark of a site that did not answer, where it matters since when it had not."""
-    return f"{NOT_HEARD}{int(last_heard * 1000) or ''}"
+    return f"{NOT_HEARD}{int(last_heard * 1000) or ''}{_HAD_RIVAL * has_rival}"
+
+
+def had_rival(mark: str) -> bool:
+    """Whether the answer was partial, since that site was known to have other bytes for a step."""
+    return is_unheard(mark) and mark.endswith(_HAD_RIVAL)
 
 
 def is_unheard(mark: str) -> bool:
@@ -21,7 +27,7 @@ def is_unheard(mark: str) -> bool:
 
 def last_heard_in(mark: str) -> float:
     """When an unheard site had last been heard, or 0 if the mark does not say."""
-    return int(mark.removeprefix(NOT_HEARD) or 0) / 1000
+    return int(mark.removeprefix(NOT_HEARD).removesuffix(_HAD_RIVAL) or 0) / 1000
 
 
 def with_filling_in(mark: str) -> str:

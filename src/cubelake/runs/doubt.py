@@ -1,13 +1,18 @@
-"""Whose a simulation is while that cannot be known.
+"""Runs that a release before format 7 stored without knowing their project.
 
-A writer need name its project only once. If its run then moves to a site that has never heard of
-it, and that cannot ask the others, the run may be of any of the writer's projects. It is saved
-under a stand-in for all of them, which only members of all can read, until a record settles it.
+Such a run has a stand-in for all its writer's projects, which only members of all can read. It
+takes no change until another site's word, or an upload that names the project, has settled it.
 """
 
 from collections.abc import Collection, Iterable
 
+from cubelake.errors import Unavailable
+
 _PREFIX = "?"  # No project's name begins so.
+UNSETTLED = (
+    "an earlier release saved steps of the run without knowing its project. Wait until every site"
+    " answers, or have its writer send one of them to the same site again, with the `project`"
+)
 
 
 def stand_in(projects: Collection[str] | None) -> str:
@@ -17,6 +22,17 @@ def stand_in(projects: Collection[str] | None) -> str:
 
 def is_stand_in(project: str) -> bool:
     return project.startswith(_PREFIX)
+
+
+def require_settled(projects: Iterable[str]) -> None:
+    if any(map(is_stand_in, projects)):
+        raise Unavailable(UNSETTLED)
+
+
+def require_apart(one: str, other: str) -> None:
+    """Raises if the two owners of some keys may turn out to be the same."""
+    if may_become(one, other) or may_become(other, one):
+        require_settled([one, other])
 
 
 def may_be(stand_in: str, project: str) -> bool:

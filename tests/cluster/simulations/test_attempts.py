@@ -19,6 +19,14 @@ def versions(expver, count=2):
     return [Simulation(expver, seed=seed) for seed in range(count)]
 
 
+def impatient_at(cluster, site):
+    return cluster.connect(site, timeouts=cubelake.Timeouts(retry=0))
+
+
+def must_name_its_project():
+    return pytest.raises(cubelake.Unavailable, match="Nothing was saved: name the `project`")
+
+
 def hidden(receipt):
     return [(one.site, one.steps, one.fields, one.first["date"]) for one in receipt.hidden]
 
@@ -183,7 +191,7 @@ def test_free_gives_back_whole_steps_unless_they_are_reinstated_in_time(make_clu
 
 def test_projects_and_publications_hold_across_a_cut(make_cluster):
     cluster = make_cluster(sites=["orca", "lynx"])
-    private, published, unnamed = (Simulation(expver) for expver in ("0001", "0002", "0003"))
+    private, published = Simulation("0001"), Simulation("0002")
 
     def acting(role, site, *projects):
         admin = cluster.connect(site)
@@ -199,11 +207,9 @@ def test_projects_and_publications_hold_across_a_cut(make_cluster):
     cluster.links.cut("orca", "lynx")
     orca.ingest(private.steps([0, 1]), project="p1")
     orca.publish(orca.ingest(published.steps([0]), project="p1").steps[0].stream, "orca")
-    lynx.ingest((rerun := Simulation("0001", seed=1)).steps([1]), attempt=1)
+    lynx.ingest((rerun := Simulation("0001", seed=1)).steps([1]), attempt=1, project="p1")
     lynx.ingest(published.steps([1]), project="p1")
-    lynx.ingest(unnamed.steps([0]))
-    assert days(lynx, private) == [1] and days(lynx, unnamed) == [0]
-    assert not any(days(one, run) for one in (outsider, member) for run in (private, unnamed))
+    assert days(member, private) == [1] and not days(outsider, private)
     cluster.links.heal("orca", "lynx")
     eventually(lambda: days(outsider, published) == [0, 1])
     eventually(lambda: list(member.keys(private.request([1], site="lynx"), partial=True)))
@@ -213,24 +219,19 @@ def test_projects_and_publications_hold_across_a_cut(make_cluster):
     rerun.check_readable(member, [1])
     lynx.ingest(private.steps([2]), attempt=1)
     assert days(member, private) == [0, 1, 2] and not days(outsider, private)
-    lynx.ingest(unnamed.steps([1]), project="p1")
-    assert days(member, unnamed) == [0, 1] and not days(outsider, unnamed)
 
 
-def test_steps_that_are_in_doubt_at_one_site_still_keep_other_bytes_out_of_another(make_cluster):
+def test_steps_that_were_saved_behind_a_cut_keep_other_bytes_out_of_another_site(
+    make_cluster,
+):
     cluster = make_cluster(sites=["kestrel", "orca", "lynx"])
     (run, rival), admin = versions("0001"), cluster.connect("kestrel")
     member = admin.with_token(admin.issue_token("ana", "write", "kestrel", projects=["p"])["token"])
-    writer = admin.with_token(token := admin.issue_token("bo", "write", "lynx")["token"])
+    writer = admin.with_token(admin.issue_token("bo", "write", "lynx")["token"])
     cluster.links.cut("kestrel", "orca")
-    member.ingest(run.steps([0]))
+    member.ingest(run.steps([0]), project="-")
     with pytest.raises(cubelake.Conflict, match="kestrel holds different bytes"):
         writer.ingest(rival.steps([0]), "lynx")
-    impatient = cluster.connect("lynx", timeouts=cubelake.Timeouts(retry=0)).with_token(token)
-    with pytest.raises(
-        cubelake.Unavailable, match="once both sites know"
-    ):  # It may be another run.
-        impatient.ingest(rival.steps([0]), "lynx", attempt=1, dry_run=True)
 
 
 def test_a_correction_is_refused_while_a_site_that_has_the_run_is_silent(make_cluster):
@@ -247,38 +248,21 @@ def test_a_correction_is_refused_while_a_site_that_has_the_run_is_silent(make_cl
     fixed.check_readable(lake, [1], ["2t"])
 
 
-def test_a_part_of_a_run_that_is_in_doubt_is_followed_with_the_rest(make_cluster):
+def test_a_members_part_of_an_open_run_behind_a_cut_is_followed_with_the_rest(make_cluster):
     cluster, run = make_cluster(sites=["kestrel", "orca", "lynx"]), Simulation()
     admin = cluster.connect("orca")
     issued = admin.issue_token("ana", "write", "kestrel", projects=["p"])
     for other in "orca", "lynx":
         cluster.links.cut("kestrel", other)
-    admin.ingest(run.steps([1, 2]), "lynx")
-    admin.with_token(issued["token"]).ingest(run.steps([0]), "kestrel")
+    admin.ingest(run.steps([1, 2]), "lynx", project="-")
+    admin.with_token(issued["token"]).ingest(run.steps([0]), "kestrel", project="-")
     position = list(admin.subscribe({"expver": "0001", "site": "lynx"}, timeout=0))[-1].position
     cluster.links.heal("kestrel", "orca")
     event = next(admin.subscribe({"expver": "0001"}, after=position, timeout=60))
     assert (event.kind, event.site) == ("backfill", "kestrel")
 
 
-def test_a_snapshot_is_not_refused_because_one_site_has_settled_a_doubt_since(make_cluster):
-    cluster, run = make_cluster(sites=["kestrel", "orca", "lynx"]), Simulation()
-    admin, sites = cluster.connect("orca"), ["kestrel", "orca"]
-    tokens = [admin.issue_token("ana", "write", site, projects=["p"])["token"] for site in sites]
-    member = admin.with_token(tokens[0])
-    for site in sites:
-        cluster.links.cut(site, "lynx")
-    for day, site in enumerate(sites):
-        admin.with_token(tokens[day]).ingest(run.steps([day]), site)
-    request = run.request([0, 1]) | {"site": sites}
-    snapshot = member.download(request).snapshot
-    cluster.links.heal("orca", "lynx")
-    eventually(lambda: [one["project"] for one in admin.status()["projects"]] == ["p"])
-    again = member.download(request, partial=True, as_of=snapshot)
-    assert {missing.reason for missing in again.missing} <= {"unreachable"}
-
-
-def test_no_lower_attempt_passes_for_one_that_is_in_doubt_at_another_site(make_cluster):
+def test_no_lower_attempt_passes_for_a_members_that_was_saved_behind_a_cut(make_cluster):
     cluster, (low, high) = make_cluster(sites=["kestrel", "orca", "lynx"]), versions("0001")
     admin = cluster.connect("orca")
     member = admin.with_token(admin.issue_token("ana", "write", "orca", projects=["p"])["token"])
@@ -286,19 +270,11 @@ def test_no_lower_attempt_passes_for_one_that_is_in_doubt_at_another_site(make_c
     writer = kestrel.with_token(kestrel.issue_token("bo", "write", "kestrel")["token"])
     cluster.links.cut("orca", "lynx")
     writer.ingest(low.steps([2]), attempt=1)
-    member.ingest(high.steps([0]), attempt=3)
-    with pytest.raises(cubelake.Unavailable, match="orca holds different bytes"):
+    member.ingest(high.steps([0]), attempt=3, project="-")
+    with pytest.raises(cubelake.Conflict, match="belongs to attempt 3"):
         writer.ingest(low.steps([0]), attempt=1)
-    cluster.links.cut("orca", "kestrel")
-    writer.ingest(low.steps([1]), attempt=1)
-    member.ingest(low.steps([1]), attempt=3)  # Other bytes would soon be marked as rivals.
-    cluster.links.heal("orca", "kestrel")
-    eventually(lambda: all(link["up"] for link in kestrel.status()["links"]))
-    every_key = next(iter(kestrel.keys(low.request([1]) | {"site": "kestrel"})))
-    (missing,) = kestrel.download(every_key, partial=True).missing
-    assert (missing.reason, missing.site) == ("unreachable", "orca")
     cluster.links.heal("orca", "lynx")
-    eventually(lambda: not kestrel.download(low.request([0, 1]), partial=True).missing)
+    eventually(lambda: not kestrel.download(low.request([0, 2]), partial=True).missing)
     high.check_readable(kestrel, [0])
 
 
@@ -306,7 +282,7 @@ def test_an_outsider_who_uses_the_same_keys_behind_a_cut_opens_no_step_of_a_memb
     cluster = make_cluster(sites=["kestrel", "orca", "lynx"])
 
     def writer(site, *projects):
-        admin = cluster.connect(site)
+        admin = impatient_at(cluster, site) if len(projects) > 1 else cluster.connect(site)
         return admin.with_token(admin.issue_token("ana", "write", site, projects=projects)["token"])
 
     def days(reader, run):
@@ -321,13 +297,15 @@ def test_an_outsider_who_uses_the_same_keys_behind_a_cut_opens_no_step_of_a_memb
     outsider.ingest(before.steps([2]))
     for run in runs:
         owner.ingest(run.steps([0]), project="p1")
-        member.ingest(run.steps([1]))
+        with must_name_its_project():
+            member.ingest(run.steps([1]))
     outsider.ingest(after.steps([2]), attempt=1)  # A new attempt is spread before its receipt.
     rival.ingest(of_rival.steps([2]), project="q")
-    assert [days(outsider, run) for run in runs] == [[], [], []]
     for other in "kestrel", "lynx":
         cluster.links.heal("orca", other)
-    eventually(lambda: all(days(colleague, run) == [1] for run in runs))
+    for run in runs:
+        colleague.ingest(run.steps([1]), project="p1")
+    assert [days(colleague, run) for run in runs] == [[1], [1], [1]]
     assert [days(outsider, run) for run in runs] == [[], [], []]
 
 
@@ -352,8 +330,8 @@ def test_an_upload_that_names_no_project_never_joins_an_outsiders_run_by_mistake
     member = admin.with_token(
         admin.issue_token("a", "write", "lynx", projects=["p1", "p2"])["token"]
     )
-    of_p2, far_outsider = writer("lynx", "p2"), writer("kestrel")
-    runs = here, far, in_doubt = [Simulation(expver) for expver in ("0001", "0002", "0003")]
+    far_outsider = writer("kestrel")
+    runs = here, far, unheard = [Simulation(expver) for expver in ("0001", "0002", "0003")]
     member.ingest((own := Simulation("0004")).steps([0]), project="-")
     owner.ingest(Simulation("0005").steps([0]), project="p1")
     for other in "kestrel", "lynx":
@@ -362,17 +340,17 @@ def test_an_upload_that_names_no_project_never_joins_an_outsiders_run_by_mistake
         owner.ingest(run.steps([0]), project="p1")
     outsider.ingest(here.steps([2]))
     far_outsider.ingest(far.steps([2]))
-    of_p2.ingest(in_doubt.steps([2]))
     for lake in member, admin:
-        assert all("name the `project`" in refusal_of(lake, run) for run in (here, in_doubt))
-    admin.ingest(far.steps([1]))
+        assert all("name the `project`" in refusal_of(lake, run) for run in runs)
     member.ingest(own.steps([1]))  # Its own open run goes on.
     assert [days(outsider, run) for run in (*runs, own)] == [[2], [], [], [0, 1]]
     for other in "kestrel", "lynx":
         cluster.links.heal("orca", other)
     eventually(lambda: "open to all and of p1" in refusal_of(member, here))
-    eventually(lambda: days(member, far) == [1])
-    assert [days(outsider, run) for run in (here, far)] == [[2], []]
+    for run in far, unheard:
+        writer("lynx", "p1", "p2").ingest(run.steps([1]))
+        assert days(member, run) == [1]
+    assert [days(outsider, run) for run in runs] == [[2], [], []]
 
 
 def test_the_first_project_waits_for_a_site_that_would_take_its_run_as_open(make_cluster):
@@ -388,7 +366,8 @@ def test_the_first_project_waits_for_a_site_that_would_take_its_run_as_open(make
     eventually(lambda: cluster.connect("orca").ingest(Simulation("0003").steps([0]), project="q"))
     cluster.links.cut("orca", "lynx")
     orca.ingest(run.steps([0]), project="p")
-    lynx.ingest(run.steps([1]))
+    with must_name_its_project():
+        lynx.ingest(run.steps([1]))
     assert not list(outsider.keys(run.request([1]), partial=True))
 
 
@@ -412,9 +391,11 @@ def test_an_open_run_does_not_open_a_projects_run_that_shares_its_name(make_clus
     cluster.links.cut("orca", "lynx")
     orca.ingest(secret.steps([0]), project="p")
     impatient = cluster.connect("lynx", timeouts=cubelake.Timeouts(retry=0))
-    with pytest.raises(cubelake.Unavailable, match="is open here"):
+    with must_name_its_project():
         impatient.ingest(older.steps([1]) + secret.steps([1]), stream="open")
-    lynx.ingest(plain.steps([1]) + secret.steps([1]), stream="both")
+    with must_name_its_project():
+        impatient.ingest(plain.steps([1]) + secret.steps([1]), stream="both")
+    lynx.ingest(plain.steps([1]) + secret.steps([1]), stream="both", project="p")
     cluster.links.heal("orca", "lynx")
     eventually(lambda: list(member.keys(secret.request([1]), partial=True)))
     assert not list(outsider.keys(secret.request([1]), partial=True))

@@ -202,7 +202,7 @@ def test_a_coupled_run_that_moves_behind_a_cut_stays_private(make_cluster):
     orca.ingest(Simulation("0002").steps([0]), project="p")
     cluster.links.cut("orca", "lynx")
     coupled(orca, run, 0, project="p")
-    assert [coupled(lynx, run, 1), coupled(lynx, run, 2, (1, 0))] == ["saved"] * 2
+    assert [coupled(lynx, run, 1, project="p"), coupled(lynx, run, 2, (1, 0))] == ["saved"] * 2
     assert not list(outsider.keys({"expver": "0001"}, partial=True))
     cluster.links.heal("orca", "lynx")
     eventually(lambda: len(list(colleague.keys({"expver": "0001"}, partial=True))) == 6)

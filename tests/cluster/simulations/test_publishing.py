@@ -66,7 +66,7 @@ def test_a_part_that_was_saved_beside_a_private_run_behind_a_cut_is_missed(make_
     cluster.links.heal("orca", "lynx")
     eventually(lambda: seen(orca, run) == (3, True))
     assert (seen(outsider, run), seen(outsider, other)) == ((2, False), (0, False))
-    with pytest.raises(cubelake.Incomplete, match="has not opened all of it"):
+    with pytest.raises(cubelake.Incomplete, match="has not opened all of the run"):
         outsider.download({"expver": run.expver, "param": "2t", "date": "all"})
     orca.publish("late")
     assert seen(outsider, run) == (3, True)

@@ -44,13 +44,13 @@ def test_use_falls_by_the_bytes_of_the_steps_that_expire(cluster):
     assert use_of(writer) == len(kept)
 
 
-def test_a_run_that_is_in_doubt_behind_a_cut_counts_towards_its_writers_project(cluster):
+def test_a_run_that_moves_behind_a_cut_counts_towards_its_writers_project(cluster):
     run, first, second = Simulation("q003"), member(cluster, "cut"), member(cluster, "cut", "lynx")
     cluster.connect().set_quota("cut", 5 * len(run.steps([0])) // 2, "lynx")
     cluster.links.cut("kestrel", "lynx")
     eventually(lambda: not any(link["up"] for link in second.status()["links"]))
     first.ingest(run.steps([0]), project="cut")
-    second.ingest(run.steps([1, 2]))
+    second.ingest(run.steps([1, 2]), project="cut")
     with pytest.raises(cubelake.OverQuota):
         second.ingest(run.steps([3]))
     cluster.links.heal("kestrel", "lynx")

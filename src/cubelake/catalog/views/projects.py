@@ -108,6 +108,16 @@ class ProjectView(SimulationView):
             {RunName(name, one) for stream, one in kinds for name in stream.default_names}
         )
 
+    def may_yet_open(self) -> set[str]:
+        """The names in doubt that this reader does not see, and that may turn out to be open."""
+        hidden = (run for run in self.runs_in_doubt() if run.project in self.closed)
+        return {
+            source
+            for name, stand_in in hidden
+            if self.record(RunName(name)).sites or not doubt.projects_of(stand_in)
+            for source in self._state.by_default_name[name].sources
+        }
+
     def project_by_keys(self, default_name: str) -> str | None:
         return projects.project_by_keys(self._state, default_name)
 

@@ -76,23 +76,22 @@ class Agreement:
     async def _behind(
         self, name: str, lags: list[Lag], streams: Streams, may_stand: bool
     ) -> set[str]:
-        news = [lag for lag in lags if not lag.in_doubt]
         for lag in lags:
             try:
                 await relay(self._ask, [lag.run], lag.ahead, name)
             except Unavailable:
                 return {name, lag.ahead}  # That shows which of the two has fallen silent.
-        if not (news and may_stand):
+        if not may_stand:
             return {name}
         try:
-            stands = await self._is_untouched(name, news, streams)
+            stands = await self._is_untouched(name, lags, streams)
         except PeerBug:
             raise
         except Unavailable:
             return {name}
         if self._is_fixed and not stands:
-            raise _mixed(name, news[0])
-        return set() if stands and news == lags else {name}
+            raise _mixed(name, lags[0])
+        return set() if stands else {name}
 
     async def _is_untouched(self, name: str, lags: list[Lag], streams: Streams) -> bool:
         """Whether the news changed nothing of the result.

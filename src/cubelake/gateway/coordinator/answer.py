@@ -272,5 +272,5 @@ class Answer:
         more = await self._threads.run_mostly_short(stray_places, *facts)
         uncompared = self._sites.uncompared
         more += [one for one in uncompared if all(m.site != one.site for m in ruling.missing)]
-        more += unopened_parts(self._sites.opened()) if self._sites.may_disagree else []
+        more += unopened_parts(self._sites.opened())
         return replace(ruling, missing=ruling.missing + more) if more else ruling

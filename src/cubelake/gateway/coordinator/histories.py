@@ -31,7 +31,6 @@ class Lag(NamedTuple):
 
     run: RunName
     ahead: str  # that other site
-    in_doubt: bool = False  # It does not know the project yet, whatever it knew at a snapshot.
 
 
 def lagging(opened: Mapping[str, Opened]) -> dict[str, list[Lag]]:
@@ -42,11 +41,6 @@ def lagging(opened: Mapping[str, Opened]) -> dict[str, list[Lag]]:
         for news in *theirs.values(), *opened[ahead].history.restarted:
             if _lacks(own, news, site, opened[site]):
                 lags[site].append(Lag(news.run, ahead))
-        for name in (run.name for run in own if doubt.is_stand_in(run.project)):
-            run = next((run for run in theirs if run.name == name), RunName(name))
-            has_any = run in theirs or _delivers(opened[ahead], name)
-            if has_any and not doubt.is_stand_in(run.project):
-                lags[site].append(Lag(run, ahead, in_doubt=True))  # That record may end it.
     return dict(lags)
 
 
@@ -68,10 +62,7 @@ def _lacks(own: dict[RunName, RunHistory], news: RunHistory, site: str, opened: 
 
 def uncompared(site: str, opened: Opened) -> list[Missing]:
     """Returns what keeps an answer from being whole once that site's result is left out."""
-    runs = opened.history.runs
-    names = [
-        one.run.name for one in runs if one.facts_applied or doubt.is_stand_in(one.run.project)
-    ]
+    names = [one.run.name for one in opened.history.runs if one.facts_applied]
     return [
         Missing({"source": name}, "unreachable", None, site, _MAY_BE_HIGHER)
         for name in names
@@ -82,13 +73,13 @@ def uncompared(site: str, opened: Opened) -> list[Missing]:
 def refuse_two_owners(opened: Mapping[str, Opened], request: Request) -> None:
     """Runs that began behind a cut may have the same keys, and one is then no part of the other."""
     for site, own in opened.items():
-        runs = (one.run for one in own.history.runs)
-        for run in (run for run in runs if run.project and not doubt.is_stand_in(run.project)):
+        for run in (one.run for one in own.history.runs if one.run.project):
             for other, theirs in opened.items():
-                told = (one.run for one in theirs.history.runs if one.run.name == run.name)
-                owner = next(told, RunName(run.name)).project
-                if owner == run.project or doubt.may_become(owner, run.project):
+                told = [one.run.project for one in theirs.history.runs if one.run.name == run.name]
+                if (owner := next(iter(told), "")) == run.project:
                     continue
+                if told or _delivers(theirs, run.name):
+                    doubt.require_apart(owner, run.project)
                 is_meant = request.streams is None or _delivers(own, run.name)
                 if is_meant and _delivers(theirs, run.name):
                     raise Conflict(
@@ -199,5 +190,9 @@ def marks_of(
 ) -> dict[str, str]:
     """`heard` is by silent site. A snapshot keeps it wherever `seams` would ask for it."""
     has_restarts = any(run.restarts for own in histories.values() for run in own.runs)
-    unheard = {name: silent_since(heard.get(name, 0.0) * has_restarts) for name in sites}
+    rivals = {entry.site for own in histories.values() for entry in own.rivals}
+    unheard = {
+        name: silent_since(heard.get(name, 0.0) * has_restarts, has_rival=name in rivals)
+        for name in sites
+    }
     return unheard | {name: own.mark for name, own in histories.items()}

@@ -24,7 +24,6 @@ from cubelake.model.field import Variable, key_text
 from cubelake.model.moments import Moment, Moments
 from cubelake.model.run_names import simulation_name
 from cubelake.protocol.answer import SeriesRows
-from cubelake.runs import doubt
 
 LARGE_ODD = 0x5851F42D4C957F2D
 DigestPair = tuple[bytes | None, bytes | None]
@@ -105,8 +104,6 @@ class Rivals:
         key = key_text(variable.key_at(*next(iter(rivals or differing))))
         if not rivals:
             raise Unavailable(f"a copy of {key} expired or was replaced while it was being read")
-        if any(one.facts_applied and doubt.is_stand_in(one.run.project) for one in told):
-            raise Unavailable(f"two attempts may have saved {key}, and its project is in doubt")
         if not self._is_fixed:
             await note_rivals(self._routes, simulation_name(variable), sites, rivals)
         raise Conflict(

@@ -208,7 +208,7 @@ class SiteStreams:
         if stale := await self._agreement.outdated(streams := self.in_order()):
             lags = self._agreement.lags(streams)
             for name in sorted(stale.intersection(lags) or stale):
-                self.withdraw(name, may_be_higher=any(lag.in_doubt for lag in lags.get(name, ())))
+                self.withdraw(name)
 
     def withdraw(self, name: str, *, may_be_higher: bool = False) -> None:
         if stream := self._streams.pop(name, None):

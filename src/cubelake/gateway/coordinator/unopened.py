@@ -1,6 +1,6 @@
 """Marks an answer that has only a part of a published run, since a site has not opened the rest."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from cubelake.catalog.runs.publications import SingleRun
 from cubelake.errors import Missing
@@ -8,21 +8,23 @@ from cubelake.gateway.reading.calls import ClosedRun, Opened
 from cubelake.gateway.reading.packing import unpack
 from cubelake.model.moments import Moments
 from cubelake.model.run_names import simulation_name
+from cubelake.runs.record import RunName
 
 NOT_OPENED = (
-    "the run is published, but this site has not opened all of it yet. If that lasts, ask its"
-    " project to publish it again"
+    "this site has not opened all of the run yet. If that lasts, ask its writers to publish it"
+    " again, or to name its project"
 )
 
 
 def unopened_parts(opened: Mapping[str, Opened]) -> list[Missing]:
     """Names only runs of which the reader gets a part, and so tells nothing of private ones."""
-    if not any(own.history.closed for own in opened.values()):
+    if not (hidden := [one for own in opened.values() for one in own.history.closed]):
         return []
+    may_be_open = any(one.may_be_open for one in hidden)
     shown = [
-        (ClosedRun.code_of(one.run), one.run.name, own)
+        (ClosedRun.code_of(run), run.name, own)
         for own in opened.values()
-        for one in own.history.runs
+        for run in _runs(own, with_open=may_be_open)
     ]
     lacking = {
         (site, str(run))
@@ -35,6 +37,13 @@ def unopened_parts(opened: Mapping[str, Opened]) -> list[Missing]:
         Missing({"source": name}, "unreachable", None, site, NOT_OPENED)
         for site, name in sorted(lacking)
     ]
+
+
+def _runs(opened: Opened, *, with_open: bool) -> Iterable[RunName]:
+    """A result's history may leave out open runs, and finding them takes a look at each series."""
+    series = unpack(opened.site_result).series if with_open else ()
+    runs = {name: RunName(name) for name in (simulation_name(one.variable) for one in series)}
+    return (runs | {one.run.name: one.run for one in opened.history.runs}).values()
 
 
 def _delivers(opened: Opened, run: SingleRun) -> bool:

@@ -38,6 +38,7 @@ class ClosedRun(NamedTuple):
 
     code: int  # in place of its name and project
     base: int | None  # of an operational forecast
+    may_be_open: bool  # It was stored in doubt, and has the open run's code.
 
     @staticmethod
     def code_of(run: RunName) -> int:

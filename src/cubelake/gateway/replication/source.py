@@ -151,6 +151,10 @@ def list_steps(view: View, call: ListSteps) -> Listed:
             raise error
         listed.left_out = str(error)
 
+    if due := view.may_yet_open():
+        hidden = selecting.select(view.whole, call.steps)
+        if any(one.stream.source in due for one in hidden):
+            refuse(Unavailable(doubt.UNSETTLED))
     offers = (_first_offer(view, call, chosen, refuse) for chosen in _chosen(view, call))
     listed.offer = next(filter(None, offers), None)
     if call.is_mirror and not call.after:

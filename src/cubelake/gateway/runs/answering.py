@@ -88,7 +88,6 @@ class Answerer:
             numbers = [view.numbers.get(variable.identity) for variable in call.variables]
             latest = view.last_of_series(call.variables, call.span.first, end_of(run.base))
             compared = Compared({}, latest, mark=str(view.mark()))
-            compared.in_doubt = view.project_by_keys(run.name) != run.project
             compared.seen = view.record(run.of_record).seen
             which, held = np.frombuffer(call.which, "<i8").tolist(), {}
             fields = [*zip(which, Moments.unpack(call.moments).pairs(), strict=True)]
@@ -141,15 +140,8 @@ class Answerer:
     async def preview(self, call: Preview, body: memoryview) -> list[Changed]:
         view = await self._catalog.current()
         for name, project in (facts.run for facts in call.facts):
-            if has_run(view, Run(name, None, project)) and view.project_by_keys(name) != project:
-                raise Unavailable("what that hides is not known until the run's project is")
-        selections = [
-            one
-            for facts in call.facts
-            for one in view.hidden_by(
-                facts,
-            )
-        ]
+            doubt.require_apart(view.project_by_keys(name) or project, project)
+        selections = [one for facts in call.facts for one in view.hidden_by(facts)]
         return summarize(view, self._here, view.readable_among(selections))
 
     async def _take_news(self, call: Tell, body: memoryview) -> None:
@@ -170,13 +162,14 @@ def known_writers(view: View, runs: Collection[Run], sites: Iterable[str]) -> li
 
 
 def has_run(view: View, run: Run) -> bool:
-    """Whether the site's fields under these keys are of that simulation, or will turn out to be."""
-    here = view.project_by_keys(run.name)
-    return here is not None and (
-        run.project == here
-        or doubt.may_become(here, run.project)
-        or doubt.may_become(run.project, here)
-    )
+    """Whether the site's fields under these keys are of that simulation.
+
+    While they may turn out to be, the site counts as silent about it.
+    """
+    if (here := view.project_by_keys(run.name)) is None:
+        return False
+    doubt.require_apart(here, run.project)
+    return here == run.project
 
 
 def withdrawn_in(view: View, variable: int | None, moment: Moment) -> str | None:

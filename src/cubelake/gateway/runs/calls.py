@@ -92,7 +92,6 @@ class Compared(msgspec.Struct):
     seen: Versions | None = None  # of the site's record. None if it lacks the run
     places: dict[int, Place] = {}  # of its lost fields, and of the others if asked for
     mark: str = ""
-    in_doubt: bool = False  # Just one of the two sites knows the project, so their records differ.
     expiries: dict[int, float] = {}  # as `places`
     occupants: list[Occupants] = []
     versions: dict[int, Version] = {}  # of the fields that it can read or has lost

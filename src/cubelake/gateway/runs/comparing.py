@@ -54,7 +54,6 @@ class Elsewhere:
     silent: list[str] = field(default_factory=list)
     writers: set[str] = field(default_factory=set)  # that those which answered know to have had any
     holders: set[str] = field(default_factory=set)  # sites with live steps of any
-    in_doubt: set[str] = field(default_factory=set)  # sites whose attempts cannot be ranked here
     occupants: dict[Run, list[Occupants]] = field(default_factory=dict)
     heads: dict[Run, Moment] = field(default_factory=dict)
     digests: dict[Key, dict[str, bytes]] = field(default_factory=dict)  # by site
@@ -209,7 +208,6 @@ class Comparer:
         found.occupants.setdefault(span.run, []).extend(compared.occupants)
         found.seen[span.run, name] = compared.seen or {}
         found.marks |= {name: Mark.parse(compared.mark)} if compared.mark else {}
-        found.in_doubt.update([name] * compared.in_doubt)
         for at, digest in compared.digests.items():
             found.digests.setdefault(keys[at], {})[name] = digest
         for at, senders in compared.senders.items():

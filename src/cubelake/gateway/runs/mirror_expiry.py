@@ -31,7 +31,6 @@ from cubelake.model.run_names import base_in_name, simulation_name
 from cubelake.query import Request, parse_request
 from cubelake.query.match.index import VariableIndex
 from cubelake.query.parse.spelling import CAPITAL_M, parse_expiry
-from cubelake.runs import doubt
 from cubelake.security.tokens import Identity, Projects, is_member
 
 EVERY_ENTRY = 2**62  # as a MirrorRow's `kept`, once it can leave the rest to commits
@@ -91,7 +90,7 @@ class _Fitting:
 
     def steps(self, query: StepQuery) -> set[Step]:
         found = self._by_keys(query.request) if query.request else self._by_name(query.name or "")
-        return {one.step for one in found if _may_keep(query.projects, one.project)}
+        return {one.step for one in found if is_member(query.projects, one.project)}
 
     @functools.cached_property
     def _index(self) -> VariableIndex:
@@ -141,12 +140,8 @@ def keeping(view: View, row: MirrorRow, chosen: list[Chosen], expires: float) ->
     return KeepMirrored(row.order.id, row.changed, EVERY_ENTRY, lengthen)
 
 
-def _may_keep(projects: Projects, project: str) -> bool:
-    """A run in doubt may turn out to be open, and nothing would extend it then."""
-    return doubt.is_stand_in(project) or is_member(projects, project)
-
-
 def _in_doubt(view: View, steps: StepQuery) -> Iterator[Chosen]:
+    """Such a run may turn out to be open, and nothing would extend it then."""
     if names := {run.name for run in view.runs_in_doubt()}:
         chosen = fitted(view, steps)
         yield from (one for one in chosen if names.intersection(one.stream.default_names))

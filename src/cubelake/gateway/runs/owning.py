@@ -49,7 +49,7 @@ class Reserve(Call[bool]):
 @dataclass
 class Holders:
     found: dict[str, list[Holder]] = field(default_factory=dict)  # by default name
-    silent: bool = False  # whether any site could not be asked
+    silent: list[str] = field(default_factory=list)  # the sites that could not be asked
     unacquainted: bool = False  # whether this site cannot tell if the lake has projects
 
     def projects_of(self, name: str) -> set[str]:
@@ -60,6 +60,16 @@ class Holders:
         record = view.record(RunName(name))
         owners = {view.project_by_keys(name), *self.projects_of(name)}
         return "" in owners or bool(record.sites) or view.is_surely_open(name)
+
+    def may_keep_private(self, view: View, name: str) -> list[str]:
+        """Returns the silent sites that may have these keys for a project.
+
+        A site has one owner for them, so one that is known to have them as open data has not.
+        """
+        if not (view.projects_known or self.unacquainted):
+            return []
+        openly = frozenset() if view.former_projects(name) else view.record(RunName(name)).sites
+        return [site for site in self.silent if site not in openly]
 
 
 def may_begin(view: View, run: RunName) -> bool:
@@ -104,24 +114,25 @@ class Registry:
         """Returns the owners of these default names, at the sites that can be asked."""
         asked = self._asker.others if names else []
         answers = await answers_from(asked, lambda site: self._asker.ask(site, FindOwners(names)))
-        holders = Holders({}, len(answers) < len(asked), not self._is_acquainted())
+        silent = [site for site in asked if site not in answers]
+        holders = Holders({}, silent, not self._is_acquainted())
         for answer in answers.values():
             for name, holder in answer.items():
                 holders.found.setdefault(name, []).append(holder)
         return holders
 
-    async def reserve(self, runs: list[RunName]) -> bool:
-        """Returns whether every site has agreed.
+    async def reserve(self, runs: list[RunName]) -> list[str]:
+        """Returns the sites that have not agreed.
 
         Call it only if all have just answered, since those that agree are bound in any case.
         """
         if not runs:
-            return True
+            return []
         asked = [self._here, *self._asker.others]
         answers = await answers_from(asked, lambda site: self._asker.ask(site, Reserve(runs)))
-        if is_agreed := sum(answers.values()) == len(asked):
+        if not (unsure := [site for site in asked if not answers.get(site)]):
             await self._learn([RunRecord(run, agreed=True) for run in runs])
-        return is_agreed
+        return unsure
 
     async def end_newness(self) -> None:
         if not self._catalog.ready:
@@ -166,8 +177,8 @@ class Registry:
         """Tells every site that the lake has projects, if all can be told and have not been."""
         if self._catalog.view.record(ANY_PROJECT).agreed:
             return
-        is_silent = (await self.owners_elsewhere([ANY_PROJECT.name])).silent
-        if not is_silent and await self.reserve([ANY_PROJECT]):
+        silent = (await self.owners_elsewhere([ANY_PROJECT.name])).silent
+        if not (silent or await self.reserve([ANY_PROJECT])):
             await self._spreader.spread([ANY_PROJECT])
 
     async def prepare(self, run: RunName) -> None:
@@ -185,7 +196,7 @@ class Registry:
         await self._catalog.propose(Commit([], [], {}, facts=[facts], records_seen=seen))
 
     async def settle_doubts(self) -> None:
-        """Finds the project of steps that were saved while a site could not be asked for it."""
+        """Finds the project of steps that were stored in doubt: see runs/doubt.py."""
         on_duty = self._catalog.ready and self._gateways.leads()
         in_doubt = self._catalog.view.runs_in_doubt() if on_duty else []
         holders = await self.owners_elsewhere([run.name for run in in_doubt])
@@ -193,9 +204,11 @@ class Registry:
         for name, stand_in in in_doubt:
             owners = holders.projects_of(name)
             project = doubt.settled(stand_in, owners, is_open=not holders.silent)
-            if project == "" and doubt.projects_of(stand_in) and not holders.has_open(view, name):
+            others = set(filter(doubt.is_stand_in, owners))
+            is_members = any(map(doubt.projects_of, [stand_in, *others]))
+            if project == "" and is_members and not holders.has_open(view, name):
                 await self._keep_private(name, doubt.projects_of(stand_in))
-            elif project == "" and not any(owners) and not await self.reserve([RunName(name)]):
+            elif project == "" and not any(owners - others) and await self.reserve([RunName(name)]):
                 continue
             elif project is not None:
                 await self.settle(RunName(name, project))
@@ -216,10 +229,10 @@ class Registry:
         view, found = await self._catalog.current(), {}
         for name in call.names:
             project = view.project_by_keys(name)
-            if project is not None and not doubt.is_stand_in(project):
+            if project is not None:
                 sources = view.streams_by_default_name(name).sources if project else ()
                 found[name] = Holder(project, sorted(filter(view.narrowed(()).may_see, sources)))
-            elif project is None and (former := view.forgotten_projects(name)):
+            elif former := view.forgotten_projects(name):
                 found[name] = Holder(min(former), [])
         return found
 
@@ -230,4 +243,5 @@ class Registry:
         view = self._catalog.view  # A restored site may not have regained a record that is here.
         if any(not own and view.former_projects(name) for name, own in call.runs):
             return False
-        return all(found[name].project in ("", own) for name, own in call.runs if name in found)
+        held = ((found[name].project, own) for name, own in call.runs if name in found)
+        return all(here in ("", own) or doubt.is_stand_in(here) for here, own in held)

@@ -138,8 +138,7 @@ def _runs_meant(steps: StepQuery, found: dict[str, FoundRuns], site: str | None)
     check_one_is_meant(steps, (one.keys for one in found.values()))
     if not all(one.whole for one in found.values()):
         raise BadRequest("a simulation is published whole, and the selector names only a part")
-    if any(doubt.is_stand_in(project) for project, _ in runs):
-        raise Unavailable("nothing was published, since its project is not known yet")
+    doubt.require_settled(project for project, _ in runs)
     return runs
 
 

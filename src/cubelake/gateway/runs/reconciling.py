@@ -185,7 +185,7 @@ class Reconciler:
         numbers = stream.schema.variables.tolist()
         held = await self._comparer.compare(name, span, numbers, [])
         shared = [number for number, last in zip(numbers, held.latest, strict=True) if last]
-        if shared and not (is_learning or held.in_doubt):
+        if shared and not is_learning:
             await self._comparer.agree_on(span.run.of_record, name, held.seen)
         for keys in _in_batches(shared, stream.moments(steps).pairs()):
             compared = await self._comparer.compare(name, span, shared, keys)

@@ -15,6 +15,7 @@ from cubelake.gateway.runs.calls import Run, StepQuery
 from cubelake.model import run_names
 from cubelake.model.calendars import Calendar, calendar_at
 from cubelake.query import Request
+from cubelake.runs import doubt
 from cubelake.runs.attempts import member_of
 from cubelake.runs.record import RunName, RunRecord
 from cubelake.security.tokens import Projects, is_member
@@ -105,6 +106,13 @@ def check_names(
         )
 
 
+def _was_settled(view: View, run: RunName) -> bool:
+    """The record of a doubt stays when its sites have found the run's owner."""
+    owners = view.recorded_owners(run.name) if doubt.is_stand_in(run.project) else ()
+    settled = {site for one in owners for site in view.record(RunName(run.name, one)).sites}
+    return view.record(run).sites <= settled
+
+
 def _recorded_at(
     view: View, silent: set[str], request: Request, projects: Projects
 ) -> list[RunName]:
@@ -118,6 +126,7 @@ def _recorded_at(
         for run in (view.records_changed_since(-1) if silent else ())
         if silent & view.record(run).sites
         and is_member(projects, run.project)
+        and not _was_settled(view, run)
         and (request.streams is None or _is_named(run.name, request.streams))
         and run_names.may_have_keys(run.name, listed)
     ]

@@ -8,8 +8,6 @@ import itertools
 from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple
 
-from msgspec.structs import replace
-
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import AddFacts, Commit
 from cubelake.catalog.state.hiding_codes import sequences_in
@@ -28,7 +26,7 @@ from cubelake.protocol.api import Changed, Restarted, RestartOrder, check_attemp
 from cubelake.query import Request
 from cubelake.runs import doubt
 from cubelake.runs.fingerprints import MOST_CARRIED
-from cubelake.runs.record import FieldSelection, RunName, RunRecord
+from cubelake.runs.record import FieldSelection, RunRecord
 from cubelake.runs.scopes import VariableSet
 from cubelake.security.tokens import Identity, Projects
 from cubelake.transport import Call
@@ -80,8 +78,8 @@ class Restarter:
         request, here = restart_ranges.read_selector(order.selector), self._nodes.site
         found, silent = await self._find(request, caller.sees if caller else None)
         runs = sorted({one.run for one in found})
-        in_doubt = [RunName(run.name) for run in runs if doubt.is_stand_in(run.project)]
-        await require_owner(self._spreader, runs + in_doubt, caller, is_unseen=True)
+        doubt.require_settled(run.project for run in runs)
+        await require_owner(self._spreader, runs, caller, is_unseen=True)
         facts = restart_reach.facts_for(self._catalog.view, request, order.attempt, found, silent)
         facts, previews = await self._preview(facts, silent)
         silent = set(self._asker.others) - previews.keys()
@@ -98,12 +96,6 @@ class Restarter:
             await self._record(facts, previews, silent)
             await self._catalog.until_visible()
             silent.update(await self._spreader.spread(runs))
-        if in_doubt and not order.dry_run:
-            # If the run's project has been settled meanwhile, its record may lack these facts.
-            found, _ = await self._find(request, caller.sees if caller else None)
-            if any(one.run not in runs for one in found):
-                again = await self.restart(order, caller)
-                return replace(again, hidden=again.hidden or changes)
         names = sorted({run.name for run in runs})
         return Restarted(here, order.attempt, names, changes, sorted(silent))
 

@@ -59,6 +59,7 @@ class Declarer:
         for run in by_run:
             holders = [site for site, own in found.items() if any(one.run == run for one in own)]
             tokens.require(caller, "write", caller.site if caller.site in holders else holders[0])
+        doubt.require_settled(run.project for run in by_run)
         await require_owner(self._spreader, by_run, caller)
         orders = {
             run: self._order(run, own, keys, _within_name(steps.name, own, _read_for(own, text)))
@@ -74,11 +75,6 @@ class Declarer:
                 await self._spreader.add(RunRecord(run, schedule=schedules.pack([order])))
             )
             declared.schedules += describe(run.name, (_after(order, one) for one in by_run[run]))
-        if any(doubt.is_stand_in(run.project) for run in orders):
-            # If the run's project has been settled meanwhile, its record may lack the order.
-            found = await self._find(steps)
-            if any(one.run not in orders for own in found.values() for one in own):
-                return await self.declare(steps, text, caller)
         declared.waiting = sorted(untold)
         return declared
 

@@ -119,6 +119,11 @@ class Checksum(msgspec.Struct, array_like=True):
     unasked: list[str]  # the sites that were silent then
     saved_by: float
     ended_at: float  # 0 unless it is known to have expired
+    fields: dict[int, bytes] = {}  # the digests of its hidden fields, until they expire
+
+    def shares(self, other: "Checksum") -> frozenset[int]:
+        """Returns the hidden fields that have the same bytes in both."""
+        return frozenset(field for field, _ in self.fields.items() & other.fields.items())
 
 
 class SiteSource(msgspec.Struct):

@@ -12,8 +12,9 @@ from cubelake.catalog.runs.bookmarks import CursorPart
 from cubelake.catalog.runs.whole_log import LogName
 from cubelake.catalog.view import View
 from cubelake.config import Settings
-from cubelake.errors import Conflict
+from cubelake.errors import Conflict, Unavailable
 from cubelake.flow.turnstile import Turnstile
+from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.subscriptions.calls import AwaitChange, ListRuns, Look, Looked
 from cubelake.gateway.subscriptions.choosing import Choice
 from cubelake.gateway.subscriptions.heads import Heads
@@ -21,6 +22,7 @@ from cubelake.gateway.subscriptions.preparing import Preparer
 from cubelake.gateway.subscriptions.sources import SourceReader, checksums_at, names_of, runs_in
 from cubelake.host.process import Pacer, until_tick
 from cubelake.model.moments import Moments
+from cubelake.runs import doubt
 from cubelake.runtime import runtime
 from cubelake.transport.server import Handlers
 
@@ -52,7 +54,15 @@ def _add_eras(view: View, looked: Looked) -> None:
 
 
 class Logs:
-    def __init__(self, site_name: str, catalog: Replica, settings: Settings) -> None:
+    def __init__(
+        self,
+        site_name: str,
+        catalog: Replica,
+        settings: Settings,
+        reader: FieldReader | None = None,
+    ) -> None:
+        """A closed site's account has no `reader`."""
+        self._reader = reader
         self._site_name, self._catalog, self._settings = site_name, catalog, settings
         self._waiting = 0
         self._heads = Heads()
@@ -77,6 +87,8 @@ class Logs:
         current = await self._catalog.current()
         await self._turnstile.enter()
         view = current.narrowed(call.projects)
+        if (due := view.may_yet_open()) and due.intersection(names_of(current, call.followed)):
+            raise Unavailable(doubt.UNSETTLED)  # Its steps would come after later ones.
         heads = self._heads.of(current, call.followed, call.projects)
         pacer, choice = Pacer(), Choice(view, call, heads)
         if call.in_full and not all(view.whole_log(name)[1] for name in choice.sent):
@@ -104,10 +116,12 @@ class Logs:
             _kept_for_others(view, call),
             choice.focus,
         )
-        for source in looked.sources if call.saved_twice else ():
-            source.checksums = checksums_at(view, source.name, Moments.unpack(call.saved_twice))
         if call.counting:
             _add_eras(view, looked)
+        for source in looked.sources if call.saved_twice else ():
+            with self._catalog.pinned():
+                moments = Moments.unpack(call.saved_twice)
+                source.checksums = await checksums_at(view, self._reader, source.name, moments)
         return looked
 
     def _check_position(self, view: View, call: Look, differing: set[str]) -> None:

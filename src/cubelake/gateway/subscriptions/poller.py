@@ -213,7 +213,10 @@ class Lookout:
                 if runs is None or any(site in writers for writers in runs.values()):
                     return True
                 defaults.update(runs)
-        if any(self._catalog.view.is_written_at(name, site) for name in defaults):
+        view = self._catalog.view
+        if any(view.is_written_at(name, site) for name in defaults):
+            return True
+        if site == view.site and any(map(view.streams_by_default_name, defaults)):
             return True
         if followed.request:
             return bool(await self._summaries.last_known(site, followed.request, projects))

@@ -15,6 +15,7 @@ from cubelake.catalog.runs.whole_log import Act, WholeLog
 from cubelake.catalog.state.simulation_rows import SimulationRow
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
+from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.subscriptions.calls import (
     Acts,
     Checksum,
@@ -23,10 +24,11 @@ from cubelake.gateway.subscriptions.calls import (
     SiteSource,
     epoch_of,
 )
-from cubelake.gateway.subscriptions.naming import Key, narrowed, variable_set
+from cubelake.gateway.subscriptions.naming import Key, hash_of, narrowed, variable_set
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.moments import TIME_AXES, Moments, time_key
 from cubelake.model.run_names import base_in_name
+from cubelake.model.slices import Address
 from cubelake.query import Timing
 from cubelake.runs import doubt
 from cubelake.runs.record import RunName
@@ -60,22 +62,28 @@ def merged_as(name: str, defaults: list[str]) -> list[str]:
     return defaults or [name]
 
 
-def checksums_at(view: View, name: str, moments: Moments) -> dict[int, Checksum]:
+async def checksums_at(
+    view: View, reader: FieldReader | None, name: str, moments: Moments
+) -> dict[int, Checksum]:
     """Returns those of the steps which the log saved or copied at these moments."""
     log, _ = view.whole_log(name)
     are_saves = np.isin(log["act"], (Act.SAVE, Act.COPY))
     numbers = np.flatnonzero(are_saves & np.isin(log["time"], moments.sortable()))
     changes, stamps = view.changes(name, numbers) if len(numbers) else (), view.stamps(name)
-    return {
-        one.number: Checksum(
-            one.stream.checksum(one.sequence),
-            one.stream.unasked_for(one.sequence),
-            stamps.by(one.number) or math.inf,
-            one.stream.ended_at(one.sequence),
+    found, hidden = dict[int, Checksum](), list[tuple[int, int, Address]]()
+    for number, stream, step in ((c.number, c.stream, c.sequence) for c in changes if c.stream):
+        saved_by, ended_at = stamps.by(number) or math.inf, stream.ended_at(step)
+        found[number] = Checksum(
+            stream.checksum(step), stream.unasked_for(step), saved_by, ended_at
         )
-        for one in changes
-        if one.stream
-    }
+        for variable in stream.schema.variables.tolist() if stream.hidings else ():
+            address = stream.expiry(step) and stream.address(variable, step)
+            if address and stream.is_hidden(variable, step):
+                hidden.append((number, hash_of(view.variable(variable)), address))
+    digests = await reader.digests([address for *_, address in hidden]) if reader else []
+    for (number, field, _), digest in zip(hidden, digests, strict=False):
+        found[number].fields |= {field: digest} if digest else {}
+    return found
 
 
 def _read_whole(view: View, name: str) -> WholeLog:

@@ -2,9 +2,10 @@
 
 import bisect
 from collections.abc import Iterator, Sequence
+from itertools import combinations, starmap
 from typing import NamedTuple
 
-from cubelake.gateway.subscriptions.calls import Entry
+from cubelake.gateway.subscriptions.calls import Checksum, Entry
 from cubelake.gateway.subscriptions.position import Position
 from cubelake.gateway.subscriptions.site_log import NONE, Log, Variables
 from cubelake.gateway.subscriptions.versions import Turn, Versions
@@ -143,6 +144,12 @@ class Told:
     def _grouped(self, moment: Moment) -> list[tuple[Variables, Versions]]:
         if moment not in self._groups:
             sets = {own for log in self._logs for own in log.sets_at(moment)}
+            saves = (
+                log.source.checksums.get(one.number)
+                for log in self._logs
+                for one in log.effects.get(moment, ())
+            )
+            sets.update(starmap(Checksum.shares, combinations(filter(None, saves), 2)))
             changed = (one.variables for log in self._logs for one in log.effects.get(moment, ()))
             groups = [NONE.union(*changed)]
             for own in sets - {groups[0], NONE}:

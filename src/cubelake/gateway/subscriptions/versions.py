@@ -312,8 +312,9 @@ class Versions:
             self._join(pair)
         for copy in filter(_is_untraced, self._turns):
             self._join({copy.version, self._original_of(copy).version})
-        for saves in filter(self._went_uncompared, itertools.permutations(self._turns, 2)):
-            self._join({turn.version for turn in saves})
+        for saves in itertools.permutations(self._turns, 2):
+            if self._went_uncompared(saves, field):
+                self._join({turn.version for turn in saves})
         self._bytes = {turn: turn.alike for turn in self._turns}
         by_round: dict[complex, set[VersionName]] = {}
         staying = {self._bytes[turn] for turn in self._readable}  # These stand for no other bytes.
@@ -323,13 +324,15 @@ class Versions:
         for group in by_round.values():
             self._join(group)
 
-    def _went_uncompared(self, pair: tuple[Turn, ...]) -> bool:
+    def _went_uncompared(self, pair: tuple[Turn, ...], field: int) -> bool:
         """Whether two saves have the same bytes, and one was gone before their sites could compare.
 
         Either one call hid both, or one expired and a site had not been able to ask the other.
         """
         own, other = (turn.checksum for turn in pair)
-        if not (own and other and 0 != own.value == other.value) or pair[0].log is pair[1].log:
+        if not (own and other) or pair[0].log is pair[1].log:
+            return False
+        if not (0 != own.value == other.value or field in own.shares(other)):
             return False
         first, second = (turn.last.effect for turn in pair)
         together = first.hides and second.hides and first.round == second.round != 0

@@ -20,6 +20,7 @@ from cubelake.runs.attempts import (
     Claims,
     Rank,
     Ranks,
+    Senders,
     claims_in,
     has_no_number,
     rank_from,
@@ -87,6 +88,7 @@ class RunUpload:
         self.may_repeat = set[Key]()  # those of the fresh that no attempt as high has had
         self.saved_before = set[Key]()  # those of them that a lower attempt has had
         self.first_of_attempt = set[Key]()  # in steps where the attempt has no field yet
+        self.unnumbered = dict[Key, Senders]()  # new bytes with no number, for an attempt's keys
         self.takes_saved_keys = False  # whether any pass to this attempt, changed or not
         self._claimed = defaultdict[tuple[_Kind, int], list[Key]](list)  # by kind and member
 
@@ -234,7 +236,10 @@ class RunUpload:
 
     def _claim_without_number(self, member: int, fields: list[UploadedField]) -> None:
         """Keeps the attempts below the run's highest from hiding them."""
-        self._claim(_Kind(attempts.just_below(self._highest)), member, fields)
+        self._claim(_Kind(below := attempts.just_below(self._highest)), member, fields)
+        for one in fields:
+            if (rank := self._ranks[one.key]) > rank_from(below.rank):
+                self.unnumbered[one.key] = Senders(rank_from(below.rank), rank)
 
     def _claim(self, kind: _Kind, member: int, fields: list[UploadedField]) -> None:
         """It claims a key again, to tell that this site holds it."""

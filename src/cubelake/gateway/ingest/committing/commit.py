@@ -285,7 +285,12 @@ class Committer:
         sorting.doubt(rivals)
         site, now = self._nodes.site, self._nodes.now()
         replacer = Replacer(catalog.view, terms, sorting, others, rivals, site, now)
-        replacement = replacer.decide(runs, is_copy=bool(order.originals))
+        try:
+            replacement = replacer.decide(runs, is_copy=bool(order.originals))
+        except Conflict:
+            if lack_hidings(catalog.view, others):  # The field in its way may be hidden by now.
+                raise Unavailable("the run was changed meanwhile; send the step again") from None
+            raise
         passed = replacement.keys | vouched(catalog.view, sorting.unknown, others)
         refuse_unverified(catalog.view, sorting, passed, terms.upload)
         replacement.give_up(sorting.unknown, others)

@@ -26,19 +26,11 @@ RunsByName = dict[str, set[SingleRun]]  # in each stream of an upload
 # The same for any bytes, dates and project, so that it tells an outsider no more than it must.
 NOT_YOURS = "this token may not write under that name or those keys: choose others"
 NOT_OPEN = (
-    f"that name or those keys are a project's, or may be, so {NO_PROJECT!r} cannot open them. Name"
-    " that project, or choose others. Upload open runs apart from private ones"
-)
-AWAITS_OTHER_SITES = (
-    "that name or those keys may be a project's at a site that has not been heard since this one"
-    " started. Nothing was saved: send it again once that site answers"
+    f"that name or those keys are a project's, so {NO_PROJECT!r} cannot open them. Name that"
+    " project, or choose others. Upload open runs apart from private ones"
 )
 MAY_BE_LOST = "may be a project's run that a rescue has lost"
-UNSURE = (
-    "is open here, but a site that cannot be asked may have these keys for one of your projects."
-    " Nothing was saved: name the `project`, or wait for that site. To add to open data meanwhile,"
-    f" give the project {NO_PROJECT!r}"
-)
+SAY_WHOSE = f"Nothing was saved: name the `project`, or give {NO_PROJECT!r} for none"
 
 
 @dataclass(frozen=True)
@@ -57,7 +49,7 @@ class Owners:
         return {run._replace(project=self.by_keys.get(run.name, "")): own for run, own in runs}
 
     def first_writers(self, view: View, terms: Terms) -> list[RunRecord]:
-        """Returns facts that record the owners of open runs, and of those that may turn out so."""
+        """Returns facts that record the owners of open runs."""
         facts = []
         for name, project in self.by_keys.items():
             record = view.record(RunName(name))
@@ -65,7 +57,7 @@ class Owners:
             if terms.writer and not (owners or name in self.elsewhere):
                 owners = frozenset([SUBJECT + terms.writer.subject])
                 owners |= signature(view.site) if self.is_unsure else set()
-            if owners - record.writers and (not project or doubt.is_stand_in(project)):
+            if owners - record.writers and not project:
                 facts.append(RunRecord(record.run, writers=owners))
         return facts
 
@@ -103,24 +95,19 @@ class Owners:
 
 
 def _check_quota(
-    view: View, site: str, owner: str, more: int, counts: Callable[[str], bool]
+    view: View, site: str, project: str, more: int, counts: Callable[[str], bool]
 ) -> None:
-    """A run in doubt counts for each project that it may turn out to be."""
-    is_in_doubt = doubt.is_stand_in(owner)
-    for project in doubt.projects_of(owner) if is_in_doubt else [owner]:
-        if (quota := view.quotas.get(project)) is None:
-            continue
-        doubted = (one for one in view.count_by_project() if doubt.is_stand_in(one))
-        own = [project, *(one for one in doubted if project in doubt.projects_of(one))]
-        waiting = waiting_bytes(view, project, counts)
-        if (use := sum(map(view.use_of, own)) + waiting) + more > quota:
-            raise OverQuota(
-                f"{project} keeps {use:,} bytes at {site}, and {more:,} more would pass its quota"
-                f" of {quota:,}. They were not saved: wait for steps to expire, or ask the site's"
-                " admin for more"
-                + f". {waiting:,} of them are parts that wait for others" * bool(waiting)
-                + ". If the run is not that project's, name its own" * is_in_doubt
-            )
+    if (quota := view.quotas.get(project)) is None:
+        return
+    waiting = waiting_bytes(view, project, counts)
+    if (use := view.use_of(project) + waiting) + more > quota:
+        raise OverQuota(
+            f"{project} keeps {use:,} bytes at {site}, and {more:,} more would pass its quota"
+            f" of {quota:,}. They were not saved: wait for steps to expire, or ask the site's"
+            " admin for more"
+            + f". {waiting:,} of them are parts that wait for others"
+            * bool(waiting)
+        )
 
 
 async def find_owners(
@@ -174,14 +161,12 @@ def refuse_an_outsider(
     names = {simulation_name(one) for one in variables if GRID_FILE_KEY not in one.key}
     taken = {view.project_by_keys(name) or "" for name in names}
     taken.update((view.owner_by_name(name) or OPEN).project for name in streams)
-    unknown = doubt.stand_in(None)
-    if unknown in taken and view.projects_known == [unknown]:
-        raise Unavailable(AWAITS_OTHER_SITES)
     _require_member(taken, terms)
 
 
 def _require_member(projects: set[str], terms: Terms) -> None:
-    if not all(is_member(terms.projects, project) for project in projects):
+    if foreign := [project for project in projects if not is_member(terms.projects, project)]:
+        doubt.require_settled(foreign)
         raise Forbidden(NOT_OPEN if terms.waives_projects else NOT_YOURS)
 
 
@@ -208,24 +193,33 @@ async def _ask_and_choose(
     """Keys that turn out to be open are reserved as such, so that the writer need not ask again."""
     asked = [name for name in _default_names(*runs.values()) if _must_ask(view, name, terms)]
     holders = await registry.owners_elsewhere(asked)
-    owners = _Chooser(view, terms, holders, summaries).choose(runs)
-    for name, project in owners.by_keys.items():
-        is_lost = _may_be_lost_run(view, name, terms)
-        # A doubt ends by a guess, once no other site turns out to have the run.
-        is_guess = doubt.is_stand_in(project) and view.project_by_keys(name) is None
-        must_say = is_lost if is_guess else not project and (is_lost or terms.projects)
-        if must_say and not holders.has_open(view, name):
-            why = MAY_BE_LOST if is_lost else "this token is in a project"
-            raise BadRequest(
-                f"{name!r} would be open to all, for good, and {why}. Nothing was saved:"
-                f" name the `project`, or give {NO_PROJECT!r} for none"
-            )
-    if holders.silent or terms.dry_run or (terms.projects == () and not terms.waives_projects):
+
+    def choose(holders: Holders) -> Owners:
+        owners = _Chooser(view, terms, holders, summaries).choose(runs)
+        for name in (name for name, project in owners.by_keys.items() if not project):
+            _require_meant_open(view, name, holders, terms)
+        return owners
+
+    owners = choose(holders)
+    if holders.silent or terms.dry_run:
         return owners
     free = (one for one in asked if not (owners.by_keys[one] or any(holders.projects_of(one))))
-    if await registry.reserve([*map(RunName, free)]):
-        return owners
-    return _Chooser(view, terms, replace(holders, silent=True), summaries).choose(runs)
+    unsure = await registry.reserve([RunName(one) for one in free if not view.is_surely_open(one)])
+    return choose(replace(holders, silent=unsure)) if unsure else owners
+
+
+def _require_meant_open(view: View, name: str, holders: Holders, terms: Terms) -> None:
+    """Raises unless the site can establish that the writer means open data by these keys."""
+    is_new, for_good = not holders.has_open(view, name), "would be open to all, for good"
+    if is_new and _may_be_lost_run(view, name, terms):
+        raise BadRequest(f"{name!r} {for_good}, and {MAY_BE_LOST}. {SAY_WHOSE}")
+    if not _is_meant_open(view, name, terms) and (sites := holders.may_keep_private(view, name)):
+        raise Unavailable(
+            f"{name!r} may be a project's run at {' or '.join(sites)}, which cannot be asked."
+            f" {SAY_WHOSE}"
+        )
+    if is_new and terms.projects:
+        raise BadRequest(f"{name!r} {for_good}, and this token is in a project. {SAY_WHOSE}")
 
 
 def _may_be_lost_run(view: View, name: str, terms: Terms) -> bool:
@@ -251,7 +245,7 @@ def _default_names(*runs: set[SingleRun]) -> list[str]:
 async def _settle_doubts(
     catalog: Replica, registry: Registry, runs: RunsByName, named: str, own: Projects
 ) -> None:
-    """A writer who names the project of steps that were saved in doubt ends that doubt."""
+    """A writer who names the project of steps that were stored in doubt ends that doubt."""
     for default in _default_names(*runs.values()):
         here = catalog.view.project_by_keys(default) or ""
         if doubt.may_become(here, named) and is_member(own, here):
@@ -289,7 +283,7 @@ class _Chooser:
 
     def __init__(self, view: View, terms: Terms, holders: Holders, summaries: Summaries) -> None:
         self._view, self._terms, self._holders, self._summaries = view, terms, holders, summaries
-        self.owners = Owners(elsewhere=holders.found.keys(), is_unsure=holders.silent)
+        self.owners = Owners(elsewhere=holders.found.keys(), is_unsure=bool(holders.silent))
 
     def choose(self, runs: RunsByName) -> Owners:
         for name, own in runs.items():
@@ -305,15 +299,12 @@ class _Chooser:
             one for one in (named and named.project, *map(self._here, defaults)) if one is not None
         }
         taken = here.union(*map(self._elsewhere, defaults))
-        if heard and not here and not doubt.is_stand_in(heard.project):
+        is_told = name in defaults and name in self._holders.found  # which outdates a summary
+        if heard and not (here or is_told or doubt.is_stand_in(heard.project)):
             taken.add(heard.project)
         project = _choose(taken, self._terms, name)
         if project and project not in taken and not self._terms.dry_run:
             self.owners.begins.extend(RunName(one, project) for one in defaults)
-        if defaults and self._may_mean_another(project, defaults):
-            if here:
-                raise Unavailable(f"{name!r} {UNSURE}")
-            project = doubt.stand_in(self._terms.projects)
         return project
 
     def _here(self, default: str) -> str | None:
@@ -323,24 +314,16 @@ class _Chooser:
         """Returns the projects that have these keys at other sites, as far as they bear on it."""
         here, terms = self._here(default), self._terms
         theirs = self._holders.projects_of(default)
+        in_doubt = set(filter(doubt.is_stand_in, theirs))
+        theirs -= in_doubt
         if here is not None:  # A project's run goes on, but open data must give way to one.
             return set() if here else theirs
         theirs |= self._view.former_projects(default)  # Keys stay a project's for good.
         if self._holders.silent:
             theirs.update(self._view.recorded_owners(default))
         own = {one for one in theirs if one and is_member(terms.projects, one)}
-        return (theirs & {terms.project}) or own or (theirs - {""}) or theirs
-
-    def _may_mean_another(self, project: str, defaults: list[str]) -> bool:
-        """Whether a silent site may have these keys for one of the writer's other projects."""
-        view, projects = self._view, self._terms.projects
-        if doubt.is_stand_in(project):
-            return project != doubt.stand_in(projects)
-        if project or not self._holders.silent:
-            return False
-        if projects is None and not (view.projects_known or self._holders.unacquainted):
-            return False
-        return not all(_is_meant_open(view, one, self._terms) for one in defaults)
+        in_doubt -= {one for one in in_doubt if terms.project and doubt.may_be(one, terms.project)}
+        return (theirs & {terms.project}) or own or (theirs - {""}) or theirs or in_doubt
 
 
 def _is_published(view: View, name: str, project: str, runs: set[SingleRun]) -> bool:
@@ -366,6 +349,7 @@ def _is_published(view: View, name: str, project: str, runs: set[SingleRun]) -> 
 def _choose(projects: set[str], terms: Terms, name: str) -> str:
     """The upload's project. `projects` already have its name or keys; "" is open data."""
     _require_member(projects, terms)
+    doubt.require_settled(projects)
     wanted = projects | ({terms.project} if terms.project else set())
     if len(wanted) > 1:
         whose = " and ".join(f"of {one}" if one else "open to all" for one in sorted(projects))

@@ -105,13 +105,11 @@ class Parts:
     def _names_of(self, fields: list[UploadedField]) -> list[str]:
         """Returns the names that the fields' step may be waiting under, its own first.
 
-        One writer may find the step's project in doubt while another finds it settled.
+        The stand-in tells which projects' parts this one may join, if it names no project.
         """
         view, first = self._catalog.view, fields[0]
         own, theirs = self._order.owners.project_of(first), self._terms.projects
         others = [doubt.stand_in(theirs)] if theirs != () else []
-        if doubt.is_stand_in(own):
-            others += ["", *(view.projects_known if theirs is None else theirs)]
         members = members_of(view, fields)
         projects = dict.fromkeys([own, *others])
         return [step_name(first.stream, first.moment, name, members) for name in projects]

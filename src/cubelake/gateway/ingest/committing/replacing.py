@@ -119,12 +119,6 @@ class Replacer:
             if higher > (self._terms.attempt or 0) and one.key in self._unchanged:
                 key = key_of(self._view, one)
                 raise Conflict(f"{key} cannot be copied, since {why_mixed(higher)}")
-            sites = self._others.in_doubt.intersection(self._rivals.get(one.key, ()))
-            if sites and self._terms.attempt is not None:
-                raise Unavailable(
-                    f"{min(sites)} holds different bytes for {key_of(self._view, one)}. Attempts"
-                    " are compared once both sites know the run's project: try again later"
-                )
         for upload, replaced in self._judged:
             self._refuse_unless_seen_whole(upload, replaced)
         return self._found
@@ -181,7 +175,7 @@ class Replacer:
 
     def _rank_above(self, upload: RunUpload, corrected: Versions) -> Rank | None:
         """An attempt that reaches it has come after the correction."""
-        if not corrected or self._others.in_doubt:
+        if not corrected:
             return None
         major, minor = max(upload.rank_of(key) for key, _ in corrected)
         return major, minor + 0.5
@@ -237,6 +231,7 @@ class Replacer:
 
     def _note_senders(self, upload: RunUpload) -> None:
         own = rank_from(upload.attempt.rank)
+        self._found.senders |= upload.unnumbered
         for one in upload.fields if self._others.senders else ():
             rivals, told = self._rivals.get(one.key, ()), self._others.senders.get(one.key, {})
             if equal := [senders for site, senders in told.items() if site not in rivals]:

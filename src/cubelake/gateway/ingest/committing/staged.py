@@ -61,13 +61,9 @@ async def abandon(
 
 
 def waiting_bytes(view: View, project: str, counts: Callable[[str], bool] | None = None) -> int:
-    """Adds up the parts that are the project's, or may be, of each waiting step that `counts`."""
-
-    def is_own(owner: str) -> bool:
-        return project in (doubt.projects_of(owner) if doubt.is_stand_in(owner) else [owner])
-
+    """Adds up the project's parts of each waiting step that `counts`."""
     steps = filter(counts, view.staged)
-    own = (view.staged[step] for step in steps if is_own(project_staged_for(step)))
+    own = (view.staged[step] for step in steps if project_staged_for(step) == project)
     return sum(part.stored_bytes for staged in own for part in staged.parts.values())
 
 

@@ -24,12 +24,14 @@ from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.model.moments import Moment, Moments, time_key
 from cubelake.model.run_names import simulation_keys, simulation_name
 from cubelake.protocol.answer import SeriesRows, SiteResult
+from cubelake.protocol.snapshot import had_rival
 from cubelake.query import Request
 from cubelake.query.completeness.compact import TimeBox, boxes, merge_missing
 from cubelake.query.completeness.reasons import MOST_NOTES, Gone
 from cubelake.query.match.timelines import among, united
 from cubelake.query.selection import column
 from cubelake.runs import attempts
+from cubelake.runs.doubt import is_stand_in
 from cubelake.runs.orders import Order, OrderName, code_of
 from cubelake.runs.record import RunName, given_between
 from cubelake.runs.scopes import Scope, scopes_of
@@ -63,7 +65,7 @@ def history_of(
     """`mark` is where the view stood when the result was planned. `accounts` are by site."""
     history = ResultHistory(str(mark), past.gone, last_gone=past.last_gone, mixed=past.mixed)
     history.closed = [
-        ClosedRun(ClosedRun.code_of(RunName(run.name, project)), run.base)
+        ClosedRun(ClosedRun.code_of(record_for(run.name, project)), run.base, is_stand_in(project))
         for project, run in view.closed_runs(request)
     ]
     for name in past.names:
@@ -81,8 +83,10 @@ def history_of(
         forgotten = islice(view.forgotten_since(request), MOST_LISTED)
         gone = [Missing(key, "expired", note=SINCE_THE_SNAPSHOT) for key in forgotten]
         history.lapsed, history.lapsed_at = past.lapsed + gone, {} if gone else past.lapsed_at
-    elif view.rivals:
-        history.rivals = list(islice(_rivals(view, result, past.names, accounts), MOST_LISTED))
+    if view.rivals:
+        rivals, then = _rivals(view, result, past.names, accounts), request.as_of
+        listed = (one for one in rivals if not then or had_rival(then.get(one.site or "", "")))
+        history.rivals = list(islice(listed, MOST_LISTED))
     return history
 
 

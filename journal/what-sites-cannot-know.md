@@ -1,0 +1,50 @@
+# What is left of the bugs of sites, runs and rights
+
+Each of these is a wrong answer or a leak that stays. The first two tables are of those that no lake can avoid while a cut-off site goes on working. Each rests on two histories that a site cannot tell apart, and that need opposite answers. The rest could be avoided, and say what that would cost.
+
+## Rights
+
+| Bug | Trigger | The two histories | Way round |
+| --- | --- | --- | --- |
+| [1851](bugs/1851-cut-off-site-accepts-a-revoked-token.md) | A token is revoked while a site is cut off | A cut with a revocation, and a cut without. The site must take its models' tokens in the second | `revoke` names the site. Revoke there too, through its own gateways, and give people short lifetimes or a sign-in |
+| [1840](bugs/1840-tokens-and-mirrors-outlast-a-grant.md) | A user leaves a group, and shows the lake no later token. A gateway that crashes within a heartbeat of seeing one forgets it too | A user who has left, and one who is on holiday. The provider speaks only through tokens that users show | `token revoke --subject` when someone leaves |
+| [1835](bugs/1835-rescued-files-opened-elsewhere.md) | A writer in no project sends a rescue's messages, stripped of the lines between them, to a site that has not heard of the rescue | Those bytes, and the same bytes from a model that begins an open run behind a cut | Send the files as they are, or give the `project`. Behind a cut, a member or an admin is [now refused](no-project-in-doubt.md) |
+| [1839](bugs/1839-older-tokens-outlive-their-issuer.md) | An admin is revoked whose last token expired before format 6, and who issued a token before format 5 | The same catalog, whether that subject was an admin or a reader | Revoke `admin` once and deploy, which ends every token that names no issuer, and those that the folder's token issued |
+
+Two ways to ask for rights again were weighed, and not built:
+
+- **A lease**, so that what acts for a user ends unless they have signed in lately. It bounds 1840, but stops every token that an admin has issued when she takes a long leave, and a stopped mirror loses steps as they expire at the source.
+- **Keeping users' refresh tokens** would let the lake ask the provider. But a refresh token may work only once, so the lake and the user's client would end each other's sign-in, and each gateway would hold everyone's credentials.
+
+Ending every token that names no issuer at the upgrade would close 1839. It would also stop each job that has one, to guard against a case that one command ends.
+
+## Restored sites
+
+| Bug | Trigger | The two histories | Way round |
+| --- | --- | --- | --- |
+| [1755](bugs/1755-restored-site-forgets-its-maintenance.md) | A closed site's disks go back to a snapshot from before it closed, and it starts behind a cut | That, and a site that restarts behind a cut and must take writes. Its disks and links are the same bit for bit | Restore from files, which leaves a sign, or start the site only with its links up |
+| [2651](bugs/2651-a-restored-site-passes-over-its-own-facts.md) | A site goes back to a snapshot from before its own withdrawal, and is read before it has compared its records with another's | That, and a restart. Behind a cut nothing differs. The seconds after the link returns could be closed, if each start made requests wait for a comparison of every record | The same |
+
+## The order of events
+
+| Bug | Trigger | What each other choice breaks | Way round |
+| --- | --- | --- | --- |
+| [1880](bugs/1880-a-gone-rival-is-never-announced.md) | A subscriber has a higher attempt's version, and a cut then heals on a lower attempt's, which is hidden at once | Telling of it would need its withdrawal, which makes the subscriber drop the sound step and process it twice. That was built, and broke 14 of 140 cases | None is needed for the data, since the version that stays is told once. |
+| [1952](bugs/1952-late-subscriber-may-miss-versions.md) | Behind a cut, Orca saves day 2, then a rival of Lynx's day 1, and withdraws that | Lynx's day 1 must come before day 2, which Orca saved before the rival, which must come before Lynx's day 1 unless that is told twice. No order fits all three | Versions that can be read keep their order, so skip events that are `expired` |
+
+## Bytes that have expired
+
+[2000](bugs/2000-equal-bytes-told-twice.md) and [1709](bugs/1709-lost-or-expired-field-counts-as-different.md) stay open for one case. A cut-off site saves again only some fields of a step, and the first copy expires before the link returns. A subscriber then hears of those fields twice, or the rest of the step is marked `mixed`. The way round is to send whole steps, or to `restart` the step.
+
+An expired step leaves one checksum, a sum over its fields, from which no part can be checked. A lake could keep more, and no such design was built:
+
+| Design | Cost, counted for 40 fields a second in steps of 256 |
+| --- | --- |
+| Four bytes for every field | 400 MB in each gateway at 100 million fields, beside the 8 MB that the steps' checksums, sizes and expiries take now |
+| Only for steps that are saved while a site is silent | It misses the likelier case, in which the first copy is older than the cut |
+| Read and log the digests of what expires while a site is silent | 14 MB of catalog for each day of any site's outage, and expiry would wait for reads |
+
+## Trust
+
+- [1852](bugs/1852-a-gateways-machine-makes-any-token.md): whoever controls a gateway's machine is an admin of every site. A lake could avoid that with a key for each site, if every call between sites also carried its caller's token, and a mirror a delegated one. That was not attempted. Join only sites whose operators trust each other, and keep users off the gateways' machines.
+- [1853](bugs/1853-outsiders-see-grid-files.md): every reader sees a site's total disk use, and a grid file with no run on its grid. The totals name no run, and writers need them. The file could be hidden by the projects of the writer who gave it, which the sites' summaries would have to carry. That was not attempted. Send a private grid's file after the run's first fields, and withdraw it when the last have expired.
