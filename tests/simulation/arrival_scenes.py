@@ -6,13 +6,20 @@ import threading
 import time
 from collections import Counter
 
+import pytest
+
+import cubelake
 from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.stores.sqlite import SqliteStore
 from cubelake.gateway.coordinator.agreement import Agreement
 from cubelake.gateway.coordinator.answer import Answer
+from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.host.process import request_id
+from tests.lake import Simulation
 from tests.simulation.scenes import scene_in
-from tests.simulation.site_scenes import DAYS, RUN, point, start
+from tests.simulation.site_scenes import DAYS, POINT, RUN, point, start
 
+ROUND, BETWEEN_SITES = 0.05, 0.06  # seconds
 SCENES = {}
 scene = functools.partial(scene_in, SCENES)
 
@@ -62,3 +69,68 @@ def what_is_learnt_after_that_round_does_not_vouch_for_its_snapshot(cluster):
     late.join()
     first, second, of_the_late_one = entries
     assert of_the_late_one == first < second
+
+
+def with_slow_rounds(cluster):
+    """Returns, by site, a client of each of its two gateways. Reads ask siblings, as with etcd."""
+    SqliteStore.is_remote = True
+    start(cluster, ["kestrel", "orca"], gateways=2)
+    lakes = {}
+    for site, urls in cluster.config.urls().items():
+        lakes[site] = [cluster.connect(site, timeouts=cubelake.Timeouts(retry=0)) for _ in urls]
+        for lake, url in zip(lakes[site], urls, strict=True):
+            lake._gateways.adopt({site: [url]})
+    time.sleep(6)
+    current = Replica.current
+
+    async def slowly(catalog):
+        await asyncio.sleep(ROUND if request_id.get() else 0)
+        return await current(catalog)
+
+    Replica.current = slowly
+    return lakes
+
+
+@scene()
+def the_rounds_run_while_the_nodes_read(cluster):
+    lakes, reads, read = with_slow_rounds(cluster), [], FieldReader.read
+    lakes["kestrel"][0].ingest(RUN.steps(DAYS[:2]))
+    lakes["orca"][0].ingest(RUN.steps(DAYS[2:]))
+    time.sleep(2)
+
+    async def read_slowly(reader, *arguments, **options):
+        reads.append(request_id.get())
+        await asyncio.sleep(ROUND)
+        return await read(reader, *arguments, **options)
+
+    FieldReader.read = read_slowly
+    for day in range(6):
+        for site, own in lakes.items():  # so that each round has news
+            own[day % 2].ingest(Simulation(site[:4], nside=2).steps([day]))
+        RUN.check(result := point(lakes["kestrel"][0]), DAYS)
+        if day:  # The first brought new variables, which any request may mean.
+            assert result.timings["total"] < BETWEEN_SITES + 2 * ROUND
+            assert reads.count(result.request_id) == 2
+
+
+@scene("kestrel", "orca")
+def what_was_read_early_gives_way_to_an_acknowledged_step(cluster, how):
+    lakes, everything = with_slow_rounds(cluster), RUN.in_full([], feature=POINT) | {"date": "all"}
+    for day in range(8):
+        lakes[how][day % 2].ingest(RUN.steps([day]))
+        RUN.check(lakes["kestrel"][0].extract(everything), range(day + 1))
+
+
+@scene("answer", "refusal", "cost")
+def nothing_is_told_to_a_token_before_its_round_has_ended(cluster, how):
+    lakes = with_slow_rounds(cluster)
+    entry, other = lakes["kestrel"]
+    lakes["orca"][0].ingest(RUN.steps(DAYS))
+    request = RUN.in_full(DAYS, feature=POINT) | ({"date": "soon"} if how == "refusal" else {})
+    for turn in range(4):
+        issued = other.issue_token(f"reader-{turn}", "read")
+        reader = entry.with_token(issued["token"])
+        RUN.check(point(reader), DAYS)
+        other.revoke(issued["id"])
+        with pytest.raises(cubelake.Unauthorized, match="revoked"):
+            reader.cost(request) if how == "cost" else reader.extract(request)

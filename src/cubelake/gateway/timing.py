@@ -35,6 +35,14 @@ class Stopwatch:
         self.timings.seconds["total"] = self._now() - self._began
         return self.timings
 
+    def take_in(self, reading: "Stopwatch") -> None:
+        """Adds a read that began early. Freshness keeps only the time by which it was longer."""
+        seconds, self._lapped = self.timings.seconds, self._now()
+        seconds |= reading.timings.seconds
+        spare = self._lapped - self._began - seconds["planning"] - seconds["reading"]
+        seconds["freshness"] = max(0.0, min(seconds["freshness"], spare))
+        self.timings.last_machine = reading.timings.last_machine
+
     def watch_nodes(self) -> list[NodeCall]:
         """The list gains the calls that this task, and those that it starts, have had answered."""
         calls: list[NodeCall] = []

@@ -67,6 +67,8 @@ class Shortcut(Protocol):
 
     def hold_for(self) -> float: ...
 
+    def is_alone(self) -> bool: ...
+
 
 class Witness(Protocol):
     """Knows whether a store that outlives gateways has restarted. See supervisor/witness.py."""
@@ -151,6 +153,11 @@ class Replica:
         """How far the log had come a moment ago, or 0 if this gateway cannot tell."""
         fresh = self.ready and runtime().monotonic() - self._current_at < FRESH_FOR
         return self.state.index if fresh and not self._doubt_if_restarted() else 0
+
+    @property
+    def is_worth_reading_early(self) -> bool:
+        """Whether `current` must wait for others, and will probably find little news."""
+        return bool(self.shortcut and not self.shortcut.is_alone() and self.fresh_index)
 
     def require_ready(self) -> None:
         if not self.ready:

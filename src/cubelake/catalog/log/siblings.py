@@ -83,6 +83,9 @@ class Siblings:
             self._listed_by, self._listed_at = added, now
         return self._listed_at + HELD_BACK - now
 
+    def is_alone(self) -> bool:
+        return len(self._catalog.state.tables.gateways) == 1
+
     async def catch_up(self) -> View:
         """As `Replica.sync`."""
         catalog = self._catalog

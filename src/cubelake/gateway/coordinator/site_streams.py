@@ -126,12 +126,16 @@ class SiteStreams:
             answered = await self._open_stream(name, known=arrived.known if arrived else None)
             if opening and name == self._routes.here:
                 opening.await_other_sites()
+            if arrived and name == self._routes.here:  # A sibling may have answered for it.
+                await arrived.until_caught_up()
             return answered
 
         if opening and self._routes.here not in far_first:
             opening.await_other_sites()
         try:
             self.passed_over = await gather(self._summaries, self._order, far_first, ask)
+            if arrived:
+                await arrived.until_caught_up()
         finally:
             if arrived:
                 arrived.close()

@@ -11,6 +11,7 @@ from aiohttp.typedefs import Handler
 
 from cubelake.errors import BadRequest, CubelakeError, TooLarge, Unauthorized, Unavailable
 from cubelake.flow.compute_pool import analyst
+from cubelake.flow.tasks import abandon
 from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.http.anonymous import AnonymousConnections
 from cubelake.gateway.http.bodies import decode_json
@@ -52,26 +53,22 @@ def note_failure(error: CubelakeError) -> None:
 
 @web.middleware
 async def catch_up_first(request: web.Request, handler: Handler) -> web.StreamResponse:
-    """Comes before every route, so that the routes can check a token without waiting."""
+    """Comes before every route, so that the routes can check a token without waiting.
+
+    A read goes ahead meanwhile, and must pass `vouch` before it sends anything.
+    """
     _behind.set(None)
     _caller.set(None)
     if "Authorization" not in request.headers:
         return await handler(request)
-    gateway, is_for_repairs = request.app[GATEWAY], request.path in FOR_REPAIRS
-    is_read = request.raw_path in READS
+    gateway, is_read = request.app[GATEWAY], request.raw_path in READS
     arrival.set(arrived := Arrival(gateway.catalog, gateway.judge.known) if is_read else None)
     try:
+        if arrived and gateway.catalog.is_worth_reading_early:
+            arrived.go_ahead_of(_catch_up(request))
+            return await _handle_ahead(request, handler, arrived)
         try:
-            if is_for_repairs:
-                async with asyncio.timeout(REPAIRS_WAIT):
-                    await gateway.access.catch_up()
-            else:
-                gateway.isolation.require_over()  # Its client should go elsewhere, and not wait.
-                await gateway.access.catch_up()
-                if not request.path.startswith("/v1/admin/"):
-                    await gateway.closer.require_serving()
-            if arrived:
-                arrived.note_caught_up()
+            await _catch_up(request)
         except (Unavailable, TimeoutError) as error:
             _behind.set(str(error) or "the site's catalog does not answer")
         lap("freshness")
@@ -79,6 +76,42 @@ async def catch_up_first(request: web.Request, handler: Handler) -> web.StreamRe
     finally:
         if arrived:
             arrived.close()
+            abandon([arrived.round] if arrived.round else [])
+
+
+async def _catch_up(request: web.Request) -> None:
+    gateway = request.app[GATEWAY]
+    if request.path in FOR_REPAIRS:
+        async with asyncio.timeout(REPAIRS_WAIT):
+            await gateway.access.catch_up()
+        return
+    gateway.isolation.require_over()  # Its client should go elsewhere, and not wait.
+    await gateway.access.catch_up()
+    if not request.path.startswith("/v1/admin/"):
+        await gateway.closer.require_serving()
+    if arrived := arrival.get():
+        arrived.note_caught_up()
+
+
+async def _handle_ahead(
+    request: web.Request, handler: Handler, arrived: Arrival
+) -> web.StreamResponse:
+    """A refusal tells of the data too, so it waits for the round as an answer does."""
+    try:
+        return await handler(request)
+    except CubelakeError:
+        if _caller.get():
+            await vouch(request)
+            raise
+    await arrived.until_caught_up()  # The token was refused, but the round may readmit it.
+    return await handler(request)
+
+
+async def vouch(request: web.Request) -> None:
+    """Raises unless the round that a read went ahead of has shown that its token holds."""
+    if (arrived := arrival.get()) and arrived.round:
+        await arrived.until_caught_up()
+        await confirm(request)
 
 
 def welcome(request: web.Request) -> None:

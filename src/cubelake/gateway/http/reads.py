@@ -25,6 +25,7 @@ from cubelake.gateway.http.common import (
     read_bytes,
     read_query,
     reply,
+    vouch,
 )
 from cubelake.gateway.http.outlet import ResponseOutlet
 from cubelake.gateway.reading.calls import Keeping, Want
@@ -120,6 +121,11 @@ async def _open_answer(request: web.Request, want: Want) -> Answer:
                 await answer.open()
                 break
         note(size=size)
+        try:
+            await vouch(request)
+        except BaseException:
+            answer.close()
+            raise
         return answer
 
 

@@ -104,6 +104,10 @@ class Batches(msgspec.Struct, frozen=True):
     gaps: list[Gap] = []  # the grids that the feature misses
     held_cells: dict[str, Encoded] = {}  # by grid
 
+    @property
+    def fit_one_reply(self) -> bool:
+        return len(self.row_ranges) == 1 and not self.held_cells
+
 
 class Batch(msgspec.Struct):
     frames: list[Buffer] = []

@@ -7,6 +7,7 @@ pinned while the asking gateway holds it, and is read only as fast as that asks.
 import asyncio
 import bisect
 import contextlib
+import math
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -18,11 +19,11 @@ from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.view import View
 from cubelake.config import Settings, SiteConfig
-from cubelake.errors import Conflict, Unavailable
+from cubelake.errors import BadRequest, Conflict, Outgrown, TooLarge, Unavailable
 from cubelake.flow.admission import Ticket
 from cubelake.flow.compute_pool import Workshop, analyst
 from cubelake.flow.fair_queue import FairQueue
-from cubelake.flow.tasks import all_of
+from cubelake.flow.tasks import abandon, all_of
 from cubelake.flow.turnstile import Turnstile
 from cubelake.gateway.reading.arrival import arrival
 from cubelake.gateway.reading.batches import Batch, Batcher, Batches, RowRange
@@ -54,11 +55,13 @@ from cubelake.gateway.reading.planning.plan import Plan
 from cubelake.gateway.reading.planning.plans import Plans
 from cubelake.gateway.reading.reducing import Reducer, reducing_turns
 from cubelake.gateway.timing import Stopwatch
+from cubelake.geometry import needs_coordinates
 from cubelake.host.process import request_id
 from cubelake.model.arrays import Buffer
 from cubelake.model.moments import Moments
 from cubelake.model.slices import cut
 from cubelake.protocol.answer import Cells, Messages, Values, frame_head
+from cubelake.query.completeness.gaps import UNREACHABLE
 from cubelake.runs.record import is_behind
 from cubelake.runtime import runtime
 from cubelake.transport import Reply
@@ -88,6 +91,16 @@ class Snapshot:
         """Only a small request's batches may be asked for before its cells."""
         if self.call.size != "small":
             self.batches.held_cells.clear()
+
+
+@dataclass(slots=True)
+class Early:
+    """What is done while the round runs. It counts only if the snapshot has the same plan."""
+
+    plan: Plan
+    batches: Batches
+    watch: Stopwatch = field(default_factory=Stopwatch)  # of its reading
+    reading: asyncio.Task[Batch] | None = None
 
 
 class SiteReads:
@@ -133,7 +146,7 @@ class SiteReads:
         return reply
 
     async def _take_snapshot(self, call: OpenResult, watch: Stopwatch) -> Reply[Opened]:
-        admitted_by = Ticket.of(call.request_id, call.waited)
+        admitted_by = Ticket.of(call.request_id, call.waited)._replace(is_large=call.may_be_large)
         if call.size not in (None, "small"):  # Its lists are matched on the loop.
             await self._turnstile.enter(call.analyst)
             watch.lap("planning")
@@ -143,15 +156,27 @@ class SiteReads:
             if call.reread and call.reread.kept_as:
                 await self._take_over(call.reread.kept_as, call, pin)
             as_of = (call.request.as_of or {}).get(self._site_name)
-            accounts = await self.accounts() if self.accounts and self._catalog.view.rivals else {}
-            view = await self._view_for(as_of, call.reread)
+            early = None
+            if as_of or not self._may_begin_early(call):
+                view = await self._view_for(as_of, call.reread)
+            else:
+                pin.callback(abandon, [viewing := asyncio.create_task(self._view(None))])
+                early = await self._begin_early(call, admitted_by, pin)
+                watch.lap("planning")
+                view = await viewing
             if as_of and not call.reread and (kept_as := noted_for(view, call.keeping)):
                 await self._take_over(kept_as, call, pin)
                 view.is_kept = kept_as in view.kept_snapshots
+            accounts = await self.accounts() if self.accounts and self._catalog.view.rivals else {}
             watch.lap("freshness")
             view = view.narrowed(call.projects, view.as_of)
             mark, stamp, entry = view.mark(), view.last_stamp, view.index
-            plan = await self.plans.plan(view, call.request, listing=call.want == "keys")
+            if early and self.plans.still_holds(early.plan, view, call.request):
+                plan = early.plan
+            else:
+                abandon([early.reading] if early and early.reading else [])
+                early = None
+                plan = await self.plans.plan(view, call.request, listing=call.want == "keys")
             history = history_of(view, mark, call.request, plan.site_result, plan.past, accounts)
             history.stamp = stamp
             history.kept = list(view.kept_snapshots)
@@ -167,7 +192,9 @@ class SiteReads:
             if call.nearer:
                 placed = await self._placed_by_files(view, plan) if call.request.feature else []
                 copied, plan.slices = copied_in(view, plan, call.nearer, placed)
-            if call.want != "keys" and not call.names_only:
+            if early:
+                batches = early.batches
+            elif call.want != "keys" and not call.names_only:
                 batches = await self._batcher.divide(plan, call, view.as_of)
             else:  # A lazy view places its cells by these.
                 batches = Batches()
@@ -185,12 +212,11 @@ class SiteReads:
                 return Reply(opened(0, 0, batches.gaps))
             if not count:
                 return await self._whole(snapshot, pin, Reply(opened(0, 0, batches.gaps)))
-            self._reader.admit(
-                admitted_by._replace(is_large=call.may_be_large),
-                ((own.call, plan.slices[grid], own.seconds) for grid, own in batches.reads.items()),
-            )
-            if len(batches.row_ranges) == 1 and not batches.held_cells:
-                batch = await self._read(snapshot, 0, watch)
+            if not early:
+                self._admit(admitted_by, plan, batches)
+            if batches.fit_one_reply:
+                batch = await self._finish_early(early, watch) if early else None
+                batch = batch or await self._read(snapshot, 0, watch)
                 gaps = batches.gaps + batch.gaps
                 reply = Reply(opened(0, batch.read_bytes, gaps), batch.frames)
                 return await self._whole(snapshot, pin, reply)
@@ -201,6 +227,49 @@ class SiteReads:
         name = self._kept.name_of(call.ticket)
         terms = count, 0, batches.gaps
         return Reply(opened(*terms, held_cells=held, kept_as=name, is_noted=bool(name)))
+
+    def _admit(self, ticket: Ticket, plan: Plan, batches: Batches) -> None:
+        reads = batches.reads.items()
+        self._reader.admit(ticket, ((own.call, plan.slices[g], own.seconds) for g, own in reads))
+
+    def _may_begin_early(self, call: OpenResult) -> bool:
+        """Only where the values follow from the plan alone, and a round is yet to be waited for."""
+        if call.want != "values" or call.size != "small" or call.request.reduce:
+            return False
+        if call.reread or call.nearer or call.names_only or UNREACHABLE in call.tolerated:
+            return False
+        arrived = arrival.get()
+        return not (arrived and arrived.is_caught_up) and self._catalog.is_worth_reading_early
+
+    async def _begin_early(
+        self, call: OpenResult, ticket: Ticket, pin: contextlib.ExitStack
+    ) -> Early | None:
+        """Plans by the catalog as it stands. None if only the snapshot can decide."""
+        view = self._catalog.view.narrowed(call.projects)
+        try:
+            plan = await self.plans.plan(view, call.request)
+            if any(needs_coordinates(view.grids[name]) for name in plan.slices):
+                return None  # A plan may hold though its grid file has been replaced.
+            early = Early(plan, await self._batcher.divide(plan, call, None))
+        except Outgrown:
+            raise
+        except (BadRequest, TooLarge):
+            return None
+        if early.batches.row_ranges:
+            self._admit(ticket, plan, early.batches)
+        if early.batches.fit_one_reply:
+            early.reading = asyncio.create_task(
+                self._read(Snapshot(plan, call, early.batches, math.inf), 0, early.watch)
+            )
+            pin.callback(abandon, [early.reading])
+        return early
+
+    async def _finish_early(self, early: Early, watch: Stopwatch) -> Batch | None:
+        """None if it has gaps, since it may have looked for copies that had been sealed."""
+        assert early.reading
+        batch = await early.reading
+        watch.take_in(early.watch)
+        return None if batch.gaps else batch
 
     async def _take_over(self, name: str, call: OpenResult, pin: contextlib.ExitStack) -> None:
         """If this try fails, the snapshot is left for the next."""
@@ -253,7 +322,7 @@ class SiteReads:
         return view
 
     async def _view(self, as_of: str | None) -> View:
-        if as_of is None and (arrived := arrival.get()) and (view := arrived.take()):
+        if as_of is None and (arrived := arrival.get()) and (view := await arrived.take()):
             return view
         view = await self._catalog.current()
         if as_of is None:

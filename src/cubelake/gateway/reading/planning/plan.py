@@ -36,6 +36,7 @@ class Plan:
     # For each series, its variable's number, and its stream's name unless it has no step asked for.
     sources: list[tuple[int, str]] = field(default_factory=list)
     links: dict[str, list[str]] = field(default_factory=dict)  # of the streams that are chains
+    basis: tuple[View, object, Prepared] | None = None  # the catalog, the reader and the selection
 
     def streams_in(self, source: str) -> list[str]:
         """The catalog's streams behind one of `sources`, in the order of their times."""

@@ -51,13 +51,7 @@ class Plans:
             self._view = view.whole
             self._kept.clear()
         keys, times = request.keys_only(), request.packed_times
-        reader = (
-            sorted(view.closed),
-            sorted(view.hidden_grid_files),
-            view.as_of,
-            sorted(view.later_orders),
-            view.is_kept,
-        )
+        reader = _reader_of(view)
         kept = self._kept.get(key := msgspec.msgpack.encode((keys, listing, reader)))
         prepared = self._prepare(view, keys, kept.prepared if kept else None, listing=listing)
         if kept and kept.prepared is prepared and kept.times == times:
@@ -76,7 +70,16 @@ class Plans:
                 " them out"
             )
         result = msgspec.structs.replace(plan.site_result, cells={}, off_grid={}, reach={})
-        return Plan(result, plan.slices, plan.past, sources=plan.sources, links=plan.links)
+        basis = view.whole, reader, prepared
+        return Plan(result, plan.slices, plan.past, None, plan.sources, plan.links, basis)
+
+    def still_holds(self, plan: Plan, view: View, request: Request) -> bool:
+        """Whether planning the same request again would give the same, as for a kept plan."""
+        assert plan.basis
+        whole, reader, prepared = plan.basis
+        refuse_passing_over(view, request)
+        is_for_view = whole is view.whole and reader == _reader_of(view)
+        return is_for_view and prepared.selection.is_current(view) and prepared.is_current(view)
 
     def _prepare(
         self, view: View, keys: Request, before: Prepared | None, *, listing: bool
@@ -87,6 +90,12 @@ class Plans:
         is_current = before.is_current(view)
         self.outcomes["kept" if is_current else "extended"] += 1
         return before if is_current else Prepared(view, before.selection)
+
+
+def _reader_of(view: View) -> object:
+    """All that sets it apart from other views of the same catalog."""
+    hidden = sorted(view.closed), sorted(view.hidden_grid_files)
+    return *hidden, view.as_of, sorted(view.later_orders), view.is_kept
 
 
 def _size_of(plan: Plan, prepared: Prepared) -> int:
