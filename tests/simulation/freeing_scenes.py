@@ -2,8 +2,10 @@
 
 import contextlib
 import functools
+import threading
 import time
 
+import cubelake
 from tests.cluster.failures.test_loss import flip_a_byte, spoil
 from tests.lake import COPIES, PARAMS, Simulation, stored_bytes
 from tests.simulation import cache_scenes
@@ -102,3 +104,42 @@ def an_emptied_cached_copy_leaves_no_table(cluster):
     assert cache_scenes.from_cache(lake, cache_scenes.DAYS[:4]) == 0
     time.sleep(30)
     assert not cache_scenes.files(cluster, kind="table")
+
+
+def check_that_nothing_is_kept_aside(lake, run, days):
+    time.sleep(30)
+    lake.seal()
+    time.sleep(5)
+    assert not sum(disk["aside_bytes"] for disk in lake.status()["nodes"])
+    run.check_readable(lake, days)
+
+
+@scene()
+def what_a_busy_disk_wrote_in_vain_is_not_kept_aside(cluster):
+    """The disk stalls for too short a time to count as failed."""
+    cluster.configure(sites=["orca"], gateways=1, nodes=5, settings={"seal_after": 60})
+    cluster.start(*cluster.names())
+    lake = cluster.connect()
+    lake.ingest(LATER.steps([0]))
+    holder = next(name for name in cluster.names(role="node") if stored_bytes(cluster, name))
+    (disk := cluster.processes.disk(cluster.data(holder))).hang(True)
+    lake.ingest(LATER.steps([1]))
+    time.sleep(4.5)
+    disk.hang(False)
+    check_that_nothing_is_kept_aside(lake, LATER, range(2))
+
+
+@scene()
+def the_loser_of_two_equal_uploads_is_not_kept_aside(cluster):
+    """As when a client leaves a slow gateway for another."""
+    cluster.configure(sites=["orca"], gateways=2, nodes=4)
+    cluster.start(*cluster.names())
+    urls = cluster.config.urls()["orca"]
+    lakes = [cubelake.connect(url, token=cluster.token) for url in urls]
+    for day in range(8):
+        writers = [threading.Thread(target=one.ingest, args=[LATER.steps([day])]) for one in lakes]
+        for writer in writers:
+            writer.start()
+        for writer in writers:
+            writer.join()
+    check_that_nothing_is_kept_aside(lakes[0], LATER, range(8))

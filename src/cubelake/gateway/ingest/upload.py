@@ -52,7 +52,6 @@ MOST_FIELDS = 200_000
 APPEND_WAIT = 20.0  # plus a second for each 5 MB
 REPLY_HOLD = 0.05  # for which a node waits to answer appends together. No copy lags so soon.
 RESEND_RATE = 200e6  # bytes a second, through a gateway
-TAKE_BACK_WAIT = 2.0  # for a failed upload's last writes, and again for their release
 
 
 @dataclass(slots=True)
@@ -214,20 +213,22 @@ class Upload:
     async def _take_back(self, appends: Appends, named: Collection[Address | None]) -> None:
         """Frees what it wrote, and no record has named.
 
-        Kept aside, each repeat and each try that is refused would take room for days.
+        Kept aside, each repeat and each try that is refused would take room for days. The volumes
+        stay open until then, so a busy disk is waited for as long as an append may take.
         """
+
+        async def release(node: NodeLink, number: int, own: list[asyncio.Task[None]]) -> None:
+            await asyncio.wait(own)
+            calls = [appends[task][1] for task in own if not (task.cancelled() or task.exception())]
+            if written := [at for call in calls for at in _addresses(call) if at not in named]:
+                slices = slices_at(written).tobytes()
+                await node.control.ask(Release(number, slices, False), APPEND_WAIT)
+
+        by_copy = defaultdict[tuple[NodeLink, int], list[asyncio.Task[None]]](list)
+        for task, (node, call) in appends.items():
+            by_copy[node, call.volume].append(task)
         try:
-            _, late = await asyncio.wait(appends, timeout=TAKE_BACK_WAIT)
-            abandon(late)
-            written: defaultdict[tuple[NodeLink, int], list[Address]] = defaultdict(list)
-            for task, (node, call) in appends.items():
-                if task.done() and not (task.cancelled() or task.exception()):
-                    written[node, call.volume] += (at for at in _addresses(call) if at not in named)
-            releases = [
-                node.control.ask(Release(number, slices_at(own).tobytes(), False), TAKE_BACK_WAIT)
-                for (node, number), own in written.items()
-                if own
-            ]
+            releases = [release(*copy, own) for copy, own in by_copy.items()]
             await asyncio.gather(*releases, return_exceptions=True)
         finally:
             self._leave_volumes()

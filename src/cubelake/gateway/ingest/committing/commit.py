@@ -425,8 +425,9 @@ class Committer:
         news = [added.facts.run for added in record.facts if self._is_pressing(added)]
         given = {run: self._orders_given(run) for run, _ in decision.records_seen}
         if steps or record.lengthen or record.completes or record.facts or record.upload:
-            order.named.update(one.address for one in sorting.new)
+            order.named |= (fresh := {one.address for one in sorting.new} - order.named)
             if not await self._catalog.propose(record):
+                order.named -= fresh  # Unlike one that got no answer, it can never take effect.
                 return False
         elif not (await self._catalog.sync()).has_records(decision.records_seen):
             return False
