@@ -10,6 +10,7 @@ import click
 from checks.promises import record
 from checks.promises.census import take_census
 from checks.promises.faults import KINDS
+from checks.promises.faults.flash import FLASH_KINDS
 from checks.promises.judge import History, Verdict, judge
 from checks.promises.local import Plan, check_locally
 from checks.promises.setups import MACHINES, TIMERS, Machines, Setup, Timers
@@ -17,6 +18,7 @@ from checks.promises.workload import run_workload
 from checks.promises.workload.clients import Target
 from checks.promises.workload.sweep import sweep
 
+ALL_KINDS = [*KINDS, *FLASH_KINDS]
 INSIDE = "CHECK_PROMISES_ISOLATED"
 folder_argument = click.argument("folder", type=click.Path(file_okay=False, path_type=Path))
 seed_option = click.option("--seed", default=1, show_default=True)
@@ -36,7 +38,7 @@ def main() -> None:
 @seed_option
 @seconds_option
 @analysts_option
-@click.option("--fault", "faults", multiple=True, type=click.Choice(KINDS), help="Only these.")
+@click.option("--fault", "faults", multiple=True, type=click.Choice(ALL_KINDS), help="Only these.")
 @click.option("--setting", "settings", multiple=True, metavar="NAME=VALUE")
 @click.option("--catalog", type=click.Choice(["etcd", "embedded"]), default="etcd")
 @click.option("--nodes", default=4, show_default=True, help="Of each site, at the start.")
@@ -45,6 +47,7 @@ def main() -> None:
 @click.option("--timers", type=click.Choice(TIMERS), help="By default the seed chooses.")
 @click.option("--cached", is_flag=True, help="Sites keep cached copies of sealed fields.")
 @click.option("--mirrored", is_flag=True, help="The workload of mirrors and maintenance instead.")
+@click.option("--flash", is_flag=True, help="The last disk of each node is flash.")
 @click.option("--tls", is_flag=True)
 @click.option("--isolate", is_flag=True, help="As root: also full disks and cuts inside a site.")
 def run_command(
@@ -61,6 +64,7 @@ def run_command(
     timers: Timers | None,
     cached: bool,
     mirrored: bool,
+    flash: bool,
     tls: bool,
     isolate: bool,
 ) -> None:
@@ -70,10 +74,9 @@ def run_command(
         os.execvpe(command[0], command, os.environ | {INSIDE: "1"})
     changes = dict(setting.partition("=")[::2] for setting in settings)
     shape = {"tls": tls, "catalog": catalog, "nodes": nodes}
-    plan = Plan(seed, seconds, analysts, faults or KINDS, isolate, shape, changes)
-    plan.setup = Setup.draw(
-        seed, machines, timers, disks, cached=cached, mirrored=mirrored, has_all_faults=not faults
-    )
+    plan = Plan(seed, seconds, analysts, faults or ALL_KINDS, isolate, shape, changes)
+    given = {"cached": cached, "mirrored": mirrored, "flash": flash, "has_all_faults": not faults}
+    plan.setup = Setup.draw(seed, machines, timers, disks, **given)
     plan.workload = plan.setup.workload
     click.echo(plan.setup)
     _conclude(check_locally(folder, plan))

@@ -52,6 +52,7 @@ def check_locally(folder: Path, plan: Plan) -> Verdict:
         isolated=plan.isolated,
         machines=plan.setup.machines,
         disks=plan.setup.disks,
+        flash=plan.setup.flash,
     )
     recorder, target = record.Recorder(records, "faults"), Target(str(rig.cluster.folder))
     workload = multiprocessing.get_context("spawn").Process(

@@ -37,6 +37,7 @@ NO_BRAKES = {"repair_after": 4.0, "keep_aside": 5.0, "cleanup_share": 1.0}
 CACHED = {"cached_copies": [{"site": "kestrel"}, {"site": "orca"}, {"newest": 8}]}
 # Lower seeds play one disk, no cache and the plain workload, since the tests have pinned them.
 VARIED_FROM = 100
+FLASH_FROM = 10_000_000  # The journal names seeds below this, which must stay as they were.
 
 
 @dataclass(frozen=True)
@@ -46,6 +47,7 @@ class Setup:
     disks: int = 1  # of each node. With more, each node is a machine.
     cached: bool = False  # whether sites keep cached copies of the fields that they seal
     workload: Workload = "plain"
+    flash: bool = False  # whether the last disk of each node is flash
 
     @classmethod
     def draw(
@@ -57,28 +59,31 @@ class Setup:
         *,
         cached: bool = False,
         mirrored: bool = False,
+        flash: bool = False,
         has_all_faults: bool = True,
         is_simulated: bool = False,
     ) -> Self:
         """The seed chooses whatever is None.
 
-        It chooses disks, cached copies and mirrors only if none of them is given, nor machines or
-        faults, which they could rule out.
+        It chooses disks, cached copies, mirrors and flash only if none of them is given, nor
+        machines or faults, which they could rule out.
         """
-        if seed >= VARIED_FROM and has_all_faults and not (machines or disks or cached or mirrored):
+        is_given = machines or disks or cached or mirrored or flash
+        if seed >= VARIED_FROM and has_all_faults and not is_given:
             dice = random.Random(f"{seed}/variety")
             disks, mirrored = dice.choice([1, 1, 1, 2]), dice.random() < 1 / 4
             # The census has no room for cached copies of large fields, which real plain runs have.
             cached = dice.random() < 1 / 3 and (mirrored or is_simulated)
-        disks = disks or 1
+            flash = seed >= FLASH_FROM and dice.random() < 1 / 3
+            disks += flash
+        disks = max(disks or 1, 1 + flash)
         dice = random.Random(f"{seed}/setup")
         shares = dice.choice([False, True])
         (drawn_timers,) = dice.choices(TIMERS, weights=[4, 1, 3, 2])
         drawn_machines: Machines = dice.choice(MACHINES[1:]) if shares else "apart"
         machines = "apart" if disks > 1 else machines or drawn_machines
-        return cls(
-            machines, timers or drawn_timers, disks, cached, "mirrored" if mirrored else "plain"
-        )
+        workload: Workload = "mirrored" if mirrored else "plain"
+        return cls(machines, timers or drawn_timers, disks, cached, workload, flash)
 
     def settings(self) -> dict[str, Any]:
         changes: dict[Timers, dict[str, Any]] = {
@@ -92,6 +97,7 @@ class Setup:
     def __str__(self) -> str:
         layout = f"--disks {self.disks}" if self.disks > 1 else f"--machines {self.machines}"
         flags = " --cached" * self.cached + " --mirrored" * (self.workload == "mirrored")
+        flags += " --flash" * self.flash
         return f"{layout} --timers {self.timers}{flags}"
 
 

@@ -16,6 +16,7 @@ from checks.promises.faults.blow import (
     Blow,
     Kind,
 )
+from checks.promises.faults.flash import FLASH_FAULTS
 from checks.promises.faults.kinds import LAST_FAULTS, LINK_FAULTS, SITE_FAULTS, full_disk
 from checks.simulation.rig import SimulatedRig
 
@@ -37,10 +38,10 @@ SITE_FAULTS += [
 # Real nodes have one file system for all their disks, so only here can one alone be full.
 DISK_FAULTS += [Kind("full-disk", full_disk, [DISK, TWO_DISKS], mild=True)]
 KINDS = [kind.name for kind in SITE_FAULTS + LINK_FAULTS + LAST_FAULTS if kind.catalog != "etcd"]
-DESTROYING = {kind.name for kind in SITE_FAULTS if kind.destroys}
+DESTROYING = {kind.name for kind in SITE_FAULTS + FLASH_FAULTS if kind.destroys}
 WRITING_TO_DISKS = DESTROYING | {"swap-disks", "power-cut", "power-cut-machine", "power-cut-site"}
 # After these, a field's bytes may be on a disk without the record that names them.
-STOPPING_WRITES = WRITING_TO_DISKS | {"restart", "full-disk"}
+STOPPING_WRITES = WRITING_TO_DISKS | {"restart", "full-disk", "fill-flash"}
 STOPPING_WRITES |= {"kill", "kill-two-nodes", "kill-machine", "kill-site"}
 
 

@@ -56,8 +56,10 @@ class Cluster(LocalCluster):
 class SimulatedRig(Rig):
     network: Any
 
-    def __init__(self, folder: Path, logs: Logs, *, machines: Machines, disks: int = 1) -> None:
-        self.machines, self.disks = machines, disks
+    def __init__(
+        self, folder: Path, logs: Logs, *, machines: Machines, disks: int = 1, flash: bool = False
+    ) -> None:
+        self.machines, self.disks, self.flash = machines, disks, flash
         self.cluster = Cluster(folder, logs)
         self.cluster.folder.mkdir(parents=True)
         self.servers: Servers = self.cluster.processes

@@ -17,6 +17,7 @@ import xxhash
 
 from checks.promises import record
 from checks.promises.faults import Schedule, disks, kinds_for
+from checks.promises.faults.flash import FLASH_KINDS
 from checks.promises.health import RECOVERY
 from checks.promises.judge import History, Verdict, judge
 from checks.promises.local import ANOTHER_LAKE_SECONDS, HEAD_START, inspect_disks
@@ -67,7 +68,9 @@ def simulate(
     logs, began = Logs(), world.now
     stripes = vary_sealing(began + seconds / 3 if seed % 4 == 3 else began)
     logging.basicConfig(level=logging.INFO, handlers=[logs], force=True)
-    rig = SimulatedRig(folder / "lake", logs, machines=setup.machines, disks=setup.disks)
+    rig = SimulatedRig(
+        folder / "lake", logs, machines=setup.machines, disks=setup.disks, flash=setup.flash
+    )
     disks.leave_room = rig.leave_room
     collect_garbage()
     seen: list[tuple[Watch, dict[str, float]]] = []
@@ -97,7 +100,7 @@ def _operate(
     workload: record.Workload,
 ) -> tuple[Watch, dict[str, float]]:
     dice = random.Random(f"{seed}/plan")
-    kinds = kinds_for(workload, kinds or draw_kinds(dice))
+    kinds = kinds_for(workload, kinds or draw_kinds(dice) + FLASH_KINDS)
     # A slow repair is still under way when the next fault comes.
     settings = setup.settings() | {"repair_rate": dice.choice([200e6, 1e6, 150e3])}
     shape = {"catalog": "embedded", "nodes": dice.choice([4, 4, 5]), "settings": settings}

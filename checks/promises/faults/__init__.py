@@ -12,6 +12,7 @@ from pathlib import Path
 
 from checks.promises.faults.bays import with_disk_faults
 from checks.promises.faults.blow import GATEWAYS, MACHINE, MEMBER, NODE, Aim, Blow, Kind, NoRecovery
+from checks.promises.faults.flash import FLASH_FAULTS
 from checks.promises.faults.kinds import LAST_FAULTS, LINK_FAULTS, SITE_FAULTS
 from checks.promises.faults.rig import Rig
 from checks.promises.health import RECOVERY, await_no_complaint
@@ -57,6 +58,7 @@ class Schedule:
         dice = random.Random(f"{self._seed}/faults/{site}")
         last = "the start"
         in_sites = with_disk_faults(SITE_FAULTS) if self._rig.disks > 1 else SITE_FAULTS
+        in_sites = in_sites + FLASH_FAULTS * self._rig.flash
         try:
             for kind in self._shuffled(in_sites if site else LINK_FAULTS, dice):
                 time.sleep(dice.uniform(0.5, 1.5) * (SITE_REST if site else LINK_REST))
@@ -138,6 +140,8 @@ class Schedule:
         cluster = self._rig.cluster
         if role == "site":
             return [other for other in self._rig.lakes if other != site]
+        if role == "flash":
+            return [disk.name for _, disk in cluster.config.sites[site].disks() if disk.flash]
         if role == "neighbour":
             node = dice.choice(cluster.names(site, "node"))
             return [one.disk.name for one in cluster.config.disks_named(node)]

@@ -28,6 +28,7 @@ MACHINE: Aim = {"machine": 1}  # all its processes, in a run whose processes sha
 DISK: Aim = {"disk": 1}
 TWO_DISKS: Aim = {"disk": 2}
 NEIGHBOURS: Aim = {"neighbour": 2}
+FLASH: Aim = {"flash": None}  # all such disks of a site that has a flash tier
 ANY_ONE = [GATEWAY, NODE, MEMBER]
 OTHER_SITES: list[Aim] = [{"site": 1}, {"site": None}]
 LONGEST_HOLD = 30.0  # seconds, so that a run with default timers still has several faults

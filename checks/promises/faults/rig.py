@@ -45,8 +45,9 @@ class Rig:
         isolated: bool,
         machines: Machines,
         disks: int = 1,
+        flash: bool = False,
     ) -> None:
-        self.machines, self.disks = machines, disks
+        self.machines, self.disks, self.flash = machines, disks, flash
         self.cluster = LocalCluster(folder)
         self.cluster.folder.mkdir(parents=True)
         self.network = Network() if isolated else None
@@ -60,7 +61,7 @@ class Rig:
         """Before `up`. It has this lake's names and ports, as an earlier life of it would."""
         sites = self._configure(**shape).sites
         other = self._another_lake
-        gather_disks(config := other.configure(**shape, disks=self.disks).config)
+        gather_disks(config := other.configure(**shape, **self._bays()).config)
         for name, site in config.sites.items():
             for role in ("gateways", "nodes", "members"):
                 pairs = zip(getattr(sites[name], role), getattr(site, role), strict=True)
@@ -138,6 +139,12 @@ class Rig:
                 node.capacity = capacity
             _save(config, self.cluster)
 
+    def set_disk_capacity(self, name: str, capacity: int | None) -> None:
+        with self._configuring:
+            config = self.cluster.config
+            config.disks_named(name)[0].disk.capacity = capacity
+            _save(config, self.cluster)
+
     def restart_with(self, settings: Mapping[str, Any]) -> None:
         """Every gateway and node. Settings that are not given return to their defaults."""
         names = [*self.cluster.names(role="gateway"), *self.cluster.names(role="node")]
@@ -148,8 +155,11 @@ class Rig:
         self.start(*names)
         self.cluster.wait_ready(*names)
 
+    def _bays(self) -> dict[str, int]:
+        return {"disks": self.disks - self.flash, "flash_disks": int(self.flash)}
+
     def _configure(self, **shape: Any) -> LakeConfig:
-        config = self.cluster.configure(**shape, disks=self.disks).config
+        config = self.cluster.configure(**shape, **self._bays()).config
         if self.disks > 1:
             gather_disks(config)
             _save(config, self.cluster)
