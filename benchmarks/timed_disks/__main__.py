@@ -72,7 +72,7 @@ def other_writers(cluster: LocalCluster, fields: Path) -> Iterator[None]:
         try:
             yield
         finally:
-            os.killpg(writers.pid, signal.SIGTERM)
+            os.killpg(writers.pid, signal.SIGKILL)
 
 
 def bench(cluster: LocalCluster, command: str, *options: object) -> str:
@@ -128,6 +128,8 @@ def main(
         print(bench(cluster, "load", *archive), flush=True)
         bench(cluster, "mix", *mix, "--lead-in", 32 * shallow, "--seconds", 1, "--rate", 3600)
         (top / "late").write_text(str(late))
+        if late:  # The running simulation begins with the backlog that it would come to have.
+            bench(cluster, "mix", *mix, "--lead-in", int(late / 2), "--seconds", 1, "--rate", 3600)
         stack.enter_context(disks.timed())
         if kill:
             cluster.kill(KILLED)

@@ -1,6 +1,6 @@
 """Four analysts cut points from 31 open fields on one timed disk, with and without the evictor.
 
-    unshare -m env PYTHONPATH=. python journal/flash-tier/reads_without_a_turn.py
+unshare -m env PYTHONPATH=. python journal/flash-tier/reads_without_a_turn.py
 """
 
 import contextlib

@@ -9,6 +9,7 @@ from cubelake.flow.disk_queue import (
     INGEST,
     LAPSE,
     OWED_SHARE,
+    RELIEF,
     UPKEEP,
     DiskUser,
     disk_user,
@@ -72,6 +73,22 @@ def test_upkeep_and_ingest_are_not_starved_by_any_number_of_analysts(name):
 
     reads = disk.run(main)
     assert reads[name] / sum(reads.values()) == pytest.approx(OWED_SHARE, rel=0.2)
+
+
+def test_the_seal_of_a_followed_series_gets_far_more_of_a_crowded_disk_than_other_upkeep():
+    def share_of_a_seal(name):
+        disk = Spindles()
+
+        def main():
+            disk.keep_reading(name, threads=1, reads=1, size=4 << 20)
+            disk.keep_reading(UPKEEP, threads=3, reads=1, size=4 << 20)
+            for number in range(40):
+                disk.keep_reading(f"analyst {number}", threads=1, reads=31, size=4096, quick=True)
+            return disk.shares(60)
+
+        return disk.run(main)[name] * 0.0276 / (4 if name == UPKEEP else 1)
+
+    assert share_of_a_seal(RELIEF) > 0.25 > 6 * share_of_a_seal(UPKEEP)
 
 
 def test_a_large_answer_is_not_starved_by_ever_new_points():

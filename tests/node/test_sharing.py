@@ -3,6 +3,7 @@
 import asyncio
 import contextvars
 import os
+import resource
 import threading
 from datetime import datetime, timedelta
 
@@ -89,6 +90,28 @@ def test_cold_copies_are_read_in_a_few_rounds(queue, cold, tmp_path, monkeypatch
             found = kernel.values_of(shelf.extract(ranges).tile)
             assert found.tobytes() == 12 * cut(field.values, ranges).tobytes()
             assert bool(most_turns) <= len(queue.turns) <= most_turns
+
+
+def test_what_leaves_the_cache_before_it_is_cut_is_read_again_in_turns(queue, cold, tmp_path):
+    field, queue.seconds_a_read = encode(np.random.default_rng(2).random(500_000), bits=16), 1 / 150
+    with (tmp_path / "fields").open("w+b", buffering=0) as file:
+        (shelf := Shelf(file)).add(field, spacing=256)
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
+        evict(file)
+        leave, blocks = queue.leave, []
+
+        def blocks_read():
+            return resource.getrusage(resource.RUSAGE_THREAD).ru_inblock
+
+        def evict_and_leave(turn):
+            blocks.append(blocks_read())
+            evict(file)
+            leave(turn)
+
+        queue.leave = evict_and_leave
+        found = kernel.values_of(shelf.extract([[200_000, 200_001]]).tile)
+    assert found.tobytes() == cut(field.values, [[200_000, 200_001]]).tobytes()
+    assert blocks_read() == blocks[-1] > blocks[0]
 
 
 def test_long_transfers_are_cut_up(queue, cold):

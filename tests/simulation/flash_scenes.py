@@ -10,7 +10,9 @@ import pytest
 import cubelake
 from cubelake.config import save_config
 from cubelake.errors import StorageFull
+from cubelake.flow.disk_queue import RELIEF, DiskQueue
 from cubelake.gateway.upkeep.sealing import plan
+from cubelake.gateway.upkeep.sealing.pacing import SitePace
 from cubelake.node.shards.file import Shard
 from tests.lake import Simulation, eventually, is_mended
 from tests.simulation.scenes import scene_in
@@ -220,6 +222,25 @@ def deep_stripes_leave_disks_that_are_marked_as_flash_later(cluster):
     time.sleep(60)
     assert stripes(cluster) == [("hard", 64)]
     RUN.check_readable(lake, days)
+
+
+@scene("with memory", "without")
+def without_flash_a_followed_series_is_sealed_ahead_of_the_backlog(cluster, how):
+    DiskQueue.seconds_a_read = 1 / 150
+    SitePace.allows = lambda pace, by_copying: False  # as behind a long backlog
+    enter, users = DiskQueue.enter, set()
+    DiskQueue.enter = lambda queue, user, *rest: users.add(user.name) or enter(queue, user, *rest)
+    memory = {"open_steps_memory": 0} if how == "without" else {}
+    lake, other = start(cluster, nodes=4, settings=LAYERS | memory), Simulation("0002", nside=8)
+    write(lake, range(33), other)
+    write(lake, range(33))
+    time.sleep(10)
+    assert not stripes(cluster) and RELIEF not in users
+    for _ in range(20):
+        RUN.check_readable(lake, range(33))
+    time.sleep(10)
+    assert stripes(cluster) == [("hard", 32)] and RELIEF in users
+    assert lake.status()["unsealed_bytes"] >= len(other.steps(range(33)))
 
 
 @scene("shards", "copies", "shards, with flash")

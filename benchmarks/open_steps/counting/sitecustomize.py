@@ -19,7 +19,7 @@ def count_reads(log: int, scale: int) -> None:
             super().leave(turn)
             if turn.user and turn.user.name != disk_queue.INGEST:
                 seeks, size = turn.reads, (turn.work - turn.reads) * disk_queue.BYTES_A_READ
-                if turn.user.name == disk_queue.UPKEEP and size * scale > 2 * large:
+                if turn.user.name.startswith(" ") and size * scale > 2 * large:
                     seeks, size = math.ceil(size * scale / disk_queue.TRANSFER_BYTES), size * scale
                 os.write(log, f"{os.getpid()} {seeks} {size:.0f}\n".encode())
 

@@ -46,7 +46,7 @@ def slow_down(control: Path) -> None:
                 self._free_at = max(self._free_at, self._next_other) + TRANSFER
                 self._next_other += random.expovariate(share / TRANSFER)
             self._ends[turn] = self._free_at = max(self._free_at, now) + turn.work * SEEK
-            is_asked = turn.user.name not in (disk_queue.UPKEEP, disk_queue.INGEST)
+            is_asked = turn.user.name not in disk_queue.OWN_WORK
             self._spent["requests" if is_asked else turn.user.name.strip()] += turn.work * SEEK
             if now > self._noted + 1:
                 self._noted, name = now, f"{control}.{os.getpid()}-{id(self)}"
@@ -69,7 +69,7 @@ def enlarge(control: Path, scale: int) -> None:
     owed = Counter[Any]()  # bytes, by user
 
     def is_enlarged(user: Any) -> bool:
-        return user and user.name in (disk_queue.UPKEEP, disk_queue.INGEST) and control.exists()
+        return user and user.name in disk_queue.OWN_WORK and control.exists()
 
     def move(user: Any, size: int) -> None:
         owed[user] += size

@@ -71,7 +71,7 @@ def label_work(hard):
 
 def enlarge_upkeep(top, hard, scale):
     from cubelake.flow import disk_queue
-    from cubelake.flow.disk_queue import INGEST, TRANSFER_BYTES, UPKEEP, DiskQueue, disk_user
+    from cubelake.flow.disk_queue import TRANSFER_BYTES, DiskQueue, disk_user
     from cubelake.runtime import runtime
 
     log = os.open(top / "turns", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
@@ -79,7 +79,7 @@ def enlarge_upkeep(top, hard, scale):
     enter, owed, system = DiskQueue.enter, Counter(), type(runtime())
 
     def is_enlarged(user):
-        return user and user.name in (UPKEEP, INGEST) and os.path.exists(switch)
+        return user and user.name.startswith(" ") and os.path.exists(switch)
 
     def add_ballast(user, size):
         number, key = user.queue.number, (user, cause.get())

@@ -26,6 +26,9 @@ HEAD_START = 32  # that small answers have on all other work
 FORGET_IN = 2.0  # the half-life of what a user has had
 AGING = 10  # that a turn is let off for each second of waiting, so that a long one comes too
 OWED_SHARE = 1 / 8  # that upkeep, ingest and large answers each get, however many others wait
+# That a seal is owed if it ends requests' seeks to open steps. As mere upkeep it would never catch
+# up. It asks for one turn at a time, so once it meets a crowd, small answers get no longer turns.
+RELIEF_SHARE, CROWD = 1 / 2, 4
 OWED = 1e9  # the head start of a turn that its kind of work is owed
 SLOW_READ = 2e-3  # seconds. Such a disk is quicker to read through a gap than to skip it.
 LAPSE = 1.0  # A turn that has lasted so long holds up no others.
@@ -33,7 +36,7 @@ LAPSE = 1.0  # A turn that has lasted so long holds up no others.
 # and the seconds of it that may be saved up, and that small answers and other answers may borrow.
 PACED_SHARE, MOST_SAVED, MOST_BORROWED, BULK_BORROWED = 0.9, 0.01, 0.08, 0.03
 SYNC_OPERATIONS = 3  # the data, the file system's journal and a flush
-UPKEEP, INGEST = " upkeep", " ingest"  # No analyst has these names.
+UPKEEP, INGEST, RELIEF = OWN_WORK = " upkeep", " ingest", " relief"  # No analyst has these names.
 SMALL, LARGE = "small", "large"  # answers, which are the other kinds of work
 
 
@@ -44,7 +47,7 @@ class DiskUser(NamedTuple):
 
     @property
     def kind(self) -> str:
-        return self.name if self.name in (UPKEEP, INGEST) else SMALL if self.quick else LARGE
+        return self.name if self.name in OWN_WORK else SMALL if self.quick else LARGE
 
 
 disk_user = ContextVar[DiskUser | None]("disk_user", default=None)
@@ -111,7 +114,7 @@ def _in_turns(move: Callable[[memoryview, int], int], view: memoryview, offset: 
 def analyst() -> str:
     """For whom the present work is done, as other nodes are told. Empty if it is for none."""
     user = disk_user.get()
-    return user.name if user and user.name not in (UPKEEP, INGEST) else ""
+    return user.name if user and user.name not in OWN_WORK else ""
 
 
 def longest_wait() -> float:
@@ -132,11 +135,11 @@ class DiskQueue:
         self._waiting: list[DiskTurn] = []
         self._running: list[DiskTurn] = []
         self._served: dict[tuple[str, bool], Decaying] = {}
-        self._passed = dict.fromkeys((UPKEEP, INGEST, LARGE), 0.0)  # the work that has gone ahead
+        self._passed = dict.fromkeys((*OWN_WORK, LARGE), 0.0)  # the work that has gone ahead
         # Of late, by a guess at first: the seconds for which the disk was busy, and its work.
         self._seconds, self._work = 0.016, 16.0
         self.longest_wait = 0.0  # seconds, about the most that small answers' turns took lately
-        self._counted_until = self._pruned = 0.0
+        self._counted_until = self._pruned = self._crowded_until = 0.0
 
     @property
     def seconds_a_read(self) -> float:
@@ -151,10 +154,13 @@ class DiskQueue:
     def enter(self, user: DiskUser, reads: int, size: int) -> DiskTurn:
         each = 1 + size / reads / BYTES_A_READ
         with self._lock:
-            most = max(self.depth / 2, QUICK_TURN * user.quick)
+            now = self._now()
+            if user.name == RELIEF and len(self._waiting) >= CROWD:
+                self._crowded_until = now + LAPSE
+            most = max(self.depth / 2, QUICK_TURN * self._is_favoured(user, now))
             reads = max(1, min(reads, int(most / each)))
             turn = DiskTurn(user, reads, reads * each)
-            turn.asked = now = self._now()
+            turn.asked = now
             if not (self._waiting or self._running or self.is_paced):
                 self._counted_until = now
                 self._begin(turn, now)
@@ -226,13 +232,17 @@ class DiskQueue:
             if now < self._paced_until - self._may_borrow(turn, now):
                 return
             # The second half of the depth is kept for small answers.
-            if in_flight and in_flight + turn.work > self.depth * (1 + turn.user.quick):
+            depth = self.depth * (1 + self._is_favoured(turn.user, now))
+            if in_flight and in_flight + turn.work > depth:
                 return
             self._waiting.remove(turn)
             self._begin(turn, now)
             in_flight += turn.work
             if turn.called:
                 turn.called()
+
+    def _is_favoured(self, user: DiskUser, now: float) -> bool:
+        return user.quick and now >= self._crowded_until
 
     def _begin(self, turn: DiskTurn, now: float) -> None:
         assert turn.user
@@ -247,7 +257,7 @@ class DiskQueue:
         assert turn.user
         if self._is_owed(turn) or (turn.user.quick and self._rank(turn, now) < 0):
             return MOST_BORROWED
-        return 0.0 if turn.user.name in (UPKEEP, INGEST) else BULK_BORROWED
+        return 0.0 if turn.user.name in OWN_WORK else BULK_BORROWED
 
     def _rank(self, turn: DiskTurn, now: float) -> float:
         """The lowest goes next."""
@@ -259,7 +269,8 @@ class DiskQueue:
     def _is_owed(self, turn: DiskTurn) -> bool:
         assert turn.user
         passed = self._passed.get(turn.user.kind, 0.0)
-        return passed > 0 and turn.work <= OWED_SHARE * (passed + turn.work)
+        share = RELIEF_SHARE if turn.user.name == RELIEF else OWED_SHARE
+        return passed > 0 and turn.work <= share * (passed + turn.work)
 
     def _charge(self, user: DiskUser, work: float, now: float) -> None:
         if not (served := self._served.get(user[1:])):

@@ -81,6 +81,7 @@ class Vitals(msgspec.Struct):
     damaged_strays: list[int] = []  # as the last heartbeat said
     history: HistoryMark = NO_HISTORY  # of the latest era in which its disk has served
     cached: int = 0  # the digest of the volumes of which it has cached copies
+    followed: list[int] = []  # unsealed volumes that analysts keep asking for, if the disk seeks
 
     @property
     def is_blank(self) -> bool:
@@ -367,6 +368,7 @@ class BuildStripe(Call[ShardInfo]):
     cubes: bool = False  # where the fields allow, in place of records
     # Stripes and their marks, whose layers of cubes are copied. Each member's origins are there.
     copy_from: list[tuple[Holders, int]] = []
+    is_followed: bool = False  # Some disk reports that of a member, so requests must let it by.
     packed_notes: bool = False  # which only a process of format 5 reads
 
 

@@ -328,6 +328,7 @@ class DiskService:
             damaged_strays=self._damaged_strays,
             history=self._history.mark,
             cached=self.disk.cached.holdings,
+            followed=self.disk.followed.in_demand,
         )
 
     def _room(self) -> Room:

@@ -43,7 +43,8 @@ class FollowedFields:
     def __init__(self, memory: FieldMemory, counters: Counter[str]) -> None:
         self._memory, self._counters = memory, counters
         self._demands: dict[int, Demand] = {}  # by volume
-        self._is_on = memory.most_bytes > 0
+        self._is_on = True
+        self.in_demand: list[int] = []  # the volumes with a followed field, as of the last `age`
 
     def cut(
         self, volumes: Ints, entries: Ints, on_disk: StoredFields, call: Read
@@ -148,6 +149,9 @@ class FollowedFields:
 
         for number in self.volumes():
             self._remove(number, forgotten)
+        with self._memory.lock:
+            demands = sorted(self._demands.items())
+            self.in_demand = [n for n, one in demands if one.cuts.max(initial=0) >= FOLLOWED_FROM]
 
     def due(self, number: int) -> list[tuple[Ints, Slot]]:
         """Entries of that volume that are now worth reading whole, and room for each."""

@@ -18,7 +18,7 @@ async def load_followed(disk: Disk) -> None:
 
 async def age_followed(disk: Disk) -> None:
     """Apart from loading, so that a hung disk's fields give way to those of the others."""
-    if disk.followed.volumes():
+    if disk.followed.volumes() or disk.followed.in_demand:
         await asyncio.to_thread(disk.followed.age, AGE_EVERY)
 
 

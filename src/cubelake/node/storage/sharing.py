@@ -8,7 +8,7 @@ from contextvars import ContextVar
 from functools import partial
 from typing import Any, NamedTuple
 
-from cubelake.flow.disk_queue import INGEST, UPKEEP, DiskQueue, DiskUser, disk_user
+from cubelake.flow.disk_queue import INGEST, RELIEF, UPKEEP, DiskQueue, DiskUser, disk_user
 from cubelake.flow.threads import Job, Threads
 from cubelake.host.process import disk_name
 from cubelake.node import calls
@@ -30,6 +30,8 @@ def user_of(queue: DiskQueue, call: object) -> DiskUser:
             return DiskUser(queue, call.analyst)
         case calls.AppendFields() | calls.AppendDeposit() | calls.Restore():
             return DiskUser(queue, INGEST)
+        case calls.BuildStripe(is_followed=True):
+            return DiskUser(queue, RELIEF)
     return DiskUser(queue, UPKEEP)
 
 

@@ -65,14 +65,15 @@ class Round:
         is_too_large = _bytes_of(units) >= self.refused_bytes
         waits = is_small and any(job.is_small and job.family == family for job in jobs)
         is_paced, pace = not (self.is_hurried or (self.is_full and will_wait)), self._backlog.pace
-        waits |= is_paced and not pace.allows(by_copying=self.can_copy(units))
+        is_followed = any(unit.number in self.followed for unit in units)
+        waits |= is_paced and not (is_followed or pace.allows(by_copying=self.can_copy(units)))
         waits |= are_busy or is_too_large
         if waits or not (job := self._job_for(family, units, off_flash=off_flash)):
             self.waiting.append(volumes[0])
             return
         if is_paced:
             pace.note_begun(job.bytes, by_copying=job.by_copying)
-        job.volumes, job.is_small = volumes, is_small
+        job.volumes, job.is_small, job.is_followed = volumes, is_small, is_followed
         job.has_failed = self._backlog.setbacks.failures(*volumes) >= ALONE_FROM
         job.fields = sum(unit.fields for unit in units)
         jobs.append(job)
@@ -83,6 +84,11 @@ class Round:
         """The seconds for which an expiry is worth waiting, in place of rewriting the stripe."""
         size = stripe.bytes * self.view.volumes[stripe.number].fields / stripe.fields
         return max(1, size / self._settings.volume_bytes) * self._settings.abandon_after
+
+    @functools.cached_property
+    def followed(self) -> set[int]:
+        """The unsealed volumes that cost requests seeks on hard disks, or take memory instead."""
+        return {n for node in self._nodes.up() if node.vitals for n in node.vitals.followed}
 
     @functools.cached_property
     def site_time(self) -> float:

@@ -33,6 +33,7 @@ class SealJob:
     frees: Counter[str] = field(default_factory=Counter)  # the bytes on each disk, once it is done
     fields: int = 0  # that were live when it was planned
     is_small: bool = False
+    is_followed: bool = False  # by analysts, who seek to its steps or fill memory with them
     cubes: bool = False
     by_copying: bool = False  # the layers of stripes of cubes
     has_failed: bool = False  # more than once, perhaps for a released field that is lost
@@ -65,6 +66,7 @@ async def run(
     targets = [node.source for node in holders.values()]
     call = BuildStripe(job.stripe, job.family, layout.data_shards, targets, members, job.bytes)
     call.cubes, call.packed_notes = job.cubes, True
+    call.is_followed = job.is_followed
     if job.by_copying:
         call.copy_from = _stripes_of(members, catalog.view.volumes, locator)
     else:

@@ -1,7 +1,8 @@
 """Looks for what is due to be sealed, and runs those jobs.
 
-Each look takes stripes that are due again first (resealing.py), then closed volumes, and then
-merges (merging.py). assigning.py finds each job its nodes.
+Each look takes the volumes that analysts follow first, then stripes that are due again
+(resealing.py), then other closed volumes, and then merges (merging.py). assigning.py finds each
+job its nodes.
 """
 
 import itertools
@@ -151,10 +152,12 @@ class Sealer:
                 site.assign(family, [unit])
             else:
                 due[family].append(unit)
+        followed = set[int]()  # families
         for family, unit in self._closed_volumes():
             due[family].append(unit)
-        for family, units in due.items():
-            self._assign_family(site, family, units)
+            followed.update([family] if unit.number in site.followed else [])
+        for family in sorted(due, key=lambda family: family not in followed):
+            self._assign_family(site, family, due[family])
         self._merger.assign_jobs(site, is_hurried=is_hurried)
 
     def _observe_ingest(self) -> None:
