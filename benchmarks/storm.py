@@ -1,0 +1,262 @@
+"""Does a busy site keep answering while its machines are slow, paused or dead, or overloaded?
+
+    python -m benchmarks.storm DIR --load 0.7 --scenarios overload greedy
+    python -m benchmarks.storm DIR --load 0.4 --scenarios slow paused dead
+
+It starts a site of 14 machines in DIR, and loads it the first time. A probe learns what the busiest
+node needs at --rate. Every node is then held to the share of a core at which that is --load of the
+site's capacity, so cheaper reads do not make the test easier. Faults strike the busier half of the
+nodes, and every answer is checked. It needs Linux, 2 GB of disk and ten quiet cores.
+
+The target is that nothing is refused, and that the p99 of points and of small basins is at most
+twice that of the undisturbed control. An overload must keep 90% of the capacity, and is judged from
+2 s after it ends. The exit status is 1 if any scenario misses that.
+"""
+
+import argparse
+import contextlib
+import math
+import os
+import random
+import signal
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from cubelake.bench.driving.crew import sleep_until
+from cubelake.bench.driving.target import Target
+from cubelake.bench.figures.records import Measurement
+from cubelake.bench.mix import SideLoad, run_mix
+from cubelake.bench.workload.classes import SHARES
+from cubelake.bench.workload.oracle import read_oracles
+from cubelake.bench.workload.schedule import Traffic
+
+SHAPE = "--sites", "site", "--nodes", "14", "--disks", "4", "--gateways", "4"
+ARCHIVE = "--nside", "32", "--years", "10"
+ANALYSTS, GREEDY_BASINS = 300, 8
+WEIGHTS = {"point": 1, "small": 4, "full": 10}  # of the classes, by their calls to disks
+SURGE, SURGE_FROM, RECOVERY = 2.0, 1.0, 2.0  # times the capacity; seconds; seconds
+TICK = 0.004  # seconds between looks at the nodes' CPU clocks
+PAUSED, DEAD = math.inf, -1.0
+SCENARIOS = {
+    "slow": "one machine after another is 2 to 10 times slower",
+    "slow2": "two machines are, likewise",
+    "paused": "one machine after another is paused for 1 to 4 s",
+    "dead": "one machine is killed",
+    "dead2": "two machines are killed",
+    "overload": "twice the capacity is asked for, during half of the run",
+    "greedy": f"one analyst keeps {GREEDY_BASINS} full basins in flight",
+}
+
+
+class Change(NamedTuple):
+    at: float  # seconds into the run
+    node: str
+    slowness: float
+
+
+def draw_changes(scenario: str, nodes: list[str], seconds: float, seed: int) -> list[Change]:
+    rng = random.Random(f"{scenario} {seed}")
+    nodes, struck = rng.sample(nodes, len(nodes)), 2 if scenario.endswith("2") else 1
+    if scenario.startswith("dead"):
+        return [Change(1.0, node, DEAD) for node in nodes[:struck]]
+    changes = []
+    for first in range(struck if scenario.startswith(("slow", "paused")) else 0):
+        at, own = 1.0, nodes[first::struck]
+        while at < seconds - 1:
+            is_paused = scenario == "paused"
+            until = min(seconds, at + (rng.uniform(1, 4) if is_paused else rng.uniform(5, 8)))
+            slowness = PAUSED if is_paused else 2 * 5 ** rng.random()
+            changes += [Change(at, own[0], slowness), Change(until, own[0], 1.0)]
+            at, own = until + is_paused * rng.uniform(1, 2), own[1:] + own[:1]
+    return sorted(changes)
+
+
+def cpu_seconds(pid: int) -> float:
+    return time.clock_gettime((~pid << 3) | 2)  # Linux's id for that process's CPU clock
+
+
+class Throttle:
+    """Stops each process that has overdrawn its share of a core, until it has earned that back."""
+
+    def __init__(self, pids: dict[str, int], share: float) -> None:
+        self.shares = dict.fromkeys(pids, share)
+        self._pids, self._is_over = pids, threading.Event()
+
+    @contextlib.contextmanager
+    def running(self) -> Iterator[None]:
+        (thread := threading.Thread(target=self._govern)).start()
+        try:
+            yield
+        finally:
+            self._is_over.set()
+            thread.join()
+            for pid in self._pids.values():
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGCONT)
+
+    def _govern(self) -> None:
+        used = {name: cpu_seconds(pid) for name, pid in self._pids.items()}
+        credit, stopped, before = dict.fromkeys(used, 0.0), set[str](), time.monotonic()
+        while not self._is_over.wait(TICK):
+            passed, before = time.monotonic() - before, time.monotonic()
+            for name, pid in self._pids.items():
+                with contextlib.suppress(OSError):  # It has been killed.
+                    now, share = cpu_seconds(pid), self.shares[name]
+                    credit[name] = min(credit[name] + share * passed - now + used[name], TICK)
+                    used[name] = now
+                    if (credit[name] < 0 or not share) != (name in stopped):
+                        stopped ^= {name}
+                        os.kill(pid, signal.SIGSTOP if name in stopped else signal.SIGCONT)
+
+
+@dataclass
+class Run:
+    start: float
+    records: list[Measurement]
+    cores: dict[str, float]  # that each node used, unless it was killed
+
+    def p99(self, kind: str, since: float) -> float:
+        waits = [one.wait for one in self.since(since) if (one.kind, one.outcome) == (kind, "ok")]
+        return float(np.percentile(waits, 99)) if waits else math.inf
+
+    def since(self, seconds: float) -> list[Measurement]:
+        return [one for one in self.records if one.due >= self.start + seconds]
+
+    def goodput(self, first: float, last: float) -> float:
+        """The weight of the answers that ended between those seconds, for each second."""
+        answered = (one for one in self.records if one.outcome == "ok")
+        ended = (one for one in answered if first <= one.due + one.wait - self.start < last)
+        return sum(WEIGHTS[one.kind] for one in ended) / (last - first)
+
+
+class Site:
+    def __init__(self, options: argparse.Namespace) -> None:
+        self._options, folder = options, options.lake
+        settings = _cubelake("bench", "settings", *ARCHIVE[:2]).split()
+        _cubelake("up", folder, "--detach", *SHAPE, *settings)
+        if not Path(folder, "bench").exists():
+            _cubelake("bench", "load", folder, *ARCHIVE)
+        self._target, self._oracles = Target(folder), read_oracles(Path(folder, "bench"))
+        self.cluster = self._target.local_cluster("this benchmark")
+
+    def pids(self) -> dict[str, int]:
+        names = self.cluster.names(role="node")
+        return {name: pid for name in names if (pid := self.cluster.pid(name))}
+
+    def run(self, share: float, scenario: str = "", changes: list[Change] = []) -> Run:  # noqa: B006
+        options, pids = self._options, self.pids()
+        start, rate, seconds = time.time() + options.lead, options.rate, options.seconds
+        side = SideLoad(greedy=GREEDY_BASINS * (scenario == "greedy"))
+        with ThreadPoolExecutor() as generators:
+            offers = [generators.submit(self._offer, rate, start, seconds, side)]
+            if scenario == "overload":
+                surge = rate * (SURGE / options.load - 1), start + SURGE_FROM, seconds / 2
+                offers.append(generators.submit(self._offer, *surge, side))
+            sleep_until(start - 0.1)
+            before, throttle = (
+                {n: cpu_seconds(pid) for n, pid in pids.items()},
+                Throttle(pids, share),
+            )
+            with throttle.running():
+                for at, node, slowness in changes:
+                    sleep_until(start + at)
+                    if slowness == DEAD:
+                        os.kill(pids[node], signal.SIGKILL)
+                        del before[node]
+                    else:
+                        throttle.shares[node] = share / slowness
+                sleep_until(start + seconds)
+                cores = {n: (cpu_seconds(pids[n]) - used) / seconds for n, used in before.items()}
+                records = [one for offer in offers for one in offer.result()]
+        if dead := pids.keys() - before.keys():
+            self.cluster.start(*dead)
+        return Run(start, [one for one in records if one.kind in SHARES], cores)
+
+    def _offer(
+        self, rate: float, start: float, seconds: float, side: SideLoad
+    ) -> list[Measurement]:
+        traffic = Traffic(3600 * rate, seconds, self._options.seed, SHARES, ANALYSTS)
+        terms = self._target, self._oracles, traffic, side
+        return run_mix(*terms, patience=10, cache="warm", start_at=start).records
+
+
+def _cubelake(*words: str) -> str:
+    return subprocess.check_output([sys.executable, "-m", "cubelake", *words], text=True)
+
+
+def judge(scenario: str, run: Run, control: Run, share: float, options: argparse.Namespace) -> bool:
+    """Prints one line."""
+    since, is_met, note = 0.0, True, ""
+    if scenario == "overload":
+        fall = SURGE_FROM + options.seconds / 2
+        capacity = (
+            sum(WEIGHTS[one.kind] for one in control.records) / options.seconds / options.load
+        )
+        goodput = run.goodput(SURGE_FROM + 2, fall) / capacity
+        since, is_met, note = fall + RECOVERY, goodput >= 0.9, f" goodput {goodput:.0%}, then"
+    records, kinds = run.since(since), ("point", "small")
+    missed = sum(one.outcome != "ok" for one in records) / len(records)
+    wrong = sum(one.outcome in ("wrong", "partial") for one in run.records)
+    is_met &= not (missed or wrong)
+    is_met &= all(run.p99(kind, since) <= 2 * control.p99(kind, since) for kind in kinds)
+    p99 = " and ".join(f"{run.p99(kind, since):.2f}" for kind in kinds)
+    busy = np.array(list(run.cores.values())) / share
+    print(
+        f"{scenario} at {options.load:.0%}:{note} unanswered {missed:.1%}, p99 {p99} s,"
+        f" wrong {wrong}, nodes {busy.mean():.0%} and {busy.max():.0%} busy:",
+        "met" if is_met else "missed",
+        flush=True,
+    )
+    return is_met
+
+
+def weather(site: Site, options: argparse.Namespace) -> bool:
+    before = {name: cpu_seconds(pid) for name, pid in site.pids().items()}
+    time.sleep(1)
+    idle = min(cpu_seconds(pid) - before[name] for name, pid in site.pids().items())
+    needs = site.run(math.inf).cores
+    share = options.share or idle + (max(needs.values()) - idle) / options.load
+    busier = sorted(needs, key=needs.__getitem__)[len(needs) // 2 :]
+    print(f"Seed {options.seed}: each node has {share:.3f} of a core.")
+    control = site.run(share)
+    verdicts = [judge("control", control, control, share, options)]
+    for scenario in options.scenarios:
+        run = site.run(
+            share, scenario, draw_changes(scenario, busier, options.seconds, options.seed)
+        )
+        verdicts.append(judge(scenario, run, control, share, options))
+    return all(verdicts)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__,
+        epilog="\n".join(f"{name:10}{text}" for name, text in SCENARIOS.items()),
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
+    parser.add_argument("lake")
+    parser.add_argument("--scenarios", nargs="*", choices=SCENARIOS, default=list(SCENARIOS))
+    parser.add_argument("--rate", type=float, default=100, help="requests a second")
+    parser.add_argument("--load", type=float, default=0.7, help="that rate's share of capacity")
+    parser.add_argument("--share", type=float, help="of a core, in place of what the probe finds")
+    parser.add_argument("--seconds", type=float, default=16, help="of each run")
+    parser.add_argument("--lead", type=float, default=8, help="seconds for generators to start")
+    parser.add_argument("--seed", type=int, default=1)
+    site = Site(options := parser.parse_args())
+    try:
+        sys.exit(0 if weather(site, options) else 1)
+    finally:
+        site.cluster.down()
+
+
+if __name__ == "__main__":
+    main()
