@@ -3,6 +3,8 @@
 import math
 from dataclasses import dataclass
 
+from cubelake.runtime import runtime
+
 
 @dataclass(slots=True)
 class Decaying:
@@ -15,3 +17,19 @@ class Decaying:
 
     def set(self, value: float, now: float) -> None:
         self._value, self._since = value, now
+
+
+class RecentWait:
+    """The mean of the last few waits, which fades once there are no more."""
+
+    WEIGHT, HALF_LIFE = 0.3, 1.0
+
+    def __init__(self) -> None:
+        self._mean = Decaying(self.HALF_LIFE)
+
+    def seconds(self) -> float:
+        return self._mean.at(runtime().monotonic())
+
+    def note(self, wait: float) -> None:
+        before = self._mean.at(now := runtime().monotonic())
+        self._mean.set(before + self.WEIGHT * (max(0.0, wait) - before), now)

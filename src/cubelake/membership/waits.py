@@ -119,12 +119,15 @@ class Waits:
         """Seconds between looks at a late read. A busy site needs fewer."""
         return min(self.verdict().limit / QUEUES, REST / 2)
 
-    def inquire(self, disk: NodeLink) -> None:
+    def inquire(self, disk: NodeLink, *, is_helper: bool = False) -> None:
         """A read is late there. That counts against the disk only once its node has been asked
         whether it is waiting for another, and against the node until it has answered.
         """
         machine, now = self._machines[disk.section.name], runtime().monotonic()
-        if machine.asked is None and now > machine.heard + self.look_every() / 2:
+        since = now - self.verdict().limit / 2  # Asking is work too. A busy site is spared it.
+        if machine.asked is not None or machine.heard > since:
+            return
+        if is_helper or any(read.is_bulk or read.due < since for read in machine.reads):
             machine.asked = now
             answer = disk.reads.begin(ListWaits())
             answer.add_done_callback(functools.partial(self._hear, machine, now))
@@ -166,8 +169,8 @@ class Waits:
         machine.awaited = answer.result().value
         for one in machine.awaited:
             one.late -= machine.heard - asked  # A slow node is slow to notice replies, too.
-            if one.late > 0 and (helper := named.get(one.helper)):
-                self.inquire(helper)
+            if one.late > self.verdict().limit / 2 and (helper := named.get(one.helper)):
+                self.inquire(helper, is_helper=True)
 
     def _judge(self, now: float, bulk: bool) -> Verdict:
         """A machine is as slow as its second slowest disk, so one ill disk condemns no others."""

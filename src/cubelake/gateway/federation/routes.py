@@ -2,11 +2,13 @@
 
 import asyncio
 import functools
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from cubelake.errors import BadRequest, Unavailable
+from cubelake.flow.decay import RecentWait
 from cubelake.flow.hedging import Hedging, first_of
 from cubelake.membership.gateways import GatewayLink, Gateways
 from cubelake.runtime import runtime
@@ -14,7 +16,9 @@ from cubelake.transport import Call, Reply
 from cubelake.transport.server import Handlers
 
 R = TypeVar("R")
-LEAST_HEDGE_DELAY = 0.15
+# A call is hedged after so many seconds, plus a multiple of what its site has lately taken.
+# A second gateway would find the same busy machines, and only add to their work.
+LEAST_HEDGE_DELAY, SLOWER = 0.15, 3
 
 
 @dataclass(frozen=True, slots=True)
@@ -57,6 +61,7 @@ class Routes:
         self.accounts_in_doubt: Callable[[], list[str]] = list  # by site
         self.check_account: Callable[[str], Awaitable[object]] = _nobody  # of a site that writes
         self._gateways = gateways
+        self._waits = defaultdict[tuple[str, float], RecentWait](RecentWait)  # by site, `expected`
 
     @property
     def sites(self) -> Collection[str]:
@@ -114,7 +119,7 @@ class Routes:
         gateways = self._gateways
         links = gateways.partners(name)
         if name == self.here:
-            return await self._race([None, *links[:1]], attempt, expected)
+            return await self._race(name, [None, *links[:1]], attempt, expected)
         if not links:
             await gateways.look_for_starts(name)
             links = gateways.partners(name)
@@ -122,7 +127,7 @@ class Routes:
         while True:
             try:
                 if links:
-                    return await self._race(links, attempt, expected)
+                    return await self._race(name, links, attempt, expected)
             except Unavailable as error:
                 if type(error) is not Unavailable or await _any_serves(links):
                     raise
@@ -133,19 +138,23 @@ class Routes:
 
     async def _race(
         self,
+        site: str,
         links: Sequence[GatewayLink | None],
         attempt: Callable[[Route], Awaitable[R]],
         expected: float,
     ) -> R:
         routes = [Route(self, link) for link in links]
         round_trip = min((link.round_trip for link in links if link), default=0)
-        delay, first = LEAST_HEDGE_DELAY + expected + 2 * round_trip, routes[0].link
+        recent, first = self._waits[site, expected], routes[0].link
+        delay = LEAST_HEDGE_DELAY + expected + 2 * round_trip + SLOWER * recent.seconds()
 
         def is_stuck() -> bool:
             return first is not None and first.is_late() and self.has_stand_in(first)
 
         async def noting(route: Route) -> R:
+            due = runtime().monotonic() + expected + round_trip
             result = await attempt(route)
+            recent.note(runtime().monotonic() - due)
             if first and route is not routes[0]:
                 first.overtaken_at = runtime().monotonic()
             return result
