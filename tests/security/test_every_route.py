@@ -108,6 +108,8 @@ ROUTES = {
     "POST /v1/download": Route(
         "read", bodies("request", KEYS) + bodies("request", KEYS, partial=True)
     ),
+    "POST /v1/zarr": Route("read", bodies("query", [{"request": one} for one in KEYS])),
+    "GET /v1/zarr/{ticket}/{key}": Route("secret", [{"path": "/v1/zarr/guessed/.zmetadata"}]),
     "POST /v1/keys": Route("read", bodies("request", KEYS)),
     "POST /v1/cost": Route("read", bodies("request", CUTS)),
     "POST /v1/place": Route("read", bodies("feature", [{"type": "Point", "coordinates": [2, 48]}])),

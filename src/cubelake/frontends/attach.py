@@ -13,6 +13,7 @@ from cubelake.frontends.polytope import routes as polytope
 from cubelake.frontends.polytope.jobs import Jobs
 from cubelake.frontends.web import places, stations
 from cubelake.frontends.web import routes as page
+from cubelake.frontends.zarr import routes as zarr
 from cubelake.gateway.http.common import GATEWAY
 from cubelake.gateway.http.events import EXTRACT
 
@@ -25,7 +26,7 @@ def attach_frontends(app: web.Application) -> None:
     app[missing.MISSING_LISTS] = missing.MissingLists(gateway.settings.result_lifetime)
     app[EXTRACT] = extract_as_json
     app.middlewares.extend([sign_in.await_new_keys, answer_in_format, edr.refuse_as_ogc])
-    for module in (polytope, edr, openapi, page, places, stations, sign_in, missing):
+    for module in (polytope, edr, openapi, page, places, stations, sign_in, missing, zarr):
         app.add_routes(module.routes)
 
     async def close(_: web.Application) -> None:

@@ -6,7 +6,9 @@ import msgspec
 
 from cubelake.errors import Missing
 
-Format = Literal["json", "csv", "wide-csv", "netcdf", "parquet", "covjson", "polytope", "grib"]
+Format = Literal[
+    "json", "csv", "wide-csv", "netcdf", "parquet", "covjson", "polytope", "grib", "zarr"
+]
 MEDIA: dict[Format, tuple[str, str]] = {  # content type and suffix
     "json": ("application/json", ".json"),
     "csv": ("text/csv", ".csv"),
@@ -16,6 +18,7 @@ MEDIA: dict[Format, tuple[str, str]] = {  # content type and suffix
     "covjson": ("application/prs.coverage+json", ".covjson"),
     "polytope": ("application/prs.coverage+json", ".covjson"),
     "grib": ("application/x-grib", ".grib"),
+    "zarr": ("application/octet-stream", ""),  # one key of a store
 }
 
 
@@ -28,7 +31,10 @@ class Crop(msgspec.Struct):
 
 
 class Order(msgspec.Struct):
-    """`body` is a Query as JSON. For `polytope` it is that protocol's, and may lead to `grib`."""
+    """`body` is a Query as JSON. For `polytope` it is that protocol's, and may lead to `grib`.
+
+    For `zarr` it is a KeyOrder.
+    """
 
     token: str
     format: Format

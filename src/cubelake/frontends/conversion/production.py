@@ -24,6 +24,8 @@ BYTES_A_VALUE = 16  # roughly, in the text formats
 
 
 def produce(lake: Lake, assignment: Assignment) -> Product:
+    if assignment.order.format == "zarr":
+        return _write_key(lake, assignment)
     query, form = _read(assignment.order)
     path = Path(assignment.folder, "answer" + MEDIA[form][1])
     try:
@@ -42,6 +44,15 @@ def produce(lake: Lake, assignment: Assignment) -> Product:
     fields = len(result) if used is None else sum(len(own.rows) for own in used)
     named = result.inferred, result.unheard, result.filled_in
     return Product(str(path), form, path.stat().st_size, fields, result.missing, *moved, *named)
+
+
+def _write_key(lake: Lake, assignment: Assignment) -> Product:
+    from cubelake.frontends.zarr.reading import content_of  # Few workers need xarray.
+
+    order, path = assignment.order, Path(assignment.folder, "key")
+    return Product(
+        str(path), "zarr", path.write_bytes(content_of(lake, order.token, order.body)), 0, []
+    )
 
 
 def _write_grib(lake: Lake, path: Path, most_bytes: int, query: Query) -> Product:

@@ -35,6 +35,7 @@ from cubelake.protocol.resume import RESUME_PATH, Awaited, ResumeOrder
 from cubelake.protocol.simulations import Simulations
 from cubelake.protocol.status import ProjectUse, SealProgress, SiteStatus
 from cubelake.protocol.usage import Usage
+from cubelake.protocol.zarr import ZARR_PATH, StoreAddress, StoreOrder
 
 GRIB = "application/octet-stream"
 
@@ -107,6 +108,9 @@ _SERIES = _FIELDS | {"feature": {"type": "timeseries", "points": [[48.86, 2.35]]
 OPERATIONS = [
     _reading("extract", "Cut a feature out of every field that a request names", _SERIES),
     _reading("download", "Get whole GRIB messages", _FIELDS),
+    Operation("zarrAddress", "POST", ZARR_PATH, "read",
+              "Get the address of a Zarr store that holds a selection", StoreAddress, StoreOrder,
+              example={"query": {"request": _FIELDS}}),
     _reading("keys", "List the stored keys that match a selector", {"model": "icon"}, KeysQuery),
     Operation("cost", "POST", "/v1/cost", "read",
               "Tell what a request would move, without reading values", api.Cost, api.Query,

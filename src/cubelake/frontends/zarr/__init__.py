@@ -1,0 +1,1 @@
+"""A selection as a Zarr store over HTTP, which any gateway serves."""

@@ -1,0 +1,94 @@
+"""Gives out the addresses of stores, and serves their keys.
+
+Some readers take any error status for a chunk of fill. Only a body that cannot be decompressed
+makes them all fail, so that is what a chunk gets if it cannot be read. See journal/zarr.md.
+"""
+
+import asyncio
+import logging
+from pathlib import Path
+from urllib.parse import quote
+
+import msgspec
+from aiohttp import web
+
+from cubelake.errors import CubelakeError, NotFound
+from cubelake.frontends.conversion.chunks import checked_chunks
+from cubelake.frontends.conversion.converter import CONVERTER
+from cubelake.frontends.conversion.orders import Order
+from cubelake.frontends.delivery import caller
+from cubelake.frontends.zarr.tickets import KeyOrder, Pinned, Ticket, seal, unseal
+from cubelake.gateway.http.common import (
+    GATEWAY,
+    LOGGED_CHARACTERS,
+    authorize,
+    identify,
+    note_failure,
+    read_body,
+    refusal,
+    reply,
+)
+from cubelake.protocol.zarr import ZARR_PATH, StoreAddress, StoreOrder
+from cubelake.security import tokens
+
+log = logging.getLogger(__name__)
+routes = web.RouteTableDef()
+METADATA = (".zmetadata", ".zgroup", ".zattrs", ".zarray", "zarr.json", "")
+HEADERS = {
+    "Access-Control-Allow-Origin": "*",  # The address is all the proof, and no cookie is.
+    "Access-Control-Expose-Headers": "X-Error, X-Request-Id",
+    "Cache-Control": "no-store",
+    "X-Content-Type-Options": "nosniff",
+}
+
+
+@routes.post(ZARR_PATH)
+async def give_address(request: web.Request) -> web.Response:
+    gateway, (subject, own) = request.app[GATEWAY], caller(request)
+    reader = authorize(request, "read").for_reading(gateway.nodes.now())
+    asked = KeyOrder(Pinned(await read_body(request, StoreOrder)))
+    store = msgspec.json.decode(await _from_worker(request, subject, own, asked), type=Pinned)
+    secret, keys = gateway.credentials.secret, store.order.query.request
+    path = f"{ZARR_PATH}/{seal(secret, Ticket(tokens.sign(secret, reader), store))}"
+    assert isinstance(keys, dict)
+    return reply(StoreAddress(path, keys.get("as_of"), reader.expires))
+
+
+@routes.get(ZARR_PATH + "/{ticket}/{key:.*}")
+async def read_key(request: web.Request) -> web.Response:
+    key = request.match_info["key"]
+    try:
+        return web.Response(body=await _content(request, key), headers=HEADERS)
+    except CubelakeError as error:
+        failure = error
+    except Exception:
+        log.exception("a key of a store failed")
+        failure = CubelakeError("the gateway failed, and its log says why")
+    if key.rpartition("/")[2] in METADATA:
+        (response := refusal(failure)).headers.update(HEADERS)
+        return response
+    note_failure(failure)
+    reason = f"{failure.code}: {failure}"
+    headers = HEADERS | {"X-Error": quote(reason[:LOGGED_CHARACTERS], " :,=/`'", errors="replace")}
+    return web.Response(text=f"this chunk cannot be read. {reason}", headers=headers)
+
+
+async def _content(request: web.Request, key: str) -> bytes:
+    gateway = request.app[GATEWAY]
+    ticket = unseal(gateway.credentials.secret, request.match_info["ticket"])
+    await gateway.access.catch_up()  # A worker answers from memory what needs no field.
+    subject = identify(request, ticket.token).subject
+    if content := await _from_worker(request, subject, ticket.token, KeyOrder(ticket.store, key)):
+        return content
+    raise NotFound(f"the store has no key {key[:80]!r}")
+
+
+async def _from_worker(request: web.Request, subject: str, token: str, asked: KeyOrder) -> bytes:
+    converter, order = request.app[CONVERTER], Order(token, "zarr", msgspec.json.encode(asked))
+    with converter.admitting(subject, order):
+        product = await converter.convert(subject, order)
+        try:
+            with Path(product.path).open("rb") as file:
+                return await asyncio.to_thread(b"".join, checked_chunks(file, product.checksums))
+        finally:
+            converter.discard(product)
