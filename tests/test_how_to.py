@@ -11,11 +11,12 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+import cubelake
 from tests.calendars.runs import CELL, drawn, fields
 from tests.lake import Simulation
 
 PAGE = (Path(__file__).parents[1] / "docs" / "how-to.md").read_text()
-DAILY, XCLIM, R, FROM_FDB, INGEST = re.findall(r"```\w+\n(.*?)```", PAGE, flags=re.DOTALL)
+DAILY, XCLIM, R, IMPORT = re.findall(r"```\w+\n(.*?)```", PAGE, flags=re.DOTALL)
 FDB = Path(__file__).parents[1] / ".tools" / "fdb"  # apart, since it needs an older ecCodes
 HOURS = drawn("proleptic_gregorian", "2014-12-01", 62 * 24, "h")
 TAS, PR = HOURS * 20 + 245, HOURS / 2**15
@@ -78,6 +79,10 @@ def test_fdb(shared_cluster, folder, tmp_path):
     for seed in 1, 2:  # The second overwrites the first.
         grib = Simulation(seed=seed).steps(range(33))
         run(folder, "python", "-Sc", archive, given=grib, **env)
-    run(folder, "python", "-Sc", FROM_FDB, **env)
-    run(folder, "bash", "-ec", INGEST)
-    Simulation(seed=2).check_readable(shared_cluster.connect(), range(31))
+    (folder / "fdb.yaml").symlink_to(config)
+    said = run(folder, "bash", "-ec", IMPORT, PYTHONPATH=str(FDB))
+    assert "would import 31 fields" in said and "35 fields, and all of msl" in said
+    assert len((folder / "paris.csv").read_text().splitlines()) == 32
+    Simulation(seed=2).check_readable(shared_cluster.connect(), range(31), ["2t"])
+    with pytest.raises(cubelake.BadRequest, match="Give fdb:CONFIG"):
+        shared_cluster.connect().import_archive(tmp_path)

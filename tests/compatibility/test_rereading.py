@@ -105,7 +105,7 @@ def test_a_field_gets_the_grid_that_its_message_gives_and_keeps_what_was_set():
 @pytest.mark.parametrize("missing", [0, 0.2])
 @pytest.mark.parametrize("grid", ["regular_ll", "reduced_gg"])
 def test_skimming_finds_the_whole_header(edition, missing, grid, tmp_path, monkeypatch):
-    monkeypatch.setattr("cubelake.grib.messages.skimming._FIRST_READ", 64)
+    monkeypatch.setattr("cubelake.grib.messages.skimming._STORED_WINDOW", 64)
     message = gribs.message(edition=edition, missing=missing, grid=grid)
     (path := tmp_path / "data").write_bytes(b"before" + message)
     with path.open("rb") as file:

@@ -11,7 +11,8 @@ from typing import TYPE_CHECKING, Any, TypeVar
 
 import msgspec
 
-from cubelake.client.inputs.requests import RequestLike, encode_query, schedule_text
+from cubelake.client.inputs.requests import RequestLike, encode_query, schedule_text, view_selector
+from cubelake.client.net.connection import Endpoint
 from cubelake.client.net.gateways import Endpoints, Recipe, target
 from cubelake.client.net.tokens import checked_token
 from cubelake.client.progress import Progress, reporting
@@ -68,11 +69,15 @@ from cubelake.protocol.mirrors import Mirror, MirrorOrder, site_of
 from cubelake.protocol.simulations import Simulations
 from cubelake.protocol.status import ProjectUse
 from cubelake.protocol.usage import USUAL_DAYS, Usage
+from cubelake.protocol.zarr import ZARR_PATH, Chunks, StoreAddress
 from cubelake.query import jsonable
 
 if TYPE_CHECKING:
     import xarray
+    from zarr.abc.store import Store
 
+    from cubelake.client.imports.run import ImportReport
+    from cubelake.client.stores.export import Exported
     from cubelake.geometry import Points
 
 
@@ -204,6 +209,69 @@ class Lake:
         from cubelake.client.lazy.view import LazyView
 
         return LazyView(self, selector, feature, partial, as_of).opened(chunks)
+
+    @naming_extras("xarray")
+    def zarr(
+        self,
+        selector: RequestLike,
+        *,
+        chunks: Chunks = "series",
+        feature: Any = None,
+        as_of: str | None = None,
+    ) -> "Store":
+        """A lazy view as a read-only Zarr store. `chunks` is `series`, `maps` or sizes by name."""
+        from cubelake.client.stores.layout import ZarrLayout
+        from cubelake.client.stores.store import LakeStore
+
+        view = self.open_dataset(selector, feature=feature, as_of=as_of)
+        return LakeStore(ZarrLayout.of(view, chunks))
+
+    def zarr_url(
+        self,
+        selector: RequestLike,
+        *,
+        chunks: Chunks = "series",
+        feature: Any = None,
+        as_of: str | None = None,
+    ) -> str:
+        """The same store at an address, by which anyone can read just that, for a day."""
+        query = encode_query(view_selector(self, selector), False, feature, as_of=as_of)
+        order = msgspec.json.encode({"query": msgspec.Raw(query), "chunks": chunks})
+
+        def ask(endpoint: Endpoint) -> str:
+            with self._gateways.open(endpoint, "POST", ZARR_PATH, order) as exchange:
+                return endpoint.url + exchange.read_json(StoreAddress).path
+
+        return self._gateways.call(ask)
+
+    @naming_extras("xarray")
+    def export(
+        self,
+        selector: RequestLike,
+        path: PathLike,
+        layout: str = "cf",
+        *,
+        chunks: Chunks | None = None,
+        float32: bool = False,
+        feature: Any = None,
+        progress: Progress | bool | None = None,
+    ) -> "Exported":
+        """Write a lazy view to disk as Zarr, in the layout `cf` or `anemoi`. A repeat resumes."""
+        from cubelake.client.stores import anemoi, export
+
+        if layout not in ("cf", "anemoi") or (layout == "anemoi" and chunks):
+            raise BadRequest("the layouts are `cf`, which alone takes `chunks`, and `anemoi`")
+        query = encode_query(view_selector(self, selector), False, feature)
+        order = msgspec.json.encode([msgspec.Raw(query), layout, chunks or "maps", float32])
+        with reporting(progress, "exporting") as report:
+            folder = export.Export(Path(path).expanduser(), order, report)
+            if not folder.is_whole:
+                view = self.open_dataset(selector, feature=feature, as_of=folder.snapshot)
+                if layout == "anemoi":
+                    anemoi.write_anemoi(folder, view)
+                else:
+                    export.write_cf(folder, view, chunks or "maps", float32)
+        return folder.report()
 
     def download(
         self,
@@ -346,6 +414,48 @@ class Lake:
             save_grids(replace=True)
         receipt.skipped = arrays.skipped
         return receipt
+
+    @naming_extras("grib")
+    def import_archive(
+        self,
+        source: PathLike,
+        site: str | None = None,
+        expires: Expiry | None = None,
+        stream: str | None = None,
+        set: Mapping[str, Any] | None = None,
+        *,
+        select: Mapping[str, Any] | None = None,
+        worker: tuple[int, int] = (1, 1),
+        project: str | None = None,
+        compare_bytes: bool = False,
+        dry_run: bool = False,
+        progress: Progress | bool | None = None,
+    ) -> "ImportReport":
+        """Save what the site lacks of a folder, `s3://BUCKET/PREFIX` or `fdb:CONFIG`.
+
+        A bad file raises nothing. The report names it, and then is not `is_whole`.
+        """
+        from cubelake.client.imports.run import Importer
+        from cubelake.client.imports.selection import Selection
+        from cubelake.client.imports.sources import files_of
+
+        site, selection = self._gateways.site_named(site), Selection(select or {})
+        options = WriteOptions(
+            site=site,
+            stream=stream,
+            expires=expires,
+            overrides=keys_among(set),
+            project=project,
+            part=None,
+            of=None,
+            schedule=None,
+            attempt=None,
+            dry_run=dry_run,
+        )
+        parts = self._gateways, self.keys, Arrays(self, site, as_texts(set)), options, selection
+        with reporting(progress, "importing") as report:
+            importer = Importer(*parts, report, worker=worker, compares_bytes=compare_bytes)
+            return importer.run(files_of(source))
 
     @naming_extras()
     def add_grid(

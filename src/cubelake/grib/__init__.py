@@ -11,6 +11,7 @@ from cubelake.grib.naming.headers import (
     identify,
     packing_of,
     peek,
+    place,
     recognize,
 )
 from cubelake.grib.values.validation import validate
@@ -31,6 +32,7 @@ __all__ = [
     "locate",
     "packing_of",
     "peek",
+    "place",
     "recognize",
     "scan",
     "validate",

@@ -16,7 +16,7 @@ from cubelake.cli.data.declare import schedule_lines
 from cubelake.cli.data.projects import access_text
 from cubelake.cli.data.withdraw import DRY_RUN, describe_changes, dry_run_option, read_selector
 from cubelake.cli.display import counted, printable, size_text, time_text
-from cubelake.cli.options import assignments, holder, json_option
+from cubelake.cli.options import Command, assignments, holder, json_option
 from cubelake.host.extras import naming_extras
 from cubelake.model.field import key_text
 from cubelake.model.moments import TIME_AXES
@@ -30,6 +30,30 @@ OUTCOMES = {
 }
 
 
+def destination_options(command: Command) -> Command:
+    """Under which name, keys, expiry and project the fields are saved."""
+    options = [
+        click.option("--stream", help="The stream's name.  [default: from the simulation's keys]"),
+        click.option(
+            "--expires", metavar="WHEN", help="Such as 90s, 12h, 28d or 2031-01-31T12:00Z."
+        ),
+        click.option(
+            "--set",
+            "overrides",
+            multiple=True,
+            metavar="KEY=VALUE",
+            callback=assignments,
+            help="Add or replace a key. The messages stay unchanged.",
+        ),
+        click.option(
+            "--project", help="Only its members see the run, until it is published. - for none."
+        ),
+    ]
+    for option in reversed(options):
+        command = option(command)
+    return command
+
+
 @click.command()
 @click.argument("lake")
 @click.argument("files", nargs=-1, required=True, type=click.Path(exists=True, allow_dash=True))
@@ -38,16 +62,7 @@ OUTCOMES = {
 @click.option(
     "--fields", type=click.IntRange(1), help="With --follow: how many the last step has if whole."
 )
-@click.option("--stream", help="The stream's name.  [default: from the simulation's keys]")
-@click.option("--expires", metavar="WHEN", help="Such as 90s, 12h, 28d or 2031-01-31T12:00Z.")
-@click.option(
-    "--set",
-    "overrides",
-    multiple=True,
-    metavar="KEY=VALUE",
-    callback=assignments,
-    help="Add or replace a key. The messages stay unchanged.",
-)
+@destination_options
 @click.option(
     "--grid",
     type=click.Path(exists=True, dir_okay=False),
@@ -62,7 +77,6 @@ OUTCOMES = {
 @click.option("--supersede", is_flag=True, hidden=True)  # It is refused, with what to call.
 @click.option("--replace", is_flag=True, help="Correct only these fields.")
 @dry_run_option
-@click.option("--project", help="Only its members see the run, until it is published. - for none.")
 @click.option("--part", type=click.IntRange(0), help="Which part of each step these files are.")
 @click.option("--of", type=click.IntRange(1), help="How many parts each step has.")
 @click.option(

@@ -3,19 +3,24 @@
 import os
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Any
+from typing import Any, Protocol
 
 import msgspec
 
 from cubelake.client.inputs.features import load_feature, read_text
 from cubelake.errors import BadRequest
 from cubelake.protocol.api import Query
+from cubelake.protocol.simulations import Simulations
 from cubelake.query import jsonable
 from cubelake.query.parse.native import plain_value
 from cubelake.query.parse.reduce import read_stages, regions_by
 from cubelake.query.parse.schedules import read_schedule
 
 RequestLike = Mapping[str, Any] | str | os.PathLike[str] | Query
+
+
+class ListsSimulations(Protocol):
+    def simulations(self, *, name: str) -> Simulations: ...
 
 
 def encode_query(
@@ -46,6 +51,15 @@ def encode_query(
     if features:  # Its many vertices are left to the encoder.
         keys["feature"] = load_feature(features[0], _columns_named(keys.get("reduce")))
     return _as_json(Query(keys, bool(partial)))
+
+
+def view_selector(lake: ListsSimulations, selector: RequestLike) -> RequestLike:
+    """A simulation's name stands for its keys and streams."""
+    if not isinstance(selector, str) or any(mark in selector for mark in "={:"):
+        return selector
+    (simulation,) = lake.simulations(name=selector).simulations
+    streams = sorted({stream for own in simulation.sites for stream in own.streams})
+    return simulation.keys | {"source": streams}
 
 
 def _as_json(query: Query) -> bytes:

@@ -14,7 +14,7 @@ from cubelake.client.export.calendars import decoded
 from cubelake.client.export.cube import Cube, KeyAxis
 from cubelake.client.export.dataset import cube_of, labelled, slot
 from cubelake.client.export.places import Places, places_of
-from cubelake.client.inputs.requests import encode_query
+from cubelake.client.inputs.requests import encode_query, view_selector
 from cubelake.client.lazy import grouping  # noqa: F401
 from cubelake.client.lazy.axes import AxisIndex
 from cubelake.client.lazy.chunked import Selectable, Sliceable
@@ -41,9 +41,7 @@ class LazyView:
     def __init__(
         self, lake: Reader, selector: Any, feature: Any, partial: bool, as_of: str | None
     ) -> None:
-        if isinstance(selector, str) and not any(mark in selector for mark in "={:"):
-            selector = _selector_of(lake, selector)
-        self._query = encode_query(selector, partial, feature, as_of=as_of)
+        self._query = encode_query(view_selector(lake, selector), partial, feature, as_of=as_of)
         asked = msgspec.json.decode(lake.with_valid_cells(self._query)[0])["request"]
         if "reduce" in asked:
             raise BadRequest("a lazy view has stored fields; `extract` takes `reduce`")
@@ -160,12 +158,6 @@ def _listed(lake: Reader, query: Query) -> Keys:
         if are_absent and not Extraction(lake.keys(query, whole=False).ledger, 0).series():
             raise NotFound(_NO_MATCH) from error
         raise
-
-
-def _selector_of(lake: Reader, name: str) -> dict[str, Any]:
-    (simulation,) = lake.simulations(name=name).simulations
-    streams = sorted({stream for own in simulation.sites for stream in own.streams})
-    return simulation.keys | {"source": streams}
 
 
 def _several(grids: Mapping[str, Series]) -> BadRequest:

@@ -2,11 +2,11 @@
 
 import threading
 import zlib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from sys import intern
-from typing import Any
+from typing import Any, TypeVar
 
 from cubelake.client.net.connection import Endpoint
 from cubelake.client.net.gateways import Endpoints
@@ -22,6 +22,7 @@ from cubelake.grib.naming.stated import holds_stated
 from cubelake.model.arrays import Buffer
 from cubelake.protocol.api import Receipt, RunSchedule
 
+T = TypeVar("T")
 BATCH_BYTES = 64 << 20
 BATCH_FIELDS = 2000
 PARALLEL_STREAMS = 8
@@ -36,19 +37,18 @@ def ingest(
     once_read: Callable[[], None] = lambda: None,
 ) -> Receipt:
     """`once_read` is called when every source has been read, and nothing has been sent."""
-    spool, fields, target = Spool(), SortedFields(), options.target("files")
+    options.target("files")  # A bad option is refused before any file is read.
+    spool, fields = Spool(), SortedFields()
 
     def see(field: Buffer) -> None:
-        nonlocal options, target
+        nonlocal options
         if not options.has_stated and holds_stated(field):
             options = replace(options, has_stated=True)
-            target = options.target("files")
             spool.limit(STATED_IN_MEMORY)
 
     def note_rescued() -> None:
-        nonlocal options, target
+        nonlocal options
         options = replace(options, has_rescued=True)
-        target = options.target("files")
 
     try:
         found = survey(flatten(sources), options.overrides, spool, see, note_rescued)
@@ -57,24 +57,40 @@ def ingest(
         if not fields.count:
             raise BadGrib("nothing to ingest: no file or message was given")
         once_read()
-        return _Sending(gateways, options, target, fields, progress).run()
+        return _Sending(gateways, options, fields, progress).run()
     finally:
         fields.close()
         spool.close()
 
 
-def batches(steps: Iterable[list[Kept]]) -> Iterator[list[Kept]]:
-    """Whole steps. Only a batch of one step passes the limits."""
-    batch: list[Kept] = []
+def batches(steps: Iterable[tuple[Sequence[T], int]]) -> Iterator[list[T]]:
+    """Joins steps, each given with its bytes. Only a batch of one step passes the limits."""
+    batch: list[T] = []
     size = 0
-    for fields in steps:
-        step_size = sum(map(size_of, fields))
+    for fields, step_size in steps:
         if batch and (size + step_size > BATCH_BYTES or len(batch) + len(fields) > BATCH_FIELDS):
             yield batch
             batch, size = [], 0
         batch += fields
         size += step_size
     yield batch
+
+
+def send_batch(
+    gateways: Endpoints, options: WriteOptions, batch: Sequence[Kept], affinity: int
+) -> Receipt:
+    upload = OutgoingUpload(gateways, options.site, options.target("files"))
+
+    def attempt(endpoint: Endpoint) -> Receipt:
+        with upload.begin(endpoint) as exchange:
+            upload.send(endpoint, exchange, batch)
+            return upload.finish(exchange)
+
+    receipt = gateways.call(attempt, site=options.site, affinity=affinity)
+    for step in receipt.steps:  # Only these stay in memory, so they share their texts.
+        step.stream = intern(step.stream)
+        step.key = {intern(name): intern(text) for name, text in step.key.items()}
+    return receipt
 
 
 def _latest(schedules: list[RunSchedule]) -> list[RunSchedule]:
@@ -95,11 +111,10 @@ class _Sending:
         self,
         gateways: Endpoints,
         options: WriteOptions,
-        target: str,
         fields: SortedFields,
         progress: Progress | None,
     ) -> None:
-        self._gateways, self._site, self._target = gateways, options.site, target
+        self._gateways, self._options = gateways, options
         self._fields, self._progress = fields, progress
         self._saved = 0
         self._lock = threading.Lock()
@@ -113,7 +128,7 @@ class _Sending:
             finally:
                 self._stopped.set()
         receipts = [receipt for own in by_stream for receipt in own]
-        whole = Receipt(self._site)
+        whole = Receipt(self._options.site)
         whole.schedules = _latest([one for receipt in receipts for one in receipt.schedules])
         for receipt in receipts:
             whole.take(receipt)
@@ -121,31 +136,18 @@ class _Sending:
         return whole
 
     def _send_stream(self, name: str) -> list[Receipt]:
-        receipts: list[Receipt] = []
-        for batch in batches(self._fields.steps(name)):
+        receipts, affinity = list[Receipt](), zlib.crc32(name.encode())
+        steps = ((step, sum(map(size_of, step))) for step in self._fields.steps(name))
+        for batch in batches(steps):
             if self._stopped.is_set():
                 break
             try:
-                receipts.append(self._send_batch(batch, zlib.crc32(name.encode())))
+                receipts.append(send_batch(self._gateways, self._options, batch, affinity))
             except BaseException:
                 self._stopped.set()
                 raise
             self._report(len(batch))
         return receipts
-
-    def _send_batch(self, batch: list[Kept], affinity: int) -> Receipt:
-        upload = OutgoingUpload(self._gateways, self._site, self._target)
-
-        def attempt(endpoint: Endpoint) -> Receipt:
-            with upload.begin(endpoint) as exchange:
-                upload.send(endpoint, exchange, batch)
-                return upload.finish(exchange)
-
-        receipt = self._gateways.call(attempt, site=self._site, affinity=affinity)
-        for step in receipt.steps:  # Only these stay in memory, so they share their texts.
-            step.stream = intern(step.stream)
-            step.key = {intern(name): intern(text) for name, text in step.key.items()}
-        return receipt
 
     def _report(self, saved: int) -> None:
         with self._lock:

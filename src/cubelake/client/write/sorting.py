@@ -9,13 +9,13 @@ from itertools import groupby
 from pathlib import Path
 from typing import Any
 
-from cubelake.client.write.spool import FileRange, Kept, Spool
+from cubelake.client.write.spool import FileRange, Kept, Readable
 from cubelake.errors import TooLarge
 from cubelake.model.arrays import Buffer
 
 ROWS_AT_ONCE = 1024
 
-_Holder = tuple[Path | Spool, os.stat_result | None] | Buffer  # a file, or one field in memory
+_Holder = tuple[Path | Readable, os.stat_result | None] | Buffer  # a file, or one field in memory
 
 
 class SortedFields:

@@ -1,13 +1,11 @@
 """Messages that are kept to be sent, or sent again: in memory up to a limit, then on disk."""
 
-import contextlib
-import functools
 import os
 import tempfile
 import threading
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import IO, NamedTuple, cast
+from typing import IO, NamedTuple, Protocol, cast
 
 from cubelake.client.resources.scratch import scratch_folder
 from cubelake.errors import BadGrib, TooLarge
@@ -19,8 +17,14 @@ IN_MEMORY = 256 << 20
 READ_BYTES = 1 << 20
 
 
+class Readable(Protocol):
+    """A file that has no path."""
+
+    def pieces(self, offset: int, length: int) -> Iterator[bytes]: ...
+
+
 class FileRange(NamedTuple):
-    file: "Path | Spool"  # a user's, or the spool's own
+    file: Path | Readable
     offset: int
     length: int
     status: os.stat_result | None = None  # of a user's file, from before it was surveyed
@@ -37,8 +41,8 @@ def size_of(message: Kept) -> int:
 
 
 class Spool:
-    def __init__(self) -> None:
-        self._room = IN_MEMORY
+    def __init__(self, room: int | None = None) -> None:
+        self._room = IN_MEMORY if room is None else room
         self._file: IO[bytes] | None = None
         self._seeking = threading.Lock()  # Windows has no pread.
 
@@ -71,10 +75,12 @@ class Spool:
             ) from error
         return FileRange(self, offset, len(message))
 
-    def read(self, offset: int, size: int) -> bytes:
+    def pieces(self, offset: int, length: int) -> Iterator[bytes]:
         assert self._file
-        with self._seeking:
-            return _read_at(self._file, offset, size)
+        for at in range(offset, offset + length, READ_BYTES):
+            with self._seeking:
+                piece = read_at(self._file, at, min(READ_BYTES, offset + length - at))
+            yield piece
 
     def close(self) -> None:
         if self._file:
@@ -108,7 +114,7 @@ def whole(message: Kept) -> Buffer:
     return room
 
 
-def _read_at(file: IO[bytes], offset: int, size: int) -> bytes:
+def read_at(file: IO[bytes], offset: int, size: int) -> bytes:
     file.seek(offset)
     return file.read(size)
 
@@ -116,18 +122,17 @@ def _read_at(file: IO[bytes], offset: int, size: int) -> bytes:
 def _read(extent: FileRange) -> Iterator[bytes]:
     file, offset, stop = extent.file, extent.offset, extent.offset + extent.length
     try:
-        with contextlib.ExitStack() as stack:
-            if isinstance(file, Spool):
-                read: Callable[[int, int], bytes] = file.read
-            else:
-                read = functools.partial(_read_at, stack.enter_context(file.open("rb", 0)))
+        if not isinstance(file, Path):
+            yield from file.pieces(offset, extent.length)
+            return
+        with file.open("rb", 0) as opened:
             while offset < stop:
-                data = read(offset, min(READ_BYTES, stop - offset))
+                data = read_at(opened, offset, min(READ_BYTES, stop - offset))
                 if not data:
                     raise BadGrib(f"{file} was cut while it was being sent")
                 offset += len(data)
                 yield data
-            if extent.status and isinstance(file, Path):
+            if extent.status:
                 require_unchanged(file, extent.status, file.stat())
     except OSError as error:
         raise BadGrib(f"cannot read {file} again: {error.strerror}") from error

@@ -119,6 +119,13 @@ class HeaderCache:
         """Only the default stream, base and lead: enough to sort fields into steps."""
         return self._identify(only_field(message), _pairs(overrides))[1:]
 
+    def place(
+        self, message: Buffer, overrides: Mapping[str, Any] = {}
+    ) -> tuple[Variable, str, int, int]:
+        """As `peek`, with the variable first."""
+        series, stream, base, lead = self._identify(only_field(message), _pairs(overrides))
+        return series.variable, stream, base, lead
+
     def glance(
         self, message: Buffer, overrides: Mapping[str, Any] = {}
     ) -> tuple[str, int, int] | None:
@@ -315,4 +322,5 @@ describe_stored = _shared.describe_stored
 glance = _shared.glance
 identify = _shared.identify
 peek = _shared.peek
+place = _shared.place
 recognize = _shared.recognize
