@@ -13,7 +13,7 @@ EXTRAS = {
     **dict.fromkeys(["openpyxl", "pandas", "pyarrow"], "tables"),
     **dict.fromkeys(["shapefile", "shapely", "pyproj", "scipy"], "geo"),
     **dict.fromkeys(["eccodes", "backports"], "grib"),
-    **dict.fromkeys(["boto3", "botocore"], "s3"),
+    "boto3": "s3",
     "cftime": "calendars",
     "dask": "dask",
     "matplotlib": "plot",
