@@ -158,6 +158,9 @@ def test_the_manual(operator):
             restart.join(0.2)
     assert said[0].count("Settled.") == 6
 
+    assert "Settled." in operator.run(*blocks("Upgrading"))
+    write_and_read("orca")
+
     # As docs/security.md has it, for a new secret and a new authority.
     operator.run(
         "for host in $(machines); do ssh root@$host systemctl stop $(units $host); done\n"
