@@ -13,7 +13,9 @@ exits with 1 if any call failed, any answer was wrong, or an upgraded site lacks
 """
 
 import contextlib
+import fcntl
 import functools
+import io
 import os
 import random
 import subprocess
@@ -153,24 +155,24 @@ class Load:
             self.heard.append(event.sequence)
 
 
-def build_release(folder: Path, commit: str) -> Path:
-    """From this repository's history."""
-    repository = Path(__file__).parents[1]
-    folder.mkdir()
-    subprocess.run(
-        ["git", "archive", "-o", folder / "release.tar", commit], cwd=repository, check=True
-    )
-    with tarfile.open(folder / "release.tar") as archive:
-        archive.extractall(folder / "release", filter="data")
-    build = [sys.executable, "setup.py", "-q", "build_ext", "--inplace"]
-    subprocess.run(build, cwd=folder / "release", check=True)
-    return folder / "release"
+def running(stored_format: int) -> dict[str, str]:
+    """Returns the environment in which a process runs the release of that format.
 
-
-def running(stored_format: int, scratch: Path) -> dict[str, str]:
-    """Returns the environment in which a process runs the release of that format."""
-    commit = RELEASES[stored_format]
-    return {"PYTHONPATH": str(build_release(scratch / commit, commit).resolve() / "src")}
+    It is built from this repository's history, once, and kept under `build`.
+    """
+    repository, commit = Path(__file__).parents[1], RELEASES[stored_format]
+    folder = repository / "build" / "releases" / f"{commit}-{sys.implementation.cache_tag}"
+    folder.mkdir(parents=True, exist_ok=True)
+    with (folder / "lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not (folder / "built").exists():
+            packed = subprocess.check_output(["git", "archive", commit], cwd=repository)
+            with tarfile.open(fileobj=io.BytesIO(packed)) as archive:
+                archive.extractall(folder, filter="data")
+            build = [sys.executable, "setup.py", "-q", "build_ext", "--inplace"]
+            subprocess.run(build, cwd=folder, check=True)
+            (folder / "built").touch()
+    return {"PYTHONPATH": str(folder.resolve() / "src")}
 
 
 def configure(cluster: LocalCluster, env: dict[str, str], **shape: object) -> None:
@@ -286,7 +288,7 @@ def last_tracebacks(cluster: LocalCluster) -> list[str]:
 @click.option("--format", "stored", default=max(RELEASES), help="That of the earlier release.")
 def main(catalog: str, nodes: int, seed: int, streams: int, steps: int, stored: int) -> None:
     with tempfile.TemporaryDirectory() as scratch, LocalCluster(Path(scratch, "lake")) as cluster:
-        earlier = running(stored, Path(scratch))
+        earlier = running(stored)
         configure(cluster, earlier, sites=SITES, nodes=nodes, catalog=catalog)
         cluster.start(*cluster.names(), env=earlier)
         with cluster.connect() as lake:

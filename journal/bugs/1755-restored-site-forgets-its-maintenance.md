@@ -1,6 +1,6 @@
 # 1755. A restored site forgets its maintenance
 
-**Status.** Fixed for a restore from files. Open for a snapshot of the disks, which leaves no sign, and for a backup in format 5, whose log cannot note it. The loss of extensions that went with it is fixed.
+**Status.** Fixed for a restore from files, also of a backup in format 5, which is now migrated before it serves. Open for a snapshot of the disks, which leaves no sign. The loss of extensions that went with it is fixed.
 
 **Found by.** Reading the design, and then a script on real processes.
 
@@ -13,4 +13,4 @@ After a snapshot, the site's disks and links are exactly those of a site that re
 
 **Cost.** A site that is restored, or moved to new disks by copying, saves and expires nothing while another site is silent, until an admin says that it is stopped. With all sites up, its first requests wait for them, and are not refused. A lake of one site does not wait. A change of the files' owner or mode while the nodes are stopped looks like a copy too. A running node renews its stamp, which it did not at first.
 
-**Tests.** `a_restored_site_saves_nothing_while_another_may_answer_for_it` in `tests/simulation/backlog_scenes.py`, and `tests/node/test_journal_stamp.py`. For a snapshot, `all_has_the_steps_that_a_restored_site_acknowledges` in `tests/simulation/open_maintenance_scenes.py` is expected to fail. So is the first test of `tests/compatibility/test_backups_of_format_5.py`.
+**Tests.** `a_restored_site_saves_nothing_while_another_may_answer_for_it` in `tests/simulation/backlog_scenes.py`, and `tests/node/test_journal_stamp.py`. For a snapshot, `all_has_the_steps_that_a_restored_site_acknowledges` in `tests/simulation/open_maintenance_scenes.py` is expected to fail. For a backup in format 5, the first test of `tests/compatibility/test_backups_of_format_5.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** While such a process runs, upgraded sites take no writes. This ends once they are in format 6, so a stray old process cannot stop a lake that has finished its upgrade.
 
-**Tests.** `tests/compatibility/test_mixed_releases.py`. It replaces `test_newer_statistics.py`, which demanded that six statistics be refused beside format 4. Now every request that needs such a site is.
+**Tests.** `tests/compatibility/test_earlier_releases.py`. It replaces `test_newer_statistics.py`, which demanded that six statistics be refused beside format 4. Now every request that needs such a site is.

@@ -12,4 +12,4 @@
 
 **Cost.** An upgrade ends only while all sites are up.
 
-**Tests.** `tests/compatibility/test_mixed_releases.py`.
+**Tests.** `tests/compatibility/test_earlier_releases.py`. Since format 7 no two releases run side by side, so the case cannot arise: see [one release at a time](../one-release-at-a-time.md).

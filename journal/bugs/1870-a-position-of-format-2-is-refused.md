@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/compatibility/test_mixed_releases.py`.
+**Tests.** `tests/compatibility/test_earlier_releases.py`.

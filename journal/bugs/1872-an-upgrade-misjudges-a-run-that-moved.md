@@ -10,6 +10,7 @@
 
 **Fix.** The stored entry must keep its effect, so `Schedule.merged` corrects it: an inherited spacing ends on the day from which another site went on more densely. That site's dates must lie within the spacing's. Without that condition, a copy made in format 4 or a correction gave a whole run false gaps. So the gaps stay hidden if the run later moved to that site again.
 The refusal has no such fix. Each site's record is then exactly that of a run in format 5 which has lost three of every four early steps, and calling that whole would be a wrong answer. Declaring the run's schedule ends it.
+Format 7 looked again. A migration straight from format 4 could note each site's own spacing for all its dates, to hold only beside a site that begins later. As an inherited declaration that note would also hold beside a site that overlaps it, and hide that site's real gaps. As a field of its own it would change the bytes of every stored schedule, which sites compare and clients receive. A refusal that names its remedy was preferred to both.
 
 **Cost.** None.
 

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `test_a_subscriber_resumes_and_acknowledges_at_a_site_of_the_last_release` in `tests/compatibility/test_mixed_releases.py`.
+**Tests.** `test_a_subscriber_resumes_and_acknowledges_steps_of_the_last_release` in `tests/compatibility/test_earlier_releases.py`. Since format 7 no two releases run side by side, so the case cannot arise: see [one release at a time](../one-release-at-a-time.md).

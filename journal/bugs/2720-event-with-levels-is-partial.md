@@ -10,6 +10,6 @@
 
 **Fix.** The request keeps `only` as it was given, in `named`. An alternative is due only at those of its own levels that the feature takes. Making nothing due under such a feature was simpler, but would have passed over a parameter that is really missing.
 
-**Cost.** A request has one more field, which older gateways ignore. A client of format 5 takes the levels out itself, so its event's result is still marked partial in this case. No gateway can mend that, since the request is then the very one by which a user asks for each of those parameters. The test demands that this is refused.
+**Cost.** A request has one more field. A client of format 5 took the levels out itself, so its event's result stayed partial. Since format 7 such a client is told to upgrade: see `test_an_earlier_client_is_told_to_upgrade_and_changes_nothing` in `tests/compatibility/test_earlier_releases.py`.
 
 **Tests.** `test_an_alternative_is_due_only_at_the_levels_that_a_profile_takes` in `tests/query/test_what_is_named_is_due.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** While a lake without projects is still in format 5, the cost of 1854 follows any restart of a gateway.
 
-**Tests.** `test_a_backup_from_before_the_upgrade_opens_no_private_run` in `tests/compatibility/test_mixed_releases.py`.
+**Tests.** `test_a_backup_from_before_the_upgrade_opens_no_private_run` in `tests/compatibility/test_earlier_releases.py`.

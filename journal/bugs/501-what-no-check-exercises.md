@@ -19,4 +19,4 @@ The new client met [a step that is announced twice](676-copy-corrected-at-its-si
 
 **Cost.** About two minutes of one worker for the upgrade, and 3% more calls in a run.
 
-**Tests.** `tests/compatibility/test_rolling_upgrade.py`, and in `tests/promises`, `test_judge_ensembles.py` and `test_judge_simulations.py`.
+**Tests.** `tests/compatibility/test_stopped_upgrade.py`, and in `tests/promises`, `test_judge_ensembles.py` and `test_judge_simulations.py`.

@@ -1,7 +1,6 @@
 """Lakes that the earlier releases' own processes write, before this one opens them."""
 
 import contextlib
-import functools
 import os
 import shutil
 import subprocess
@@ -33,13 +32,12 @@ AT_ONCE = cubelake.Timeouts(retry=0)
 
 
 @pytest.fixture(scope="module")
-def release(tmp_path_factory):
-    @functools.cache
+def release():
     def build(stored):
         known = ["git", "cat-file", "-e", RELEASES[stored]]
         if subprocess.run(known, cwd=Path(__file__).parent, capture_output=True).returncode:
             pytest.skip("the release is built from the repository's history, which this copy lacks")
-        return running(stored, tmp_path_factory.mktemp("release"))
+        return running(stored)
 
     return build
 
