@@ -14,6 +14,7 @@ const PASSING = ["unavailable", "overloaded", "internal", "unreachable", "mainte
 
 let last = {}; // the latest job, what was chosen and stored then, and when to try again
 let asking = null;
+let checking = null; // stands for the answer whose ends are being looked at
 
 /** Asks if the choices have changed, or else the data, or if what went wrong may have passed. */
 export function follow(job, silent) {
@@ -28,8 +29,11 @@ export function follow(job, silent) {
 /** These are marked and not refused: periods that the dates cut, gaps between dates that nobody typed, and a silent site that is not known to hold any of it. */
 const isOnlyMarked = (entry) => entry.reason === "incomplete" || (entry.reason === "absent" && !state.from && !state.to) || mayHoldMore(entry);
 
+const mayPass = (outcome) => outcome instanceof Error && PASSING.includes(outcome.code ?? "unavailable");
+
 async function ask(isNew) {
   asking?.abort();
+  checking = null;
   const [own, began] = [(asking = new AbortController()), Date.now()];
   const timer = setInterval(() => {
     $("progress").hidden = false;
@@ -46,29 +50,37 @@ async function ask(isNew) {
   }
   if (own.signal.aborted) return;
   stopAsking();
-  conclude(outcome, job);
-  const mayPass = outcome instanceof Error && PASSING.includes(outcome.code ?? "unavailable");
-  if (mayPass || outcome.missing?.some(({ reason }) => PASSING.includes(reason))) last.retryAt = Date.now() + RETRY_AFTER;
+  const notice = conclude(outcome, job);
+  if (mayPass(outcome) || outcome.missing?.some(({ reason }) => PASSING.includes(reason))) last.retryAt = Date.now() + RETRY_AFTER;
   if (isNew) $("outcome").scrollIntoView({ block: "nearest" });
-  if (outcome.series?.length && !outcome.partial && !job.lacking.length) tellOfWithdrawnEnds(last.job);
+  if (outcome.series?.length) tellOfWithdrawnEnds(last.job, notice, (checking = Symbol()));
 }
 
 /** The dates that nobody typed end where the stored fields do, which may be because the rest was withdrawn. */
-async function tellOfWithdrawnEnds(job) {
+async function tellOfWithdrawnEnds(job, notice, own) {
   const { reduce, feature, ...request } = job.query.request;
   const count = (entries) => entries.reduce((sum, entry) => sum + entry.count, 0);
+  const failures = [];
   async function withdrawnWithin(reach) {
     let found = [];
-    for (const steps of STEPS_BEYOND) {
-      const { missing } = await api.cost({ ...request, valid: reach(steps) }).catch(() => ({ missing: [] }));
-      const withdrawn = missing.filter(({ reason }) => reason === "withdrawn");
-      if (found.length ? count(withdrawn) <= count(found) : !withdrawn.length) break;
-      found = withdrawn;
+    try {
+      for (const valid of new Set(STEPS_BEYOND.map(reach))) {
+        const withdrawn = (await api.cost({ ...request, valid })).missing.filter(({ reason }) => reason === "withdrawn");
+        if (found.length ? count(withdrawn) <= count(found) : !withdrawn.length) break;
+        found = withdrawn;
+      }
+    } catch (error) {
+      failures.push(error);
     }
     return found;
   }
-  const notes = (await Promise.all(job.beyond.map(withdrawnWithin))).flat();
-  if (notes.length && job === last.job) aboutAnswer({ kind: "note", lead: "These dates are whole. Steps next to them were withdrawn:", lines: missingLines(notes, job.query) });
+  const notes = missingLines((await Promise.all(job.beyond.map(withdrawnWithin))).flat(), job.query);
+  if (own !== checking || !(notes.length || failures.length)) return;
+  if (failures.some(mayPass)) last.retryAt = Date.now() + RETRY_AFTER;
+  const doubts = failures.slice(0, 1).map(({ message }) => `The lake could not say what else is withdrawn before or after these dates: ${message}`);
+  const lead = notes.length ? "These dates are whole. Steps next to them were withdrawn:" : "These dates are whole.";
+  const further = notes.filter((line) => !notice?.lines.includes(line)).map((line) => `next to these dates, ${line}`);
+  aboutAnswer(notice ? { ...notice, lines: [...further, ...doubts, ...notice.lines] } : { kind: "note", lead, lines: [...notes, ...doubts] });
 }
 
 function fillingNote({ unheard, filled_in }) {
@@ -76,13 +88,16 @@ function fillingNote({ unheard, filled_in }) {
   return { kind: "note", lead: `Not heard: ${unheard.join(", ")}.`, lines: [`Keys filled in from the other sites: ${filled_in.join(", ")}`] };
 }
 
+/** Returns what is said of a plotted answer, if anything. */
 function conclude(outcome, job) {
   const lines = missingLines(outcome.missing, job.query);
   plot.clear();
   if (outcome.series?.length) {
     lines.push(...job.lacking.map((each) => `${fullTitle(each)} does not have this variable at these times`));
-    aboutAnswer(lines.length ? { kind: "partial", lead: "Partial answer, in the plot and its downloads:", lines } : fillingNote(outcome));
-    return plot.show(outcome, job);
+    const notice = lines.length ? { kind: "partial", lead: "Partial answer, in the plot and its downloads:", lines } : fillingNote(outcome);
+    aboutAnswer(notice);
+    plot.show(outcome, job);
+    return notice;
   }
   const gone = job.simulations.find((each) => each.gone);
   const why = !lines.length ? `Refused: ${outcome.message}` : outcome.series ? "None of this can be had:" : "Refused, because the answer would be incomplete:";
@@ -92,7 +107,7 @@ function conclude(outcome, job) {
 
 function stopAsking() {
   asking?.abort();
-  asking = null;
+  asking = checking = null;
   $("progress").hidden = true;
   setBusy(false);
 }

@@ -10,6 +10,7 @@ import * as words from "./words.js";
 
 const GROWING_FOR = 30_000;
 const MOST_SHOWN = 200;
+const FOLLOWS = { activity: "experiment", realization: "model", grid_label: "model" }; // keys that may change with another
 
 const growth = new Map(); // by name: the latest time that a simulation has had, and when that rose
 let cards = new Map(); // by name: the simulations that are listed
@@ -89,11 +90,11 @@ function variableFound({ keys, found: { param, gridspec, ...others } = {} }) {
   return { param: param.includes($("param").value) ? $("param").value : param[0], keys: Object.fromEntries(single.map(([name, [value]]) => [name, value])) };
 }
 
-/** One request is a cross product, so it can hold simulations that differ in one key only. Returns the keys that prevent it. */
+/** Simulations that differ in one key can be compared. Returns the keys that prevent it. */
 function keysAtOdds(simulations) {
   const names = [...new Set(simulations.flatMap(({ keys }) => Object.keys(keys)))];
   const varying = names.filter((name) => new Set(simulations.map(({ keys }) => keys[name])).size > 1);
-  const free = varying.filter((name) => name !== "activity" || !varying.includes("experiment"));
+  const free = varying.filter((name) => !varying.includes(FOLLOWS[name]));
   return free.length > 1 || varying.some((name) => simulations.some(({ keys }) => !(name in keys))) ? varying : [];
 }
 

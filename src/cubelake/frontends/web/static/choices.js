@@ -75,6 +75,7 @@ function chooseSimulations(simulations) {
   const keys = Object.fromEntries(Object.keys(simulations[0].keys).map((name) => [name, valuesOf(name).join("/")]));
   const runOf = (simulation) => Object.fromEntries(join.map((name) => [name, simulation.keys[name]]));
   if (join) keys.join = join.length > 1 ? simulations.map(runOf) : join[0];
+  else if (differing.length > 1 && differing.includes("model")) keys.only = simulations.map((each) => differing.map((name) => `${name}:${each.keys[name]}`).join("+")).join("|");
   else if (differing.length > 1) keys.activity = ALL; // It follows from the experiment.
   return { keys, differing };
 }
@@ -100,7 +101,8 @@ export function follow(simulations, place) {
   const beyondTheRun = Object.entries(listed || {}).filter(([name]) => !(name in keys));
   const times = dated ? { ...Object.fromEntries(beyondTheRun), valid: (show && wholeDays) || valid } : Object.fromEntries(parameters[0].axes.map((axis) => [axis, ALL]));
   const reduce = reduction(show, place);
-  const request = { ...keys, param, ...asked, match: "exact", ...times, ...(reduce && { reduce }), feature: place.feature };
+  const naming = Object.entries(keys).filter(([name]) => !(keys.only && differing.includes(name))); // Those would ask for every combination.
+  const request = { ...Object.fromEntries(naming), param, ...asked, match: "exact", ...times, ...(reduce && { reduce }), feature: place.feature };
   // Valid times that a run does not reach ask nothing of it, so the lake would not miss it.
   const lacking = simulations.filter((each) => areRuns && !each.parameters.some((own) => parameters.includes(own) && holds(own)));
   return { job: { query: { request, partial: state.partial }, simulations, lacking, place, show, unfit, isJoined: "join" in keys, beyond: dated ? beyond : [] } };

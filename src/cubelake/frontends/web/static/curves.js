@@ -35,13 +35,19 @@ function split(points, areRuns) {
   return [...Map.groupBy(points, way)].flatMap(([label, own]) => split(own).map(([more, some]) => [[label, ...more], some]));
 }
 
-/** Marks each point before which steps are missing. Steps may thin out, as a forecast's do, so a spacing is usual if one side has it `repeats` times. */
-function markGaps(points, repeats) {
-  const leaps = points.slice(1).map((point, n) => point.x - points[n].x);
+/**
+ * Marks each point before which steps are missing. Steps may thin out, as a forecast's do, so a spacing is usual if one side has it `repeats` times.
+ * Where steps are known to be missing, it is not usual between narrower ones, however often it repeats.
+ */
+function markGaps(points, isPartial) {
+  const [leaps, repeats] = [points.slice(1).map((point, n) => point.x - points[n].x), isPartial ? 3 : 1];
+  const leastSoFar = (all, least = Infinity) => all.map((leap) => (least = Math.min(least, leap || Infinity)));
+  const [earlier, later] = [leastSoFar(leaps), leastSoFar(leaps.toReversed()).reverse()];
   leaps.forEach((leap, n) => {
     const sides = [leaps.slice(Math.max(0, n - repeats), n), leaps.slice(n + 1, n + 1 + repeats)];
     const full = sides.filter((side) => side.length === repeats);
-    const usual = full.length ? Math.max(...full.map((side) => Math.min(...side))) : Math.min(...sides.flat());
+    const near = full.length ? Math.max(...full.map((side) => Math.min(...side))) : Math.min(...sides.flat());
+    const usual = isPartial ? Math.min(near, Math.max(earlier[n], later[n])) : near;
     const [before, point] = [points[n], points[n + 1]];
     point.followsGap = point.isStatistic ? point.start > before.end : usual > 0 && leap > 1.5 * usual;
   });
@@ -91,7 +97,7 @@ export function curvesOf({ series, stations, partial }, isPoints, most, areRuns)
       const keys = named.map((name) => first.key[name] && words.key(name, first.key));
       for (const [more, points] of curves.length < most ? split(alike.flatMap((each) => pointsOf(each, cell, areRuns)), areRuns) : [[]]) {
         const label = [...keys, ...more ?? [], where, hasMixedUnits && words.units(first.units)].filter(Boolean).join(" · ") || first.key.model || first.short_name;
-        if (points) markGaps(points, partial ? 3 : 1); // Where steps are known to be missing, one hole must not excuse the next.
+        if (points) markGaps(points, partial);
         if (curves.length < most) curves.push({ label, points, calendar, means: hasSeasons(points) && runningMean(points, calendar) });
         else left++;
       }

@@ -7,6 +7,7 @@ import * as words from "./words.js";
 
 const TYPING_PAUSE = 500;
 const MINUTE = 60_000;
+const NO_DATE = "its day does not exist, or it is not complete";
 const LABELS = { from: "From", to: "To" };
 
 const isDate = (text) => /^(?!0000)\d{4}-(0[1-9]|1[0-2])-(0[1-9]|[12]\d|3[01])$/.test(text);
@@ -33,7 +34,7 @@ function storedTimes(parameters) {
 /** What is typed and is no date stays in its box. */
 function display(id, day, time) {
   const text = state[id] && !isDate(state[id]) ? state[id] : day;
-  if (document.activeElement !== $(id) && $(id).value !== text) $(id).value = text;
+  if (document.activeElement !== $(id) && text !== NO_DATE && $(id).value !== text) $(id).value = text;
   $(`${id}-time`).textContent = time;
 }
 
@@ -99,14 +100,15 @@ export function chooseDates(parameters) {
   const stored = storedTimes(parameters);
   const { calendar, calendars } = stored;
   const between = (from, to) => `${calendar.iso(from)}/to/${calendar.iso(to)}`;
-  // A browser's own field refuses the days that only these have.
-  const type = calendars.some(({ name }) => ["360_day", "all_leap", "julian"].includes(name)) ? "text" : "date";
+  // A browser's own field refuses the days that the Gregorian calendar lacks.
+  const type = calendars.some(({ name }) => ![GREGORIAN.name, "standard"].includes(name)) ? "text" : "date";
   for (const id of ["from", "to"]) if ($(id).type !== type) $(id).type = type;
   const isSeasonal = parameters.every(({ axes, keys }) => !axes.includes("step") && keys.every(({ fcmonth }) => fcmonth));
   const byEnd = parameters.every(({ dated_by_end }) => dated_by_end);
   const { from, to } = isSeasonal ? endsOfMonths(stored) : endsOfDays(stored, byEnd);
   const spacing = 1000 * Math.max(...parameters.map((each) => each.spacing));
   const reach = Math.max(spacing, words.DAY);
+  const [earliest, latest] = [calendar.day("0001-01-01"), calendar.day("10000-1-1") - MINUTE];
   $("all-dates").hidden = !state.from && !state.to;
   const unread = Object.keys(LABELS).find((id) => state[id] && !isDate(state[id]));
   return {
@@ -114,7 +116,10 @@ export function chooseDates(parameters) {
     span: { calendar, start: from - spacing + !byEnd, end: to + !byEnd * spacing },
     wholeDays: asWholeDays(from, to, calendar),
     holds: ({ first, last }) => timeOf(first) <= to && timeOf(last) >= from,
-    beyond: [!state.from && ((steps) => between(from - steps * reach, from - MINUTE)), !state.to && ((steps) => between(to + MINUTE, to + steps * reach))].filter(Boolean),
+    beyond: [
+      !state.from && from > earliest && ((steps) => between(Math.max(earliest, from - steps * reach), from - MINUTE)),
+      !state.to && to < latest && ((steps) => between(to + MINUTE, Math.min(latest, to + steps * reach))),
+    ].filter(Boolean),
     isBackwards: from > to,
     isStored: from >= stored.first && to <= stored.last,
     ...(calendars.length > 1 && !isSeasonal && sharedEnds(parameters, calendars, byEnd)),
@@ -131,8 +136,12 @@ for (const id of ["from", "to"]) {
     const value = tidied(target.value.trim());
     if (value) timer = setTimeout(() => choose({ [id]: value }), document.activeElement === target ? TYPING_PAUSE : 0);
   });
-  $(id).addEventListener("blur", ({ target }) => {
-    if (target.value ? timer : true) choose({ [id]: tidied(target.value.trim()) });
+  const finish = ({ target }) => {
+    // A browser's own field does not tell what it holds, unless that is a date.
+    if (target.validity.badInput) choose({ [id]: NO_DATE });
+    else if (target.value ? timer : true) choose({ [id]: tidied(target.value.trim()) });
     timer = clearTimeout(timer);
-  });
+  };
+  $(id).addEventListener("blur", finish);
+  $(id).addEventListener("keydown", (event) => event.key === "Enter" && finish(event));
 }

@@ -1,4 +1,4 @@
-// The one notice above the plot. An action that failed covers what is said of the answer, until the next action.
+// The one notice above the plot. An action that failed covers what is said of the answer, until the next action or until that changes.
 
 import { $, element, render } from "./dom.js";
 import { changes } from "./state.js";
@@ -27,6 +27,8 @@ function draw() {
 }
 
 export function aboutAnswer(notice) {
+  const said = (each) => JSON.stringify([each?.lead, each?.lines]);
+  if (notice && said(notice) !== said(ofAnswer)) ofAction = null;
   ofAnswer = notice;
   draw();
 }

@@ -35,6 +35,9 @@ function describe({ series }, { simulations, lacking, place, show, isJoined }, c
   };
 }
 
+/** Whether a curve has points that the axis of another calendar shows at another date. */
+const isFitted = ({ points, calendar }, axis) => calendar !== axis && points.some(({ x, start = x }) => words.day(start, calendar) !== words.day(calendar.toward(axis, start), axis));
+
 function notesOn({ series, inferred }, curves, left, { place, simulations, unfit }) {
   const share = series.flatMap((each) => each.share?.flat() ?? []).reduce((least, own) => Math.min(least, own), 1);
   return [
@@ -42,6 +45,7 @@ function notesOn({ series, inferred }, curves, left, { place, simulations, unfit
     share < 1 && `Cells without values are left out: as little as ${Math.floor(100 * share)}% of ${place.by ? "an" : "the"} area has any.`,
     left && `${words.count(left)} more curves are not drawn: choose a level or a member, or download them.`,
     place.features > 1 && !place.by && `The ${place.features} areas are pooled, as no property tells them apart.`,
+    curves.some((curve) => isFitted(curve, curves[0].calendar)) && `The axis has the ${curves[0].calendar.name} calendar, and the other calendars' days are fitted into its months. Point at a value for its own date.`,
     curves.some(({ means }) => means) && "Bold: the running mean over a year.",
     curves.some(({ points }) => points.some(({ whole }) => !whole)) && "Rings: periods that lack steps.",
     curves.every(({ points }) => points.every(({ value }) => value === null)) && "The fields have no values here.",
