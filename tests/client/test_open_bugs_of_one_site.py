@@ -7,8 +7,7 @@ import pytest
 
 import cubelake
 from tests import gribs
-from tests.as_a_user import POINT, attempt, day, grib, open_bug
-from tests.reductions.test_meanings import by_day, field
+from tests.as_a_user import day, grib, open_bug
 
 
 @pytest.fixture(scope="module")
@@ -19,18 +18,6 @@ def cluster(make_module_cluster):
 @pytest.fixture
 def lake(cluster):
     return cluster.connect()
-
-
-@open_bug(895)
-def test_the_reset_of_a_total_that_no_table_names_is_no_negative_amount(lake):
-    keys = {"productDefinitionTemplateNumber": 8, "typeOfStatisticalProcessing": 1}
-    keys |= {"parameterCategory": 1, "parameterNumber": 250}
-    totals = {"0-24": 4, "0-48": 8, "0-72": 12, "0-96": 4, "0-120": 8}
-    sent = [field(0, keys | {"stepRange": span}, totals[span], mars=False) for span in totals]
-    lake.ingest(sent, set={"case": "emptied"})
-    request = {"case": "emptied", "step": "all", "feature": POINT}
-    amounts = attempt(lambda: by_day(lake, request, "daily-total"))
-    assert isinstance(amounts, cubelake.BadRequest) or min(amounts.values()) >= 0, amounts
 
 
 @open_bug(315)

@@ -74,7 +74,7 @@ def test_a_private_store_stays_private(tmp_path):
 def test_the_list_beside_a_private_download_is_private(tmp_path):
     def write(draft):
         draft.write_text("new")
-        return SimpleNamespace(missing=["a key"], filled_in=None, inferred=False)
+        return SimpleNamespace(missing=["a key"], filled_in=None, inferred=[])
 
     (path := tmp_path / "a.grib").touch(0o600)
     save_download(path, write)

@@ -269,7 +269,6 @@ def test_records_may_have_any_length(record, count):
     assert split(b"".join(own + bytes(-len(own) % record) for own in sent)) == sent
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/2080-zeroed-message-passes-as-padding.md")
 def test_a_zeroed_message_that_ends_at_a_round_length_is_no_padding():
     with pytest.raises(BadGrib):
         split(ONE + bytes(4096 - len(ONE)) + TWO)

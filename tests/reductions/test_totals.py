@@ -113,6 +113,25 @@ def balance(hours):
     return field(0, keys, -hours, mars=False)
 
 
+def test_the_reset_of_a_total_that_no_table_names_is_no_negative_amount(lake):
+    keys = {"productDefinitionTemplateNumber": 8, "typeOfStatisticalProcessing": 1}
+    keys |= {"parameterCategory": 1, "parameterNumber": 250}
+
+    def sent(*totals):
+        spans = ({"stepRange": f"0-{24 * day}"} for day in range(1, 6))
+        return [
+            field(0, keys | span, own, mars=False) for span, own in zip(spans, totals, strict=True)
+        ]
+
+    with pytest.raises(cubelake.BadRequest, match=r"falls by 8 .*`--set param=`"):
+        by_day(lake, load(lake, "unnamed-emptied", sent(4, 8, 12, 4, 8)), "daily-total")
+    signed = by_day(lake, load(lake, "unnamed-signed", sent(4, 8, 2, -4, 8)), "daily-total")
+    assert signed == {1: 4, 2: 4, 3: -6, 4: -6, 5: 12}
+    lake.ingest(sent(4, 8, 12, 4, 8), set={"case": "renamed-balance", "param": "e"})
+    request = {"case": "renamed-balance", "step": "all", "feature": POINT}
+    assert by_day(lake, request, "daily-total")[4] == -8
+
+
 def test_a_total_that_no_table_names_may_be_negative(lake):
     request = load(lake, "balance", [balance(hours) for hours in (12, 24, 36, 48)])
     assert by_day(lake, request, "daily-total") == {1: -24, 2: -24}

@@ -84,6 +84,7 @@ class Meaning:
     accrual: Accrual
     is_difference: bool  # between two values, as a spread is, so that 1 K is 1 °C
     never_negative: bool  # as rain is, so that its running total cannot fall
+    may_be_either: bool  # It is a total that no table names, and so may be rain or a balance.
     needs_format_5: bool  # for its running total, which format 4 takes for one of rain
     per_seconds: int  # of the time that a rate or an amount per day is given for
     needs_format_6: bool  # Format 5 does not agree on whether it is a direction, a rate or a mean.
@@ -130,7 +131,8 @@ def _meaning(
         may_pile_up and bool(_ONLY_GROWS.search(name)) and not _EITHER_SIGN.search(name)
     )
     along_grid = key["components"] == "grid"
-    signs = is_difference, never_negative, may_pile_up and not never_negative
+    may_be_either = may_pile_up and statistic == "total" and not units
+    signs = is_difference, never_negative, may_be_either, may_pile_up and not never_negative
     rate = rate_of(units) if accrual == "rate" else None
     per_seconds = _in_calendar(rate.seconds, key[CALENDAR_KEY]) if rate else DAY
     is_new = bool(rate and (rate.seconds != 1 or not _FORMAT_5_RATE.search(units)))

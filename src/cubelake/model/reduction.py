@@ -55,6 +55,7 @@ class Stage(msgspec.Struct, frozen=True, omit_defaults=True):
     # The planner sets these, by what it finds stored.
     uneven: bool = False  # the inputs differ in length, and fractions and spreads weigh them
     rising: str = ""  # in a difference, the names of running totals that must not fall
+    may_be_signed: bool = False  # Those may fall if they have a negative value, as a balance has.
     from_zero: bool = False  # the inputs are what those added, so below zero is only rounding
 
     @property

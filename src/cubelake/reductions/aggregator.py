@@ -144,7 +144,7 @@ class Aggregator:
             for name in self.stage.statistics
         ]
         if self.stage.rising:
-            _refuse_falls(self.stage.rising, found[0], rows, starts, factors)
+            _refuse_falls(self.stage, found[0], rows, starts, factors)
         return self._rows(found, states.get(COVER))
 
     def sum_in_place(self, rows: States, takes: Ints, starts: Ints, factors: Factors) -> States:
@@ -323,18 +323,22 @@ def _weighted_quantile(block: Floats, weights: Floats, quantile: float) -> Float
     return middle[:, 0] + ((ordered - middle) * inside).cumsum(axis=1)[:, -1]
 
 
-def _refuse_falls(names: str, added: Floats, rows: States, starts: Ints, factors: Factors) -> None:
+def _refuse_falls(
+    stage: Stage, added: Floats, rows: States, starts: Ints, factors: Factors
+) -> None:
     """Raises BadRequest if a running total has lost more than the rounding of its two fields."""
     slack = rows[SLACK][0] + FLOAT_SLACK * np.abs(rows[VALUES][0])
     allowed = by_group(np.add, slack * np.abs(factors[SIGNS])[:, None, None], starts)
     fell = (added < -allowed) & (lengths_from(starts, len(slack)) > 1)[:, None, None]
-    if fell.any():
+    if fell.any() and not (stage.may_be_signed and (rows[VALUES][0] < -slack).any()):
         at = int(fell.any(axis=(1, 2)).argmax())
-        when = iso_time(int(factors[ENDS][starts[at]]))
+        when, fall = iso_time(int(factors[ENDS][starts[at]])), -added[at][fell[at]].min()
         raise BadRequest(
-            f"reduce: the running total of {names} falls by {-added[at][fell[at]].min():.3g} at"
-            f" {when}, which is more than its packing explains. If the model emptied it there"
+            f"reduce: the running total of {stage.rising} falls by {fall:.3g} at {when}, which is"
+            " more than its packing explains. If the model emptied it there"
             " without saying so, ask for the steps before and after that time separately"
+            + ". If it is a balance, ingest it with `--set param=` a known one"
+            * stage.may_be_signed
         )
 
 

@@ -40,7 +40,9 @@ def test_every_interface_names_the_inferred_keys_until_they_are_declared(
         ]
         table = pyarrow.parquet.read_schema(result.save(tmp_path / "a.parquet"))
         printed = run_cli("download", shared_cluster, request, "-o", tmp_path / "b.grib").stderr
+        beside = tmp_path / "a.grib.inferred.txt"
         return [
+            beside.read_text().strip() if beside.exists() else "",
             *map(",".join, lists),
             xr.load_dataset(result.save(tmp_path / "a.nc")).attrs.get("inferred", ""),
             column(result),
@@ -52,7 +54,7 @@ def test_every_interface_names_the_inferred_keys_until_they_are_declared(
             printed.partition("no schedule declares it: ")[2].partition("\n")[0],
         ]
 
-    assert marks() == ["date"] * 14
+    assert marks() == ["date"] * 15
     assert lake.download("expver=mark, param=2t, date=19900101/19900102").inferred == []
     lake.declare({"expver": "mark"}, "1d")
-    assert marks() == [""] * 14
+    assert marks() == [""] * 15

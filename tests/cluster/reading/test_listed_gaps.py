@@ -1,9 +1,8 @@
 """The gaps that a run's card and `ls` show."""
 
-from tests.as_a_user import day, grib, open_bug
+from tests.as_a_user import day, grib
 
 
-@open_bug(2851)
 def test_each_of_many_alternate_holes_is_a_gap(shared_cluster):
     lake, holes = shared_cluster.connect("orca"), range(11, 23, 2)
     lake.ingest([grib(day(n), expver="alt1") for n in range(40) if n not in holes])

@@ -23,6 +23,7 @@ from cubelake.protocol.answer import End, Messages, SiteResult
 OFFSET, LENGTH = range(2)  # of each message in the spool
 COPY_BYTES = 4 << 20
 MISSING_SUFFIX, FILLED_IN_SUFFIX = ".missing.txt", ".filled-in.txt"
+INFERRED_SUFFIX = ".inferred.txt"
 
 
 @dataclass(frozen=True)
@@ -91,6 +92,7 @@ def save_download(path: Path, write: Callable[[Path], Download]) -> Download:
         marks = {
             MISSING_SUFFIX: "".join(f"{entry}\n" for entry in download.missing),
             FILLED_IN_SUFFIX: f"{filling_note(download)}\n" if download.filled_in else "",
+            INFERRED_SUFFIX: "".join(f"{key}\n" for key in download.inferred),
         }
         beside = {path.with_name(path.name + suffix): text for suffix, text in marks.items()}
         for file in filter(beside.get, beside):

@@ -37,6 +37,9 @@ def find_gaps(parts: list[GroupSteps]) -> list[tuple[int, int]]:
     usual = np.maximum(least[: len(leaps)], least[NEIGHBOURS + 1 :])
     is_unusual = (usual > 0) & (leaps > 1.5 * usual)
     is_gap = is_unusual & (leaps > DAY)
+    # However often a leap repeats, it is unusual if the run has shorter ones before and after.
+    earlier, later = np.minimum.accumulate(leaps), np.minimum.accumulate(leaps[::-1])[::-1]
+    is_unusual |= leaps > 1.5 * np.maximum(earlier, later)
     for group in {part.group for part in parts}:
         if group.schedule.declared:
             is_gap |= _skip_due_steps(times, group, parts, declared=True)

@@ -204,7 +204,8 @@ class _Planner:
         self._rising = {
             track.variable.key["param"]: track.variable.short_name
             for track in (stored if self._reduction.first_period else ())
-            if track.meaning.never_negative and (self.succession(track).sizes > 1).any()
+            if track.meaning.never_negative or track.meaning.may_be_either
+            if (self.succession(track).sizes > 1).any()
         }
 
     def lanes(self, tracks: list[InputSeries], across_grids: bool) -> Iterator[list[InputSeries]]:
@@ -222,6 +223,7 @@ class _Planner:
         self, inputs: list[InputSeries], earlier: tuple[Stage, ...], stages: tuple[Stage, ...]
     ) -> Flow:
         direction, rising = inputs[0].meaning.quantity == "direction", self._rising_name(inputs[0])
+        is_signed = bool(rising) and inputs[0].meaning.may_be_either
         tracks, levels, baseline = inputs, list[_Level](), None
 
         def advance(level: _Level, made: list[Made]) -> None:
@@ -240,7 +242,10 @@ class _Planner:
         for at, stage in enumerate([*stages, None], len(earlier)):
             if to_order and at == differences_at:
                 made = _each(tracks, self._in_succession)
-                advance(_level(msgspec.structs.replace(DIFFERENCE, rising=rising), made), made)
+                checked = msgspec.structs.replace(
+                    DIFFERENCE, rising=rising, may_be_signed=is_signed
+                )
+                advance(_level(checked, made), made)
             if stage is None or not tracks:
                 break
             if stage.baseline:
@@ -250,7 +255,7 @@ class _Planner:
             if any(own.whole_only for own in self._reduction.stages[: at + 1]):
                 kept = [self._only_whole(*each) for each in made]
             level = _by_series(stage, made, kept) if stage.percentiles else _level(stage, kept)
-            advance(self._as_found(level, at, bool(rising)), kept)
+            advance(self._as_found(level, at, bool(rising) and not is_signed), kept)
         rows = len(levels[-1].sizes) if levels else sum(len(track.times) for track in tracks)
         leaves, steps = _numbered(levels, rows)
         return Flow(inputs, leaves, Program(steps, earlier, direction), tracks, baseline)
@@ -303,8 +308,8 @@ class _Planner:
         )
 
     def _rising_name(self, track: InputSeries) -> str:
-        never_negative = track.meaning.never_negative
-        return self._rising.get(track.variable.key["param"], "") if never_negative else ""
+        may_rise = track.meaning.never_negative or track.meaning.may_be_either
+        return self._rising.get(track.variable.key["param"], "") if may_rise else ""
 
     def _stage(self, at: int) -> Stage:
         return self._reduction.stages[at]
