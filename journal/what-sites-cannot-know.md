@@ -42,9 +42,9 @@ An expired step leaves one checksum, a sum over its fields, from which no part c
 | --- | --- |
 | Four bytes for every field | 400 MB in each gateway at 100 million fields, beside the 8 MB that the steps' checksums, sizes and expiries take now |
 | Only for steps that are saved while a site is silent | It misses the likelier case, in which the first copy is older than the cut |
-| Read and log the digests of what expires while a site is silent | 14 MB of catalog for each day of any site's outage, and expiry would wait for reads |
+| Read and log the digests of what expires while a site is silent | 14 MB of catalog for each day of any site's outage. It misses a step that expired before the cut, which is the case of `mixed` that the tests show |
 
 ## Trust
 
 - [1852](bugs/1852-a-gateways-machine-makes-any-token.md): whoever controls a gateway's machine is an admin of every site. A lake could avoid that with a key for each site, if every call between sites also carried its caller's token, and a mirror a delegated one. That was not attempted. Join only sites whose operators trust each other, and keep users off the gateways' machines.
-- [1853](bugs/1853-outsiders-see-grid-files.md): every reader sees a site's total disk use, and a grid file with no run on its grid. The totals name no run, and writers need them. The file could be hidden by the projects of the writer who gave it, which the sites' summaries would have to carry. That was not attempted. Send a private grid's file after the run's first fields, and withdraw it when the last have expired.
+- [1853](bugs/1853-outsiders-see-grid-files.md): every reader sees a site's total disk use and traffic, to which private runs add. The totals name no run, and a writer needs them to see whether the site has room. A writer could measure them anyway, by filling the site. Keep work whose very size is secret in a lake of its own.

@@ -1,6 +1,6 @@
 # Every reader sees a project's grid files, and each site's disk use and traffic
 
-**Status.** Fixed for a grid that has runs. Open: a grid file with no run on its grid, and the sums of disk use and traffic, show to every reader.
+**Status.** Fixed for grid files. Open: the sums of disk use and traffic show to every reader.
 
 **Found by.** A model reproducing a known limit.
 
@@ -10,8 +10,8 @@
 
 **Fix.** A stream has one owner for good, and a grid file may serve several projects, so it got none. Instead a view hides the file if its grid has runs at the site and the reader sees none of them. Listings do the same from the sites' summaries.
 A writer in another project must still learn the file's newest version, or it would take a replaced file for the one in force. So `keys` lists the versions for whoever names the grid.
-Hiding a file that has no run would take it from the writer who has just given it ahead of its fields, and nothing says whose it is. The sums name no run, and writers need them to see whether a site has room.
+A file that has no run at first showed to all, since nothing says whose it is. In a lake with projects it now shows to none but admins, and its writer can still send it again or replace it. The sums name no run, and writers need them to see whether a site has room.
 
 **Cost.** After a stream begins, the next outsider's request looks through the variables on grids that have a file.
 
-**Tests.** `tests/security/test_private_grids.py`. What remains is a test in `tests/security/test_open_limits.py`, which is expected to fail.
+**Tests.** `tests/security/test_private_grids.py`.

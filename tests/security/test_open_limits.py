@@ -3,7 +3,6 @@
 import pytest
 
 from cubelake.security import tokens
-from tests.client.test_grid_files import csv_file, field
 from tests.security.test_federation import init
 from tests.security.test_issuers import token_from, works
 from tests.security.test_redeploying import hosts, site
@@ -26,14 +25,6 @@ def test_a_site_that_is_cut_off_refuses_a_revoked_token(make_cluster):
 def test_a_gateways_machine_cannot_make_a_token_for_another_site(tmp_path):
     bundles = init(tmp_path, hosts(kestrel=site(list("abc")), orca=site(list("def")))).bundles
     assert (bundles["a"] / "secret").read_bytes() != (bundles["d"] / "secret").read_bytes()
-
-
-@is_open("nothing says whose a grid file is while no run lies on its grid")
-def test_an_outsider_does_not_see_a_grid_file_that_came_before_its_run(make_cluster, tmp_path):
-    lake = make_cluster(nodes=1, copies=1).connect()
-    job = lake.with_token(lake.issue_token("job", "write", "kestrel", projects=["p1"])["token"])
-    job.add_grid(csv_file(tmp_path), field(6))
-    assert "grid-" not in str(token_from(lake, "ana", "read")[0].call("GET", "/v1/streams"))
 
 
 @is_open("the lake cannot tell that the subject was an admin")

@@ -10,6 +10,7 @@ import xarray as xr
 
 import cubelake
 from tests.as_a_user import grib
+from tests.client.test_grid_files import csv_file, field
 from tests.lake import Simulation
 from tests.security.test_issuers import token_from
 
@@ -74,6 +75,22 @@ def test_a_writer_finds_the_version_of_a_hidden_file_for_a_grid_that_it_has(clus
     assert not writer.download(FILES | grid, partial=True).messages()
     writer.ingest(run_on_a_grid("second", 10), project="p2")
     assert len(writer.download(FILES | grid).messages()) == 3
+
+
+def test_an_outsider_does_not_see_a_grid_file_that_came_before_its_run(make_cluster, tmp_path):
+    cluster = make_cluster(sites=["kestrel", "orca"], nodes=1, copies=1)
+    job = member(lake := cluster.connect("kestrel"), "write", "p1", "kestrel")
+    job.add_grid(csv_file(tmp_path), field(6))
+    [file] = files_listed(lake)
+    grid = FILES | {"gridspec": file.removeprefix("grid-")}
+    outsiders = [token_from(cluster.connect(s), "ana", "read")[0] for s in ("kestrel", "orca")]
+    for ana in outsiders:
+        assert not files_listed(ana) and not ana.download(grid, partial=True).messages()
+        assert grid["gridspec"] not in str(list(ana.keys(FILES, partial=True)))
+    job.add_grid(csv_file(tmp_path), field(6))  # Its writer can send it again.
+    job.ingest(field(6), project="-")
+    for ana in outsiders:
+        assert files_listed(ana) == {file} and ana.download(grid).messages()
 
 
 def test_a_private_runs_copy_brings_its_grid_file(cluster):

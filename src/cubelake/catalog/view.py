@@ -80,7 +80,9 @@ class View(ProjectView):
         stored = {GREGORIAN, *(BY_NAME.get(one, GREGORIAN) for one in self.values_of(CALENDAR_KEY))}
         bounds = [own.base_bounds() for own in request.in_each(sorted(stored))]
         groups, found = self.whole.groups_of(self.numbers_matching(request)), []
-        for project, (first, last) in product(sorted(closed), bounds):
+        for project, (first, last) in product(
+            sorted(closed & self._state.unpublished.keys()), bounds
+        ):
             names = self._state.unpublished[project]
             streams = [
                 stream

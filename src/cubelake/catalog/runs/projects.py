@@ -11,7 +11,7 @@ from cubelake.catalog.state.spans import NO_STREAMS
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Tables
 from cubelake.model.field import GRID_STREAM_PREFIX
-from cubelake.runs.record import RunName, RunRecord
+from cubelake.runs.record import ANY_PROJECT, RunName, RunRecord
 
 SCOPES_KEPT = 256
 
@@ -104,7 +104,7 @@ def variables_behind(state: State, closed: frozenset[str]) -> frozenset[int]:
     if closed not in state.scoped:
         if len(state.scoped) >= SCOPES_KEPT:
             state.scoped = {}
-        names = {name for project in closed for name in state.unpublished[project]}
+        names = {name for project in closed for name in state.unpublished.get(project, ())}
         names |= grid_files_behind(state, closed)
         schemas = {s.schema for name in names for s in state.by_simulation[name].of_each_kind()}
         numbers = {number for schema in schemas for number in schema.variables.tolist()}
@@ -114,18 +114,33 @@ def variables_behind(state: State, closed: frozenset[str]) -> frozenset[int]:
 
 def grid_files_behind(state: State, closed: frozenset[str]) -> frozenset[str]:
     """The grid files on whose grids only unpublished simulations of these projects lie."""
+    return frozenset(file for file, users in _private_grids(state).items() if users <= closed)
+
+
+def with_secrets(state: State) -> set[str]:
+    """The projects that have anything at this site which outsiders may not see."""
+    grids = _private_grids(state).values() if state.was_told_of_projects else ()
+    return set(state.unpublished).union(*grids)
+
+
+def _private_grids(state: State) -> dict[str, frozenset[str]]:
     if state.private_grids is None:
         files = (GRID_STREAM_PREFIX + grid for grid in state.tables.grids)
         users = {one: _private_users(state, one) for one in files if one in state.by_simulation}
         state.private_grids = {file: projects for file, projects in users.items() if projects}
-    return frozenset(file for file, users in state.private_grids.items() if users <= closed)
+    return state.private_grids
 
 
 def _private_users(state: State, grid_file: str) -> frozenset[str]:
-    """The projects with simulations on that file's grid. None count if anyone may read one."""
+    """The projects with simulations on that file's grid. None count if anyone may read one.
+
+    A file without any may be any project's, whose run is yet to come or has been forgotten.
+    """
     on_it = state.searchable.having("gridspec", grid_file.removeprefix(GRID_STREAM_PREFIX))
     groups = set(map(state.streams_of.__getitem__, on_it))
     names = {name for streams in groups for name in streams.sources} - {grid_file}
     users = [state.tables.simulations[name] for name in names]
     is_private = all(one.project and not one.published for one in users)
-    return frozenset(one.project for one in users if is_private)
+    return frozenset(
+        [one.project for one in users if is_private] if users else [ANY_PROJECT.project]
+    )

@@ -205,7 +205,8 @@ class State:
         if record:
             others[run.project], tables.runs_changed[run] = record, self.index
             self.recorded_projects.add(run.project)
-            self.was_told_of_projects |= record.reserves_for_any_project
+            if record.reserves_for_any_project and not self.was_told_of_projects:
+                self.was_told_of_projects, self.projects_changed = True, self.index
             self.restarted.note(record)
         if others:
             tables.runs[run.name] = others

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 import numpy as np
 
 from cubelake.catalog.eras import Mark
-from cubelake.catalog.runs.projects import grid_files_behind
+from cubelake.catalog.runs.projects import grid_files_behind, with_secrets
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import Streams
 from cubelake.catalog.state.stream import EXPIRED, Stream
@@ -42,16 +42,15 @@ class StreamView(StorageView):
 
     @property
     def closed(self) -> frozenset[str]:
-        """The projects with simulations that this reader may not see."""
-        if self._projects is None or not self._state.unpublished:
+        """The projects with simulations or grid files that this reader may not see."""
+        if self._projects is None:
             return frozenset()
-        return frozenset(
-            one for one in self._state.unpublished if not is_member(self._projects, one)
-        )
+        owners = with_secrets(self._state)
+        return frozenset(one for one in owners if not is_member(self._projects, one))
 
     @property
     def hidden_grid_files(self) -> frozenset[str]:
-        """Those that place only simulations which this reader may not see."""
+        """Those that place no simulation which this reader may see, in a lake with projects."""
         if not (closed := self.closed):
             return frozenset()
         return grid_files_behind(self._state, closed) - self._named_files
@@ -67,7 +66,7 @@ class StreamView(StorageView):
 
     def count_streams(self) -> int:
         """How many simulations the reader may see."""
-        hidden = sum(len(self._state.unpublished[project]) for project in self.closed)
+        hidden = sum(len(self._state.unpublished.get(project, ())) for project in self.closed)
         return (
             len(self._tables.simulations or self._tables.streams)
             - hidden

@@ -33,6 +33,7 @@ class Heard(msgspec.Struct):
     reaches: dict[str, StreamReach] = {}
     pages_taken: int = 0  # It rises whenever `last_known` changes.
     own_entry: int = 0  # that the hearing site's catalog had come to when it last asked
+    has_projects: bool = False  # as in Summary
 
     def take(self, call: Summarize, summary: Summary) -> None:
         if summary.generation not in (self.generation, call.generation):
@@ -50,6 +51,7 @@ class Heard(msgspec.Struct):
             for stream in summary.streams:  # One that was saved in doubt may turn out to be open.
                 self.projects.pop(stream.name, None)
             self.projects |= summary.projects
+            self.has_projects = summary.has_projects
             self.wholes |= {whole.name: whole for whole in summary.wholes}
             self.members |= summary.members
             self.extents |= {s.name: summary.extents.get(s.name, []) for s in summary.streams}
@@ -73,17 +75,18 @@ class Heard(msgspec.Struct):
         """The names of the streams that a reader in these projects may not see."""
         closed = ((name, owner) for name, owner in self.projects.items() if not owner.published)
         hidden = {name for name, owner in closed if not is_member(projects, owner.project)}
-        return hidden | self._grid_files_behind(hidden) if hidden else hidden
+        is_guarded = hidden or (self.has_projects and projects is not None)
+        return hidden | self._grid_files_behind(hidden) if is_guarded else hidden
 
     def _grid_files_behind(self, hidden: set[str]) -> set[str]:
-        """The streams of the grid files that place only these streams."""
+        """The streams of the grid files that place none but these streams."""
         files = {name for name in self.streams if name.startswith(GRID_STREAM_PREFIX)}
-        private, shown = set[str](), set[str]()
-        for name, stream in self.streams.items() if files else ():
-            placing = {GRID_STREAM_PREFIX + grid for grid in stream.keys.get("gridspec", ())}
-            placing.discard(self.simulation_of.get(name, name))
-            (private if name in hidden else shown).update(placing)
-        return {name for name in files if self.simulation_of.get(name, name) in private - shown}
+        shown = {
+            GRID_STREAM_PREFIX + grid
+            for name in (self.streams.keys() - hidden - files if files else ())
+            for grid in self.streams[name].keys.get("gridspec", ())
+        }
+        return {name for name in files if self.simulation_of.get(name, name) not in shown}
 
     def last_bases(self, numbers: list[int]) -> Floats:
         """The latest base that each variable may be live at, or minus infinity if there is none."""

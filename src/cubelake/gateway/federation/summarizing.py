@@ -19,6 +19,7 @@ from cubelake.host.process import Pacer
 from cubelake.model.moments import Moment
 from cubelake.model.run_names import is_operational_forecast
 from cubelake.protocol.api import LastKnownVariable, StreamListing
+from cubelake.runs.record import ANY_PROJECT
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 
@@ -66,6 +67,7 @@ class Summary(msgspec.Struct):
     wholes: list[StreamListing] = []
     projects: dict[str, Owner] = {}  # by stream, of those that have one
     reaches: dict[str, StreamReach] = {}  # by stream
+    has_projects: bool = False  # whether the site knows the lake to have any
 
 
 class Summarize(Call[Summary]):
@@ -103,6 +105,7 @@ class Summarizer:
         more = len(changes) > CHANGES_A_CALL
         summary = Summary(view.generation, changes[CHANGES_A_CALL] if more else view.index, more)
         summary.forgotten = view.forgotten[call.forgotten if since >= 0 else 0 :]
+        summary.has_projects = view.record(ANY_PROJECT).reserves_for_any_project
         pacer = Pacer()
         for index, stream in streams:
             if index <= summary.index and view.may_see(stream.source):
