@@ -9,7 +9,7 @@ import eccodes
 import pytest
 
 from cubelake.errors import Incomplete
-from tests.as_a_user import grib, open_bug
+from tests.as_a_user import grib
 from tests.lake import Simulation, eventually
 
 
@@ -50,7 +50,9 @@ def test_a_job_that_dies_inside_a_message_leaves_no_part_of_its_last_step(shared
     assert days_of(lake, run) == ["1"]
 
 
-@pytest.mark.parametrize(("expver", "options"), [("f004", ["--fields", "2"]), ("f005", [])])
+@pytest.mark.parametrize(
+    ("expver", "options"), [("f004", ["--fields", "2", "--smaller-step", "1"]), ("f005", [])]
+)
 def test_a_last_step_that_may_be_short_is_kept_in_a_file(shared_cluster, tmp_path, expver, options):
     lake, run = shared_cluster.connect(), Simulation(expver)
     with following(shared_cluster, *options, folder=tmp_path) as job:
@@ -135,23 +137,24 @@ def test_two_forecasts_may_be_written_field_by_field_in_turn(shared_cluster, tmp
 
 
 @pytest.mark.parametrize(
-    ("expver", "sizes", "short"),
+    ("expver", "sizes", "smaller", "short"),
     [
-        ("f016", "212", [1]),
-        ("f017", "2212212", [2, 5]),
-        ("f018", "21212", []),
-        ("f019", "211121112", []),
-        ("f020", "1222", []),
-        ("f021", "31213", []),
+        ("f016", "212", "", [1]),
+        ("f017", "2212212", "", [2, 5]),
+        ("f018", "21212", "", [1, 3]),
+        ("f019", "211121112", "1", []),
+        ("f020", "1122", "", [0, 1]),
+        ("f021", "31213", "12", []),
+        ("f027", "31213", "2", [1, 3]),
     ],
-    ids=["one", "two", "every other", "every fourth", "no totals at first", "three intervals"],
 )
-def test_a_smaller_step_is_saved_only_if_the_model_writes_such_steps(
-    shared_cluster, tmp_path, expver, sizes, short
+def test_a_smaller_step_is_saved_only_if_its_writer_has_named_its_size(
+    shared_cluster, tmp_path, expver, sizes, smaller, short
 ):
     run = Simulation(expver)
     steps = [run.steps([day], ("2t", "msl", "10u")[: int(n)]) for day, n in enumerate(sizes)]
-    with following(shared_cluster, "--fields", sizes[-1], folder=tmp_path) as job:
+    options = ["--fields", sizes[-1], *(f"--smaller-step={size}" for size in smaller)]
+    with following(shared_cluster, *options, folder=tmp_path) as job:
         _, errors = job.communicate(b"".join(steps))
     assert job.returncode == bool(short), errors
     assert {file.read_bytes() for file in tmp_path.iterdir()} == {steps[day] for day in short}
@@ -160,18 +163,36 @@ def test_a_smaller_step_is_saved_only_if_the_model_writes_such_steps(
     assert days == [day for day, n in enumerate(sizes) if day not in short for _ in range(int(n))]
 
 
-def test_each_forecast_of_a_pipe_may_begin_without_its_totals(shared_cluster, tmp_path):
-    fields = (0, 167), (6, 167), (6, 151), (12, 167), (12, 151)
-    dates = 20000101, 20000102, 20000103
-    output = [grib(date, 0, step, param, "f030") for date in dates for step, param in fields]
+def total(date, step, expver):
+    keys = {"expver": expver, "dataDate": date, "dataTime": 0, "paramId": 228, "stepType": "accum"}
+    handle = eccodes.codes_new_from_message(grib(date, 0, step, 167, expver))
+    for key, value in (keys | {"stepRange": f"0-{step}"}).items():
+        eccodes.codes_set(handle, key, value)
+    message = eccodes.codes_get_message(handle)
+    eccodes.codes_release(handle)
+    return message
+
+
+@pytest.mark.parametrize(("expver", "lacks_a_total"), [("f030", True), ("f034", False)])
+def test_each_forecast_of_a_pipe_may_begin_without_its_totals(
+    shared_cluster, tmp_path, expver, lacks_a_total
+):
+    output = []
+    for date, step in itertools.product((20000101, 20000102, 20000103), (0, 6, 12)):
+        output.append(grib(date, 0, step, 167, expver))
+        if step:
+            output.append(
+                total(date, step, expver) if lacks_a_total else grib(date, 0, step, 151, expver)
+            )
     with following(shared_cluster, "--fields", "2", folder=tmp_path) as job:
         _, errors = job.communicate(b"".join(output))
-    assert job.returncode == 0, errors
-    assert len(list(shared_cluster.connect().keys({"expver": "f030"}, partial=True))) == 15
+    assert job.returncode == (not lacks_a_total), errors
+    saved = list(shared_cluster.connect().keys({"expver": expver}, partial=True))
+    assert len(saved) == (15 if lacks_a_total else 12)
 
 
 def test_the_next_forecasts_first_step_does_not_excuse_a_short_one(shared_cluster, tmp_path):
-    fields = [(0, 167), *itertools.product((6, 12, 18), (167, 151))]
+    fields = list(itertools.product((0, 6, 12, 18), (167, 151)))
     first, second = (
         [grib(date, 0, step, param, "f032") for step, param in fields]
         for date in (20000101, 20000102)
@@ -182,12 +203,11 @@ def test_the_next_forecasts_first_step_does_not_excuse_a_short_one(shared_cluste
     assert [file.read_bytes() for file in tmp_path.iterdir()] == [first[-2]]
 
 
-@open_bug(2855)
 def test_the_last_forecast_may_have_the_small_steps_of_the_others(shared_cluster, tmp_path):
     fields = (0, 167), (0, 151), (3, 167), (6, 167), (6, 151)
     dates = 20000101, 20000102, 20000103
     output = [grib(date, 0, step, param, "f033") for date in dates for step, param in fields]
-    with following(shared_cluster, "--fields", "2", folder=tmp_path) as job:
+    with following(shared_cluster, "--fields", "2", "--smaller-step", "1", folder=tmp_path) as job:
         job.communicate(b"".join(output))
     assert job.returncode == 0
 
@@ -234,3 +254,16 @@ def test_a_step_that_the_lake_refuses_is_kept_in_a_file(shared_cluster, tmp_path
     (kept,) = tmp_path.iterdir()
     assert job.returncode and kept.name.encode() in errors
     assert kept.read_bytes() == run.steps([1])
+
+
+def test_a_step_under_way_is_kept_at_a_jobs_time_limit(shared_cluster, tmp_path):
+    run = Simulation("f028")
+    with following(shared_cluster, "--json", "--fields", "2", folder=tmp_path) as job:
+        job.stdin.write(run.steps([0]) + run.field(1))
+        job.stdout.readline()
+        job.terminate()
+        job.wait()
+        errors = job.stderr.read()
+    (kept,) = tmp_path.iterdir()
+    assert job.returncode and kept.name.encode() in errors
+    assert kept.read_bytes() == run.field(1)

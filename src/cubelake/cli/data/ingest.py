@@ -2,6 +2,7 @@
 
 import io
 import os
+import signal
 import sys
 from collections import Counter
 from functools import partial
@@ -62,6 +63,13 @@ def destination_options(command: Command) -> Command:
 @click.option(
     "--fields", type=click.IntRange(1), help="With --follow: how many the last step has if whole."
 )
+@click.option(
+    "--smaller-step",
+    "smaller",
+    type=click.IntRange(1),
+    multiple=True,
+    help="With --fields: the model also writes whole steps of so many fields.",
+)
 @destination_options
 @click.option(
     "--grid",
@@ -90,6 +98,7 @@ def ingest(
     site: str,
     follow: bool,
     fields: int | None,
+    smaller: tuple[int, ...],
     stream: str | None,
     expires: str | None,
     overrides: dict[str, str],
@@ -121,8 +130,8 @@ def ingest(
         raise click.UsageError(
             "--follow reads one pipe, and takes no --grid, --replace or --dry-run"
         )
-    if fields and not follow:
-        raise click.UsageError("--fields goes with --follow")
+    if (fields and not follow) or (smaller and not fields):
+        raise click.UsageError("--fields goes with --follow, and --smaller-step with both")
     of_a_job: dict[str, Any] = {"attempt": attempt, "project": project}
     of_a_job |= {"part": part, "of": of, "schedule": schedule}
     with open_lake(lake, site) as connected:
@@ -130,10 +139,13 @@ def ingest(
             with click.open_file(files[0], "rb") as pipe, naming_extras("grib"):
                 from cubelake.client.write.following import follow as steps_from
 
+                terminated = _ending_at_sigterm(pipe.fileno())
                 new_step = partial(connected.step, site, stream, expires, overrides, **of_a_job)
                 reader = cast(io.BufferedIOBase, pipe)
-                for receipt in steps_from(reader, new_step, overrides, fields, stream):
+                for receipt in steps_from(reader, new_step, overrides, fields, stream, smaller):
                     show(receipt)
+            if terminated:
+                raise click.ClickException("SIGTERM ended the command before its pipe ended")
             return
         receipt = connected.ingest(
             [sys.stdin.buffer if file == "-" else file for file in files],
@@ -149,6 +161,19 @@ def ingest(
             **of_a_job,
         )
     show(receipt)
+
+
+def _ending_at_sigterm(pipe: int) -> list[int]:
+    """What has been read is then saved or kept, as if the pipe had ended. Lists the signals."""
+    signals: list[int] = []
+
+    def end(number: int, _: object) -> None:
+        signals.append(number)
+        with open(os.devnull) as nothing:
+            os.dup2(nothing.fileno(), pipe)
+
+    signal.signal(signal.SIGTERM, end)
+    return signals
 
 
 def describe_receipt(receipt: Receipt, dry_run: bool = False) -> str:

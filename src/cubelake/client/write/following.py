@@ -6,11 +6,11 @@ import io
 import logging
 import os
 import tempfile
-from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
+from collections import Counter
+from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Mapping
 from pathlib import Path
 
 from cubelake import grib
-from cubelake.client.write.short_steps import ShortSteps
 from cubelake.client.write.step import Step
 from cubelake.errors import BadGrib, CubelakeError
 from cubelake.grib.messages.gaps import RESCUE_LABEL
@@ -33,6 +33,7 @@ class _Begun:
     ending: contextlib.ExitStack
     writers: set[str] = dataclasses.field(default_factory=set)  # simulations, by default names
     variables: set[Identity] = dataclasses.field(default_factory=set)
+    instants: set[Identity] = dataclasses.field(default_factory=set)  # among those
     messages: int = 0
     is_left: bool = False  # It is a forecast's, and has had no field since the next one began.
     path: str | None = None  # of the file that has it, once it is known to be short
@@ -66,31 +67,60 @@ def follow(
     overrides: Mapping[str, str],
     whole: int | None,
     stream: str | None = None,
+    smaller: Collection[int] = (),
 ) -> Iterator[Receipt]:
     """A simulation's step is saved when its next time begins.
 
     A job that dies closes its pipe just as one that ends. So the last steps are saved only if they
     have `whole` fields together, also if bad bytes follow them. With a `stream`, simulations share
     the step of a time, and only one that has fields in a step can end it. An earlier step with
-    fewer fields is held back, unless its neighbours show that the model writes such steps.
+    fewer fields is held back, unless their number is one of the `smaller`.
     """
     begun: list[_Begun] = []  # in the order in which they began
-    streams, short = set[str](), ShortSteps[_Begun]()
+    streams, held = set[str](), list[_Begun]()
+    sizes = Counter[Hashable]()  # by series, the fields of its largest step
 
-    def end(ended: _Begun, *, may_be_short: bool) -> Iterator[Receipt]:
-        for own in short.to_save(ended, may_be_short=may_be_short):
-            receipt = own.step.finish()
-            own.ending.close()
-            yield receipt
+    def is_short(ended: _Begun) -> bool:
+        if ended.fields >= (whole or 0) or ended.fields in smaller:
+            return False
+        if ended.messages == whole and ended.fields >= sizes[ended.series]:
+            return False  # Its user has counted repeated messages.
+        beside = {own.series: own.fields for own in begun if not own.is_left}
+        beside.pop(ended.series, None)
+        others = sum(max(fields, sizes[series]) for series, fields in beside.items())
+        return ended.fields < max(sizes[ended.series], (whole or 0) - others)
+
+    def save(own: _Begun) -> Receipt:
+        receipt = own.step.finish()
+        own.ending.close()
+        sizes[own.series] = max(sizes[own.series], own.fields)
+        return receipt
+
+    def end(ended: _Begun, *, is_whole: bool) -> Iterator[Receipt]:
+        for own in [own for own in held if own.series == ended.series]:
+            # Totals and extremes have no step 0. The next step shows which those are.
+            is_a_start = own.moment == (ended.moment[0], 0) and own.variables >= ended.instants
+            if own.moment == ended.moment and own.variables <= ended.variables:
+                held.remove(own)  # A restarted job has written it again.
+                own.discard()
+            elif is_whole and is_a_start and not own.path:
+                yield save(own)
+                held.remove(own)
+            elif not own.path:
+                own.put_aside()
+        if is_whole:
+            yield save(ended)
+        else:
+            held.append(ended)
         begun.remove(ended)
 
     def save_if_whole() -> Iterator[Receipt]:
         last = [own for own in begun if not own.is_left]
         counts = [sum(own.fields for own in last)]
-        if all(map(short.is_like_the_last, last)):  # Its user may have counted repeated messages.
+        if all(0 < sizes[own.series] <= own.fields for own in last):  # Repeats may be counted.
             counts.append(sum(own.messages for own in last))
         for own in last if whole in counts else ():
-            yield from end(own, may_be_short=False)
+            yield from end(own, is_whole=True)
 
     def end_forecasts(prefix: str) -> Iterator[Receipt]:
         """The job of an earlier forecast may have ended or died, or may run beside the next."""
@@ -121,7 +151,7 @@ def follow(
             # A simulation that has caught up with an older step does not complete it.
             place = next((at for at, own in enumerate(begun) if writer in own.writers), None)
             if place is not None and begun[place].moment != (base, lead):
-                yield from end(begun[place], may_be_short=begun[place].fields < (whole or 0))
+                yield from end(begun[place], is_whole=not is_short(begun[place]))
             same = (
                 own for own in begun[place:] if (own.stream, own.moment) == (name, (base, lead))
             )
@@ -132,11 +162,13 @@ def follow(
                 )
             own.step.put(RESCUE_LABEL + message if splitter.has_rescue_label else message)
             own.writers.add(writer)
-            own.variables.add(grib.identify(message, overrides)[0].identity)
+            variable = grib.identify(message, overrides)[0]
+            own.variables.add(variable.identity)
+            own.instants.update([variable.identity] * (variable.own_step_type == "instant"))
             own.messages, own.is_left = own.messages + 1, False
         yield from save_if_whole()
     except (CubelakeError, KeyboardInterrupt) as error:  # The pipe had the only copy.
-        unsaved = (own for own in dict.fromkeys([*short.held, *begun]) if not own.step.receipt)
+        unsaved = (own for own in dict.fromkeys([*held, *begun]) if not own.step.receipt)
         said = [_set_aside([own], "a step was under way", "last-step-") for own in unsaved]
         if isinstance(error, CubelakeError):
             error.args = (". Also, ".join([str(error), *said]),)
@@ -149,13 +181,14 @@ def follow(
             count = sum(own.fields for own in begun)
             why = f"the pipe ended, and {_doubt_of_last(count, whole)}"
             said = [". So ".join([*said, _set_aside(begun, why, "last-step-")])]
-        for own in short.held:
-            why = f"a step of {own.stream} has only {own.fields} of its neighbours' fields"
+        for own in held:
+            why = f"a step of {own.stream} has only {own.fields} fields"
+            why += f" (if the model writes such steps, give --smaller-step {own.fields})"
             said.append(_set_aside([own], why, "short-step-"))
         if said:
             raise BadGrib(". Also, ".join(said))
     finally:
-        for own in *begun, *short.held:
+        for own in *begun, *held:
             own.drop()
 
 

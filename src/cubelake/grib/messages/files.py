@@ -55,7 +55,6 @@ def _unzstd(file: BinaryIO) -> Iterator[bytes]:
 
 DECOMPRESSORS: dict[str, Callable[[BinaryIO], Iterator[bytes]]] = {
     ".gz": _gunzipped,
-    ".tgz": _gunzipped,
     ".bz2": partial(_members, bz2.BZ2Decompressor),
     ".xz": partial(_members, lzma.LZMADecompressor),
     ".zst": _unzstd,
