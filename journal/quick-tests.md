@@ -37,6 +37,6 @@ So `--quick` misses about one related test in seven, and it leaves out the eleve
 
 ## What was not built
 
-- **Forking servers from a preloaded parent** would save at most a fifth of the suite's CPU. But a restart would take a tenth of the time, which changes what every fault test meets, and hooks in a server's environment would need a second path.
+- **Forking servers from a preloaded parent** would save a fifth of the suite's CPU, by our estimate. But a restart would be far quicker, which changes what every fault test meets, and hooks in a server's environment would need a second path.
 - **Fewer imports.** A gateway's second is spread over 1,280 modules. The largest single cost is aiohttp's loading of the system's certificates, at 5%.
-- **Several pips at once** in one environment read each other's half-written metadata, for all we know. One pip's two minutes remain.
+- **Several pips at once** were not tried, since each would read the others' half-written metadata. One pip's two minutes remain.
