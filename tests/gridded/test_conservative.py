@@ -15,6 +15,7 @@ from tests import gribs
 from tests.frontends.conftest import SHAPE, Http
 from tests.geometry.grids import first, last
 from tests.gridded.holdings import BOX, REGULAR, request
+from tests.lake import Simulation
 
 BOXES = {"interpolation": "conservative"}
 SEA = {"class": "od", "expver": "0010", "param": "34"}
@@ -201,3 +202,15 @@ def test_a_period_of_a_map_may_span_sites(make_cluster, method):
     median, most = lake.extract(asked, reduce="overall-p50/overall-max").series()
     np.testing.assert_array_equal(median.values[0], np.quantile(daily.values, 0.5, axis=0))
     np.testing.assert_array_equal(most.values[0], daily.values.max(axis=0))
+
+
+def test_a_frame_has_the_bits_that_it_has_among_many(make_cluster):
+    lake, run = make_cluster().connect(), Simulation(nside=64)
+    lake.ingest(run.steps(range(12), ["2t"]))
+    lake.seal()
+
+    def frames(days):
+        asked = run.request(days, ["2t"], area="global")
+        return lake.extract(asked, grid="2/2", interpolation="conservative").series()[0].values
+
+    assert b"".join(frames([day]).tobytes() for day in range(12)) == frames(range(12)).tobytes()

@@ -4,7 +4,7 @@ import numpy as np
 
 from cubelake.kernel.sums import Entries, region_sums
 from cubelake.model.arrays import Floats, Ints, aranges
-from cubelake.model.regions import SEGMENT, Segments
+from cubelake.model.regions import Segments
 from cubelake.reductions.aggregator import Aggregator, States, component
 from cubelake.reductions.exact import sum_terms
 
@@ -13,7 +13,9 @@ _EXTREMES = {"min": (np.minimum, np.fmin), "max": (np.maximum, np.fmax)}
 
 def within(segments: Segments, start: int, stop: int) -> Segments:
     """Their parts from `start` up to `stop`."""
-    segments = segments[(segments["start"] < stop) & (segments["stop"] > start)].astype(SEGMENT)
+    if segments["start"].min(initial=start) >= start and segments["stop"].max(initial=0) <= stop:
+        return segments
+    segments = segments.compress((segments["start"] < stop) & (segments["stop"] > start))
     segments["start"], segments["stop"] = (
         segments["start"].clip(start),
         segments["stop"].clip(None, stop),

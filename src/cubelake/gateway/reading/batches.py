@@ -24,6 +24,7 @@ from cubelake.gateway.reading.fetching.fanout import Fetched
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.reading.fetching.routing import likely_readers
 from cubelake.gateway.reading.gridfiles import GridFiles
+from cubelake.gateway.reading.known_geometry import KnownGeometry
 from cubelake.gateway.reading.maps import Blends, Boxes, columns_of, listed
 from cubelake.gateway.reading.planning.plan import Plan
 from cubelake.gateway.timing import Stopwatch
@@ -39,7 +40,7 @@ from cubelake.geometry.targets import Interpolation
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.field import GridSpec
 from cubelake.model.ranges import as_ranges, count_cells
-from cubelake.model.reduction import UNCOVERED, Reduction
+from cubelake.model.reduction import UNCOVERED, Reduction, Stage
 from cubelake.model.slices import COUNT, ROW, VOLUME
 from cubelake.node.calls import Read
 from cubelake.protocol.answer import Cells, Reach, SiteResult
@@ -142,7 +143,7 @@ class Batcher:
     ) -> None:
         self._catalog, self._settings, self._threads = catalog, settings, threads
         self.grid_files = GridFiles(site_name, catalog, reader, settings, threads)
-        self._reader = reader
+        self._reader, self._known = reader, KnownGeometry(threads)
         self._latest_grid = ""  # whose tables are therefore built
 
     async def divide(self, plan: Plan, call: OpenResult, as_of: int | None) -> Batches:
@@ -164,8 +165,8 @@ class Batcher:
             if rows < site_result.rows[name] and not read.by_stripe:  # A nearer site has the rest.
                 in_stripes = Located(self._catalog.view, slices).slices
                 reads[name] = read = replace(read, by_stripe=ByStripe(slices, in_stripes))
-            read.call.grid_cells = grid.size
-            read.call.analyst = call.analyst
+            own = replace(read.call, request=call.request_id, analyst=call.analyst)
+            reads[name] = read = replace(read, call=replace(own, grid_cells=grid.size))
             total.values += rows * read.values
             work += rows * read.expected.values
             check_work(work, self._settings)
@@ -210,29 +211,30 @@ class Batcher:
         )
         if feature is None:
             if call.request.format == "headers":
-                return GridRead(Read("headers", b"", request=call.request_id), A_HEADER, 1024, 0)
+                return GridRead(Read("headers", b""), A_HEADER, 1024, 0)
             sealed = _sealed_share(self._catalog.view, plan.slices[grid.name])
-            return _whole_fields(grid, site_result, call.request_id, sealed)
+            return _whole_fields(grid, site_result, sealed)
         sealed = _sealed_share(self._catalog.view, plan.slices[grid.name]) if reduction else 0.0
+        with_blocks = bool(reduction and sealed and may_use_blocks(reduction, grid.size))
         file = await self.grid_files.find(grid, as_of, plan.past.names)
         coordinates = file.coordinates if file else None
+        place = grid, feature, coordinates
         used = (file.step, file.digest) if file else None
         if reduction and reduction.area:
             if coordinates and reduction.area.fractions and call.size not in (None, "small"):
                 # Work on a grid file has no cap on its memory, so a child tries this part first.
                 await self._work_on(None, plan, call, _try_redrawing, feature)
-            facts = grid, feature, coordinates, reduction, call.request_id, sealed
-            found = await self._work_on(coordinates, plan, call, _over_area, *facts)
-            read, reach = found
-            site_result.reach[grid.name] = msgspec.structs.replace(reach, grid_file=used)
+            facts = *place, reduction.area, with_blocks
+            read = await self._work_on(coordinates, plan, call, _over_area, *facts)
+            read = _reduced(read, reduction, sealed)
+            site_result.reach[grid.name] = _reach_of(read, grid, used)
             return read
         if how := call.request.interpolation:
             _check_variables(site_result, grid, how)
         if how and reduction and reduction.is_mapped:
-            facts = grid, feature, coordinates, reduction, call.request_id, sealed
-            more = how, STRAYS in call.tolerated
-            read, cells = await self._work_on(coordinates, plan, call, _mapped, *facts, *more)
-            site_result.cells[grid.name] = cells
+            more = reduction.at_sites, with_blocks, how, STRAYS in call.tolerated
+            read, cells = await self._work_on(coordinates, plan, call, _mapped, *place, *more)
+            read, site_result.cells[grid.name] = _reduced(read, reduction, sealed), cells
             # Without regions, the entry gateway asks again, for the client to interpolate.
             is_coarser = not reduction.at_sites or cells.count < read.values
             seconds = read.expected.seconds
@@ -244,10 +246,10 @@ class Batcher:
         site_result.cells[grid.name] = selected.cells
         if selected.encoded:
             held[grid.name] = selected.encoded
-        read = _values(selected.ranges, call.request_id)
+        read = _values(selected.ranges)
         read.call.grid_cells = grid.size
         if reduction:
-            read = _reduced(read, reduction, 0, sealed)
+            read = _reduced(read, reduction, sealed)
             site_result.reach[grid.name] = Reach(read.values, read.seconds)
         elif (size := site_result.rows[grid.name] * read.sent_bytes) > BATCH_BYTES:
             located = Located(self._catalog.view, slices := plan.slices[grid.name])
@@ -282,7 +284,7 @@ class Batcher:
         if call.size is None:
             return await self._threads.run(work, *arguments)
         # A child would have to be sent a grid file, and build its search tree each time.
-        run = self._threads.run_as if coordinates is None else self._threads.run_here
+        run = self._known.run_as if coordinates is None else self._threads.run_here
         return await run(call.size, ALLOWANCE[call.size] / len(plan.slices), work, *arguments)
 
 
@@ -292,28 +294,27 @@ def _check_variables(site_result: SiteResult, grid: GridSpec, how: Interpolation
             check_suits(series.variable, how)
 
 
-def _whole_fields(
-    grid: GridSpec, site_result: SiteResult, request_id: str, sealed: float
-) -> GridRead:
+def _whole_fields(grid: GridSpec, site_result: SiteResult, sealed: float) -> GridRead:
     size = max(2 * grid.size, site_result.whole_bytes // sum(site_result.rows.values()))
-    read = GridRead(Read("messages", b"", request=request_id), size * A_MESSAGE_BYTE, size, 0)
+    read = GridRead(Read("messages", b""), size * A_MESSAGE_BYTE, size, 0)
     return replace(read, batch_bytes=SEALED_BATCH_BYTES) if sealed else read
 
 
-def _values(ranges: Ints, request_id: str) -> GridRead:
+def _values(ranges: Ints) -> GridRead:
     cells = count_cells(ranges)
     size = min(8 * cells, 2 * cells + 16)  # as floats, or as packed integers and their scaling
     seconds = A_FIELD + A_RANGE * len(ranges) + A_CELL * cells
-    return GridRead(Read("values", b"", ranges.tobytes(), request_id), seconds, size, cells)
+    return GridRead(Read("values", b"", ranges.tobytes()), seconds, size, cells)
 
 
 def _sealed_share(view: View, slices: Ints) -> float:
     return float(np.average(view.are_sealed(slices[:, VOLUME]), weights=slices[:, COUNT]))
 
 
-def _reduced(read: GridRead, reduction: Reduction, regions: int, sealed: float) -> GridRead:
+def _reduced(read: GridRead, reduction: Reduction, sealed: float) -> GridRead:
     """Its work is cut into portions by this estimate, so a far too high one costs many calls."""
     ranges, width = len(as_ranges(read.call.ranges)), read.values
+    regions = len(read.regions.areas) if read.regions else 0
     seconds = A_SEALED_FIELD + A_SEALED_RANGE * ranges + A_SEALED_CELL * width
     seconds = sealed * seconds + (1 - sealed) * read.seconds + A_REGION * regions
     for stage in reduction.stages:
@@ -321,7 +322,16 @@ def _reduced(read: GridRead, reduction: Reduction, regions: int, sealed: float) 
         width = (width * regions // read.values if stage.over == "area" else width) * len(
             stage.statistics
         )
-    return replace(read, seconds=seconds, sealed=sealed)
+    seconds += A_BLEND * len(read.places) if isinstance(read.places, Blends) else 0
+    summed = read.by_blocks and replace(read.by_blocks, sealed=sealed)
+    return replace(read, seconds=seconds, sealed=sealed, by_blocks=summed)
+
+
+def _reach_of(read: GridRead, grid: GridSpec, file: tuple[int, str] | None) -> Reach:
+    regions = read.regions
+    assert regions
+    shares = regions.shares.tobytes() if (regions.shares < 1).any() else b""
+    return Reach(read.values, read.expected.seconds, len(regions.areas), shares, grid, file)
 
 
 def _try_redrawing(feature: geometry.Polygons) -> None:
@@ -331,57 +341,41 @@ def _try_redrawing(feature: geometry.Polygons) -> None:
 
 
 def _over_area(
-    grid: GridSpec,
-    feature: Shape,
-    coordinates: Coordinates | None,
-    reduction: Reduction,
-    request_id: str,
-    sealed: float,
-) -> tuple[GridRead, Reach]:
-    assert reduction.area
+    grid: GridSpec, feature: Shape, coordinates: Coordinates | None, area: Stage, with_blocks: bool
+) -> GridRead:
     charge(least_effort(feature))
-    if reduction.area.zonal:
-        regions = select_bands(grid, feature, reduction.area.onto)
-    else:
-        regions = select_regions(grid, feature, coordinates, reduction.area)
-    read = _of_regions(grid, regions, reduction, request_id, sealed)
-    shares = regions.shares.tobytes() if (regions.shares < 1).any() else b""
-    return read, Reach(read.values, read.expected.seconds, len(regions.areas), shares, grid)
+    if area.zonal:
+        return _of_regions(select_bands(grid, feature, area.onto), with_blocks)
+    return _of_regions(select_regions(grid, feature, coordinates, area), with_blocks)
 
 
 def _mapped(
     grid: GridSpec,
     feature: geometry.Feature,
     coordinates: Coordinates | None,
-    reduction: Reduction,
-    request_id: str,
-    sealed: float,
+    blended: bool,
+    with_blocks: bool,
     how: Interpolation,
     partial: bool,
 ) -> tuple[GridRead, Cells]:
-    if reduction.at_sites:
+    if blended:
         ranges, stored, _ = select_cells(grid, feature, coordinates, how, partial)
         blends = Blends.of(stored)
-        read = _reduced(_values(ranges, request_id), reduction, 0, sealed)
-        read = replace(read, seconds=read.seconds + A_BLEND * len(blends), places=blends)
         cells = columns_of(how.method, blends.blend.places, blends.order)
-        return read, replace(cells, strays=stored.strays, share=stored.share)
+        cells = replace(cells, strays=stored.strays, share=stored.share)
+        return replace(_values(ranges), places=blends), cells
     charge(least_effort(feature))
     places, target = places_of(feature, how)
     assert target
     regions, order = select_boxes(grid, feature, places, target)
-    read = _of_regions(grid, regions, reduction, request_id, sealed)
     cells = columns_of(how.method, listed(places, target), order)
     cells.share = share_on_grid(grids.get(grid), feature)
-    return replace(read, places=Boxes.of(regions)), cells
+    return replace(_of_regions(regions, with_blocks), places=Boxes.of(regions)), cells
 
 
-def _of_regions(
-    grid: GridSpec, regions: Regions, reduction: Reduction, request_id: str, sealed: float
-) -> GridRead:
-    read = _values(in_columns(regions.segments)[0], request_id)
-    read = replace(_reduced(read, reduction, len(regions.areas), sealed), regions=regions)
-    if sealed and may_use_blocks(reduction, grid.size):
+def _of_regions(regions: Regions, with_blocks: bool) -> GridRead:
+    read = replace(_values(in_columns(regions.segments)[0]), regions=regions)
+    if with_blocks:
         split = split_segments(regions.segments)
         if 2 * split.values < read.values:
             seconds = A_SEALED_FIELD + A_SUMMED_VALUE * split.values + A_REGION * len(regions.areas)

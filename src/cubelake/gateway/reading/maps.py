@@ -4,7 +4,7 @@ The places are numbered in the order in which their cells are stored. A band of 
 stretch of the grid that few other bands touch, and goes through all the stages by itself.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import msgspec
@@ -34,6 +34,9 @@ class Band(NamedTuple):
 class Boxes:
     regions: Regions
     bounds: Ints  # the first segment of each box, and the end of the last
+    _bands: dict[tuple[int, int], Band] = field(
+        default_factory=dict
+    )  # the latest, of each box once
 
     @classmethod
     def of(cls, regions: Regions) -> "Boxes":
@@ -44,9 +47,14 @@ class Boxes:
         return len(self.regions.areas)
 
     def band(self, start: int, stop: int, variable: Variable) -> Band:
-        ranges, segments = in_columns(self.regions.segments[self.bounds[start] : self.bounds[stop]])
-        segments["region"] -= start
-        return Band(ranges, Ground(count_cells(ranges), self.regions.areas[start:stop], segments))
+        if not (band := self._bands.get((start, stop))):
+            ranges, own = in_columns(self.regions.segments[self.bounds[start] : self.bounds[stop]])
+            own["region"] -= start
+            band = Band(ranges, Ground(count_cells(ranges), self.regions.areas[start:stop], own))
+            if sum(end - first for first, end in list(self._bands)) + stop - start > len(self):
+                self._bands.clear()
+            self._bands[start, stop] = band
+        return band
 
 
 @dataclass(frozen=True, slots=True)

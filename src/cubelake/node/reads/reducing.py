@@ -34,6 +34,7 @@ from cubelake.reductions.cascade import DEEP_RUN_STEPS, RUN_STEPS, Cascade, Part
 from cubelake.transport import Reply
 
 CHUNK_VALUES = 1 << 20  # decoded at once
+FEW_STEPS, FINE_SEGMENT = 4, 16  # cells. See journal/hard-traffic.md.
 SUMMED_VALUES = 1 << 24  # at once. They are never held, but their bytes may be
 
 
@@ -74,13 +75,19 @@ class Reducing:
     def _feed(self, cascade: Cascade, slices: Ints, rows: Ints) -> Steps[Ints]:
         """Returns the rows that could not be read in full."""
         lacking = rows[:0]
-        if self._call.holders and cascade.begins_with_area_sums:
+        if self._call.holders and cascade.begins_with_area_sums and self._suits_sums(cascade):
             rows, lacking = yield from self._feed_sums(cascade, slices, rows)
         if self._job.by_blocks:
             self._unsummed = rows
         elif len(rows):
             lacking = np.append(lacking, (yield from self._feed_values(cascade, slices, rows)))
         return np.unique(lacking)
+
+    def _suits_sums(self, cascade: Cascade) -> bool:
+        """The kernel pays for each segment as if for a cube's 32 steps, and a map has a million."""
+        assert cascade.ground
+        is_fine = len(cascade.ground.segments) * FINE_SEGMENT > count_cells(self._ranges)
+        return self._job.by_blocks or len(self._rows) > FEW_STEPS or not is_fine
 
     def _feed_sums(self, cascade: Cascade, slices: Ints, rows: Ints) -> Steps[tuple[Ints, Ints]]:
         """Of sealed fields. Returns the rows that must be read another way, and the damaged."""
