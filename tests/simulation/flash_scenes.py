@@ -1,5 +1,6 @@
 """A site with a flash tier: what lies where, as flash fills, fails and drains. See scenes.py."""
 
+import asyncio
 import collections
 import functools
 import shutil
@@ -8,11 +9,16 @@ import time
 import pytest
 
 import cubelake
+from checks.simulation.machine.loop import Loop
+from cubelake.cli.operating.disks import ask_disk
 from cubelake.config import save_config
 from cubelake.errors import StorageFull
 from cubelake.flow.disk_queue import RELIEF, DiskQueue
+from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.sealing import plan
 from cubelake.gateway.upkeep.sealing.pacing import SitePace
+from cubelake.gateway.upkeep.sealing.repair import StripeRepairer
+from cubelake.node.calls import Delete
 from cubelake.node.shards.file import Shard
 from tests.lake import Simulation, eventually, is_mended
 from tests.simulation.scenes import scene_in
@@ -174,6 +180,46 @@ def flash_is_lost_disk_by_disk(cluster, how):
     assert (machines(cluster, "data"), machines(cluster, "shard")) == ({3}, {4})
     holders = lake.status()["catalog"]["log_holders"]
     assert how == "emptied" or not any("flash" in name for name in holders)
+    RUN.check_readable(lake, days)
+
+
+@scene("that is slow", "that another janitor undoes")
+def a_drain_of_all_of_a_stripes_disks_survives_a_repair(cluster, how):
+    """The shards that are made first lie on disks that the catalog does not name yet."""
+    fill = StripeRepairer._fill
+
+    async def late_for_one(repairer, disk, call):
+        await asyncio.sleep(12 * (call.index == 0))
+        return await fill(repairer, disk, call)
+
+    StripeRepairer._fill = late_for_one
+    pause = 1 if how == "that is slow" else 3600  # between two stock-takings
+    lake = start_with_flash(cluster, {"scrub_pause": pause, "seal_after": 2}, nodes=5)
+    lake.ingest(RUN.steps(days := range(32)))
+    time.sleep(10)
+    flash = [disk for _, _, disk in cluster.config.disks() if disk.flash]
+    repair, StripeRepairer.repair = StripeRepairer.repair, lambda *_: asyncio.sleep(0, False)
+    for disk in flash:  # No repair begins before all are draining.
+        lake.drain(disk.name)
+    time.sleep(3)
+    StripeRepairer.repair = repair
+    for _ in range(200):
+        time.sleep(0.2)
+        if how == "that is slow":
+            assert not list(cluster.folder.glob("data/*-disk-1/v1/aside/*"))
+        elif len(made := list(cluster.folder.glob("data/*-disk-1/v1/volumes/*.shard"))) == 4:
+            break
+    if how == "that another janitor undoes":
+        RunningRequests.have_passed = lambda *_, **__: False  # as during a long download
+        for path in made:
+            entry = cluster.config.disks_named(path.parts[-4])[0]
+            call = Delete([int(path.stem)], lake.status()["catalog"]["index"], "surplus")
+            with asyncio.Runner(loop_factory=Loop) as runner:
+                runner.run(ask_disk(cluster.config, entry, call))
+    assert settles(cluster)
+    for disk in flash:
+        empty(disk.data)
+    time.sleep(10)
     RUN.check_readable(lake, days)
 
 

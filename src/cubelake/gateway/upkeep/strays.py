@@ -27,7 +27,7 @@ from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.membership.recognition import hold_same_fields
 from cubelake.node.calls import Delete, Verify
-from cubelake.placement import Layout
+from cubelake.placement import Layout, SealedLayout
 from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
@@ -256,7 +256,9 @@ class Strays:
             return False
         if index is None:
             return True
-        holder = volume.disks[index]
+        holder, layout = volume.disks[index], SealedLayout(volume.disks, data_shards)
+        if not self._nodes.health().for_repair_of(layout).is_staying(holder):
+            return False  # Repair may have made this very shard, and be waiting for the others.
         proofs = await inspect(self._nodes, number, [holder], reread=True, entry=volume.placed)
         is_proven = holder in proofs and proofs[holder].is_sound(volume.stripe.mark, index)
         return is_proven and await has_margin()

@@ -118,6 +118,8 @@ class StripeRepairer:
                 return False
             left = [disk for disk in layout.disks if disk not in disks]
             self._strays.left_behind(number, left)
+            if not await self._have_kept_theirs(number, set(disks).difference(layout.disks)):
+                return False
 
         # 4. Note what is still wrong, for the status and for sealing it again.
         if set(self._nodes.answering(layout.disks)) != asked:
@@ -127,6 +129,15 @@ class StripeRepairer:
         await self._note_faults(number, placed, faults, enough=shards.are_enough)
         self._backlog.review(number, broken=shards.are_enough and (None in plan or any(faults)))
         return all(count == 0 for count in faults)
+
+    async def _have_kept_theirs(self, number: int, new_holders: set[str]) -> bool:
+        """Until the catalog named them, their shards were strays that a janitor could remove.
+
+        Asking also makes each ignore any such order that is still on its way.
+        """
+        entry = self._catalog.view.index
+        reports = await inspect(self._nodes, number, sorted(new_holders), entry=entry)
+        return all(disk in reports and reports[disk].info for disk in new_holders)
 
     async def _find_shards(self, number: int, stripe: Stripe, layout: SealedLayout) -> _Shards:
         asked = self._nodes.answering([*layout.disks, *self._strays.disks_with(number)])
