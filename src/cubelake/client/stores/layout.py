@@ -23,7 +23,7 @@ from cubelake.errors import BadRequest, TooLarge
 from cubelake.protocol.zarr import Chunks
 
 CODEC = Blosc("lz4", 5, Blosc.SHUFFLE)
-SHAPES = {"series": (16384, 32), "maps": (32, 16384)}  # steps by cells, in whole cubes
+SHAPES = {"series": (16384, 8), "maps": (32, 16384)}  # the most steps, and the cells for so many
 MOST_CHUNK_VALUES = 1 << 26
 GROUP, CONSOLIDATED = ".zgroup", ".zmetadata"
 
@@ -161,6 +161,8 @@ def chunk_sizes(dataset: xr.Dataset, chunks: Chunks) -> dict[str, int]:
             raise BadRequest(f"chunks are `series`, `maps` or sizes by dimension, not {chunks!r}")
         (times, places), (steps, cells) = time_and_place(dataset), SHAPES[chunks]
         along = chunk_shape([whole[one] for one in times], steps)
+        while 2 * math.prod(along) <= steps:  # Tiny chunks would cost more than their values.
+            steps, cells = steps // 2, cells * 2
         across = tile([whole[one] for one in places], cells)
         return dict.fromkeys(whole, 1) | dict(zip(times + places, along + across, strict=True))
     if wrong := [name for name, size in chunks.items() if name not in whole or size < 1]:
