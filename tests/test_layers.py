@@ -95,3 +95,63 @@ def test_no_modules_import_each_other_in_a_circle():
         for module, path in modules.items()
     }
     graphlib.TopologicalSorter(needs).prepare()
+
+
+SUBFOLDERS = {
+    "bench": "workload figures driving",
+    "catalog": "stores state runs rules migrations summaries views log supervisor",
+    "cli": "data operating trying",
+    "client": "resources net results inputs export read lazy stores cf write imports",
+    "frontends": "conversion covjson polytope zarr web openapi edr",
+    "gateway": "reading federation runs subscriptions listing ingest replication maintenance"
+    " coordinator upkeep usage operations http",
+    "gateway/ingest": "placing committing",
+    "gateway/reading": "planning fetching",
+    "gateway/upkeep": "catalog sealing",
+    "geometry": "grids parsing regions",
+    "grib": "messages grids values naming synthetic",
+    "query": "schedules parse match completeness",
+    "sealed": "read write merge",
+}
+UNORDERED = {"node"}  # A disk knows its volumes and shards, and they know their disk.
+UPWARD = {
+    "bench/figures/records.py imports driving",
+    "bench/figures/summary.py imports driving",
+    "catalog/runs/fresh_starts.py imports rules",
+    "catalog/runs/recording.py imports rules",
+    "catalog/state/simulation_rows.py imports runs",
+    "client/cf/fields.py imports write",
+    "frontends/conversion/production.py imports covjson",
+    "frontends/conversion/production.py imports polytope",
+    "frontends/conversion/production.py imports zarr",
+    "gateway/federation/heard.py imports runs",
+    "gateway/runs/reconciling.py imports subscriptions",
+    "gateway/runs/versions/releasing.py imports replication",
+    "query/schedules/declared.py imports parse",
+    "query/schedules/wording.py imports parse",
+}
+
+
+def subfolders_of(folder):
+    return {path.parent.name for path in (SOURCE / folder).glob("*/__init__.py")}
+
+
+def test_every_folder_with_several_subfolders_has_an_order():
+    folders = {
+        path.parent.relative_to(SOURCE).as_posix() for path in SOURCE.glob("*/**/__init__.py")
+    }
+    found = {folder: own for folder in folders - UNORDERED if len(own := subfolders_of(folder)) > 1}
+    assert found == {folder: set(order.split()) for folder, order in SUBFOLDERS.items()}
+
+
+def test_a_subfolder_imports_only_those_listed_before_it():
+    """The known exceptions may only become fewer."""
+    upward = set()
+    for folder, order in SUBFOLDERS.items():
+        names, package = order.split(), f"cubelake.{folder.replace('/', '.')}."
+        for rank, own in enumerate(names):
+            for path in (SOURCE / folder / own).rglob("*.py"):
+                for name in imports_of(path):
+                    if (other := name.removeprefix(package).split(".")[0]) in names[rank + 1 :]:
+                        upward.add(f"{path.relative_to(SOURCE).as_posix()} imports {other}")
+    assert upward == UPWARD
