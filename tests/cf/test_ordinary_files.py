@@ -154,12 +154,30 @@ def joined(lake, model, runs, **keys):
     return series.values[:, 0].tolist()
 
 
-@pytest.mark.parametrize(
-    "keys", [pytest.param({}, marks=open_bug(2068)), {"calendar": "proleptic_gregorian"}]
-)
+@pytest.mark.parametrize("keys", [{}, {"calendar": "proleptic_gregorian"}])
 def test_runs_in_both_gregorian_calendars_are_joined(lake, keys):
     runs = tas([0.0, 1.0], calendar="standard"), tas([2.0, 3.0], calendar="proleptic_gregorian")
     assert joined(lake, f"gregorian{len(keys)}", runs, **keys) == [280] * 4
+
+
+def test_a_run_takes_the_other_gregorian_calendar_only_of_its_kin_and_for_the_same_dates(lake):
+    def run(experiment, calendar, day=0.0, model="kin"):
+        return tas([day], calendar=calendar).assign_attrs(source_id=model, experiment_id=experiment)
+
+    lake.ingest([run("a", "proleptic_gregorian"), run("b", "standard", 1.0)])
+    lake.ingest([run("b", "standard", 2.0), run("a", "standard", model="stranger")])
+    lake.ingest([run("early", "standard", -200_000.0), run("other", "noleap")])
+    lake.ingest(run("early", "proleptic_gregorian", 3.0))
+    keys = lake.keys({"model": "kin/stranger"}, partial=True)
+    assert {tuple(map(key.get, ("model", "experiment", "calendar", "date"))) for key in keys} == {
+        ("kin", "a", None, "20000101"),
+        ("kin", "b", None, "20000102"),
+        ("kin", "b", None, "20000103"),
+        ("kin", "early", "standard", "14520524"),
+        ("kin", "early", "standard", "20000104"),
+        ("kin", "other", "noleap", "20000101"),
+        ("stranger", "a", "standard", "20000101"),
+    }
 
 
 @pytest.mark.parametrize(

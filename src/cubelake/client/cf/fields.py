@@ -22,11 +22,12 @@ from cubelake.grib.naming.overrides import REQUEST_WORDS, Overrides
 from cubelake.grib.naming.stated import method_over_time
 from cubelake.grib.writer import FieldWriter
 from cubelake.model.arrays import Floats
-from cubelake.model.calendars import CALENDAR_KEY, Calendar
+from cubelake.model.calendars import CALENDAR_KEY, DAY, GREGORIAN, STANDARD, Calendar
 from cubelake.model.run_names import SIMULATION_KEYS
 from cubelake.query.parse.spelling import canonical_key
 
 AREAS_KEY = "cell_areas"  # Fields that are given it have a grid file of their own.
+_REFORM = 1582, 10, 15
 _UNPLACED = "no latitude and longitude place its values"
 Run = frozenset[tuple[str, str]]
 
@@ -35,6 +36,7 @@ class Reader:
     """Serves one call. `grid_file` has the coordinates or the areas that its sources lack.
 
     `stored_calendar` gives that of the lake's run with a default name, if there is one.
+    `stored_runs` gives those of its runs that have some keys.
     """
 
     def __init__(
@@ -42,12 +44,14 @@ class Reader:
         overrides: Mapping[str, str],
         grid_file: Path | None = None,
         stored_calendar: Callable[[str], Calendar | None] = lambda name: None,
+        stored_runs: Callable[[Run], dict[Run, Calendar]] = lambda keys: {},
     ) -> None:
         self._range_choice, overrides = overrides.get(RANGE_OPTION), keys_among(overrides)
         if self._range_choice not in (None, MASK, IGNORE):
             raise BadRequest(f"{RANGE_OPTION} is {MASK} or {IGNORE}, not {self._range_choice!r}")
         self._amounts: dict[object, Amounts] = {}  # by series, which may go on in the next file
         self._as_given, self._stored_calendar = overrides, cache(stored_calendar)
+        self._stored_runs = cache(stored_runs)
         parsed = Overrides.parse(overrides.items())
         self._overrides, self._grid_file = parsed.keys, grid_file
         if CALENDAR_KEY in map(canonical_key, overrides):
@@ -80,6 +84,7 @@ class Reader:
                         calendar = self._stored_calendar(grib.peek(field, self._as_given)[0])
                     times = times._replace(calendar=calendar or times.calendar)
                 elif CALENDAR_KEY not in self._overrides:  # which holds for constants too
+                    times = self._like_its_kin(simulation, times)
                     self._calendars[simulation] = times.calendar
                 self._note(source, name, grid)
                 if len(grid.columns) == 3:
@@ -93,6 +98,20 @@ class Reader:
             for name in sorted(source.variables.keys() - source.used):
                 why = reasons.get(name, "it is no field, and gives no key")
                 self.skipped.append(f"{name} of {name_of(given)}: {why}")
+
+    def _like_its_kin(self, run: Run, times: Times) -> Times:
+        """Where both Gregorian calendars agree, times take that of their run, or else that of its
+        other experiments, so that those can be joined."""
+        both, own = (GREGORIAN, STANDARD), times.calendar
+        if not (times.each and own in both and times.each.starts.min() >= own.day(*_REFORM) * DAY):
+            return times
+        kin = frozenset(pair for pair in run if pair[0] not in ("experiment", "activity"))
+        known = ({} if run in self._calendars else self._stored_runs(kin)) | self._calendars
+        others = {calendar for keys, calendar in known.items() if kin <= keys}
+        calendar = known.get(run) or (others.pop() if len(others) == 1 else own)
+        starts = times.each.starts + (calendar.origin - own.origin) * DAY
+        moved = times._replace(calendar=calendar, each=times.each._replace(starts=starts))
+        return moved if calendar in both else times
 
     def grid_files(self) -> list[Grid]:
         """The grids that need one, once all fields are read."""

@@ -7,12 +7,14 @@ from typing import TYPE_CHECKING, Any
 
 from cubelake.client.write.sources import flatten, holds_arrays
 from cubelake.client.write.unpacking import packs_netcdf, unpacked
+from cubelake.errors import CubelakeError
 from cubelake.host.extras import naming_extras
 from cubelake.model.arrays import Buffer
 from cubelake.model.calendars import Calendar, calendar_at
+from cubelake.model.field import key_text
 
 if TYPE_CHECKING:
-    from cubelake.client.cf.fields import Reader
+    from cubelake.client.cf.fields import Reader, Run
     from cubelake.client.write.grids import GridStore
 
 PIECE_BYTES = 1 << 20  # Small fields are passed on together.
@@ -31,6 +33,7 @@ class Arrays:
     ) -> None:
         self._lake, self._site, self._overrides, self._grid_file = lake, site, overrides, grid_file
         self._reader: Reader | None = None
+        self._is_ingest = False  # A running model's step waits for no listing.
         self._saved_grids: set[object] = set()
 
     @property
@@ -38,6 +41,7 @@ class Arrays:
         return self._reader.skipped if self._reader else []
 
     def as_grib(self, sources: Iterable[Any]) -> Iterator[Path | Buffer]:
+        self._is_ingest = True
         with contextlib.ExitStack() as stack:
             for source in sources:
                 if not holds_arrays(source):
@@ -73,7 +77,8 @@ class Arrays:
         with naming_extras("grib,xarray"):
             from cubelake.client.cf.fields import Reader
 
-            self._reader = self._reader or Reader(self._overrides, self._grid_file, self._calendar)
+            stored = self._calendar, self._runs if self._is_ingest else lambda keys: {}
+            self._reader = self._reader or Reader(self._overrides, self._grid_file, *stored)
             piece, size = [], 0
             for field in self._reader.fields(source, may_wait=may_wait):
                 piece.append(field)
@@ -86,3 +91,9 @@ class Arrays:
     def _calendar(self, run: str) -> Calendar | None:
         listed = self._lake.simulations(f"name={run}"[:MOST_SEARCHED]).simulations
         return next((calendar_at(one.first) for one in listed if one.name == run), None)
+
+    def _runs(self, keys: "Run") -> dict["Run", Calendar]:
+        with contextlib.suppress(CubelakeError):  # The files' own calendar is right in any case.
+            listed = self._lake.simulations(key_text(dict(keys))[:MOST_SEARCHED]).simulations
+            return {frozenset(one.keys.items()): calendar_at(one.first) for one in listed}
+        return {}
