@@ -141,8 +141,14 @@ def test_a_backup_from_before_the_upgrade_opens_no_private_run(
         shutil.rmtree(folder)
         shutil.copytree(tmp_path / folder.name, folder)
     cluster.start(*cluster.names(NEW))
+    lake, own = cluster.connect(NEW, timeouts=AT_ONCE), request("0001", 2) | {"site": NEW}
+    with pytest.raises(cubelake.Unavailable, match="restored"):
+        lake.ingest(field("0001", 1))
+    lake.maintenance(NEW, end=True, stopped=[OLD])
+    with pytest.raises(cubelake.Unavailable, match="project"):
+        lake.ingest(field("0001", 1))
+    cluster.start(*cluster.names(OLD))
     (lake := cluster.connect(NEW)).ingest(field("0001", 1))
-    own = request("0001", 2) | {"site": NEW}
     assert lake.download(own, partial=True).messages()
     assert not lake.with_token(token).download(own, partial=True).messages()
 

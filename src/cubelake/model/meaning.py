@@ -58,9 +58,6 @@ _EITHER_SIGN = re.compile(
 )
 _DIFFERENCE = re.compile(r"anomal|difference|deviation|spread|tendency|depression|\b(bias|error)\b")
 _SPREADS = {"sd", "spread", "es", "taes", "ses"}  # as values of the keys `derived` and `type`
-# The units that a process of format 5 takes for those of a direction, and of a rate.
-_FORMAT_5_DEGREES = re.compile(r"deg(\.|rees?)?( true| coming from)?")
-_FORMAT_5_RATE = re.compile(r"(?<!\w)s(\*\*|\^)?-1(?!\d)|/ ?s(?!\w)|(?<!\w)W(?!\w)")
 _KEYS = (
     "components",
     "stream",
@@ -85,9 +82,7 @@ class Meaning:
     is_difference: bool  # between two values, as a spread is, so that 1 K is 1 °C
     never_negative: bool  # as rain is, so that its running total cannot fall
     may_be_either: bool  # It is a total that no table names, and so may be rain or a balance.
-    needs_format_5: bool  # for its running total, which format 4 takes for one of rain
     per_seconds: int  # of the time that a rate or an amount per day is given for
-    needs_format_6: bool  # Format 5 does not agree on whether it is a direction, a rate or a mean.
 
 
 def meaning_of(variable: Variable) -> Meaning:
@@ -132,14 +127,10 @@ def _meaning(
     )
     along_grid = key["components"] == "grid"
     may_be_either = may_pile_up and statistic == "total" and not units
-    signs = is_difference, never_negative, may_be_either, may_pile_up and not never_negative
+    signs = is_difference, never_negative, may_be_either
     rate = rate_of(units) if accrual == "rate" else None
     per_seconds = _in_calendar(rate.seconds, key[CALENDAR_KEY]) if rate else DAY
-    is_new = bool(rate and (rate.seconds != 1 or not _FORMAT_5_RATE.search(units)))
-    if quantity == "direction":
-        is_new = not (_names_a_direction(name) and _FORMAT_5_DEGREES.fullmatch(units.lower()))
-    is_new |= is_unstated
-    return Meaning(dating, statistic, quantity, along_grid, accrual, *signs, per_seconds, is_new)
+    return Meaning(dating, statistic, quantity, along_grid, accrual, *signs, per_seconds)
 
 
 def _in_calendar(seconds: int, calendar: str | None) -> int:

@@ -63,14 +63,6 @@ class Stage(msgspec.Struct, frozen=True, omit_defaults=True):
         """Whether it is a conservative interpolation, whose results are a map."""
         return self.onto is not None and not self.zonal
 
-    @property
-    def needs_format_5(self) -> bool:
-        """A process of format 4 would pass over part of it, or fail on it."""
-        keys = self.onto, self.zonal, self.window, self.percentiles, self.whole_only, self.by_param
-        is_new_period = self.period in ("fixed", "day_of_year", "hour_of_day")
-        new_statistics = {"spells", "spell_steps", *EXCESSES}.intersection(self.statistics)
-        return any(keys) or is_new_period or bool(new_statistics)
-
 
 DIFFERENCE = Stage("fields", ("difference",))
 WIND_SPEED = Stage("fields", ("wind_speed",))
@@ -95,17 +87,6 @@ class Reduction(msgspec.Struct, frozen=True, omit_defaults=True):
     def is_mapped(self) -> bool:
         """Whether the sites send places, and not stored cells."""
         return self.at_sites or self.stages[0].makes_boxes
-
-    @property
-    def needs_format_5(self) -> bool:
-        """A process of format 4 would pass over part of it."""
-        return self.at_sites or any(stage.needs_format_5 for stage in self.stages)
-
-    @property
-    def needs_format_6(self) -> bool:
-        """A process of format 5 may find other results whole, and so leave out others."""
-        timed = [stage for stage in self.stages if stage.over == "time"]
-        return len(timed) > 1 and any(stage.whole_only for stage in timed)
 
     @property
     def first_period(self) -> Stage | None:

@@ -95,8 +95,6 @@ class ReductionPlan:
     distributed: list[Flow]  # from the stored fields, on nodes and at sites
     local: list[Flow]  # what needs all their results in one place, in the order to be run
     results: dict[InputSeries, tuple[Stage, ...]]  # with the stages that make each
-    needs_format_5: bool  # A process of format 4 would make another plan from the same basis.
-    needs_format_6: bool  # So might one of format 5.
     is_mapped: bool  # as Reduction's
 
 
@@ -137,8 +135,6 @@ def make_plan(basis: Basis) -> ReductionPlan:
         [flow for plan in plans for flow in plan.distributed],
         [flow for plan in plans for flow in plan.local],
         {track: stages for plan in plans for track, stages in plan.results.items()},
-        reduction.needs_format_5 or any(plan.needs_format_5 for plan in plans),
-        reduction.needs_format_6 or any(plan.needs_format_6 for plan in plans),
         reduction.is_mapped,
     )
 
@@ -163,8 +159,7 @@ def _plan_for(basis: Basis, tracks: list[InputSeries], every: list[InputSeries])
         tracks = [track for flow in phases[-1] for track in flow.outputs]
     local = [flow for phase in phases[1:] for flow in phase]
     results = dict.fromkeys(tracks, reduction.stages)
-    formats = planner.needs_format_5, planner.needs_format_6
-    return ReductionPlan(phases[0], local, results, *formats, reduction.is_mapped)
+    return ReductionPlan(phases[0], local, results, reduction.is_mapped)
 
 
 def has_running_values(basis: Basis) -> bool:
@@ -181,10 +176,8 @@ class _Planner:
 
     def __init__(self, basis: Basis, stored: list[InputSeries], every: list[InputSeries]) -> None:
         self._reduction, self._basis = basis.reduction, basis
-        self.needs_format_5 = basis.reduction.needs_format_5
-        self.needs_format_6 = any(track.meaning.needs_format_6 for track in stored)
         self._asked = asked = _range_asked(basis, stored)
-        self._first_days = cache(lambda calendar: _first_days(basis.reduction, every, calendar))
+        self._first_day = cache(lambda calendar: _first_day(basis.reduction, every, calendar))
         self._by_period = cache(self._over_time)
         self._whole_rows = cache(lambda times: times[times.whole])
         self._baselines = cache(
@@ -230,7 +223,6 @@ class _Planner:
             nonlocal tracks
             tracks = [track for track, grouping in made if len(grouping.sizes)]
             levels.append(level)
-            self.needs_format_6 |= any(track.times.needs_format_6 for track in tracks)
 
         to_order = bool(inputs[0].parts) and self._reduction.first_period is not None
         if inputs[0].parts and not to_order:
@@ -289,8 +281,7 @@ class _Planner:
             return stage
         calendar = calendar_at(times.begin[0])
         if stage.origin is None:
-            origin, in_format_5 = self._first_days(calendar)
-            self.needs_format_6 |= (origin - in_format_5) * DAY % stage.length != 0
+            origin = self._first_day(calendar)
             return msgspec.structs.replace(stage, origin=origin)
         return _in_calendar(stage, calendar)
 
@@ -331,10 +322,6 @@ class _Planner:
         if alike not in self._successive:
             unit, spans = unit_of(self._anchored(stage, track.times)), self._reduction.spans
             self._successive[alike] = successive(track, unit, stage.utc_offset, spans)
-            if stage.length and DAY % stage.length:  # Where these begin follows the differences.
-                self.needs_format_6 |= bool((self._successive[alike].sizes > 1).any())
-        if track.meaning.needs_format_5:
-            self.needs_format_5 |= bool((self._successive[alike].sizes > 1).any())
         return self._successive[alike]
 
     def _in_succession(self, track: InputSeries) -> Made:
@@ -378,8 +365,7 @@ class _Planner:
     ) -> list[Made]:
         """Without `lone_rows`, a time that lacks a member gives no row."""
         firsts, made = dict(zip(tracks, _firsts(tracks), strict=False)), []
-        for variable, own, due, needs_format_6 in teams:
-            self.needs_format_6 |= needs_format_6
+        for variable, own, due in teams:
             by_run = not self._reduction.first_period and all(
                 track.variable.axes == variable.axes for track in own
             )
@@ -417,7 +403,6 @@ class _Planner:
                 is_short = not means.times.whole.all()
                 cause = periods.OTHER_GRID if times.changes_grid else periods.SHORT_BASELINE
                 times = replace(times, whole=whole, cause=cause if is_short else times.cause)
-            self.needs_format_6 |= means.times.needs_format_6
             takes = np.stack([first + np.arange(count), first_mean + which], axis=1).ravel()
             signs = {SIGNS: np.tile([1.0, -1.0], count)}
             grouping = Grouping(times, takes, np.full(count, 2), signs)
@@ -446,11 +431,8 @@ def _in_calendar(stage: Stage, calendar: Calendar) -> Stage:
     return msgspec.structs.replace(stage, origin=calendar.nearest_days(*date_of(stage.origin))[0])
 
 
-def _first_days(reduction: Reduction, stored: list[InputSeries], calendar: Calendar) -> list[int]:
-    """The local day on which the answer begins, so that all its series have the same periods.
-
-    After it comes the day on which the stored fields begin, which format 5 takes for it.
-    """
+def _first_day(reduction: Reduction, stored: list[InputSeries], calendar: Calendar) -> int:
+    """The local day on which the answer begins, so that all its series have the same periods."""
     stage = reduction.first_period
     assert stage
     is_anchored = not stage.length or stage.origin is not None or DAY % stage.length == 0
@@ -462,10 +444,9 @@ def _first_days(reduction: Reduction, stored: list[InputSeries], calendar: Calen
         if track.meaning.statistic in ("total", "mean"):
             with suppress(BadRequest):  # The stage's own periods decide what overlaps.
                 times = successive(track, unit, stage.utc_offset, reduction.spans).times or times
-        starts.append((int(times.begin.min()), int(track.times.begin.min())))
+        starts.append(int(times.begin.min()))
     asked = [start for start, _ in reduction.spans if calendar_at(start) == calendar]
-    firsts = map(min, zip(*starts, strict=True))
-    return [(max(own, min(asked, default=own)) + stage.utc_offset) // DAY for own in firsts]
+    return (max(min(starts), min(asked or starts)) + stage.utc_offset) // DAY
 
 
 def _grain(reduction: Reduction) -> float | None:

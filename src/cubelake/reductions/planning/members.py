@@ -32,7 +32,6 @@ class Team(NamedTuple):
     variable: Variable
     tracks: list[InputSeries]
     due: int  # members, for a row to be whole
-    needs_format_6: bool = False  # A process of format 5 would keep its series apart.
 
 
 def ensembles(tracks: list[InputSeries], stage: Stage, known: Iterable[Variable]) -> list[Team]:
@@ -107,9 +106,7 @@ def _ensembles_of(
         grids = "/".join(dict.fromkeys(track.variable.key["gridspec"] for track in own))
         variable = without_keys(own[0].variable, dropped | written.get(key["param"], set()))
         variable = msgspec.structs.replace(variable, key=variable.key | {"gridspec": grids})
-        found.append(
-            Team(variable, own, max(len(members), len(stage.members)), key["param"] in written)
-        )
+        found.append(Team(variable, own, max(len(members), len(stage.members))))
     return found
 
 

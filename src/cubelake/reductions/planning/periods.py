@@ -6,13 +6,10 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake.model.arrays import Flags, Ints, aranges, changes, lengths_from
-from cubelake.model.calendars import calendar_at
 from cubelake.model.moments import DAY, Moments
 from cubelake.model.reduction import POOLED, SPELLS, Stage
-from cubelake.reductions.base_period import days_of
 from cubelake.reductions.planning.baselines import baseline_rows, has_base_period
 from cubelake.reductions.planning.calendar import (
-    SEASONS,
     Unit,
     kinds_of,
     start_of,
@@ -20,7 +17,6 @@ from cubelake.reductions.planning.calendar import (
     unit_of,
 )
 from cubelake.reductions.planning.lengths import (
-    BY_LENGTH,
     Lengths,
     factors_for,
     following,
@@ -58,7 +54,6 @@ class Judged(NamedTuple):
     periods: Pieces
     whole: Flags  # whether each has every step that is selected in it
     lengths: Lengths  # of the rows
-    needs_format_6: bool
 
 
 def axes_of(stage: Stage) -> tuple[str, ...]:
@@ -82,26 +77,25 @@ def judged(times: Times, stage: Stage, asked: Range) -> Judged:
         first, starts = np.zeros(1, np.int64), begin[:1]
         stops = times.end[-1:] + shift + times.are_instants
     periods = Pieces(starts, stops, first, lengths_from(first, len(times)))
-    lengths = Lengths.of(bounded := times.end - times.begin)
+    lengths = Lengths.of(times.end - times.begin)
     is_measured = needs_lengths(stage) or asked.adds_up or asked.multiplies or stage.window
     if times.utc_offset is not None:
         whole = have_all_results(times, periods, asked)
         lengths = of_results(times, asked) if is_measured else lengths
-        return Judged(periods, whole, lengths, _differ(bounded, lengths, stage))
+        return Judged(periods, whole, lengths)
     pieces = pieces_of(periods, begin, () if unit and unit.divides_a_day else asked.months)
     filled = are_filled(times, pieces, shift)
     whole = are_whole(times, pieces, filled, shift, asked.hours_due)
     whole = np.logical_and.reduceat(whole, pieces.starts.searchsorted(starts))
     if is_measured:
         lengths = of_fields(times, pieces, filled, shift, asked, ends_at_a_row=not unit)
-    in_format_5 = lengths.shared if times.are_instants else bounded
-    return Judged(periods, whole, lengths, _differ(in_format_5, lengths, stage))
+    return Judged(periods, whole, lengths)
 
 
 def by_period(times: Times, stage: Stage, asked: Range) -> Grouping:
     shift, unit = times.shift_to(stage), unit_of(stage)
     local = replace(times, begin=times.begin + shift, end=times.end + shift)
-    periods, whole, lengths, needs_format_6 = judged(times, stage, asked)
+    periods, whole, lengths = judged(times, stage, asked)
     starts, stops, first, sizes = periods
     cause = crossing(local, starts, stops) if unit and not whole.all() else None
     if not unit:
@@ -121,9 +115,6 @@ def by_period(times: Times, stage: Stage, asked: Range) -> Grouping:
     whole = whole & np.logical_and.reduceat(times.whole, first)
     if unit and (uneven := whole & _are_uneven(times, unit, periods, lengths, asked)).any():
         whole, cause = whole & ~uneven, cause or UNEVEN_STEPS
-    # Format 5 knows neither cause, and misses the periods of months that are not selected.
-    needs_format_6 |= cause in (SOME_HOURS, UNEVEN_STEPS)
-    needs_format_6 |= is_pooled and _pools_days(unit, asked) and not asked.dates_given
     if stage.base_period and not has_base_period(times, stage.base_period, shift, asked):
         whole, cause = np.zeros_like(whole), SHORT_BASE_PERIOD
     made = replace(
@@ -132,7 +123,6 @@ def by_period(times: Times, stage: Stage, asked: Range) -> Grouping:
         unit=unit,
         cause=times.cause or cause,
         stored=times.stored or times,
-        needs_format_6=times.needs_format_6 or needs_format_6,
     )
     takes = np.arange(len(times))
     if is_pooled:
@@ -152,17 +142,9 @@ def baseline_means(times: Times, stage: Stage, asked: Range) -> tuple[Grouping, 
     )
     own = kinds_of(means.times.begin, unit)
     whole = ~np.isin(own, short) & (not times.changes_grid)
-    edges = np.array(days_of(stage.baseline, calendar_at(times.begin[0]))) * DAY
-    cuts_a_season = unit == SEASONS and (start_of(edges, SEASONS) != edges).any()
-    is_new = bool(means.times.needs_format_6 or cuts_a_season or _pools_days(unit, asked))
-    made = replace(means.times, whole=whole, needs_format_6=is_new)
+    made = replace(means.times, whole=whole)
     means = means._replace(times=made, takes=rows[means.takes])
     return means, own.argsort()[np.sort(own).searchsorted(kinds_of(times.begin, unit))]
-
-
-def _pools_days(unit: Unit | None, asked: Range) -> bool:
-    """Whether days or hours are pooled from only some months."""
-    return bool(unit and not unit.months and asked.months)
 
 
 def _are_uneven(times: Times, unit: Unit, periods: Pieces, lengths: Lengths, asked: Range) -> Flags:
@@ -174,13 +156,6 @@ def _are_uneven(times: Times, unit: Unit, periods: Pieces, lengths: Lengths, ask
     due = seconds_in_months(periods.starts, periods.stops, asked.months)
     seconds = lengths.own if asked.adds_up else lengths.shared
     return np.add.reduceat(seconds, periods.first) != due
-
-
-def _differ(seconds: Ints, lengths: Lengths, stage: Stage) -> bool:
-    is_multiplied = bool(BY_LENGTH.intersection(stage.statistics))
-    return bool(
-        (lengths.shared != seconds).any() or (is_multiplied and (lengths.own != seconds).any())
-    )
 
 
 def _pooled(periods: Times, first: Ints, asked: Range) -> tuple[Times, Ints]:

@@ -42,7 +42,6 @@ class Times:
     changes_grid: bool = False  # The series has other times on another grid.
     runs: Ints | None = None  # of stored rows: which of a join's runs each is of
     stored: "Times | None" = None  # the fields behind the rows, once a stage has joined steps
-    needs_format_6: bool = False  # A process of format 5 would make these rows otherwise.
 
     def __len__(self) -> int:
         return len(self.begin)
@@ -133,7 +132,7 @@ def stored_tracks(basis: Basis, *, over_time: bool) -> list[InputSeries]:
         meaning = next((m for m in meanings if m.statistic != "instant"), meanings[0])
         step_type = own[meanings.index(meaning)].series.variable.step_type
         if continued and any(part.series.variable.identity in continued for part in own):
-            meaning = replace(meaning_of(variables[identity]), needs_format_6=True)
+            meaning = meaning_of(variables[identity])
         variable = msgspec.structs.replace(variables[identity], step_type=step_type)
         sites = frozenset(part.site_result.site for part in own)
         tracks.append(InputSeries(variable, meaning, known[alike], own[0].grid, sites, own))

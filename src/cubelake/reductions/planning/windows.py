@@ -22,7 +22,7 @@ def by_window(times: Times, stage: Stage, asked: Range, *, is_last: bool) -> Gro
     `is_last` says that no stage over time follows. Its rows then have the windows' own bounds.
     """
     size = stage.window
-    *_, lengths, needs_format_6 = judged(times, stage, asked)
+    lengths = judged(times, stage, asked).lengths
     follows, is_gap = following(times, lengths, asked), np.zeros(len(times), bool)
     if not times.unit and len({*map(duration_words, distinct(lengths.shared).tolist())}) > 1:
         if not asked.lacking:
@@ -31,7 +31,7 @@ def by_window(times: Times, stage: Stage, asked: Range, *, is_last: bool) -> Gro
                 " Make them alike first, as in daily-mean/running-5-mean"
             )
         # What a running total added across a missing step is no step of the series.
-        is_gap, needs_format_6 = lengths.shared > lengths.shared.min(), True
+        is_gap = lengths.shared > lengths.shared.min()
     breaks, first = (~follows | is_gap).cumsum(), np.arange(len(times) - size + 1)
     first = first[(breaks[first] == breaks[first + size - 1]) & ~is_gap[first]]
     if not len(first):
@@ -50,7 +50,6 @@ def by_window(times: Times, stage: Stage, asked: Range, *, is_last: bool) -> Gro
         steps=sizes,
         whole=whole,
         stored=times.stored or times,
-        needs_format_6=times.needs_format_6 or needs_format_6,
     )
     shift = times.shift_to(stage)
     local = replace(times, begin=times.begin + shift, end=times.end + shift)
@@ -61,7 +60,7 @@ def by_window(times: Times, stage: Stage, asked: Range, *, is_last: bool) -> Gro
     else:
         made = replace(made, cause=times.cause or cause)
     if times.changes_grid:  # The windows that hold both grids are missing.
-        made = replace(made, whole=np.zeros_like(whole), cause=OTHER_GRID, needs_format_6=True)
+        made = replace(made, whole=np.zeros_like(whole), cause=OTHER_GRID)
     factors = factors_for(stage, local.begin, lengths, follows, takes, sizes)
     return Grouping(made, takes, sizes, factors)
 
