@@ -1,6 +1,5 @@
 """Lakes that the earlier releases' own processes write, before this one opens them."""
 
-import contextlib
 import os
 import shutil
 import subprocess
@@ -190,22 +189,21 @@ def test_a_site_that_is_half_upgraded_names_the_rest_and_can_go_back(make_cluste
     (lake := cluster.connect(NEW, timeouts=AT_ONCE)).ingest(field("0001", 0), NEW)
     (gateway,), nodes = cluster.names(NEW, "gateway"), cluster.names(NEW, "node")
 
-    def troubles():
-        with contextlib.suppress(cubelake.Unavailable):
-            return [node["trouble"] or "" for node in lake.status(NEW)["nodes"]]
-        return [""]
+    def refusal():
+        with pytest.raises(cubelake.Unavailable) as refused:
+            lake.ingest(field("0001", 1), NEW)
+        return str(refused.value)
 
     cluster.stop(gateway)
     cluster.start(gateway, wait=False)
-    eventually(lambda: all("runs another release" in one for one in troubles()))
-    with pytest.raises(cubelake.Unavailable):
-        lake.ingest(field("0001", 1), NEW)
+    eventually(lambda: "runs another release" in refusal())
+    assert "empty folder" not in refusal()
     cluster.stop(gateway)
     restart(cluster, nodes)
     cluster.start(gateway, env=release(LAST), wait=False)
-    eventually(lambda: all(f"runs format {FORMAT}" in one for one in troubles()))
-    with pytest.raises(cubelake.Unavailable):
-        lake.ingest(field("0001", 1), NEW)
+    said = f"{nodes[0]} runs format {FORMAT}, and was called by a release of another format"
+    eventually(lambda: said in cluster.processes.log(nodes[0]).read_text())
+    eventually(lambda: "it waits for" in refusal())
     restart(cluster, cluster.names(NEW), release(LAST))
     assert formats_of(lake) == {LAST}
     check_run(cluster.connect(NEW), "0001", 1)

@@ -109,6 +109,8 @@ class Dispatcher:
     def _without_format(self, head: memoryview) -> memoryview:
         """A client's deposit has none, since the gateway that gave its ticket has checked it."""
         if head[0] != FORMAT:
+            if self._other_release_heard == -math.inf:  # The caller may never show the reason.
+                log.warning(OTHER_RELEASE.format(name=self.name))
             self._other_release_heard = runtime().monotonic()
             raise Unavailable(OTHER_RELEASE.format(name=self.name))
         return head[1:]

@@ -30,6 +30,7 @@ from cubelake.transport.slices import SharedSlices
 from cubelake.transport.spreading import NAME_BYTES, PARTS, Gathering
 
 R = TypeVar("R")
+RUNS_ANOTHER_RELEASE = "runs another release"
 NOT_UNDERSTOOD = ("ValidationError", "the call needs format")  # begin such releases' replies
 _CALLS = attrgetter("calls")
 
@@ -41,7 +42,7 @@ def _reply_to(call: Call[R], peer: str, outcome: Outcome, held: float = 0.0) -> 
     if kind == MessageKind.PROBLEM:
         problem = msgspec.msgpack.decode(head, type=Problem)
         if problem.message.startswith(NOT_UNDERSTOOD):
-            raise Unavailable(f"{peer} runs another release: {problem.message}")
+            raise Unavailable(f"{peer} {RUNS_ANOTHER_RELEASE}: {problem.message}")
         if problem.error == PeerBug.code:
             raise PeerBug(problem.message)
         raise CubelakeError.from_problem(problem)

@@ -31,6 +31,7 @@ from cubelake.membership.nodes import Nodes
 from cubelake.node.calls import JOURNAL_FAILED, DumpLog, LogDump, Recall, SaveLog, Trim
 from cubelake.placement.health import WAITED_FOR
 from cubelake.spreading import Breadth, spread
+from cubelake.transport.peer import RUNS_ANOTHER_RELEASE
 
 SAVE_WAIT = 10.0
 DUMP_WAIT = 30.0
@@ -162,6 +163,8 @@ class LogReplicas:
         for node in self._nodes.all.values():
             if reason and not node.up and JOURNAL_FAILED in (node.trouble or ""):
                 return f"{reason}.{cause} At {node.name}, {node.trouble}. {WAY_ON_WITH_ROOM}"
+            if reason and not node.up and RUNS_ANOTHER_RELEASE in (node.trouble or ""):
+                return f"{reason}. {node.trouble}. Stop the whole lake, and upgrade every machine"
             if reason and not node.up and node.distrust:
                 return f"{reason}.{cause} {node.name} {node.distrust}"
         is_word_enough = not doubt(standings, self.quorum, never_restored=True)
