@@ -64,7 +64,7 @@ def shard_in(content: bytes) -> Shard | None:
         xxhash.xxh3_64_digest(body[at : at + BLOCK], (seed + at // BLOCK) % 2**64)
         for at in range(0, header.length, BLOCK)
     )
-    is_sound = sums == content[start + header.length :]
+    is_sound = content.startswith(sums, start + header.length)  # An apron may follow.
     return Shard(header, content[start - head_length : start], start, body) if is_sound else None
 
 

@@ -57,6 +57,8 @@ class SimulatedRuntime(Runtime):
         thread = current()
         return lambda: thread.turns * 1e-5
 
+    thread_progress = thread_clock
+
     def workers(self, threads: int | None, name: str) -> Workers:
         return _PoolWorkers(self.thread_pool(threads, name))
 

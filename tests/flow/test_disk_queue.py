@@ -15,7 +15,7 @@ from cubelake.flow.disk_queue import (
     disk_user,
     take_turn,
 )
-from cubelake.gateway.reading.fetching.fanout import FIRST_LOOK
+from cubelake.gateway.reading.fetching.sending import FIRST_LOOK
 from tests.flow.spindles import HeldDisk, Spindles
 
 

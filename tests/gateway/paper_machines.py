@@ -21,7 +21,7 @@ from cubelake.gateway.locator import Locator
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.host.process import request_id
 from cubelake.model.slices import VOLUME, table_of
-from cubelake.node.calls import Holders, ListWaits, Read, Tiles
+from cubelake.node.calls import Holders, Leftover, ListWaits, Read, ReadDisks, Tiles
 from cubelake.node.shards.awaiting import Awaiting
 from cubelake.runtime import runtime
 from cubelake.sealed.head import WHOLE_GRID
@@ -52,6 +52,7 @@ class Site:
         self.machines = [Machine() for _ in range(machines)]
         self.capacity = 1 / READ  # Each request reads as many stripes as there are machines.
         self.disk_delays = Counter()  # seconds that each of a disk's reads takes
+        self._late_until = []  # by ticket, from 1
         self.stripes = [
             [(first + at) % machines * DISKS + self._rng.randrange(DISKS) for at in range(machines)]
             for first in range(machines)
@@ -106,6 +107,7 @@ class Site:
             node.section = msgspec.structs.replace(node.section, name=f"m{disk // DISKS}")
             node.machine = node.section.name
             node.reads = SimpleNamespace(begin=partial(self._begin, disk))
+            node.reads.peer = node.reads
         paper.nodes.kept.clear()
         paper.nodes.waits.share_among(gateways)
         metrics = SimpleNamespace(fan_out=SimpleNamespace(observe=lambda _: None))
@@ -113,14 +115,30 @@ class Site:
         return Admission(), FieldReader(paper, paper.nodes, locator, metrics)
 
     def _begin(self, disk, call, bundling=None):
-        serve = self._tell if isinstance(call, ListWaits) else self._read
+        serve = {ListWaits: self._tell, Read: self._read, ReadDisks: self._read_disks}[type(call)]
         return asyncio.ensure_future(serve(disk, call))
+
+    async def _read_disks(self, first, call):
+        stripes = sum(len(table_of(slices)) for _, slices in call.parts)
+        await self.machines[first // DISKS].work(READ * stripes)
+        delays = [self.disk_delays[int(disk[1:])] for disk, _ in call.parts]
+        ends, left = [runtime().monotonic() + delay for delay in delays], []
+        if any(delays):
+            await asyncio.sleep(min(max(delays), call.hold))
+        for at, (_, slices) in enumerate(call.parts):
+            if delays[at] > call.hold:
+                self._late_until.append(ends[at])
+                left.append(Leftover(at, slices, len(self._late_until)))
+        return Reply(Tiles([], left=left), [])
 
     async def _tell(self, disk, call):
         await (machine := self.machines[disk // DISKS]).work(TELL)
         return Reply(await machine.awaiting.tell(call, b""))
 
     async def _read(self, disk, call):
+        if call.resumes:
+            await asyncio.sleep(self._late_until[call.resumes - 1] - runtime().monotonic())
+            return Reply(Tiles([]), [])
         shard, helpers = memoryview(call.ranges).cast("q")[0] * self._data // 1000, []
         for holders in msgspec.msgpack.decode(call.holders, type=list[Holders]):
             if (disks := self.stripes[holders.stripes[0] - 1])[shard] != disk:

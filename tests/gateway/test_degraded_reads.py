@@ -27,6 +27,7 @@ async def send_points(count, down=(), slow=()):
         site.state.put_volume(number, volume)
     for node in site.nodes.all.values():
         node.reads = SimpleNamespace(begin=lambda *_: asyncio.Future())
+        node.reads.peer = node.reads
     for node in site.nodes.holding(down):
         node.up = False
     site.nodes.waits.verdict = lambda **_: Verdict(
@@ -35,27 +36,24 @@ async def send_points(count, down=(), slow=()):
     call = Read("values", b"", np.array([0, 1]).tobytes(), grid_cells=1000)
     fanout = Fanout(site, site.nodes, Locator(site, site.nodes, None), None, call, A_POINT)
     slices = np.array([(n + 1, 0, 0, STEPS, 1, n * STEPS) for n in range(STRIPES)])
-    sent = [
-        [fanout._send(node, own, NOBODY) for node, own in fanout._assign(slices, NOBODY).items()]
-        for _ in range(count)
-    ]
+    sent = [fanout._sender.send_all(fanout._assign(slices, NOBODY), NOBODY) for _ in range(count)]
     return sent, sent[0][0].pending.due - sent[0][0].began
 
 
 def test_a_rebuild_is_given_the_time_of_a_read_of_each_data_shard():
     ([plain],), usual_patience = asyncio.run(send_points(1))
     ([rebuild],), patience = asyncio.run(send_points(1, down=["n0"]))
-    assert round(rebuild.cost / plain.cost) == DATA
+    assert round(rebuild.costs[0] / plain.costs[0]) == DATA
     assert patience > 3 * usual_patience
 
 
 def test_a_slow_disk_is_gone_round_only_if_the_others_can_rebuild_its_shard():
     for down, is_asked in (["n1"], False), (["n1", "n2"], True):
         ([sent],), _ = asyncio.run(send_points(1, down, slow=["n0"]))
-        assert (sent.node.name == "n0") == is_asked
+        assert ([node.name for node in sent.parts] == ["n0"]) == is_asked
 
 
 def test_one_disk_rebuilds_all_of_a_point_and_the_disks_take_turns():
     sent, _ = asyncio.run(send_points(20, down=["n0"]))
-    calls = Counter(one.node.name for one in itertools.chain(*sent))
+    calls = Counter(node.name for one in itertools.chain(*sent) for node in one.parts)
     assert calls == {f"n{number}": 4 for number in range(1, 6)}

@@ -1,5 +1,7 @@
 """One node's disk, driven without a process or a clock."""
 
+import contextvars
+
 import numpy as np
 import pytest
 
@@ -8,12 +10,11 @@ from cubelake.config import Settings
 from cubelake.flow.disk_queue import DiskQueue
 from cubelake.model.slices import rows_of, table_of
 from cubelake.node import table
-from cubelake.node.calls import Read, Tiles
-from cubelake.node.reads.at_once import AtOnce, Progress
+from cubelake.node.calls import Read
+from cubelake.node.reads.cutting import Cutter, DiskSlices
 from cubelake.node.reads.reading import Reading
 from cubelake.node.storage.disk import Disk
 from cubelake.node.storage.removal import Remover
-from cubelake.transport import Reply
 from tests.kernel.fields import cut, decode_by_both, encode, patchwork, with_holes
 
 VOLUME = 7
@@ -71,10 +72,10 @@ class Bench:
         ranges = np.array(ranges)
         piece = np.array([VOLUME, column, first, count, stride, 0])
         call = Read("values", piece.tobytes(), ranges.tobytes(), request=request)
-        reply, start = read_alone(self.disk, call), Progress(Reply(Tiles([]), []), call.slices)
-        AtOnce(self.disk, DiskQueue(), None).on_thread(call, start)
-        short = start.reply
-        assert short.value == reply.value and short.buffers == reply.buffers
+        reply, part = read_alone(self.disk, call), DiskSlices(self.disk, DiskQueue(), call.slices)
+        short, left, _ = contextvars.copy_context().run(Cutter(in_turns=True).cut, call, [part])
+        assert short.value.tiles == reply.value.tiles and short.buffers == reply.buffers
+        assert left == [reply.value.lacking]
         values = np.full((count, int(np.diff(ranges).sum())), -1.0)
         expected = values.copy()
         for tile, body in zip(reply.value.tiles, reply.buffers, strict=True):

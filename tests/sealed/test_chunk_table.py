@@ -9,7 +9,7 @@ import pytest
 from cubelake import sealed
 from cubelake.kernel import layers, sheets
 from cubelake.kernel.chunk_table import SECTION_CHUNKS
-from cubelake.model.slices import expand, rows_of, slices_at
+from cubelake.model.slices import expand, rows_of
 from cubelake.node.calls import Read
 from cubelake.sealed.head import NOTE, Head, pieces_in
 from cubelake.sealed.write import planning, tiles
@@ -105,11 +105,8 @@ def test_only_a_read_of_other_shards_needs_the_head_in_the_file(site):
     site.check_values(addresses, own)
     assert not site.asked
 
-    slices = slices_at([(NUMBER, *address) for address in addresses]).tobytes()
     both = np.array([own, other])
-    assert not sheets.cut_at_once(
-        site.volumes, slices, both.tobytes(), 0, sheets.Reach(1 << 22, True, True)
-    ).spans
+    assert not site.cut(addresses, both).spans
     assert site.values(addresses, both) == {}
     assert site.served.absent[:, 3].sum() == len(addresses)
     left_to_others = sheets.Cutting(skipped_shards=0b1101)

@@ -1,19 +1,15 @@
 """An area's cold chunks are read past the page cache, until they are asked for a second time."""
 
-import asyncio
 import os
-from collections import Counter
 
 import numpy as np
 import pytest
 
 from cubelake import kernel, sealed
 from cubelake.bench.driving import page_cache
-from cubelake.flow.disk_queue import DiskQueue
-from cubelake.kernel import layers, sheets, tasks
+from cubelake.kernel import layers, sheets
 from cubelake.kernel.sheets import direct_counts
 from cubelake.model.slices import slices_at
-from cubelake.node.reads.native import Mailbox, NativeReads
 from cubelake.sealed.write import planning
 from tests.sealed import test_cubes
 from tests.sealed.test_damage import Repairing
@@ -77,78 +73,34 @@ def test_what_has_left_the_page_cache_must_be_asked_for_twice_again(site):
 
 
 def test_a_read_that_spares_the_page_cache_never_fills_it(site):
-    slices = slices_at([(NUMBER, *address) for address in site.fields]).tobytes()
-    ranges = np.array([20_000, 20_001]).tobytes()
     for spares in (True, True, True, False):
-        cut = sheets.cut_at_once(site.volumes, slices, ranges, 0, sheets.Reach(spares_cache=spares))
-        assert cut.is_cold and not cut.others
+        cut = site.cut(site.fields, [20_000, 20_001], spares_cache=spares)
+        assert cut.is_cold and not cut.disks[0][0]
         assert cut.has_filled == bool(cached_bytes(site)) == (not spares)
 
 
-def test_a_read_at_once_can_leave_out_the_fields_of_other_volumes(site):
-    slices = slices_at([*((NUMBER, *address) for address in site.fields), (NUMBER + 1, 0, 0)])
-    for _ in range(2):
-        site.check_values(list(site.fields), [25_000, 25_001])
-    asked = site.volumes, slices.tobytes(), np.array([25_000, 25_001]).tobytes(), 0
-    reach = sheets.Reach(1 << 22, all_or_none=True, only_cached=True)
-    assert sheets.cut_at_once(*asked, reach).gave_up
-    cut = sheets.cut_at_once(*asked, reach._replace(partly=True))
-    expected = np.array([field.values[25_000] for field in site.fields.values()])
-    assert not cut.gave_up and kernel.values_of(cut.tile).tobytes() == expected.tobytes()
-    assert cut.others.startswith(slices[-1].tobytes()) and len(cut.others) == 8 * sheets.PART_WIDTH
+def test_one_call_reads_several_disks_and_tells_what_each_has_left_and_done(site, tmp_path):
+    (folder := tmp_path / "other").mkdir()
+    empty_cache(other := Repairing(folder, site.fields, sealed.Code(1, 1)))
+    slices = slices_at([(volume, *at) for volume in (1, 2) for at in site.fields] + [(3, 0, 0)])
+    disks = [({1: site.volumes[NUMBER]}, slices[:1]), ({2: other.volumes[NUMBER]}, slices[1:])]
+    asked = tuple((volumes, own.tobytes()) for volumes, own in disks)
+    cells = np.array([25_000, 25_001]).tobytes()
+    cut = sheets.cut_disks(asked, cells, 0, spares_cache=True, in_turns=False)
+    expected = np.array([field.values[25_000] for field in site.fields.values()] * 2)
+    assert kernel.values_of(cut.tile).tobytes() == expected.tobytes()
+    assert [(left, fields, reads) for left, fields, _, reads in cut.disks] == [
+        (b"", 32, 1),
+        (slices[2].tobytes(), 32, 1),
+    ]
+    assert cut.disk_seconds > 0 and not cached_bytes(site) and not cached_bytes(other)
 
 
-def cut_as_tasks(site, cells, **reach):
-    slices = slices_at([(NUMBER, *address) for address in site.fields]).tobytes()
-    mailbox, cuts = tasks.new_mailbox(bell := os.eventfd(0)), {}
-    for cell in cells:
-        ranges, own = np.array([cell, cell + 1]).tobytes(), sheets.Reach(spares_cache=True, **reach)
-        sheets.begin_cut(site.volumes, slices, ranges, 0, own, b"", (mailbox, cell))
-    while len(cuts) < len(cells):
-        os.eventfd_read(bell)
-        cuts |= {cell: sheets.Cut(*cut) for (_, cell), cut, *_ in tasks.empty_mailbox(mailbox)}
-    return cuts
-
-
-def test_tasks_cut_cold_cells_unless_they_may_not_wait_or_read_so_much(site):
-    for reach in {"only_cached": True}, {"most_bytes": 100}:
-        assert cut_as_tasks(site, [50_000], **reach)[50_000].gave_up
-    for cell, cut in cut_as_tasks(site, range(30_000, 60_000, 301)).items():
-        expected = np.array([field.values[cell] for field in site.fields.values()])
-        assert cut.is_cold and kernel.values_of(cut.tile).tobytes() == expected.tobytes()
-    assert not cached_bytes(site)
-
-
-def test_reads_that_were_not_waited_for_spoil_no_later_ones(site):
-    """Nothing but the task keeps an abandoned read's arguments alive."""
-    native = NativeReads(Mailbox(), DiskQueue(), Counter())
-
-    def begin(cell):
-        slices = slices_at([(NUMBER, *address) for address in site.fields]).tobytes()
-        asked = site.volumes, slices, np.array([cell, cell + 1]).tobytes(), 0
-        return native.run(sheets.begin_cut, *asked, sheets.Reach(spares_cache=True), b"")
-
-    async def scene():
-        for cell in range(30_000, 60_000, 500):
-            empty_cache(site)
-            for abandoned in cell, cell - 30_000:
-                begin(abandoned).cancel()
-            cut = sheets.Cut(*await begin(cell - 30_000))
-            expected = np.array([field.values[cell - 30_000] for field in site.fields.values()])
-            assert kernel.values_of(cut.tile).tobytes() == expected.tobytes()
-            begin(cell + 250).cancel()
-            site.check_values(list(site.fields), [cell - 30_000, cell - 29_990])
-        while not np.isnan(native.oldest()):
-            await asyncio.sleep(0.01)
-
-    asyncio.run(scene())
-
-
-def test_a_task_wants_the_bytes_that_the_disk_does_not_give(site):
+def test_one_call_leaves_the_fields_that_the_disk_does_not_give(site):
     site.file.truncate(site.volumes[NUMBER].offset + site.length // 2)
     empty_cache(site)
-    cut = cut_as_tasks(site, [60_000])[60_000]
-    assert cut.wanted and cut.others and not cut.spans
+    cut = site.cut(site.fields, [60_000, 60_001])
+    assert cut.disks[0][0] and not cut.spans
 
 
 def test_what_the_page_cache_has_is_taken_from_it(site):

@@ -1,17 +1,15 @@
 """Each shard's node cuts its own cells, and the tiles join into what one node would give."""
 
-import os
-
 import numpy as np
 import pytest
 
 from cubelake import kernel, sealed
 from cubelake.kernel import sheets
-from cubelake.model.slices import rows_of, slices_at
+from cubelake.model.slices import COUNT, rows_of, table_of
 from cubelake.node.calls import Read
 from tests.kernel.fields import decoded
 from tests.sealed.test_exact import days
-from tests.sealed.volumes import NUMBER, Site
+from tests.sealed.volumes import Site
 
 RANGES = np.array([[3, 40], [700, 1650], [3000, 3072]])
 
@@ -60,53 +58,20 @@ def test_tiles_that_make_no_whole_are_refused(site):
         assert kernel.join_tiles(first + tiles[1:]) is None
 
 
-def at_once(site, addresses, ranges, most=1 << 22, skipped=0):
-    slices = slices_at([(NUMBER, *address) for address in addresses]).tobytes()
-    cut = sheets.cut_at_once(
-        site.volumes, slices, np.array(ranges).tobytes(), skipped, sheets.Reach(most, True, True)
-    )
-    return None if cut.others else cut.tile, cut.spans, cut.read_bytes
-
-
-def test_a_read_at_once_leaves_to_a_thread_what_is_large_or_elsewhere(site):
+def test_one_call_leaves_what_lies_elsewhere_and_reads_nothing_for_it(site):
     site.hold(0)
-    assert at_once(site, site.fields, [[5, 6]], most=1000) == (None, b"", 0)
-    assert at_once(site, site.fields, [[3000, 3001]]) == (None, b"", 0)
+    cut = site.cut(site.fields, [[3000, 3001]])
+    ((left, fields, read_bytes, _),) = cut.disks
+    assert table_of(left)[:, COUNT].sum() == len(site.fields)
+    assert not (cut.spans or fields or read_bytes)
 
 
 @pytest.mark.parametrize("steps", [range(300), range(70, 130)], ids=["chunks", "runs"])
-def test_a_read_at_once_gives_what_a_thread_would(site, steps):
+def test_one_call_gives_what_a_read_would(site, steps):
     site.hold(1)
     addresses, skipped = [(1, at) for at in steps], 0b1101
-    how = sheets.Cutting(skipped_shards=skipped)
-    served = site.serve(sealed.values, addresses, RANGES, how)
-    tile, spans, read_bytes = at_once(site, addresses, RANGES, skipped=skipped)
-    if tile is None and not any(map(shows_cache, site.volumes.values())):
-        pytest.skip("this file system cannot be asked without waiting")
-    ((expected_spans, [expected], _),) = served.parts
-    assert (bytes(tile), spans, read_bytes) == (bytes(expected), expected_spans, served.read_bytes)
-
-
-def test_a_read_at_once_asks_a_disk_no_more_after_its_first_miss(site):
-    """Each miss starts a read, which has had no turn."""
-    site.hold(0)
-    closed = sealed.Sealed(site.head, -1, 0, site.volumes[NUMBER].length)
-    slices = slices_at([(NUMBER, 1, 100)]).tobytes()
-    asked = [
-        sheets.cut_at_once(
-            {NUMBER: closed},
-            slices,
-            np.array([0, stop]).tobytes(),
-            0,
-            sheets.Reach(1 << 22, True, True),
-        )
-        for stop in (2000, 3072)
-    ]
-    assert asked[0][1:] == asked[1][1:] and not asked[0].spans and 0 < asked[0].read_bytes < 100
-
-
-def shows_cache(volume):
-    try:
-        return os.preadv(volume.fd, [bytearray(1)], volume.offset, os.RWF_NOWAIT)
-    except (OSError, AttributeError):
-        return False
+    served = site.serve(sealed.values, addresses, RANGES, sheets.Cutting(skipped_shards=skipped))
+    cut = site.cut(addresses, RANGES, skipped)
+    ((spans, [tile], _),) = served.parts
+    assert (bytes(cut.tile), cut.spans) == (bytes(tile), spans)
+    assert [own[:3] for own in cut.disks] == [(b"", len(steps), served.read_bytes)]

@@ -4,7 +4,7 @@ import numpy as np
 import xxhash
 
 from cubelake import grib, kernel, sealed
-from cubelake.kernel.sheets import Cutting
+from cubelake.kernel.sheets import Cutting, cut_disks
 from cubelake.model.slices import rows_of, slices_at
 from tests.kernel.fields import Field, Shelf, decode_by_both
 
@@ -59,11 +59,13 @@ class Site:
         if hasattr(self, "file"):
             self.file.close()
 
-    def hold(self, own):
+    def hold(self, own, apron=b""):
         self.file.seek(0)
-        self.file.write(b"label" + self.head + self.shards[own])
+        end = self.file.write(b"label" + self.head + self.shards[own])
+        self.file.write(b"sums" + apron)
         span = own * self.length, (own + 1) * self.length, 5 + len(self.head), self.length
-        volume = sealed.Sealed(self.head, self.file.fileno(), *span, follows_head=True)
+        where = {"follows_head": True, "apron": (end + 4, len(apron))}
+        volume = sealed.Sealed(self.head, self.file.fileno(), *span, **where)
         self.volumes = {NUMBER: volume}
 
     def fetch(self, wants):
@@ -79,6 +81,12 @@ class Site:
     def serve(self, read, addresses, *more):
         slices = slices_at([(NUMBER, *address) for address in addresses])
         return sealed.run(read(self.volumes, slices, *more), self.fetch)
+
+    def cut(self, addresses, ranges, skipped=0, spares_cache=True):
+        """As a node's one call does."""
+        slices = slices_at([(NUMBER, *address) for address in addresses]).tobytes()
+        asked = ((self.volumes, slices),), np.array(ranges, np.int64).tobytes(), skipped
+        return cut_disks(*asked, spares_cache=spares_cache, in_turns=False)
 
     def values(self, addresses, ranges, plane=0):
         """By row, for those that were served."""

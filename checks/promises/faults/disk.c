@@ -75,7 +75,7 @@ ssize_t preadv64v2(int fd, const struct iovec *to, int n, off64_t at, int flags)
     return fails(fd, 1) ? -1 : real(fd, to, n, at, flags);
 }
 
-/* Direct reads have no function of their own. Those of one call are all of one disk. */
+/* Direct reads have no function of their own. Those of one call may be of several disks. */
 long syscall(long number, ...) {
     static long (*real)(long, ...);
     if (!real) real = dlsym(RTLD_NEXT, "syscall");
@@ -84,6 +84,7 @@ long syscall(long number, ...) {
     va_start(given, number);
     for (int i = 0; i < 6; i++) a[i] = va_arg(given, long);
     va_end(given);
-    if (number == SYS_io_submit && fails((*(struct iocb **)a[2])->aio_fildes, 1)) return -1;
+    for (long i = 0; number == SYS_io_submit && i < a[1]; i++)
+        if (fails(((struct iocb **)a[2])[i]->aio_fildes, 1)) return -1;
     return real(number, a[0], a[1], a[2], a[3], a[4], a[5]);
 }

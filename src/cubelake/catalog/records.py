@@ -157,11 +157,18 @@ class Seal(Record):
     bytes: int
     cubes: bool = False
     depth: int = 0
+    ends: list[int] = []
 
     @classmethod
     def of(cls, info: ShardInfo) -> "Seal":
         contents = info.fields, info.bytes, info.cubes, info.depth
         return cls(info.stripe, info.volumes, info.cuts, info.length, info.mark, *contents)
+
+
+class NoteZones(Record):
+    """These stripes' shards have their aprons."""
+
+    zones: dict[int, tuple[list[int], list[int]]]  # the `cuts` and `ends` of each
 
 
 class Drop(Record):
@@ -789,6 +796,7 @@ AnyRecord = (
     | Place
     | BeginStripe
     | Seal
+    | NoteZones
     | Drop
     | Lengthen
     | StagePart

@@ -323,6 +323,7 @@ class Gateway:
             repeat(self.reader.cached.refresh, beat)
             repeat(self._janitor.trim_cached_copies, 10 * beat)
         repeat(self._janitor.rebalance, 4 * beat)
+        repeat(self._janitor.give_stripes_zones, 10 * beat, may_last=True)
         repeat(self._janitor.take_stock, settings.scrub_pause)
         repeat(
             lambda: reread_stored_fields(catalog, gateways, self.reader, self._upload_threads), beat

@@ -50,7 +50,6 @@ def extract(
     ranges: NDArray[np.int64],
     cells: int,
     words: bool,
-    address: object = None,
     /,
 ) -> tuple[bytes, int]: ...
 def series_tile(floats: Buffer, /) -> bytes: ...
@@ -91,7 +90,7 @@ def region_sums(
 ) -> None: ...
 
 _Take = Callable[[int], memoryview]
-_Outcome = tuple[memoryview | None, bytes, bytes, bytes, int, bool, bool, bool]
+_Outcome = tuple[memoryview | None, bytes, bytes, bytes, int]
 _Volumes = Mapping[int, object]
 
 def read_headers(*fields_status_and_headers: NDArray[Any]) -> None: ...
@@ -119,7 +118,7 @@ def toggle_groups(
 def open_volume(
     fd: int,
     seed: int,
-    span: tuple[int, int, int, int],
+    span: tuple[int, int, int, int, int, int],
     stretches: NDArray[np.void],
     sheets: NDArray[np.void],
     rows: NDArray[np.void],
@@ -139,20 +138,25 @@ def deal_slices(
 def locate(volumes: _Volumes, slices: NDArray[np.int64], plane: int, /) -> _Outcome: ...
 def sealed_tile(
     volumes: _Volumes,
-    slices: NDArray[np.int64] | bytes,
-    patches: NDArray[np.int64] | bytes,
-    ranges: NDArray[np.int64] | bytes,
-    how: tuple[int, bool, int, bool, int, bool, bool, bool, bool],
+    slices: NDArray[np.int64],
+    patches: NDArray[np.int64],
+    ranges: NDArray[np.int64],
+    how: tuple[int, bool, int, bool],
     take: _Take,
-    address: object = None,
     /,
-) -> Any: ...  # an _Outcome
-def read_shards(
-    handles: tuple[object, ...], ranges: bytes, out: memoryview, address: object, /
-) -> None: ...
+) -> _Outcome: ...
+def cut_disks(
+    disks: tuple[tuple[_Volumes, bytes], ...],
+    ranges: bytes,
+    skipped_shards: int,
+    spares_cache: bool,
+    in_turns: bool,
+    take: _Take,
+    /,
+) -> tuple[Any, ...]: ...
+def read_shards(handles: tuple[object, ...], ranges: bytes, out: memoryview, /) -> bool: ...
 def close_file(fd: int, /) -> None: ...
-def new_mailbox(bell: int, /) -> object: ...
-def empty_mailbox(mailbox: object, /) -> list[Any]: ...
+def close_files_elsewhere() -> None: ...
 def sealed_sums(
     volumes: _Volumes,
     slices: NDArray[np.int64],
@@ -177,7 +181,7 @@ def read_in_turns(take_turn: Callable[[int, int], object], shows_cache: bool, /)
 def recode_plain(
     row: bytes, plain: Buffer, count: int, last: bool, destination: NDArray[np.void], /
 ) -> bool: ...
-def belt_start(volume: object, sheet: int, tile: int, /) -> int: ...
+def belt_of(volume: object, sheet: int, tile: int, /) -> tuple[int, int]: ...
 def count_lost_pages() -> int: ...
 def count_direct_reads() -> tuple[int, int]: ...
 def read_ranges(ranges: NDArray[np.int64], out: memoryview, ahead: int, /) -> bool: ...

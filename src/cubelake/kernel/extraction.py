@@ -7,7 +7,6 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from cubelake.kernel import _native
-from cubelake.kernel.tasks import Address
 from cubelake.model.ranges import START, STOP, count_cells
 
 OK = 0
@@ -61,14 +60,6 @@ def extract(
     status = np.empty(fields.fds.size, np.uint8)
     tile, read_bytes = _native.extract(*fields, status, pairs, cells, words)
     return Extracted(tile, status, read_bytes)
-
-
-def begin_extract(
-    fields: StoredFields, ranges: ArrayLike, status: NDArray[np.uint8], address: Address
-) -> None:
-    """As a task, which fills `status`. Its outcome is the tile and the bytes read."""
-    pairs = checked_ranges(ranges)
-    _native.extract(*fields, status, pairs, count_cells(pairs), False, address)
 
 
 def checked_ranges(ranges: ArrayLike) -> NDArray[np.int64]:

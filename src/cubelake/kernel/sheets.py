@@ -10,7 +10,6 @@ from cubelake.host import buffers
 from cubelake.kernel import _native
 from cubelake.kernel.chunk_table import HeldChunks
 from cubelake.kernel.extraction import StoredFields
-from cubelake.kernel.tasks import Address
 from cubelake.kernel.tiles import room_for_floats
 from cubelake.model.arrays import Buffer, Ints
 
@@ -106,13 +105,12 @@ def write_plane(slab: Slab, integers: NDArray[np.uint32]) -> Chunks:
 def open_volume(
     fd: int,
     seed: int,
-    span: tuple[int, int, int, int],
+    span: tuple[int, int, int, int, int, int],
     tables: tuple[Records, Records, Records, NDArray[np.uint32]],
     chunks: HeldChunks,
 ) -> object:
-    """`span` is the body's part in the file (start, stop, offset), and any shard's length.
-
-    The result keeps `tables` and `chunks`.
+    """`span` is the body's part in the file (start, stop, offset), any shard's length, and the
+    offset and length of the file's apron. The result keeps `tables` and `chunks`.
     """
     return _native.open_volume(fd, seed, span, *tables, chunks)
 
@@ -130,7 +128,7 @@ class Outcome(NamedTuple):
 
 
 def _outcome(
-    tile: memoryview | None, spans: bytes, others: bytes, wanted: bytes, read_bytes: int, *_: bool
+    tile: memoryview | None, spans: bytes, others: bytes, wanted: bytes, read_bytes: int
 ) -> Outcome:
     return Outcome(tile, spans, _table(others, PART_WIDTH), _table(wanted, 4), read_bytes)
 
@@ -157,51 +155,35 @@ def cut_tile(
     """`patches` are ascending rows of volume, start, length and the address of those bytes."""
     own = _packed(slices), patches, _packed(ranges)
     take = room_for_floats if how.floats else buffers.take
-    return _outcome(*_native.sealed_tile(volumes, *own, (*how, *Reach()), take))
+    return _outcome(*_native.sealed_tile(volumes, *own, how, take))
 
 
 class Cut(NamedTuple):
-    """An Outcome without its arrays."""
-
     tile: memoryview
-    spans: bytes
-    others: bytes
-    wanted: bytes
-    read_bytes: int
+    spans: bytes  # as in an Outcome
+    # For each, the slices that it has left, in no order. Then the fields that it has served, the
+    # bytes that were read, and the reads that reached the disk.
+    disks: list[tuple[bytes, int, int, int]]
+    disk_seconds: float  # unless it took turns
     is_cold: bool  # The page cache lacked some bytes.
-    has_filled: bool = False  # It has been given some of those.
-    gave_up: bool = False  # on fields that are here
+    has_filled: bool  # It has been given some of those.
 
 
-class Reach(NamedTuple):
-    """How far a cut may go."""
-
-    most_bytes: int = 0  # If this is set, it gives up rather than read more.
-    all_or_none: bool = False  # It gives up unless each volume has all that is needed of it.
-    only_cached: bool = False  # It gives up rather than wait for a disk, or leave out a volume.
-    partly: bool = False  # Despite those two, it goes on without the fields of other files.
-    spares_cache: bool = False  # Not even a second read of a chunk fills the page cache.
-
-
-def cut_at_once(
-    volumes: Mapping[int, OpenBody], slices: bytes, ranges: bytes, skipped_shards: int, reach: Reach
-) -> Cut:
-    how = 0, False, skipped_shards, False, *reach
-    return Cut._make(_native.sealed_tile(volumes, slices, b"", ranges, how, buffers.take))
-
-
-def begin_cut(
-    volumes: Mapping[int, OpenBody],
-    slices: bytes,
+def cut_disks(
+    disks: tuple[tuple[Mapping[int, OpenBody], bytes], ...],
     ranges: bytes,
     skipped_shards: int,
-    reach: Reach,
-    patches: bytes,
-    address: Address,
-) -> None:
-    """A task, whose outcome makes a Cut. `patches` are as in `cut_tile`."""
-    how = 0, False, skipped_shards, False, *reach
-    _native.sealed_tile(volumes, slices, patches, ranges, how, buffers.take, address)
+    *,
+    spares_cache: bool,
+    in_turns: bool,
+) -> Cut:
+    """One tile from each disk's volumes and slices. The disks are all given their reads at once.
+
+    It leaves whatever is absent, damaged, or in part in another shard. With `spares_cache`, not
+    even a second read of a chunk fills the page cache.
+    """
+    how = skipped_shards, spares_cache, in_turns
+    return Cut._make(_native.cut_disks(disks, ranges, *how, buffers.take))
 
 
 def sum_regions(
@@ -241,9 +223,9 @@ def recode_plain(row: np.void, plain: Buffer, count: int, to: Records, *, last: 
     return _native.recode_plain(row.tobytes(), plain, count, last, to)
 
 
-def belt_start(volume: OpenBody, sheet: int, tile: int) -> int:
-    """The first cell of the belt that has this tile, which must be one of that sheet of cubes."""
-    return _native.belt_start(volume.handle, sheet, tile)
+def belt_of(volume: OpenBody, sheet: int, tile: int) -> tuple[int, int]:
+    """The range of cells of the belt that has this tile, which must be of that sheet of cubes."""
+    return _native.belt_of(volume.handle, sheet, tile)
 
 
 def _packed(table: Ints) -> Ints:
@@ -274,14 +256,12 @@ def read_ranges(
     return out
 
 
-def begin_ranges(
-    shards: Sequence[OpenBody], ranges: bytes, out: memoryview, address: Address
-) -> None:
-    """A task, whose outcome is whether `out` is filled. What the page cache lacks is read past it.
+def read_shards(shards: Sequence[OpenBody], ranges: bytes, out: memoryview) -> bool:
+    """Whether `out` could be filled. What the page cache lacks is read past it.
 
     `ranges` are rows of stripe, offset and length, each in its own shard.
     """
-    _native.read_shards(tuple([shard.handle for shard in shards]), ranges, out, address)
+    return _native.read_shards(tuple([shard.handle for shard in shards]), ranges, out)
 
 
 def direct_counts() -> dict[str, int]:

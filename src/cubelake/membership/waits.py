@@ -41,11 +41,13 @@ class Site(Protocol):
 
 @dataclass(slots=True, eq=False)
 class Pending:
-    """A read that one disk has been sent."""
+    """A read that some disks of one machine have been sent."""
 
-    disk: NodeLink
+    machine: str
+    disks: Collection[NodeLink]
     due: float  # when a healthy disk would have answered it
     is_bulk: bool  # Small reads pass such ones, and so are not judged by them.
+    may_gather: bool = False  # It may wait for other disks' bytes.
     analyst: str | None = None  # if it counts towards the machine's load
 
 
@@ -81,22 +83,24 @@ class Waits:
             machine.load.fewest = self._fewest
 
     def begin(self, read: Pending) -> None:
-        machine = self._machines[read.disk.section.name]
+        machine = self._machines[read.machine]
         machine.reads[read] = None
         if read.analyst is not None:
             machine.load.enter(read.analyst)
 
     def end(self, read: Pending, answered: float | None) -> None:
         """`answered` is when it was, less its waits for other disks. None if it never was."""
-        machine = self._machines[name := read.disk.section.name]
+        machine = self._machines[read.machine]
         del machine.reads[read]
         if read.analyst is not None:
             machine.load.leave(read.analyst, served=answered is not None)
         if answered is None:
             return
-        self._resting.pop(read.disk, None)
+        for disk in read.disks if self._resting else ():
+            self._resting.pop(disk, None)
         if not read.is_bulk:
-            for recent in self._recent[name], self._recent[read.disk]:
+            of_disk = [self._recent[disk] for disk in read.disks if len(read.disks) == 1]
+            for recent in self._recent[read.machine], *of_disk:
                 before = recent.at(now := runtime().monotonic())
                 recent.set(before + WEIGHT * (max(0.0, answered - read.due) - before), now)
 
@@ -135,11 +139,12 @@ class Waits:
     def stuck(self, read: Pending) -> list[NodeLink]:
         """The disks that it is better not to wait for any longer: its own, or its helpers'."""
         limit, waits, _ = self.verdict(bulk=read.is_bulk)
-        awaited, named = self._machines[read.disk.section.name].awaited, self._site.by_addressee()
-        helpers = [named.get(one.helper) for one in awaited if one.disk == read.disk.source.name]
+        awaited, named = self._machines[read.machine].awaited, self._site.by_addressee()
+        own = {disk.source.name for disk in read.disks if read.may_gather}
+        helpers = [named.get(one.helper) for one in awaited if one.disk in own]
         return [
             disk
-            for disk in (read.disk, *helpers)
+            for disk in (*read.disks, *helpers)
             if disk and (not disk.up or waits.get(disk, 0.0) > STUCK * limit)
         ]
 
@@ -208,4 +213,5 @@ class Waits:
                     yield helper, one.late
             for read in machine.reads:
                 if (bulk or not read.is_bulk) and read.due < machine.heard:
-                    yield read.disk, machine.heard - read.due - excused[read.disk.source.name]
+                    for disk in read.disks:
+                        yield disk, machine.heard - read.due - excused[disk.source.name]

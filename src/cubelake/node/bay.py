@@ -144,12 +144,14 @@ class Bay:
         self.service, handlers = service, service.handlers()
         for addressee in (self.section.name, service.addressee):
             self._server.serve(addressee, handlers)
+        self._commons.reads.disks[service.addressee] = service.reads
         service.background.spawn(service.look_after_disk())
         log.info("serving %d volumes", len(service.disk.numbers()))
         why = await self._until_changed(section, service)
         self.service = None
         self._note_trouble(why)
         self._server.stop_serving(service.addressee, why)
+        del self._commons.reads.disks[service.addressee]
         service.stop()
         anchor.cut()
         await asyncio.wait([self._leave(self._let_go(service))], timeout=CLOSE_WAIT)

@@ -148,6 +148,14 @@ class Tile(msgspec.Struct, array_like=True):
     lengths: bytes = b""  # of each message, where whole messages were asked for
 
 
+class Leftover(NamedTuple):
+    """Slices of a part of a ReadDisks, for which its disk is to be sent a Read."""
+
+    part: int
+    slices: bytes
+    ticket: int  # for `Read.resumes`, if the disk is still at work on them
+
+
 class Tiles(msgspec.Struct, array_like=True):
     """The body is the tiles, end to end."""
 
@@ -157,6 +165,7 @@ class Tiles(msgspec.Struct, array_like=True):
     unsure: bool = False  # Another node did not answer, so what is lacking need not be lost.
     short: list[int] = []  # stripes whose shards that are up were all checked, and fell short
     spent: Spent = msgspec.field(default_factory=Spent)
+    left: list[Leftover] = []
 
 
 class Read(Call[Tiles]):
@@ -166,8 +175,6 @@ class Read(Call[Tiles]):
     request: str = ""
     bulk: bool = False  # part of a large answer, which small reads must not wait behind
     reduce: Job | None = None  # Each tile is then partial results, which `spans` describes.
-    weights: bytes = b""  # Unused, like `cuts`. Reads from gateways yet to be upgraded name both.
-    cuts: bytes = b""
     verify: bool = False  # give a digest only of a message that has just been read and matches it
     holders: bytes = b""  # a list of Holders, for the volumes that are stripes
     grid_cells: int = 0  # of the whole grid. With `ranges`, it tells a gateway which shard to ask.
@@ -175,6 +182,7 @@ class Read(Call[Tiles]):
     newest_tiles: int = FIRST_TILES  # The encoding. An older node sends an older one.
     analyst: str = ""  # whose share of the disk it uses.
     screened: bool = False  # The site has no field from before format 5: see reads/screening.py.
+    resumes: int = 0  # the ticket of a Leftover with just these slices
 
     @property
     def is_bulk(self) -> bool:
@@ -200,6 +208,22 @@ class Awaited(msgspec.Struct, array_like=True):
 
 class ListWaits(Call[list[Awaited]]):
     """Of all the node's disks. Its reply needs no disk, and so shows that the node is running."""
+
+
+class Part(NamedTuple):
+    disk: str  # its addressee
+    slices: bytes
+
+
+class ReadDisks(Call[Tiles]):
+    """Values from several of a node's disks, as far as each holds them whole and sound.
+
+    No other machine is asked, and nothing is `lacking`: the rest is `left`.
+    """
+
+    read: Read  # without slices or holders
+    parts: list[Part]
+    hold: float  # seconds for which the reply waits for a disk, or twice that if it is a quick one
 
 
 class Fetch(Call[bytes]):
@@ -469,6 +493,17 @@ class FillShard(Call[int]):
     stripe: int
     entry: int  # of the catalog. An older Delete is ignored from now on.
     index: int
+    mark: int
+    holders: Holders
+
+
+Zones = tuple[list[int], list[int]]  # the starts and ends of sealed/zones.py
+
+
+class FitApron(Call[Zones]):
+    """Give the shard its apron, unless it has it or needs none."""
+
+    stripe: int
     mark: int
     holders: Holders
 

@@ -14,8 +14,9 @@ from cubelake.config import LakeConfig, NodeConfig, load_config
 from cubelake.errors import BadRequest
 from cubelake.flow.threads import Threads
 from cubelake.host.process import Background, halt, log_as, until_stopped
+from cubelake.kernel.files import close_files_elsewhere
 from cubelake.node.bay import LOOK_EVERY, OPENING, UNLISTED, Bay
-from cubelake.node.calls import DisksReport, PulseDisks, Vitals, all_disks_of
+from cubelake.node.calls import DisksReport, PulseDisks, ReadDisks, Vitals, all_disks_of
 from cubelake.node.service import FOR_NODES, Commons, DiskService
 from cubelake.node.storage.sharing import ThreadsOfTheDisk
 from cubelake.runtime import runtime
@@ -37,7 +38,9 @@ class Node:
         self.server = Server(
             section.name, commons.credentials, {}, for_nodes=FOR_NODES, admit_guest=self._admit
         )
-        self.server.serve(all_disks_of(section.name), {PulseDisks: self._pulse})
+        self.server.serve(
+            all_disks_of(section.name), {PulseDisks: self._pulse, ReadDisks: commons.reads.handle}
+        )
         if section.disks:
             self.server.stop_serving(section.name, JOINED)
         self._bays = {d.name: Bay(commons, d, self.server, strict) for d in section.all_disks()}
@@ -134,6 +137,8 @@ async def serve(config_path: Path, name: str, *, strict: bool = False) -> None:
     address = tls.listen_address(config, section)
     node = Node(config, section, strict)
     asyncio.get_running_loop().set_default_executor(ThreadsOfTheDisk())
+    if runtime().shows_cache:  # A simulation must not have threads of the kernel's.
+        close_files_elsewhere()
     # The loop takes the GIL back several times for each read, and waits this long for it each time.
     sys.setswitchinterval(SWITCH_INTERVAL)
     gc.freeze()  # before any disk is open, since one that is replaced must be collected

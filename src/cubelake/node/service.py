@@ -2,7 +2,8 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+import contextvars
+from collections.abc import Callable, Coroutine
 from concurrent.futures import Executor
 from functools import partial
 from pathlib import Path
@@ -26,13 +27,13 @@ from cubelake.node.copies.memory import FieldMemory
 from cubelake.node.copies.repairing import CopyRepairer, restore, serve_fetch
 from cubelake.node.journal import CHECKPOINT, ENTRY, Journal
 from cubelake.node.reads.counting import CpuCounter
-from cubelake.node.reads.native import Mailbox, NativeReads
+from cubelake.node.reads.machine import MachineReads
 from cubelake.node.reads.serving import DiskReads, Pools
+from cubelake.node.shards.aprons import Aprons
 from cubelake.node.shards.awaiting import Awaiting
 from cubelake.node.shards.building import Builder
 from cubelake.node.shards.gathering import Gatherer, Peers
 from cubelake.node.shards.layers import LayerDecoder
-from cubelake.node.shards.lending import Lender
 from cubelake.node.shards.memory import SealingMemory
 from cubelake.node.shards.reading import drive, fetch_sealed
 from cubelake.node.shards.repairing import ShardRepairer
@@ -85,7 +86,7 @@ class Commons:
         self.connections = Connections(self.credentials)
         self.deposit_memory, self.shared_work = DepositMemory(), SharedWork()
         self.awaiting = Awaiting()
-        self.budgets, self.mailbox = Budgets.of(config, section), Mailbox()
+        self.budgets, self.reads = Budgets.of(config, section), MachineReads(self.settings.threads)
         self.sealing_memory = SealingMemory(self.budgets.sealing)
         self.field_memory = FieldMemory(self.budgets.open_steps, config.settings.piece_scale)
 
@@ -136,21 +137,20 @@ class DiskService:
         self.addressee = calls.addressee(section.name, self.label.serial)
         self._cpu = CpuCounter(self.disk.counters)
         self.shards = ShardStore(self.disk)
-        native = NativeReads(commons.mailbox, self._disk_queue, self.disk.counters)
-        watchdog.follow("read", READ_SILENCES * silence, native.oldest)
-        self._lender = Lender(self.disk, native, self._read_shards)
         self._peers = Peers(
             commons.connections,
             self.addressee,
-            self._lender.lend,
+            self._read_shards,
             lambda: self.disk.format,
             commons.shared_work,
             commons.awaiting,
         )
         self.take_share()
         self._layers = LayerDecoder(self.disk, self._peers, self._reducers, threads)
-        pools = Pools(self._readers, self._bulk_readers, self._reducers, native)
-        self._reads = DiskReads(self.disk, self.context, self._peers, pools, self._layers.collect)
+        pools = Pools(self._readers, self._bulk_readers, self._reducers)
+        self._aprons = Aprons(self.disk, self._peers, self._in_background)
+        parts = self._peers, pools, self._layers.collect, self._aprons
+        self.reads = DiskReads(self.disk, self.context, *parts)
         self.deposits = Deposits(commons.deposit_memory, self._peers, threads)
         put_own = threaded(self._put_shard, None)
         self._builder = Builder(self.disk, self._peers, put_own, commons.sealing_memory, settings)
@@ -194,11 +194,12 @@ class DiskService:
             calls.BuildStripe: lambda call, _: self._builder.build(call),
             calls.PutShard: threaded(self._put_shard, None),
             calls.FinishShard: lambda call, head: self._shard_repairer.finish(call.info, head),
-            calls.ReadShards: lambda call, _: self._lender.lend(call),
+            calls.ReadShards: lambda call, _: self._read_shards(call),
             calls.DecodeWindow: lambda call, _: self._layers.serve(call),
             calls.FetchHead: threaded(self._fetch_head, None),
             calls.InspectShard: self._inspect_shard,
             calls.FillShard: self._fill_shard,
+            calls.FitApron: lambda call, _: self._aprons.fit(call),
             calls.Fill: self._fill,
             calls.Verify: lambda call, _: self.copy_repairer.verify(call),
             calls.Cleanup: threaded(self._cleanup, None),
@@ -218,8 +219,9 @@ class DiskService:
         handlers |= {kind: self.watchdog.guard(handlers[kind]) for kind in guarded}
         handlers = {kind: self.context.around(handler) for kind, handler in handlers.items()}
         return handlers | {
-            calls.Read: self._reads.handle,
             calls.ListWaits: self._peers.awaiting.tell,
+            calls.Read: self.reads.handle,
+            calls.ReadDisks: self._commons.reads.handle,
         }
 
     async def look_after_disk(self) -> None:
@@ -232,6 +234,12 @@ class DiskService:
         self.background.repeat(self.probe_disk, PROBE_PAUSE)
         self.background.repeat(partial(load_followed, self.disk), LOAD_EVERY)
         self.background.repeat(partial(age_followed, self.disk), AGE_EVERY)
+
+    def _in_background(self, work: Coroutine[None, None, None]) -> None:
+        """As upkeep, though a user's call asks for it."""
+        context = contextvars.copy_context()
+        context.run(self.context.enter)
+        context.run(self.background.spawn, work)
 
     async def probe_disk(self) -> None:
         await asyncio.to_thread(self._probe)
@@ -408,7 +416,9 @@ class DiskService:
 
     async def _fill_shard(self, call: calls.FillShard, body: memoryview) -> int:
         await self._keep(call.stripe, call.entry)
-        return await self._shard_repairer.fill(call)
+        if not (damaged := await self._shard_repairer.fill(call)):
+            await self._aprons.try_to_fit(call.stripe, call.mark, call.holders)
+        return damaged
 
     async def _keep(self, number: int, entry: int) -> None:
         self.remover.held.discard(number)  # It is wanted here after all.

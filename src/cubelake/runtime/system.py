@@ -2,6 +2,7 @@
 
 import asyncio
 import fcntl
+import math
 import os
 import shutil
 import socket
@@ -85,6 +86,19 @@ class Runtime:
         """Reads the processor time of the calling thread, from any thread, while that one lives."""
         clock = time.pthread_getcpuclockid(threading.get_ident())
         return lambda: time.clock_gettime(clock)
+
+    def thread_progress(self) -> Callable[[], float]:
+        """As `thread_clock`, but it reads NaN while the thread runs or waits for a processor."""
+        clock, number = self.thread_clock(), threading.get_native_id()
+
+        def read() -> float:
+            with suppress(OSError):
+                status = Path(f"/proc/self/task/{number}/stat").read_bytes()
+                if status.rpartition(b")")[2].startswith(b" R"):
+                    return math.nan
+            return clock()
+
+        return read
 
     # Threads
 

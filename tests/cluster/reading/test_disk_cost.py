@@ -104,7 +104,7 @@ def test_batches_that_wait_for_disks_hold_up_no_others_and_say_how_long_they_wai
         reads = SiteReads("orca", SiteConfig(gateways=[], nodes=[]), None, None, Settings(), None)
         all_began = asyncio.Barrier(count)
 
-        async def read_slowly(snapshot, number):
+        async def read_slowly(snapshot, number, watch):
             await all_began.wait()
             return Batch()
 

@@ -177,7 +177,9 @@ def test_every_copy_of_a_hot_series_serves_it():
     [first] = site.route(numbers)
     first.reading = 0.02
     [second] = site.route(numbers)
-    site.nodes.waits.begin(late := Pending(second, runtime().monotonic() - 1.0, is_bulk=False))
+    site.nodes.waits.begin(
+        late := Pending(second.section.name, [second], runtime().monotonic() - 1.0, is_bulk=False)
+    )
     site.nodes.waits.end(late, runtime().monotonic())
     [third] = site.route(numbers)
     assert len({first, second, third}) == 3

@@ -93,6 +93,8 @@ def apply(state: State, record: r.AnyRecord) -> int:
             return stripes.begin(state, record)
         case r.Seal():
             return stripes.seal(state, record)
+        case r.NoteZones():
+            stripes.note_zones(state, record)
         case r.Drop():
             return volumes.drop(state, record.volume)
         case r.Abandon():

@@ -44,11 +44,20 @@ def seal(state: State, record: r.Seal) -> bool:
         mark=record.mark,
         cubes=record.cubes,
         depth=record.depth,
+        ends=tuple(record.ends),
     )
     sealed = replace(draft, stripe=stripe, fields=record.fields, bytes=record.bytes)
     state.put_volume(record.stripe, sealed)
     state.note_shrunk([record.stripe] * (0 in slots))
     return True
+
+
+def note_zones(state: State, record: r.NoteZones) -> None:
+    for number, (cuts, ends) in record.zones.items():
+        volume = state.tables.volumes.get(number)
+        if volume and volume.stripe and len(volume.stripe.cuts) == len(cuts) == len(ends):
+            stripe = replace(volume.stripe, cuts=tuple(cuts), ends=tuple(ends))
+            state.put_volume(number, replace(volume, stripe=stripe))
 
 
 def leave(state: State, volume: Volume, successor: int = 0) -> None:

@@ -18,6 +18,8 @@ class Stripe(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unkn
     successors: tuple[int, ...] = ()  # the stripes that volumes have left it for
     cubes: bool = False  # These two are as in its shards' ShardInfo.
     depth: int = 0
+    # For each cut, where the shards before it end: see sealed/zones.py. Empty until that is known.
+    ends: tuple[int, ...] = ()
 
 
 class Volume(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):

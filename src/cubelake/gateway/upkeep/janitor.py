@@ -27,6 +27,7 @@ from cubelake.gateway.upkeep.repair import Repairer
 from cubelake.gateway.upkeep.scheduler import Scheduler
 from cubelake.gateway.upkeep.sealing import balance
 from cubelake.gateway.upkeep.sealing.sealer import Sealer
+from cubelake.gateway.upkeep.sealing.zoning import Zoning
 from cubelake.gateway.upkeep.standings import Standings
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.host.process import Background, Pacer
@@ -69,6 +70,7 @@ class Janitor:
             catalog, nodes, gateways, locator, reader, requests, scheduler, strays
         )
         self._crowding = CrowdingSearch(nodes, locator, self.repairer, background)
+        self._zoning = Zoning(catalog, nodes, locator)
         self._view: View | None = None
         self._standings = Standings(nodes)
         self._unasked: set[str] = set()  # disks whose nodes have not said what they need
@@ -154,6 +156,10 @@ class Janitor:
             await self._caching.trim()
         else:
             self._caching.stand_down()
+
+    async def give_stripes_zones(self) -> None:
+        if self._view:
+            await self._zoning.catch_up()
 
     async def checkpoint(self) -> None:
         if self._view:

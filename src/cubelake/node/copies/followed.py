@@ -52,7 +52,7 @@ class FollowedFields:
         """As `kernel.extract`. A field is given as damaged only if it is so on the disk."""
         stored = on_disk._replace(fds=on_disk.fds.copy(), offsets=on_disk.offsets.copy())
         ranges = as_ranges(call.ranges)
-        loan = self.redirect(volumes, entries, stored, call.request)
+        loan = self._redirect(volumes, entries, stored, call.request)
         result = kernel.extract(*stored, ranges)
         if not loan.slots:
             return result
@@ -64,27 +64,18 @@ class FollowedFields:
         self._counters["fields_from_memory"] += int(np.count_nonzero(loan.which))
         return result
 
-    def redirect(
-        self,
-        volumes: Ints,
-        entries: Ints,
-        stored: StoredFields,
-        request: str,
-        *,
-        needs_all: bool = False,
-    ) -> Loan:
+    def _redirect(self, volumes: Ints, entries: Ints, stored: StoredFields, request: str) -> Loan:
         """Points `stored` at memory for the fields that are there, and counts a cut of each.
 
         A request counts once, in however many parts it cuts a field, so a scan follows nothing.
         The entries come from the disk's tables, and memory serves only one that is the same in
-        every column, the digest included. With `needs_all`, nothing counts unless all are there.
+        every column, the digest included.
         """
         user, loan = disk_user.get(), Loan(np.zeros(len(entries), bool), [])
         seeks = user is not None and user.queue.seconds_a_read > SLOW_READ
         if not (seeks or self._demands):
             return loan
         with self._memory.lock:
-            asked = []
             for number in sorted(set(volumes.tolist())):
                 if seeks and self._is_on and number not in self._demands:
                     self._demands[number] = Demand(self._counters)
@@ -92,14 +83,12 @@ class FollowedFields:
                 if demand := self._demands.get(number):
                     own = np.flatnonzero(volumes == number)
                     rows = demand.rows_of(wanted := entries[own])
-                    asked.append((demand, rows))
+                    demand.count(rows, request)
                     held = (demand.fds[rows] >= 0) & (demand.entries[rows] == wanted).all(axis=1)
                     own, rows = own[held], rows[held]
                     stored.fds[own], stored.offsets[own] = demand.fds[rows], 0
                     loan.which[own] = True
                     loan.slots.append(demand.slots[rows])
-            for demand, rows in asked if not needs_all or loan.which.all() else ():
-                demand.count(rows, request)
         return loan
 
     def appended(

@@ -5,7 +5,6 @@ import io
 import os
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
 
 import numpy as np
 
@@ -71,16 +70,6 @@ class VolumeCopy:
     def entries_at(self, column: int, first: int, count: int, stride: int) -> Ints:
         with self._lock:
             return self._table.entries_at(column, first, count, stride).copy()
-
-    def entries_at_once(self, column: int, first: int, count: int, stride: int) -> Ints | None:
-        """None if that would mean waiting, perhaps for a write to a disk that hangs."""
-        lock: Any = self._lock
-        if not lock.acquire(blocking=False):
-            return None
-        try:
-            return self._table.entries_at(column, first, count, stride).copy()
-        finally:
-            lock.release()
 
     def entries(self) -> Ints:
         with self._lock:

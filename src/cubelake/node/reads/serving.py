@@ -1,23 +1,25 @@
-"""Answers one disk's Read calls, each in the shortest way that will do."""
+"""Answers one disk's Read calls, which may need other nodes' shards, and cuts its own parts."""
 
+import asyncio
 import contextlib
 import logging
-from functools import partial
 from operator import attrgetter
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from cubelake.flow.disk_queue import SLOW_READ
 from cubelake.flow.spent import Spent, spending
+from cubelake.flow.tasks import abandon
 from cubelake.flow.threads import Threads
 from cubelake.model.slices import COUNT, table_of
 from cubelake.node.calls import Read, Tiles
-from cubelake.node.reads.at_once import AtOnce, Progress, joined, plain_cells
 from cubelake.node.reads.counting import CpuCounter
-from cubelake.node.reads.native import NativeReads
+from cubelake.node.reads.cutting import Cut, Cutter, DiskSlices, extend
 from cubelake.node.reads.reading import Reading
 from cubelake.node.reads.reducing import Reducing
 from cubelake.node.reads.screening import Screen
+from cubelake.node.shards.aprons import Aprons
 from cubelake.node.shards.gathering import Gatherer, Peers
 from cubelake.node.shards.reading import Collect, drive
 from cubelake.node.storage.disk import Disk
@@ -28,77 +30,116 @@ from cubelake.transport.bundles import is_bundled
 from cubelake.transport.tracing import traced
 
 log = logging.getLogger(__name__)
-SLOW_READ = 0.25  # seconds, from which a read is logged
+SLOW_CALL = 0.25  # seconds, from which a read is logged
+KEPT_FOR = 2.0  # seconds for which a late cut waits for the Read that takes it over
 
 
 class Pools(NamedTuple):
     small: Threads
     bulk: Threads
     reducing: Threads
-    native: NativeReads
 
 
 class DiskReads:
     def __init__(
-        self, disk: Disk, context: DiskContext, peers: Peers, pools: Pools, collect: Collect
+        self,
+        disk: Disk,
+        context: DiskContext,
+        peers: Peers,
+        pools: Pools,
+        collect: Collect,
+        aprons: Aprons,
     ) -> None:
-        self._disk, self._peers, self._pools, self._collect = disk, peers, pools, collect
-        self._at_once, self._screen = AtOnce(disk, context.queue, pools.native), Screen(disk)
-        self._cpu = CpuCounter(disk.counters)
-        self.handle = context.around(traced(self._read, attrgetter("request"), SLOW_READ))
+        self.disk, self.queue = disk, context.queue
+        # A cut that it shared with other disks, unless it has since shown that it is not to blame.
+        self.stuck: asyncio.Future[Cut] | None = None
+        self._context, self._peers, self._pools, self._collect = context, peers, pools, collect
+        self._cutter, self._screen = Cutter(in_turns=True), Screen(disk)
+        self._cpu, self._aprons = CpuCounter(disk.counters), aprons
+        self._late: dict[int, asyncio.Future[Cut]] = {}  # by ticket
+        self.handle = context.around(traced(self._read, attrgetter("request"), SLOW_CALL))
+
+    def may_cut(self, call: Read, slices: bytes) -> bool:
+        return call.screened or not self._screen.is_needed(replace(call, slices=slices))
+
+    def is_quick(self) -> bool:
+        """Whether it may be read with others, and out of turn."""
+        if self.stuck and self.stuck.done():
+            self.stuck = None
+        return not (self.stuck or self.queue.is_paced) and self.queue.seconds_a_read < 2 * SLOW_READ
+
+    def cut_alone(self, call: Read, slices: bytes, due_in: float) -> asyncio.Future[Cut]:
+        async def cut() -> Cut:
+            self._context.enter(call)
+            began, parts = runtime().monotonic(), [DiskSlices(self.disk, self.queue, slices)]
+            with self._as_a_user(call):
+                done = await self._pool_for(call).run(self._cutter.cut, call, parts)
+            if done.was_cold and runtime().monotonic() < began + due_in:
+                self.stuck = None
+            return done
+
+        return asyncio.create_task(cut())
+
+    def keep(self, late: asyncio.Future[Cut]) -> int:
+        """Returns a ticket for it, so that the gateway's next call loses no place in the queue."""
+
+        def drop() -> None:
+            abandon(filter(None, [self._late.pop(ticket, None)]))
+
+        self._late[ticket := runtime().random.getrandbits(62) + 1] = late
+        asyncio.get_running_loop().call_later(KEPT_FOR, drop)
+        return ticket
+
+    def count_read(self, *, is_bundled: bool) -> None:
+        self.disk.counters["reads"] += 1
+        if is_bundled:
+            self.disk.counters["bundled_reads"] += 1
 
     async def _read(self, call: Read, body: memoryview) -> Reply[Tiles]:
         spending.set(spent := Spent())
-        began = runtime().monotonic()
-        reply = await self._screen_and_cut(call)
+        began, cut = runtime().monotonic(), None
+        if late := self._late.pop(call.resumes, None):
+            cut, (rest,), _ = await late
+            call = replace(call, slices=rest)
+        reply = await self._screen_and_read(call) if call.slices else Reply(Tiles([]), [])
+        if cut:
+            extend(reply, cut)
+        else:
+            self.count_read(is_bundled=is_bundled.get())
         reply.value.spent, spent.inside = spent, runtime().monotonic() - began
         return reply
 
-    async def _screen_and_cut(self, call: Read) -> Reply[Tiles]:
+    async def _screen_and_read(self, call: Read) -> Reply[Tiles]:
         if not self._screen.is_needed(call):
-            return await self._cut(call)
+            return await self._read_screened(call)
         gatherer = Gatherer(self._peers, call.holders, bulk=call.is_bulk)
         passed, unread = await drive(self._screen.steps(call), self._pool_for(call), gatherer)
-        reply = await self._cut(replace(call, slices=passed)) if passed else Reply(Tiles([]), [])
+        rest = replace(call, slices=passed)
+        reply = await self._read_screened(rest) if passed else Reply(Tiles([]), [])
         if unread:
             reply.value.lacking += unread
             reply.value.unsure |= gatherer.unreached
         return reply
 
-    async def _cut(self, call: Read) -> Reply[Tiles]:
-        cells, gatherer = plain_cells(call), Gatherer(self._peers, call.holders, bulk=call.is_bulk)
-        progress = Progress(Reply(Tiles([]), []), call.slices, not cells)
-        if cells:
-            await self._at_once.natively(call, cells, progress, gatherer)
-        if progress.rest:
-            with contextlib.nullcontext() if call.bulk else self._peers.readers.taken():
-                await self._cut_on_threads(call, progress, gatherer)
-        self._disk.counters["reads"] += 1
-        if is_bundled.get():
-            self._disk.counters["bundled_reads"] += 1
-        return progress.reply
-
-    async def _cut_on_threads(self, call: Read, progress: Progress, gatherer: Gatherer) -> None:
-        self._disk.counters["reads_on_threads"] += 1
-        if not progress.is_stuck:
-            cut = partial(self._at_once.on_thread, call, progress)
-            await self._pool_for(call).submit(self._cpu.count, cut)
-        if progress.rest:
-            rest = await self._read_long_way(replace(call, slices=progress.rest), gatherer)
-            progress.reply = joined(progress.reply, rest)
-        if lacking := progress.reply.value.lacking:
+    async def _read_screened(self, call: Read) -> Reply[Tiles]:
+        gatherer = Gatherer(self._peers, call.holders, bulk=call.is_bulk)
+        steps = (Reducing if call.reduce else Reading)(self.disk, call).steps()
+        pool = self._pools.reducing if call.reduce else self._pool_for(call)
+        with self._as_a_user(call):
+            note = self._aprons.note if call.want == "values" else None
+            reply = await drive(self._cpu.count_steps(steps), pool, gatherer, self._collect, note)
+        reply.value.unsure, reply.value.short = gatherer.unreached, sorted(gatherer.short)
+        if lacking := reply.value.lacking:
             fields = int(table_of(lacking)[:, COUNT].sum())
-            if progress.reply.value.unsure:
+            if reply.value.unsure:
                 log.warning("%d fields of a read need nodes that did not answer in time", fields)
             else:
                 log.warning("%d fields of a read are absent or damaged here", fields)
-
-    async def _read_long_way(self, call: Read, gatherer: Gatherer) -> Reply[Tiles]:
-        reading = (Reducing if call.reduce else Reading)(self._disk, call)
-        pool = self._pools.reducing if call.reduce else self._pool_for(call)
-        reply = await drive(self._cpu.count_steps(reading.steps()), pool, gatherer, self._collect)
-        reply.value.unsure, reply.value.short = gatherer.unreached, sorted(gatherer.short)
         return reply
+
+    def _as_a_user(self, call: Read) -> contextlib.AbstractContextManager[None]:
+        """Upkeep gives way to small answers."""
+        return contextlib.nullcontext() if call.bulk else self._peers.readers.taken()
 
     def _pool_for(self, call: Read) -> Threads:
         return self._pools.bulk if call.bulk else self._pools.small

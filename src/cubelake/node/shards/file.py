@@ -1,4 +1,6 @@
-"""One shard's file: a header, the stripe's head, the shard's bytes, and a checksum a block."""
+"""One shard's file: a header, the stripe's head, the shard's bytes, a checksum a block, and
+perhaps an apron.
+"""
 
 import errno
 import os
@@ -26,6 +28,7 @@ BATCH_BLOCKS = 64
 CHECK_BLOCKS = 256  # that are reread at a time, since their checksums take a seek of their own
 LONG_RANGE = 256 << 10  # From this on, upkeep reads past the page cache.
 SUM_BYTES = 8
+APRON_ALIGNMENT = 4096  # so that writing one tears none of the shard's sectors
 FIRST_READ = 64 << 10  # holds most heads
 UNCACHED_FROM = 256 << 20  # A sweep through a larger shard would push out what reads need.
 DIRECT_DRAFT_FROM = 16 << 20  # The cache would hand the disk a larger one all at once.
@@ -99,7 +102,10 @@ class Shard:
             start, data = 0, True
         stop = start + self.info.length * data
         span = start, stop, self.body_at, self.info.length
-        self.sealed = sealed.Sealed(head, self.fd, *span, follows_head=True)
+        end = self.body_at + self.info.length + count_blocks(self.info) * SUM_BYTES
+        self.apron_at = end + -end % APRON_ALIGNMENT
+        apron = self.apron_at, max(0, os.fstat(self.fd).st_size - self.apron_at) * data
+        self.sealed = sealed.Sealed(head, self.fd, *span, follows_head=True, apron=apron)
         self.handle = self.sealed.handle
         self.scattered = ScatteredReader(self.fd, direct=self.info.length >= UNCACHED_FROM)
 

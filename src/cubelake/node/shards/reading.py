@@ -52,7 +52,11 @@ Collect = Callable[[WantedLayer, Gatherer], Awaitable[PlainRows]]
 
 
 async def drive(
-    steps: Steps[T], pool: Executor | None, gatherer: Gatherer, collect: Collect | None = None
+    steps: Steps[T],
+    pool: Executor | None,
+    gatherer: Gatherer,
+    collect: Collect | None = None,
+    note: Callable[[Wanted, Gatherer], None] | None = None,
 ) -> T:
     """With a healthy stripe and cells in this node's shard, that is one turn on a thread."""
     loop = asyncio.get_running_loop()
@@ -61,6 +65,8 @@ async def drive(
         while True:
             outcome = await loop.run_in_executor(pool, _step, steps, got)
             if isinstance(outcome, Wanted):
+                if note:
+                    note(outcome, gatherer)
                 got = await gatherer.get(outcome)
             elif isinstance(outcome, WantedLayer):
                 assert collect

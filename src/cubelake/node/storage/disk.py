@@ -176,11 +176,6 @@ class Disk:
             is_copy = number in self._sizes and number not in self._stripes
             return self._load(number) if is_copy else None
 
-    def opened_volume(self, number: int) -> VolumeCopy | None:
-        """As `volume`, but only if it is open. It takes no lock, and so never waits."""
-        is_copy = number in self._sizes and number not in self._stripes
-        return self._recent.values.get(number) if is_copy else None
-
     def open_shards(self, numbers: Iterable[int]) -> tuple[dict[int, Shard], list[int]]:
         """The open shards of these stripes, and the stripes whose shards are not open."""
         with self._lock:
@@ -204,6 +199,15 @@ class Disk:
         with self._lock:
             last_reference = self._open_shards.pop(stripe)
         del last_reference
+
+    def reopen_shard(self, stripe: int, fd: int) -> None:
+        """That file has grown. It may have been deleted or replaced meanwhile."""
+        grown = os.fstat(fd)
+        with self._lock, contextlib.suppress(FileNotFoundError):
+            if os.path.samestat(grown, shard_file(self.folder, stripe).stat()):
+                self._set_size(stripe, grown.st_blocks * 512)
+                self.shard_changes += 1
+                self._open_shards.pop(stripe)
 
     def attach_shard(self, stripe: int, path: Path, damaged: set[int]) -> None:
         """Moves that file in. The caller syncs the folder."""
@@ -288,11 +292,11 @@ class Disk:
         """Notes damaged fields, but not those released or replaced since they were read."""
         self.followed.forget(volume.number, entries)
         current = np.isin(entries[:, OFFSET], volume.entries()[:, OFFSET])
-        if current.any():
-            log.warning("volume %d has %d damaged fields", volume.number, current.sum())
-            self.counters["damaged_fields"] += int(current.sum())
-            keys = address_keys(entries[current]).tolist()
-            self.damage.setdefault(volume.number, set()).update(keys)
+        keys = set(address_keys(entries[current]).tolist())
+        if new := keys.difference(self.damage.get(volume.number, ())):
+            log.warning("volume %d has %d damaged fields", volume.number, len(new))
+            self.counters["damaged_fields"] += len(new)
+            self.damage.setdefault(volume.number, set()).update(new)
 
     def _set_size(self, number: int, size: int) -> None:
         """Counts a volume in, or counts it anew. The lock must be held."""

@@ -13,7 +13,7 @@ from cubelake.errors import BadRequest
 from cubelake.flow.disk_queue import pace_sync, read_in_turns
 from cubelake.host.deleted_files import note_open
 from cubelake.host.files import sync_names
-from cubelake.kernel.tasks import close_file
+from cubelake.kernel.files import close_file
 from cubelake.model.arrays import Buffer
 from cubelake.runtime import runtime
 

@@ -43,7 +43,6 @@ class Watchdog:
     def __init__(self) -> None:
         self.trouble: str | None = None
         self._running: dict[int, _Work] = {}
-        self._followed: list[_Work] = []
         self._calls: dict[int, asyncio.Timeout] = {}  # that fail once the disk is in trouble
         self._looked = runtime().monotonic()
         self._failure: str | None = None  # of the last probe
@@ -62,10 +61,6 @@ class Watchdog:
             return work()
         finally:
             del self._running[id(job)]
-
-    def follow(self, kind: str, deadline: float, oldest: Callable[[], float]) -> None:
-        """For short tasks outside Python. `oldest` numbers the oldest that runs, or gives NaN."""
-        self._followed.append(_Work(kind, deadline, oldest))
 
     def pool(self, threads: int | None, kind: str, deadline: float) -> Threads:
         """Threads whose work is watched."""
@@ -109,7 +104,7 @@ class Watchdog:
         """Raises Unavailable for as long as the disk is in trouble. Call it at each heartbeat."""
         now, before, self.trouble = runtime().monotonic(), self.trouble, self._failure
         passed, self._looked = min(now - self._looked, LONGEST_GAP), now
-        for work in [*self._running.values(), *self._followed]:
+        for work in list(self._running.values()):
             used = work.clock()
             work.still_for = work.still_for + passed if used == work.used else 0.0
             work.used = used

@@ -89,7 +89,7 @@ def windows_of(volume: Sealed, layer: Layer, cuts: Sequence[int]) -> list[list[W
     each = int(sheet["piece_cells"]) // TILE_CELLS
 
     def cell_at(tile: int) -> int:
-        return sheets.belt_start(volume, layer.sheet, tile) if tile < tiles else cells
+        return sheets.belt_of(volume, layer.sheet, tile)[0] if tile < tiles else cells
 
     firsts = [min(tiles, -(-cut * tiles // (WHOLE_GRID * each)) * each) for cut in (0, *cuts)]
     return [

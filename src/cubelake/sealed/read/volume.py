@@ -18,7 +18,8 @@ class Sealed:
     """Bytes `start` to `stop` of its body lie at `offset` of `fd`. A read keeps it alive.
 
     With `follows_head`, the head lies just before them, so only their own chunks' places are kept
-    in memory. `self.head` never has the chunks' lengths.
+    in memory. `self.head` never has the chunks' lengths. `apron` is the offset and length in the
+    file of the body's next bytes.
     """
 
     def __init__(
@@ -31,6 +32,7 @@ class Sealed:
         shard_length: int = 0,
         *,
         follows_head: bool = False,
+        apron: tuple[int, int] = (0, 0),
     ) -> None:
         own, table, ends_in_chunks = open_head(head)
         tiles = own.tile_tables
@@ -46,7 +48,7 @@ class Sealed:
         self.length = int(self.note_starts[-1])
         unshared = *own[1:-1], self.note_starts
         self.memory = OBJECT_BYTES + chunks.memory + sum(one.nbytes for one in unshared)
-        span = start, stop, offset, shard_length or self.length
+        span = start, stop, offset, shard_length or self.length, *apron
         tables = own.stretches, own.sheets, own.rows, tiles
         self.handle = sheets.open_volume(fd, own.seed, span, tables, chunks)
 

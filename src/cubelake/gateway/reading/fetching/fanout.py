@@ -1,42 +1,28 @@
 """Reads slices from disks, in one call to each node. Another disk stands in for a slow one."""
 
-import asyncio
 import contextlib
 import functools
-from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.state.volume_rows import Volume
 from cubelake.errors import PeerBug, Unavailable
 from cubelake.flow.hedging import Attempt, Hedging, first_of
 from cubelake.flow.tasks import all_of, until_all_end
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.metrics import Metrics
-from cubelake.gateway.reading.fetching.routing import rebuilt, route, share_among_copies
-from cubelake.gateway.timing import note_call
-from cubelake.kernel.slices import count_fields
+from cubelake.gateway.reading.fetching.routing import route, share_among_copies
+from cubelake.gateway.reading.fetching.sending import FIRST_LOOK, Asked, Sender, Sent
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
-from cubelake.membership.waits import Pending
 from cubelake.model.arrays import Ints
-from cubelake.model.ranges import as_ranges, count_cells
-from cubelake.model.slices import COUNT, POSITION, SLOT_POSITIONS, VOLUME, table_of
+from cubelake.model.slices import POSITION, ROW, SLOT_POSITIONS, VOLUME, table_of
 from cubelake.node.calls import Read, Tiles
 from cubelake.query.completeness.gaps import LOST, UNREACHABLE
 from cubelake.runtime import runtime
-from cubelake.transport import Bundling, Reply
+from cubelake.transport import Reply
 
-SEALED_MESSAGE_COST = 10  # times that of a copy: it is gathered from every piece of its grid
-MAP_COST, MAP_STEPS = 1e-3, 8  # A few steps of so costly an area are gathered much like that.
-SEEKS_A_FIELD = 6  # its own three, to its index and its values, and as many for other readers
-SEEKS_BEFORE_HEDGING = 20  # A rebuild takes about as many, and delays other readers.
-HARD_DISK_RATE = 100e6  # bytes a second, beside other reads
-COLD_MESSAGE_PACE = 3.0  # Gathering it twice would only make slow disks slower.
-BULK_MARGIN = 3  # times its p90, from which a large read is late
-FIRST_LOOK = 0.04  # seconds, within which most reads are answered
 NEVER = 86400.0  # seconds
 
 
@@ -57,34 +43,7 @@ class Fetched(msgspec.Struct):
         return self
 
 
-class Asked(NamedTuple):
-    """The nodes that were asked for some slices already."""
-
-    tried: frozenset[NodeLink] = frozenset()
-    lacking: frozenset[NodeLink] = frozenset()  # those that answered that they have no sound copy
-
-
 NOBODY = Asked()
-
-
-class Sent(msgspec.Struct):
-    """What one disk is asked."""
-
-    node: NodeLink
-    slices: Ints
-    asked: Asked  # this node too
-    volumes: list[int]
-    cost: float
-    queued: float  # that, and the cost of the node's other reads
-    began: float
-    first_look: float  # seconds from then
-    pending: Pending
-    avoided: frozenset[NodeLink]  # the disks that were slow or down then
-    reply: asyncio.Future[Reply[Tiles]]
-
-    def is_whole(self) -> bool:
-        reply = self.reply
-        return reply.done() and not (reply.exception() or reply.result().value.lacking)
 
 
 class Fanout:
@@ -102,10 +61,8 @@ class Fanout:
     ) -> None:
         self._catalog, self._nodes, self._locator = catalog, nodes, locator
         self._metrics, self._waits = metrics, nodes.waits
-        self._call = call
-        self._pace = nodes.read_paces["reduce" if call.reduce else call.want, bulk]
-        self._cost = cost
-        self._bulk, self._is_bulk = bulk, bulk or call.is_bulk
+        self._call, self._cost, self._is_bulk = call, cost, bulk or call.is_bulk
+        self._sender = Sender(catalog, nodes, locator, call, cost, bulk)
 
     async def read(self, slices: Ints, asked: Asked = NOBODY) -> Fetched:
         fetched = Fetched()
@@ -120,25 +77,24 @@ class Fanout:
             groups = self._assign(slices, asked) if len(slices) else {}
         if not asked.tried:
             self._metrics.fan_out.observe(len({node.machine or node for node in groups}))
-        sent = [self._send(node, own, asked) for node, own in groups.items()]
-        try:
-            fetched += await self._gather(sent)
-        finally:
-            for one in sent:
-                one.reply.cancel()
+        fetched += await self._gather(self._sender.send_all(groups, asked))
         return fetched
 
     async def _gather(self, sent: list[Sent]) -> Fetched:
         """Most calls are answered before any hedge is due, and need no task to watch them."""
         fetched, watched = Fetched(), []
-        await until_all_end([one.reply for one in sent], FIRST_LOOK)
-        for one in sent:
-            if one.is_whole():
-                fetched.replies.append(one.reply.result())
-            else:
-                watched.append(self._hedged(one))
-        for part in await all_of(watched):
-            fetched += part
+        try:
+            await until_all_end([one.reply for one in sent], FIRST_LOOK)
+            for one in sent:
+                if one.is_whole():
+                    fetched.replies.append(one.reply.result())
+                else:
+                    watched.append(self._hedged(one))
+            for part in await all_of(watched):
+                fetched += part
+        finally:
+            for one in sent:
+                one.reply.cancel()
         return fetched
 
     def machines_for(self, slices: Ints) -> set[str]:
@@ -151,22 +107,10 @@ class Fanout:
     def _assign(self, slices: Ints, asked: Asked) -> dict[NodeLink, Ints]:
         nodes, located, call = self._nodes, self._locator.locate(slices), self._call
         slow = self._waits.verdict(bulk=self._is_bulk).waits
-        routes = route(nodes, located, call, self._cost, asked.tried, self._pace.ratio, slow)
+        routes = route(nodes, located, call, self._cost, asked.tried, self._sender.pace.ratio, slow)
         if call.ranges and nodes.usual_disk.must_seek:
             return share_among_copies(nodes, located, routes, asked.tried, slow)
         return routes
-
-    def _disk_wait(self, slices: Ints) -> float:
-        """How long a healthy disk may keep this read. A hard one seeks to each unsealed field."""
-        disk, volumes = self._nodes.usual_disk, self._catalog.view.volumes
-        if not (self._call.ranges and disk.must_seek):
-            return disk.longest_wait
-        counts = slices[:, [VOLUME, COUNT]].tolist()
-        unsealed = sum(
-            n for number, n in counts if number in volumes and not volumes[number].stripe
-        )
-        seeks = SEEKS_BEFORE_HEDGING + unsealed * SEEKS_A_FIELD
-        return disk.longest_wait + seeks * disk.seconds_a_read
 
     async def _from_stripes(self, reason: str, slices: Ints) -> Fetched:
         """What no copy gives. A sealed volume has copies again once a lost field is restored."""
@@ -222,78 +166,15 @@ class Fanout:
         certain = layout and asked.lacking.issuperset(holders) and self._locator.knows_all(layout)
         return LOST if certain else UNREACHABLE
 
-    def _send(self, node: NodeLink, slices: Ints, asked: Asked) -> Sent:
-        fields, avoided = count_fields(slices), self._avoided()
-        volume = self._catalog.view.volumes.get(slices.item(0, VOLUME))
-        helped, extra = self._rebuilds(node, fields) if avoided or asked.tried else (0, 0)
-        self._waits.account(0 if asked.tried else len(fields), extra)
-        cost = self._cost * sum(fields.values())
-        if volume and volume.stripe and self._is_gathered(slices):
-            cost *= SEALED_MESSAGE_COST
-        cost += self._cost * helped
-        node.reading += cost
-        holders = self._locator.pack_holders(fields, asked.tried - asked.lacking)
-        call = msgspec.structs.replace(
-            self._call, slices=slices.tobytes(), bulk=self._bulk, holders=holders
-        )
-        is_bulk, began = self._is_bulk or self._is_map(slices), runtime().monotonic()
-        alone, queued = self._allowances(slices, volume, cost, node.reading, is_bulk=is_bulk)
-        # Its reply waits for the node's other disks, but never so long that it would look late.
-        bundling = Bundling(call.request, (alone + self._waits.look_every()) / 2)
-        reply = (node.bulk if self._bulk else node.reads).begin(call, bundling)
-        pending = Pending(node, began + queued, is_bulk)
-        if call.analyst and not self._call.is_bulk:  # Downloads and statistics have own queues.
-            pending.analyst = call.analyst
-        self._waits.begin(pending)
-        asked = Asked(asked.tried | {node}, asked.lacking)
-        terms = list(fields), cost, node.reading, began, FIRST_LOOK + alone, pending, avoided
-        sent = Sent(node, slices, asked, *terms, reply)
-        reply.add_done_callback(functools.partial(self._observe, sent))
-        return sent
-
-    def _avoided(self) -> frozenset[NodeLink]:
-        return frozenset((*self._waits.verdict(bulk=self._is_bulk).waits, *self._nodes.down()))
-
-    def _rebuilds(self, node: NodeLink, fields: dict[int, int]) -> tuple[int, int]:
-        """The fields that its helpers read, and the stripes that they read only to save time."""
-        nodes, helped, extra = self._nodes, 0, 0
-        stripes = rebuilt(self._catalog.view.volumes, nodes.disk_of(node), fields, self._call)
-        for number, owner, helpers in stripes:
-            helped += fields[number] * helpers
-            extra += helpers * len(nodes.answering([owner]))
-        return helped, extra
-
-    def _allowances(
-        self, slices: Ints, volume: Volume | None, cost: float, queued: float, *, is_bulk: bool
-    ) -> tuple[float, float]:
-        """The seconds that a healthy disk may take: for this alone, and with its other reads."""
-        pace, disk_wait, least = self._pace.ratio, self._disk_wait(slices), 0.0
-        if not is_bulk:  # All that it waits for others counts against the disk.
-            return (work := min(pace, 1.0) * cost + disk_wait), work
-        if volume and volume.stripe and self._is_gathered(slices):
-            pace = max(pace, COLD_MESSAGE_PACE)
-        if volume and volume.stripe and (self._call.reduce or self._is_gathered(slices)):
-            least = self._spanned(volume.bytes, volume.stripe.data_shards) / HARD_DISK_RATE
-        alone = max(least, BULK_MARGIN * pace * cost + disk_wait)
-        return alone, alone + BULK_MARGIN * pace * (queued - cost)
-
-    def _is_map(self, slices: Ints) -> bool:
-        is_costly = self._cost >= MAP_COST and not self._call.reduce
-        return is_costly and slices[:, COUNT].sum() <= MAP_STEPS
-
-    def _is_gathered(self, slices: Ints) -> bool:
-        """From every piece of its grid, if it is sealed."""
-        return self._call.want == "messages" or bool(self._call.ranges and self._is_map(slices))
-
     async def _hedged(self, sent: Sent) -> Fetched:
-        """If only a helper is stuck, the same disk may do, once it is told to go round that."""
+        """A disk that is not itself stuck may be asked again, and told to go round a helper."""
         stuck, short = await self._until_stuck(sent), list[Fetched]()
-        asked = sent.asked
-        if stuck and sent.node not in stuck:
-            asked = asked._replace(tried=asked.tried - {sent.node} | set(stuck))
+        avoided = stuck if stuck and not set(stuck).issuperset(sent.parts) else sent.parts
+        asked = sent.before._replace(tried=sent.before.tried.union(avoided))
 
         async def elsewhere() -> Fetched:
-            fetched = await self.read(sent.slices, asked)
+            slices = np.concatenate([*sent.parts.values()])
+            fetched = await self.read(slices[slices[:, ROW].argsort(kind="stable")], asked)
             short.append(fetched)  # With gaps, it counts only if the first node fails.
             return fetched.insist()
 
@@ -310,10 +191,12 @@ class Fanout:
         waits = self._waits
         await until_all_end([sent.reply], sent.began + sent.first_look - runtime().monotonic())
         while not sent.reply.done():
-            waits.inquire(sent.node)
+            waits.inquire(next(iter(sent.parts)))
             stuck = waits.stuck(sent.pending)
             # A helper that the node was told to avoid, and has called, cannot be done without.
-            is_news = sent.node in stuck or self._avoided() != sent.avoided
+            is_news = (
+                not sent.parts.keys().isdisjoint(stuck) or self._sender.avoided() != sent.avoided
+            )
             if stuck and is_news and waits.can_afford() and self._has_spare(sent):
                 waits.rest(stuck, bulk=sent.pending.is_bulk)
                 waits.account(0, len(sent.volumes))
@@ -323,7 +206,7 @@ class Fanout:
 
     def _has_spare(self, sent: Sent) -> bool:
         """Otherwise a hedge would only wait for a slow disk too, and hold up another."""
-        avoided, volumes = self._avoided(), self._catalog.view.volumes
+        avoided, volumes = self._sender.avoided(), self._catalog.view.volumes
         for volume in map(volumes.get, sent.volumes):
             if not (volume and volume.stripe):
                 return True
@@ -344,28 +227,17 @@ class Fanout:
             for number in set(table_of(tiles.lacking)[:, VOLUME].tolist())
         )
 
-    def _spanned(self, stripe_bytes: int, shards: int) -> float:
-        """The bytes of one shard among which the cells lie. A hard disk reads through them all."""
-        cells, grid_cells = count_cells(as_ranges(self._call.ranges)), self._call.grid_cells
-        return stripe_bytes * min(cells / grid_cells if cells and grid_cells else 1, 1 / shards)
-
     async def _completed(self, sent: Sent) -> Fetched:
-        """Its reply, and from other nodes whatever that lacks."""
-        reply, asked = await sent.reply, sent.asked
-        fetched = Fetched([reply])
-        if reply.value.lacking:
-            if not reply.value.unsure:
-                asked = asked._replace(lacking=asked.lacking | {sent.node})
-            if self._waits_for_a_node(reply.value):
-                asked = asked._replace(tried=frozenset(self._nodes.all.values()))
-            fetched += await self.read(table_of(reply.value.lacking), asked)
+        """Its reply, from each disk what that has left, and from others what a disk lacks."""
+        reply, nodes = await sent.reply, list(sent.parts)
+        fetched, tiles = Fetched([reply]), reply.value
+        if tiles.left:
+            reads = [self._sender.go_on(sent, leftover) for leftover in tiles.left]
+            fetched += await self._gather(reads)
+        if tiles.lacking:
+            tried, lacking = sent.before
+            if self._waits_for_a_node(tiles):
+                tried = frozenset(self._nodes.all.values())
+            asked = Asked(tried.union(nodes), lacking if tiles.unsure else lacking.union(nodes))
+            fetched += await self.read(table_of(tiles.lacking), asked)
         return fetched
-
-    def _observe(self, sent: Sent, reply: asyncio.Future[Reply[Tiles]]) -> None:
-        sent.node.reading -= sent.cost
-        if reply.cancelled() or reply.exception():
-            return self._waits.end(sent.pending, None)
-        answered = runtime().monotonic() - reply.result().held
-        note_call(sent.node.section.name, sent.began, answered, spent := reply.result().value.spent)
-        self._waits.end(sent.pending, answered - spent.helpers)
-        self._pace.observe(late=answered - sent.began > self._pace.ratio * sent.queued)

@@ -35,8 +35,8 @@ class FieldReader:
         if not (full := self._nodes.waits.full_machines(ticket)):
             return
         for call, slices, cost in reads:
-            for own in calls_across(self._locator, slices, call):
-                if not full.isdisjoint(self.fanout(own, cost).machines_for(slices)):
+            for own, some in calls_across(self._locator.locate(slices), call):
+                if not full.isdisjoint(self.fanout(own, cost).machines_for(some)):
                     site = self._nodes.site
                     raise Overloaded(f"the nodes of {site} are too busy", retry_after=2.0)
 

@@ -100,13 +100,13 @@ def share_among_copies(
     tried: frozenset[NodeLink],
     slow: Container[NodeLink] = (),
 ) -> dict[NodeLink, Ints]:
-    """The same routes, but each usable copy of an unsealed volume gets an equal part of it.
+    """The same routes, but each usable copy of an unsealed volume on hard disks gets an equal part.
 
     A field always goes to the same copy, so that only one node's cache need hold it.
     """
     alike = defaultdict[tuple[str, ...], list[int]](list)
     for number, volume in zip(located.numbers, located.volumes, strict=True):
-        if volume and not volume.stripe:
+        if volume and not (volume.stripe or all(n.is_flash for n in nodes.holding(volume.disks))):
             alike[volume.disks].append(number)
     if not alike:
         return routes

@@ -1,88 +1,97 @@
 """Reads cells that lie in several shards: each one's node cuts its own, and the gateway joins them.
 
-Otherwise one node would fetch the others' chunks, which are twice the size of the cells' values.
+Otherwise one node would fetch the others' chunks. Even one cell lies in two shards, for different
+fields, where their zones overlap: see sealed/zones.py.
 """
 
-import bisect
+from bisect import bisect_right
 from collections.abc import Callable, Iterator, Sequence
-from itertools import pairwise
 
-import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from cubelake import kernel
-from cubelake.catalog.state.volume_rows import Volume
 from cubelake.flow.tasks import all_of
-from cubelake.gateway.locator import Locator
+from cubelake.gateway.locator import Located, Locator
 from cubelake.gateway.reading.fetching.fanout import Fanout, Fetched
+from cubelake.kernel.slices import deal
 from cubelake.model.arrays import Buffer, Ints
-from cubelake.model.slices import COUNT
+from cubelake.model.slices import table_of
 from cubelake.node.calls import Read, Tile, Tiles
 from cubelake.sealed.head import WHOLE_GRID
 from cubelake.transport import Reply
-
-FEWEST_CELLS = 8  # Fewer travel as floats, which cannot be joined.
 
 
 async def read_across(
     locator: Locator, slices: Ints, call: Read, fanout_of: Callable[[Read], Fanout]
 ) -> Fetched:
     """As `fanout_of(call).read(slices)`."""
-    edges = memoryview(call.ranges).cast("q")
-    if sum(edges[1::2]) - sum(edges[::2]) < FEWEST_CELLS:
-        return await fanout_of(call).read(slices)
-    located = locator.locate(slices)
-    spread = [_shards(volume, edges, call) for volume in located.volumes]
-    shards = sorted(set[int]().union(*spread))
-    if len(shards) < 2:
-        return await fanout_of(call).read(slices)
-    is_sharded = np.array(list(map(bool, spread)))[located.which]
-    sharded, others = slices[is_sharded], slices[~is_sharded]
-    calls = [
-        msgspec.structs.replace(call, shards=(own, *(n for n in shards if n != own)))
-        for own in shards
-    ]
-    reads = [fanout_of(own).read(sharded) for own in calls]
-    parts = await all_of([*reads, fanout_of(call).read(others)] if len(others) else reads)
-    fetched = _joined(parts[: len(shards)], sharded) or await fanout_of(call).read(sharded)
-    for part in parts[len(shards) :]:
-        fetched += part
-    return fetched
+    if len(calls := calls_across(located := locator.locate(slices), call)) == 1:
+        return await fanout_of(call).read(located.slices)
+    parts = await all_of([fanout_of(own).read(some) for own, some in calls])
+    return _joined(parts, sum(located.fields.values())) or await fanout_of(call).read(slices)
 
 
-def calls_across(locator: Locator, slices: Ints, call: Read) -> list[Read]:
-    """One for each shard that has any of the cells, or else the call itself."""
-    edges, volumes = memoryview(call.ranges).cast("q"), locator.locate(slices).volumes
-    shards = set[int]().union(*(_shards(volume, edges, call) for volume in volumes if edges))
-    return [msgspec.structs.replace(call, shards=(own,)) for own in sorted(shards)] or [call]
+def calls_across(located: Located, call: Read) -> list[tuple[Read, Ints]]:
+    """One for each shard that shares a stripe's cells with another, and one for any others."""
+    spread = _spread(located, call) if call.ranges and call.grid_cells else {}
+    if not (shards := sorted({shard for own in spread.values() if own[1:] for shard in own})):
+        return [(call, located.slices)]
+    takers: dict[int | None, list[int]] = {shard: [] for shard in shards}
+    for number, volume in zip(located.numbers, located.volumes, strict=True):
+        own = spread.get(number, shards[:1])
+        if own[0] not in takers:
+            takers.setdefault(None, []).append(number)
+            continue
+        is_vague = volume and volume.stripe and volume.stripe.cuts and not volume.stripe.ends
+        for shard in shards if is_vague else own:
+            takers[shard].append(number)
+    calls = []
+    for taker, numbers in takers.items():
+        named = () if taker is None else (taker, *(n for n in shards if n != taker))
+        some, _ = deal(located.slices, [numbers, [*located.fields.keys() - numbers]])
+        calls.append((replace(call, shards=named), some))
+    return calls
 
 
-def _shards(volume: Volume | None, edges: Sequence[int], call: Read) -> list[int]:
-    """Those that have any of the ranges, if it is a stripe of several data shards."""
-    if not (volume and volume.stripe and volume.stripe.cuts):
-        return []
-    firsts = [0, *(-(-cut * call.grid_cells // WHOLE_GRID) for cut in volume.stripe.cuts)]
-    shards = []
-    for shard, (start, stop) in enumerate(pairwise([*firsts, call.grid_cells])):
-        at = bisect.bisect_right(edges, start)  # odd inside a range
-        if at % 2 or (at < len(edges) and edges[at] < stop):
-            shards.append(shard)
-    return shards
+def _spread(located: Located, call: Read) -> dict[int, Sequence[int]]:
+    """For each stripe of several data shards, those that have any of the cells."""
+    edges, cells = memoryview(call.ranges).cast("q"), call.grid_cells
+    first, last = edges[0] * WHOLE_GRID // cells, (edges[-1] - 1) * WHOLE_GRID // cells
+    spread: dict[int, Sequence[int]] = {}
+    for number, volume in zip(located.numbers, located.volumes, strict=True):
+        if volume and (stripe := volume.stripe) and (cuts := stripe.cuts):
+            ends = stripe.ends or cuts
+            own = spread[number] = range(bisect_right(ends, first), bisect_right(cuts, last) + 1)
+            if len(own) > 2:
+                between = (n for n in own[1:-1] if _meets(edges, cuts[n - 1], ends[n], cells))
+                spread[number] = [own[0], *between, own[-1]]
+    return spread
 
 
-def _joined(parts: list[Fetched], slices: Ints) -> Fetched | None:
-    """None if any is short. The first has, whole, the fields that only ecCodes decodes."""
-    tiles = [[tile for reply in part.replies for tile in tiles_of(reply)] for part in parts]
-    strips = [tile for own in tiles for tile in own if kernel.has_strips(tile[0])]
-    whole = [tile for tile in tiles[0] if not kernel.has_strips(tile[0])]
-    if joined := kernel.join_tiles(strips):
+def _meets(edges: Sequence[int], start: int, end: int, cells: int) -> bool:
+    """Whether any of the ranges has a cell between these places."""
+    start, end = (-(-place * cells // WHOLE_GRID) for place in (start, end))
+    at = bisect_right(edges, start)  # odd inside a range
+    return bool(at % 2) or (at < len(edges) and edges[at] < end)
+
+
+def _joined(parts: list[Fetched], rows: int) -> Fetched | None:
+    """None unless they have each of so many rows just once."""
+    replies = [reply for part in parts for reply in part.replies]
+    tiles = [tile for reply in replies for tile in tiles_of(reply)]
+    whole = [tile for tile in tiles if not kernel.has_strips(tile[0])]
+    if len(whole) < len(tiles):
+        if not (joined := kernel.join_tiles([one for one in tiles if kernel.has_strips(one[0])])):
+            return None
         whole.append(joined)
-    rows = sum(sum(memoryview(spans).cast("q")[1::2]) for _, spans in whole)
-    if rows != sum(slices[:, COUNT].tolist()):
+    spans = table_of(b"".join([own for _, own in whole]), 2)
+    firsts, ends = np.sort(spans[:, 0]), np.sort(spans.sum(axis=1))
+    if spans[:, 1].sum() != rows or (firsts[1:] < ends[:-1]).any():
         return None
-    replies = [Reply(Tiles([Tile(spans, len(tile))]), [tile]) for tile, spans in whole]
-    replies[0].value.read_bytes = sum(r.value.read_bytes for part in parts for r in part.replies)
-    return Fetched(replies)
+    found = [Reply(Tiles([Tile(own, len(tile))]), [tile]) for tile, own in whole]
+    found[0].value.read_bytes = sum([reply.value.read_bytes for reply in replies])
+    return Fetched(found)
 
 
 def tiles_of(reply: Reply[Tiles]) -> Iterator[tuple[Buffer, bytes]]:

@@ -5,6 +5,8 @@ from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import BeginStripe, Seal
 from cubelake.catalog.state.volume_rows import Volume
@@ -12,6 +14,7 @@ from cubelake.errors import Unavailable
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.sealing.inspection import inspect
+from cubelake.gateway.upkeep.sealing.zoning import fit_aprons
 from cubelake.host.process import Pacer
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
@@ -72,14 +75,19 @@ async def run(
     else:
         call.same_as = _stripe_of_just(members, catalog.view.volumes, locator, job.cubes)
     info = await job.builder.control.ask(call)
-    job.is_built = True
+    job.is_built, sealing = True, Seal.of(info)
+    place = job.stripe, info.mark, layout.disks, layout.data_shards
+    if zones := await fit_aprons(nodes, locator, *place):
+        sealing = replace(sealing, cuts=zones[0], ends=zones[1])
+    elif layout.data_shards > 1:
+        await _require_shards(nodes, job, info.mark)
     # An older request may still read what the stripe leaves out.
     if has_expired and not requests.have_passed(taken_at, job.volumes):
         await requests.outlast(taken_at, job.volumes)
         await _require_shards(nodes, job, info.mark)
     volumes = catalog.view.volumes
     replaced = {number: volumes[number].disks for number in info.volumes if number in volumes}
-    if not await catalog.propose(Seal.of(info)):
+    if not await catalog.propose(sealing):
         return None
     code = "+".join(map(str, layout.code))
     log.info("sealed %d volumes as stripe %d (%s)", len(info.volumes), job.stripe, code)

@@ -6,28 +6,10 @@
 
 #include "fields/extract.h"
 
-extern PyMethodDef coder_methods[], sheet_methods[], tls_methods[], task_methods[];
+extern PyMethodDef coder_methods[], sheet_methods[], tls_methods[];
 extern PyMethodDef layer_methods[], disk_methods[], slice_methods[], range_methods[];
 
-typedef struct Mailbox Mailbox;
-typedef struct Task Task;
-
-/* The first member of a struct that holds all that the work needs. Its maker sets three members. */
-struct Task {
-    void (*run)(Task *task); /* without the GIL */
-    PyObject *(*outcome)(Task *task);
-    void (*free)(Task *task);
-    PyObject *address;
-    Mailbox *mailbox;
-    Task *next;
-    DiskUse use;
-    double cpu_seconds;
-};
-
-/* Takes it over. It returns the outcome if `address` is None, and else as kernel/tasks.py says. */
-PyObject *run_task(Task *task, PyObject *address);
-
-/* With the GIL. See kernel/tasks.py. */
+/* With the GIL. See kernel/files.py. */
 void close_file(int fd);
 
 /* For "O&": the emptied memory of a capsule from new_workspace(). */

@@ -63,54 +63,31 @@ static PyObject *py_seal(PyObject *module, PyObject *args) {
     return seal;
 }
 
-typedef struct {
-    Task task;
-    HeldBatch held;
-    Py_buffer ranges;
-    Batch batch;
-    PyObject *tile;
-    ExtractResult result;
-} Extraction;
-
-static void run_extraction(Task *task) {
-    Extraction *own = (Extraction *)task;
-    own->result = extract_batch(&own->batch);
-}
-
-static PyObject *outcome_of_extraction(Task *task) {
-    Extraction *own = (Extraction *)task;
-    if (own->result != EXTRACTED) return fail_extraction(own->result);
-    if (_PyBytes_Resize(&own->tile, own->batch.tile_length) < 0) return NULL;
-    return Py_BuildValue("OK", own->tile, (unsigned long long)own->batch.read_bytes);
-}
-
-static void free_extraction(Task *task) {
-    Extraction *own = (Extraction *)task;
-    release_batch(&own->held);
-    PyBuffer_Release(&own->ranges);
-    Py_XDECREF(own->tile);
-    PyMem_Free(own);
-}
-
 static PyObject *py_extract(PyObject *module, PyObject *args) {
     HeldBatch held;
     Py_buffer ranges;
     Py_ssize_t cells;
     int words;
-    PyObject *address = Py_None;
-    if (!PyArg_ParseTuple(args, BATCH_FORMAT "y*np|O", BATCH_BUFFERS(held), &ranges, &cells, &words,
-                          &address))
+    if (!PyArg_ParseTuple(args, BATCH_FORMAT "y*np", BATCH_BUFFERS(held), &ranges, &cells, &words))
         return NULL;
-    Extraction *own = PyMem_Malloc(sizeof *own);
-    if (!own) return release_batch(&held), RELEASE(&ranges), PyErr_NoMemory();
-    *own = (Extraction){
-        {run_extraction, outcome_of_extraction, free_extraction}, held, ranges, batch_of(&held)};
-    Batch *batch = &own->batch;
-    batch->ranges = ranges.buf;
-    batch->range_count = ranges.len / sizeof(Range);
-    batch->cells = cells, batch->words = words;
-    own->tile = new_bytes(tile_capacity(batch->fields, cells), &batch->tile);
-    return own->tile ? run_task(&own->task, address) : (free_extraction(&own->task), NULL);
+    Batch batch = batch_of(&held);
+    batch.ranges = ranges.buf, batch.range_count = ranges.len / sizeof(Range);
+    batch.cells = cells, batch.words = words;
+    PyObject *tile = new_bytes(tile_capacity(batch.fields, cells), &batch.tile), *outcome = NULL;
+    if (tile) {
+        ExtractResult result;
+        Py_BEGIN_ALLOW_THREADS
+        result = extract_batch(&batch);
+        Py_END_ALLOW_THREADS
+        if (result != EXTRACTED)
+            fail_extraction(result);
+        else if (!_PyBytes_Resize(&tile, batch.tile_length))
+            outcome = Py_BuildValue("OK", tile, (unsigned long long)batch.read_bytes);
+    }
+    Py_XDECREF(tile);
+    release_batch(&held);
+    PyBuffer_Release(&ranges);
+    return outcome;
 }
 
 static PyObject *py_decode_tile(PyObject *module, PyObject *args) {
@@ -246,7 +223,6 @@ PyMODINIT_FUNC PyInit__native(void) {
     if (module && PyModule_AddFunctions(module, layer_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, disk_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, range_methods) < 0) Py_CLEAR(module);
-    if (module && PyModule_AddFunctions(module, task_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, tls_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, slice_methods) < 0) Py_CLEAR(module);
     return module;

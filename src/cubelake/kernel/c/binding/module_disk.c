@@ -1,12 +1,15 @@
 /* Lets the kernel's reads take their turns in Python's queue for the disk. */
 #include "binding.h"
+
+#include <pthread.h>
+
 #include "common/direct.h"
 #include "common/lost_pages.h"
 
 static PyObject *turn_taker; /* of flow/disk_queue.py */
 
 /* After an error the read goes ahead with no turn. */
-static void *take(size_t *reads, uint64_t bytes) {
+static void *take(size_t *reads, uint64_t bytes, bool *is_slow) {
     PyGILState_STATE state = PyGILState_Ensure();
     PyObject *turn =
         PyObject_CallFunction(turn_taker, "nK", (Py_ssize_t)*reads, (unsigned long long)bytes);
@@ -17,7 +20,7 @@ static void *take(size_t *reads, uint64_t bytes) {
         PyErr_WriteUnraisable(turn_taker);
     Py_XDECREF(allowed);
     PyObject *slow = turn ? PyObject_GetAttrString(turn, "disk_is_slow") : NULL;
-    disk_turns.is_slow = slow == Py_True;
+    *is_slow = slow == Py_True;
     Py_XDECREF(slow);
     PyGILState_Release(state);
     return turn;
@@ -37,7 +40,7 @@ static PyObject *py_read_in_turns(PyObject *module, PyObject *args) {
     int shows_cache;
     if (!PyArg_ParseTuple(args, "Op", &function, &shows_cache)) return NULL;
     Py_XSETREF(turn_taker, Py_NewRef(function));
-    disk_turns = (DiskTurns){take, end, !shows_cache};
+    read_in_turns((DiskTurns){take, end, !shows_cache});
     Py_RETURN_NONE;
 }
 
@@ -51,7 +54,35 @@ static PyObject *py_count_lost_pages(PyObject *module, PyObject *args) {
     return PyLong_FromUnsignedLong(lost_pages);
 }
 
+static _Thread_local bool is_event_loop;
+
+static PyObject *py_close_files_elsewhere(PyObject *module, PyObject *args) {
+    is_event_loop = true;
+    Py_RETURN_NONE;
+}
+
+static void *close_now(void *fd) { return close((intptr_t)fd), NULL; }
+
+void close_file(int fd) {
+    pthread_t thread;
+    Py_BEGIN_ALLOW_THREADS
+    if (is_event_loop && !pthread_create(&thread, NULL, close_now, (void *)(intptr_t)fd))
+        pthread_detach(thread);
+    else
+        close(fd);
+    Py_END_ALLOW_THREADS
+}
+
+static PyObject *py_close_file(PyObject *module, PyObject *args) {
+    int fd;
+    if (!PyArg_ParseTuple(args, "i", &fd)) return NULL;
+    close_file(fd);
+    Py_RETURN_NONE;
+}
+
 PyMethodDef disk_methods[] = {
+    {"close_file", py_close_file, METH_VARARGS, NULL},
+    {"close_files_elsewhere", py_close_files_elsewhere, METH_NOARGS, NULL},
     {"count_lost_pages", py_count_lost_pages, METH_NOARGS, NULL},
     {"count_direct_reads", py_count_direct_reads, METH_NOARGS, NULL},
     {"read_in_turns", py_read_in_turns, METH_VARARGS, NULL},

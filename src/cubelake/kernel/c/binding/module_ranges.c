@@ -8,7 +8,6 @@ typedef struct {
 } ShardRange;
 
 typedef struct {
-    Task task;
     PyObject *handles;
     Py_buffer ranges, out;
     const SealedVolume *held[MOST_DIRECT_READS];
@@ -16,8 +15,7 @@ typedef struct {
     bool is_whole;
 } Lending;
 
-static void read_lent(Task *task) {
-    Lending *own = (Lending *)task;
+static void read_lent(Lending *own) {
     const ShardRange *ranges = own->ranges.buf;
     FileRange cold[MOST_DIRECT_READS];
     const uint8_t *found[MOST_DIRECT_READS];
@@ -42,15 +40,6 @@ static void read_lent(Task *task) {
     leave_room(&room);
 }
 
-static PyObject *outcome_of(Task *task) { return PyBool_FromLong(((Lending *)task)->is_whole); }
-
-static void free_lending(Task *task) {
-    Lending *own = (Lending *)task;
-    RELEASE(&own->ranges, &own->out);
-    Py_DECREF(own->handles);
-    PyMem_Free(own);
-}
-
 static bool find_shards(Lending *own) {
     const ShardRange *range = own->ranges.buf;
     Py_ssize_t left = own->out.len;
@@ -66,19 +55,18 @@ static bool find_shards(Lending *own) {
     return !left;
 }
 
-/* Its outcome is whether `out` is filled. */
+/* Whether `out` is filled. */
 static PyObject *py_read_shards(PyObject *module, PyObject *args) {
-    PyObject *address;
-    Lending *own = PyMem_Malloc(sizeof *own);
-    if (!own) return PyErr_NoMemory();
-    if (!PyArg_ParseTuple(args, "O!y*w*O", &PyTuple_Type, &own->handles, &own->ranges, &own->out,
-                          &address))
-        return PyMem_Free(own), NULL;
-    Py_INCREF(own->handles);
-    own->task = (Task){read_lent, outcome_of, free_lending};
-    if (find_shards(own)) return run_task(&own->task, address);
-    free_lending(&own->task);
-    return fail("the ranges are too many, or lie outside their shards");
+    Lending own = {0};
+    if (!PyArg_ParseTuple(args, "O!y*w*", &PyTuple_Type, &own.handles, &own.ranges, &own.out))
+        return NULL;
+    if (find_shards(&own)) {
+        Py_BEGIN_ALLOW_THREADS
+        read_lent(&own);
+        Py_END_ALLOW_THREADS
+    }
+    RELEASE(&own.ranges, &own.out);
+    return PyErr_Occurred() ? NULL : PyBool_FromLong(own.is_whole);
 }
 
 PyMethodDef range_methods[] = {

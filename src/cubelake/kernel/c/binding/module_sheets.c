@@ -159,10 +159,10 @@ static PyObject *py_open_volume(PyObject *module, PyObject *args) {
     Py_buffer *table = held->tables;
     int fd;
     unsigned seed;
-    long long start, stop, offset, shard, sections_at;
-    if (!PyArg_ParseTuple(args, "iI(LLLL)y*y*y*y*(y*y*y*y*L)", &fd, &seed, &start, &stop, &offset,
-                          &shard, table, table + 1, table + 2, table + 3, table + 4, table + 5,
-                          table + 6, table + 7, &sections_at)) {
+    long long start, stop, offset, shard, apron_at, apron, sections_at;
+    if (!PyArg_ParseTuple(args, "iI(LLLLLL)y*y*y*y*(y*y*y*y*L)", &fd, &seed, &start, &stop, &offset,
+                          &shard, &apron_at, &apron, table, table + 1, table + 2, table + 3,
+                          table + 4, table + 5, table + 6, table + 7, &sections_at)) {
         PyMem_Free(held);
         return NULL;
     }
@@ -171,22 +171,23 @@ static PyObject *py_open_volume(PyObject *module, PyObject *args) {
     held->volume = (SealedVolume){fd,           seed,         start,  stop,
                                   offset,       table[0].buf, table[0].len / sizeof(Stretch),
                                   table[1].buf, table[2].buf, chunks, table[3].buf,
-                                  MAX(shard, 1), is_in_memory(fd), &held->direct_fd};
+                                  MAX(shard, 1), is_in_memory(fd), &held->direct_fd, apron_at, apron};
     held->direct_fd = -1;
     return PyCapsule_New(held, NULL, release_volume);
 }
 
-/* Looks each piece's volume up in a dict of objects with a `handle`. Returns a list that keeps
- * those alive, and their files open. */
-static PyObject *find_parts(Reading *reading, PyObject *volumes, const Py_buffer *pieces) {
+/* Looks each piece's volume up in a dict of objects with a `handle`, and adds those to `kept`,
+ * which keeps their files open. */
+static bool add_pieces(Reading *reading, PyObject *volumes, const Py_buffer *pieces, size_t disk,
+                       PyObject *kept) {
     static PyObject *name;
-    if (!name && !(name = PyUnicode_InternFromString("handle"))) return NULL;
-    PyObject *kept = PyList_New(0);
-    const int64_t *piece = pieces->buf, *end = piece + pieces->len / sizeof *piece;
+    if (!name && !(name = PyUnicode_InternFromString("handle"))) return false;
     const SealedVolume *held = NULL;
-    for (; kept && piece + PIECE_WIDTH <= end; piece += PIECE_WIDTH) {
-        if (piece == pieces->buf || *piece != piece[-PIECE_WIDTH]) {
-            PyObject *number = PyLong_FromLongLong(*piece);
+    int64_t piece[PIECE_WIDTH], last = 0; /* copied, since a message's bytes lie anywhere */
+    for (size_t at = 0; at + sizeof piece <= (size_t)pieces->len; at += sizeof piece) {
+        memcpy(piece, (const char *)pieces->buf + at, sizeof piece);
+        if (!at || *piece != last) {
+            PyObject *number = PyLong_FromLongLong(last = *piece);
             PyObject *volume = number ? PyDict_GetItemWithError(volumes, number) : NULL;
             PyObject *handle =
                 volume && !PyList_Append(kept, volume) ? PyObject_GetAttr(volume, name) : NULL;
@@ -194,46 +195,61 @@ static PyObject *find_parts(Reading *reading, PyObject *volumes, const Py_buffer
             Py_XDECREF(number);
             Py_XDECREF(handle);
         }
-        if (piece[2] < 0 || piece[4] < 1 || (piece[2] | piece[3] | piece[4]) >> 31)
-            fail("a piece's position, count or stride is out of range");
-        if (PyErr_Occurred())
-            Py_CLEAR(kept);
-        else
-            add_parts(reading, piece, held);
+        if (piece[4] < 1 || (uint64_t)(piece[2] | piece[3] | piece[4]) >> 31 ||
+            (uint64_t)piece[5] >> 62)
+            fail("a piece's position, count, stride or row is out of range");
+        if (PyErr_Occurred()) return false;
+        add_parts(reading, piece, held, disk);
     }
+    return true;
+}
+
+/* Of one disk. Returns what `add_pieces` keeps. */
+static PyObject *find_parts(Reading *reading, PyObject *volumes, const Py_buffer *pieces) {
+    PyObject *kept = PyList_New(0);
+    if (kept && !add_pieces(reading, volumes, pieces, 0, kept)) Py_CLEAR(kept);
     if (kept) make_jobs(reading);
     return kept;
 }
 
-/* `first`, which it takes over, then the spans that were served, the other parts, the wanted
- * ranges, the bytes read, and the flags of a Cut in sheets.py. */
-static PyObject *outcome_of(const Reading *reading, PyObject *first) {
-    const Part *parts = reading->parts.at;
-    Growing spans = {0}, others = {0};
-    bool room = !reading->out_of_memory && room_in(&spans, 0) && room_in(&others, 0);
-    for (size_t i = 0; room && i < COUNT_OF(reading->parts, Part); i++) {
-        int64_t span[] = {parts[i].row, parts[i].count};
-        int64_t *next = (int64_t *)((uint8_t *)spans.at + spans.length);
-        if (parts[i].fate != SERVED)
-            room = push(&others, parts + i, PART_WIDTH * sizeof(int64_t));
-        else if (spans.length && next[-2] + next[-1] == span[0])
-            next[-1] += span[1];
+static PyObject *bytes_of(Growing *made, bool has_room) {
+    PyObject *bytes = has_room ? PyBytes_FromStringAndSize(made->at, made->length) : PyErr_NoMemory();
+    return free(made->at), bytes;
+}
+
+/* The rows that were served, in their order in the tile. */
+static PyObject *served_spans(const Reading *reading) {
+    Growing spans = {0};
+    bool room = !reading->out_of_memory;
+    const Part *part = reading->parts.at;
+    for (size_t left = COUNT_OF(reading->parts, Part); room && left--; part++) {
+        if (part->fate != SERVED) continue;
+        Span *last = spans.length ? (Span *)spans.at + COUNT_OF(spans, Span) - 1 : NULL;
+        if (last && last->first + last->count == part->row)
+            last->count += part->count;
         else
-            room = push(&spans, span, sizeof span);
+            room = push(&spans, &(Span){part->row, part->count}, sizeof(Span));
     }
+    return bytes_of(&spans, room);
+}
+
+/* The first columns of the parts that a disk has yet to serve. */
+static PyObject *parts_left(const Reading *reading, size_t disk, size_t columns) {
+    Growing others = {0};
+    bool room = true;
+    const Part *part = reading->parts.at;
+    for (size_t left = COUNT_OF(reading->parts, Part); room && left--; part++)
+        if (part->disk == disk && part->fate != SERVED && part->fate != SKIPPED)
+            room = push(&others, part, columns * sizeof(int64_t));
+    return bytes_of(&others, room);
+}
+
+/* As Outcome in sheets.py. It takes over `first`. */
+static PyObject *outcome_of(const Reading *reading, PyObject *first) {
     const Growing *wanted = &reading->wanted;
-    PyObject *outcome =
-        !room ? PyErr_NoMemory()
-              : Py_BuildValue("Oy#y#y#KOOO", first, spans.at, spans.length, others.at, others.length,
-                              wanted->length ? wanted->at : "", wanted->length,
-                              (unsigned long long)reading->read_bytes,
-                              reading->is_cold ? Py_True : Py_False,
-                              reading->has_filled ? Py_True : Py_False,
-                              reading->gave_up ? Py_True : Py_False);
-    free(spans.at);
-    free(others.at);
-    Py_DECREF(first);
-    return outcome;
+    return Py_BuildValue("NNNy#K", first, served_spans(reading), parts_left(reading, 0, PART_WIDTH),
+                         wanted->length ? wanted->at : "", wanted->length,
+                         (unsigned long long)reading->read_bytes);
 }
 
 static PyObject *py_locate(PyObject *module, PyObject *args) {
@@ -251,66 +267,104 @@ static PyObject *py_locate(PyObject *module, PyObject *args) {
     return outcome;
 }
 
-typedef struct {
-    Task task;
-    Tiling tiling;
-    PyObject *kept, *tile;
-    Py_buffer patches, room;
-    size_t length;
-} Cut;
-
-static void run_cut(Task *task) {
-    Cut *cut = (Cut *)task;
-    cut->length = make_tile(&cut->tiling, cut->room.buf);
-    leave_room(&cut->tiling.reading.room);
-}
-
-static PyObject *outcome_of_cut(Task *task) {
-    Cut *cut = (Cut *)task;
-    PyObject *used = PySequence_GetSlice(cut->tile, 0, cut->length);
-    return used ? outcome_of(&cut->tiling.reading, used) : NULL;
-}
-
-static void free_cut(Task *task) {
-    Cut *cut = (Cut *)task;
-    tiling_free(&cut->tiling);
-    RELEASE(&cut->patches, &cut->room);
-    Py_XDECREF(cut->kept);
-    Py_XDECREF(cut->tile);
-    PyMem_Free(cut);
-}
-
-static bool make_room(Cut *cut, const Py_buffer *ranges, PyObject *take) {
+/* Once the jobs are made. It is the start of what `take(length)` returns. */
+static PyObject *tile_of_cells(Tiling *tiling, const Py_buffer *ranges, PyObject *take) {
     const uint64_t *edge = ranges->buf, *end = edge + ranges->len / sizeof *edge;
     for (uint64_t before = 0; edge < end; before = *edge++)
         if (*edge < before || *edge > UINT32_MAX)
             return fail("ranges must be ascending, disjoint and within a field");
-    choose_cells(&cut->tiling, ranges->buf, ranges->len / sizeof(Range));
-    cut->tile = PyObject_CallFunction(take, "n", (Py_ssize_t)plan_tile(&cut->tiling));
-    return cut->tile && !PyObject_GetBuffer(cut->tile, &cut->room, PyBUF_WRITABLE);
+    choose_cells(tiling, ranges->buf, ranges->len / sizeof(Range));
+    Py_buffer room;
+    PyObject *whole = PyObject_CallFunction(take, "n", (Py_ssize_t)plan_tile(tiling)), *tile = NULL;
+    if (whole && !PyObject_GetBuffer(whole, &room, PyBUF_WRITABLE)) {
+        size_t length;
+        Py_BEGIN_ALLOW_THREADS
+        length = make_tile(tiling, room.buf);
+        leave_room(&tiling->reading.room);
+        Py_END_ALLOW_THREADS
+        PyBuffer_Release(&room);
+        tile = PySequence_GetSlice(whole, 0, length);
+    }
+    Py_XDECREF(whole);
+    return tile;
 }
 
 static PyObject *py_sealed_tile(PyObject *module, PyObject *args) {
-    PyObject *volumes, *take, *address = Py_None;
+    PyObject *volumes, *take;
     Py_buffer pieces, patches, ranges;
     unsigned plane;
-    int floats, words, all_or_none, only_cached, partly, spares_cache;
-    unsigned long long skipped, most_bytes;
-    if (!PyArg_ParseTuple(args, "O!y*y*y*(IpKpKpppp)O|O", &PyDict_Type, &volumes, &pieces, &patches,
-                          &ranges, &plane, &floats, &skipped, &words, &most_bytes, &all_or_none,
-                          &only_cached, &partly, &spares_cache, &take, &address))
+    int floats, words;
+    unsigned long long skipped;
+    if (!PyArg_ParseTuple(args, "O!y*y*y*(IpKp)O", &PyDict_Type, &volumes, &pieces, &patches,
+                          &ranges, &plane, &floats, &skipped, &words, &take))
         return NULL;
-    Cut *cut = PyMem_Malloc(sizeof *cut);
-    if (!cut) return RELEASE(&pieces, &patches, &ranges), PyErr_NoMemory();
-    *cut = (Cut){{run_cut, outcome_of_cut, free_cut},
-                 {{patches.buf, patches.len / sizeof(Fetched), plane, skipped, most_bytes,
-                   all_or_none, only_cached, partly, spares_cache},
-                  floats, words},
-                 .patches = patches};
-    const bool is_ready = (cut->kept = find_parts(&cut->tiling.reading, volumes, &pieces)) &&
-                          make_room(cut, &ranges, take);
-    RELEASE(&pieces, &ranges);
-    return is_ready ? run_task(&cut->task, address) : (free_cut(&cut->task), NULL);
+    Tiling tiling = {{patches.buf, patches.len / sizeof(Fetched), plane, skipped}, floats, words};
+    PyObject *kept = find_parts(&tiling.reading, volumes, &pieces);
+    PyObject *tile = kept ? tile_of_cells(&tiling, &ranges, take) : NULL;
+    PyObject *outcome = tile ? outcome_of(&tiling.reading, tile) : NULL;
+    tiling_free(&tiling);
+    Py_XDECREF(kept);
+    RELEASE(&pieces, &patches, &ranges);
+    return outcome;
+}
+
+static bool add_disks(Reading *reading, PyObject *disks, PyObject *kept) {
+    for (Py_ssize_t disk = 0; disk < PyTuple_GET_SIZE(disks); disk++) {
+        PyObject *volumes;
+        Py_buffer pieces;
+        if (!PyArg_Parse(PyTuple_GET_ITEM(disks, disk), "(O!y*)", &PyDict_Type, &volumes, &pieces))
+            return false;
+        const bool is_added = add_pieces(reading, volumes, &pieces, disk, kept);
+        PyBuffer_Release(&pieces);
+        if (!is_added) return false;
+    }
+    return make_jobs(reading), true;
+}
+
+/* As Cut.disks in sheets.py. */
+static PyObject *outcomes_by_disk(const Reading *reading, size_t disks) {
+    PyObject *outcomes = PyList_New(disks);
+    for (size_t disk = 0; outcomes && disk < disks; disk++) {
+        unsigned long long fields = 0, bytes = 0, reads = 0;
+        const Job *job = reading->jobs.at;
+        for (size_t left = COUNT_OF(reading->jobs, Job); left--; job++)
+            if (job->parts->disk == disk)
+                fields += !job->waiting * job->row_count, bytes += job->read_bytes,
+                    reads += job->disk_reads;
+        PyObject *own =
+            Py_BuildValue("NKKK", parts_left(reading, disk, PIECE_WIDTH), fields, bytes, reads);
+        if (!own) return Py_DECREF(outcomes), NULL;
+        PyList_SET_ITEM(outcomes, disk, own);
+    }
+    return outcomes;
+}
+
+static PyObject *py_cut_disks(PyObject *module, PyObject *args) {
+    PyObject *disks, *take, *outcome = NULL;
+    Py_buffer ranges;
+    unsigned long long skipped;
+    int spares_cache, in_turns;
+    if (!PyArg_ParseTuple(args, "O!y*KppO", &PyTuple_Type, &disks, &ranges, &skipped, &spares_cache,
+                          &in_turns, &take))
+        return NULL;
+    Tiling tiling = {{.skipped_shards = skipped, .is_alone = true, .spares_cache = spares_cache}};
+    Reading *reading = &tiling.reading;
+    PyObject *kept = PyList_New(0);
+    if (kept && add_disks(reading, disks, kept)) {
+        double seconds = 0;
+        out_of_turn = in_turns ? NULL : &seconds;
+        PyObject *tile = tile_of_cells(&tiling, &ranges, take);
+        out_of_turn = NULL;
+        if (tile)
+            outcome = Py_BuildValue("NNNdOO", tile, served_spans(reading),
+                                    outcomes_by_disk(reading, PyTuple_GET_SIZE(disks)), seconds,
+                                    reading->is_cold ? Py_True : Py_False,
+                                    reading->has_filled ? Py_True : Py_False);
+    }
+    tiling_free(&tiling);
+    Py_XDECREF(kept);
+    PyBuffer_Release(&ranges);
+    return outcome;
 }
 
 static PyObject *sums_of(Summing *summing, const Py_buffer *given, PyObject *take) {
@@ -388,14 +442,15 @@ static PyObject *py_recode_plain(PyObject *module, PyObject *args) {
     return restoring.reading.out_of_memory ? PyErr_NoMemory() : PyBool_FromLong(fits);
 }
 
-static PyObject *py_belt_start(PyObject *module, PyObject *args) {
+static PyObject *py_belt_of(PyObject *module, PyObject *args) {
     PyObject *handle;
     Py_ssize_t sheet, tile;
     if (!PyArg_ParseTuple(args, "Onn", &handle, &sheet, &tile)) return NULL;
     const SealedVolume *held = PyCapsule_GetPointer(handle, NULL);
     if (!held) return NULL;
     const TileMap map = map_of(&(Job){.held = held, .sheet = held->sheets + sheet});
-    return PyLong_FromUnsignedLongLong(tile_at(&map, tile).belt.start);
+    const Range belt = tile_at(&map, tile).belt;
+    return Py_BuildValue("KK", (unsigned long long)belt.start, (unsigned long long)belt.stop);
 }
 
 static PyObject *py_read_ranges(PyObject *module, PyObject *args) {
@@ -435,10 +490,11 @@ PyMethodDef sheet_methods[] = {
     {"open_volume", py_open_volume, METH_VARARGS, NULL},
     {"locate", py_locate, METH_VARARGS, NULL},
     {"sealed_tile", py_sealed_tile, METH_VARARGS, NULL},
+    {"cut_disks", py_cut_disks, METH_VARARGS, NULL},
     {"sealed_sums", py_sealed_sums, METH_VARARGS, NULL},
     {"restore", py_restore, METH_VARARGS, NULL},
     {"recode_plain", py_recode_plain, METH_VARARGS, NULL},
-    {"belt_start", py_belt_start, METH_VARARGS, NULL},
+    {"belt_of", py_belt_of, METH_VARARGS, NULL},
     {"read_ranges", py_read_ranges, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };

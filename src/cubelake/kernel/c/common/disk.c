@@ -7,6 +7,7 @@
 #include <pthread.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
+#include <time.h>
 #include <unistd.h>
 #ifdef __linux__
 #include <linux/magic.h>
@@ -19,25 +20,33 @@
 #define TRANSFER_BYTES (4 << 20) /* as in flow/disk_queue.py */
 
 DiskTurns disk_turns;
-_Thread_local DiskUse *out_of_turn;
+_Thread_local double *out_of_turn;
+static _Thread_local enum { UNKNOWN, QUICK, SLOW } own_disk;
 
-double seconds_on(clockid_t clock) {
-    struct timespec time;
-    clock_gettime(clock, &time);
+bool is_disk_slow(void) {
+    return !out_of_turn && (own_disk ? own_disk == SLOW : disk_turns.is_slow);
+}
+
+static double now(void) {
+    struct timespec time = {0};
+    if (!disk_turns.hides_cache) clock_gettime(CLOCK_MONOTONIC, &time);
     return time.tv_sec + 1e-9 * time.tv_nsec;
 }
 
 void *take_turn(size_t *reads, uint64_t bytes) {
-    if (!out_of_turn) return disk_turns.take ? disk_turns.take(reads, bytes) : NULL;
-    out_of_turn->reads += *reads, out_of_turn->bytes += bytes;
-    out_of_turn->seconds -= seconds_on(CLOCK_MONOTONIC);
-    return NULL;
+    if (out_of_turn) return *out_of_turn -= now(), NULL;
+    bool is_slow = false;
+    void *turn = disk_turns.take ? disk_turns.take(reads, bytes, &is_slow) : NULL;
+    disk_turns.is_slow = is_slow, own_disk = is_slow ? SLOW : QUICK;
+    return turn;
 }
 
 void end_turn(void *turn) {
-    if (out_of_turn) out_of_turn->seconds += seconds_on(CLOCK_MONOTONIC);
+    if (out_of_turn) *out_of_turn += now();
     if (turn) disk_turns.end(turn);
 }
+
+void read_in_turns(DiskTurns turns) { disk_turns = turns, own_disk = UNKNOWN; }
 
 bool is_in_memory(int fd) {
 #ifdef __linux__
@@ -68,7 +77,7 @@ Cached ask_cache(int fd, uint64_t offset) {
 
 /* The bytes that the page cache had. If -1, errno is EOPNOTSUPP where the system cannot tell. */
 static ssize_t read_without_waiting(int fd, uint64_t offset, size_t length, void *to) {
-    if (disk_turns.hides_cache || (disk_turns.is_slow && ask_cache(fd, offset) == NOT_CACHED))
+    if (disk_turns.hides_cache || (is_disk_slow() && ask_cache(fd, offset) == NOT_CACHED))
         return 0;
 #ifdef RWF_NOWAIT
     ssize_t got = preadv2(fd, &(struct iovec){to, length}, 1, offset, RWF_NOWAIT);
@@ -191,7 +200,7 @@ static void *announce(const Joined *reads, size_t *count) {
 
 size_t bring_in(const FileRange *ranges, size_t count) {
     Joined reads[MOST_READS];
-    size_t allowed = join(ranges, count, 1, disk_turns.is_slow * SLOW_DISK_GAP, reads);
+    size_t allowed = join(ranges, count, 1, is_disk_slow() * SLOW_DISK_GAP, reads);
     if (!allowed) return 0;
     void *turn = announce(reads, &allowed);
     uint8_t last; /* A failure shows when the range itself is read. */
@@ -202,7 +211,7 @@ size_t bring_in(const FileRange *ranges, size_t count) {
 
 void read_ahead(int fd, uint64_t offset, size_t length, uint64_t end) {
     uint8_t last;
-    if (!disk_turns.is_slow || disk_turns.hides_cache || !length || offset >= end) return;
+    if (!is_disk_slow() || disk_turns.hides_cache || !length || offset >= end) return;
     if (read_cached(fd, offset + length - 1, 1, &last)) return;
     end = MIN(end, offset + MAX(length, TRANSFER_BYTES));
     size_t one = 1;

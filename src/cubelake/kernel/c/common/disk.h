@@ -1,8 +1,6 @@
 /* Reading files. Whatever would wait for a disk first takes a turn: see flow/disk_queue.py. */
 #pragma once
 
-#include <time.h>
-
 #include "machine.h"
 
 /* What a cold disk reads faster than it skips: between whole chunks, and between smaller ranges. */
@@ -16,26 +14,24 @@ typedef struct {
 
 /* The binding sets these. Until then, nothing waits for a turn. */
 typedef struct {
-    void *(*take)(size_t *reads, uint64_t bytes); /* It may lower `reads`. NULL without a turn. */
+    /* It may lower `reads`. NULL without a turn. */
+    void *(*take)(size_t *reads, uint64_t bytes, bool *is_slow);
     void (*end)(void *turn);
     bool hides_cache; /* Every read takes a turn, so that a simulation repeats. */
-    bool is_slow;     /* as of the last turn */
+    bool is_slow;     /* as of the last turn of any thread */
 } DiskTurns;
 
 extern DiskTurns disk_turns;
+void read_in_turns(DiskTurns turns);
 
-typedef struct {
-    unsigned long long reads, bytes;
-    double seconds;
-} DiskUse;
+/* If a thread sets this, its reads take no turn, and their seconds are added up there. */
+extern _Thread_local double *out_of_turn;
 
-/* If a thread sets this, its reads are counted there and take no turn. */
-extern _Thread_local DiskUse *out_of_turn;
+/* By this thread's last turn, since a node may have both flash and hard disks. */
+bool is_disk_slow(void);
 
 void *take_turn(size_t *reads, uint64_t bytes);
 void end_turn(void *turn);
-
-double seconds_on(clockid_t clock);
 
 bool is_in_memory(int fd);
 

@@ -24,8 +24,20 @@ void want(Reading *reading, Job *job, Extent extent, bool damaged) {
     job->waiting = true;
 }
 
+static bool needs_apron(const SealedVolume *held, Extent extent) {
+    const int64_t beyond = extent.start + extent.length - held->stop;
+    return held->start <= extent.start && 0 < beyond && beyond <= held->apron_length;
+}
+
+static bool read_with_apron(const SealedVolume *held, Extent extent, uint8_t *to) {
+    const int64_t own = MAX(0, held->stop - extent.start), skipped = extent.start + own - held->stop;
+    return read_fully(held->fd, offset_of(held, extent), own, to) &&
+           read_fully(held->fd, held->apron_offset + skipped, extent.length - own, to + own);
+}
+
 void require(Reading *reading, Job *job, Extent extent) {
-    if (extent.length && !is_local(job->held, extent) && !find_patch(reading, job, extent))
+    if (extent.length && !is_local(job->held, extent) && !needs_apron(job->held, extent) &&
+        !find_patch(reading, job, extent))
         want(reading, job, extent, false);
 }
 
@@ -47,7 +59,7 @@ static uint32_t key_of(const Reading *reading, const Job *job) {
 static void bridge_gaps(Reading *reading, const Job *job, int64_t bytes) {
     Extent *first = extents_of(reading) + job->first_extent;
     const Extent *stop = extents_of(reading) + job->stop_extent;
-    const int64_t always = disk_turns.is_slow                ? SLOW_DISK_GAP
+    const int64_t always = is_disk_slow()                    ? SLOW_DISK_GAP
                            : job->sheet->rows <= SHALLOW_ROWS ? LONGEST_BRIDGED
                                                               : SMALL_GAP;
     int64_t spare = reading->spare_bytes + bytes / 12;
@@ -72,7 +84,7 @@ static Way way_of(Reading *reading, Job *job) {
     job->way = THROUGH_CACHE;
     const bool suits = pieces > 1
                            ? job->sheet->tile_order && bytes > SMALLEST_DIRECT * (stop - first)
-                           : pieces && !disk_turns.is_slow;
+                           : pieces && !is_disk_slow();
     if (!suits || job->by_table || job->held->in_memory || disk_turns.hides_cache) return job->way;
     const Extent middle = first[(stop - first) / 2];
     const bool is_like_the_last = reading->is_warm && !reading->is_cold && !reading->spares_cache;
@@ -136,35 +148,25 @@ static void read_next_past_cache(Reading *reading, Job *job, size_t first) {
         }
 }
 
-bool may_be_cached(Reading *reading) {
-    Job *job = reading->jobs.at, *end = job + COUNT_OF(reading->jobs, Job);
-    while (job < end && (job->waiting || way_of(reading, job) != PAST_CACHE)) job++;
-    return job == end;
-}
-
-static const uint8_t *give_up(Reading *reading, Job *job) {
-    return job->waiting = reading->gave_up = true, NULL;
-}
-
 const uint8_t *load(Reading *reading, Job *job, Extent extent, size_t number, void *to) {
-    if (reading->gave_up) return NULL;
     const Fetched *patch = find_patch(reading, job, extent);
     const int64_t offset = offset_of(job->held, extent);
-    reading->read_bytes += extent.length;
+    reading->read_bytes += extent.length, job->read_bytes += extent.length;
     if (patch) return memcpy(to, (const void *)(intptr_t)patch->detail, extent.length);
+    if (extent.length && needs_apron(job->held, extent))
+        return read_with_apron(job->held, extent, to) ? to : (want(reading, job, extent, true), NULL);
     const bool is_direct = number != SIZE_MAX && way_of(reading, job) == PAST_CACHE;
-    if ((number != SIZE_MAX || reading->only_cached) && !extent.is_brought_in &&
-        !job->held->in_memory) {
+    if (number != SIZE_MAX && !extent.is_brought_in && !job->held->in_memory) {
         /* Even asking the cache starts a read, which has had no turn. So one miss is enough. */
-        if ((!reading->is_cold || reading->only_cached) && !is_direct &&
-            read_cached(job->held->fd, offset, extent.length, to))
+        if (!reading->is_cold && !is_direct && read_cached(job->held->fd, offset, extent.length, to))
             return to;
-        if (reading->only_cached) return give_up(reading, job);
         reading->is_cold = true, reading->has_filled |= !is_direct;
         (is_direct ? read_next_past_cache : bring_in_next)(reading, job, number);
     }
     const uint8_t *found = is_direct ? extents_of(reading)[number].bytes : NULL;
-    if (number == job->first_extent && extents_of(reading)[number].is_brought_in)
+    const bool was_cold = number != SIZE_MAX && extents_of(reading)[number].is_brought_in;
+    job->disk_reads += was_cold && !extent.joins_last;
+    if (was_cold && number == job->first_extent)
         (is_direct ? note_read : forget_read)(key_of(reading, job));
     if (found) return found;
     if ((is_direct ? read_fully : read_now)(job->held->fd, offset, extent.length, to)) return to;

@@ -44,9 +44,6 @@ void want(Reading *reading, Job *job, Extent extent, bool damaged);
 /* Wants it unless it is in the local file, or has come from elsewhere. */
 void require(Reading *reading, Job *job, Extent extent);
 
-/* Once all jobs are planned. False if the page cache is known to lack some of their bytes. */
-bool may_be_cached(Reading *reading);
-
 /* Of one that was required. `number` is its place among the extents, or SIZE_MAX for a table.
  * Returns where it lies, which is `to` unless the disk has put it elsewhere. It is wanted again if
  * the disk fails. */

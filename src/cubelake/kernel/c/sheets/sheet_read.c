@@ -23,8 +23,9 @@ static const Stretch *find_stretch(const SealedVolume *held, int64_t column, int
     return low < held->stretches + held->stretch_count && low->column == column ? low : NULL;
 }
 
-void add_parts(Reading *reading, const int64_t *piece, const SealedVolume *held) {
-    Part rest = {piece[0], piece[1], piece[2], piece[3], piece[4], piece[5], ABSENT, 0, held};
+void add_parts(Reading *reading, const int64_t *piece, const SealedVolume *held, size_t disk) {
+    Part rest = {piece[0], piece[1], piece[2], piece[3], piece[4], piece[5], ABSENT,
+                 .held = held, .disk = disk};
     while (rest.count > 0) {
         const Stretch *stretch =
             held ? find_stretch(held, rest.column, rest.position, reading->last_stretch) : NULL;
@@ -144,7 +145,7 @@ static void plan_runs(Reading *reading, Job *job, const size_t *pieces, size_t c
             Extent table = table_of(reading, job, pieces[i], end ? job->stop_run : job->first_run);
             require(reading, job, table);
             FileRange range = range_of(job->held, table);
-            if (table.length && is_local(job->held, table) && !reading->only_cached)
+            if (table.length && is_local(job->held, table))
                 add(reading, &reading->bytes, &range, sizeof range);
         }
     }
@@ -203,6 +204,12 @@ bool is_skipped(Reading *reading, const Job *job, size_t piece) {
     return skipped >> shard_at(job, chunk_of(reading, job, piece).start) & 1;
 }
 
+/* Nothing is read for it. */
+static void settle(Job *job, Fate fate) {
+    for (size_t i = 0; i < job->part_count; i++) job->parts[i].fate = fate;
+    job->waiting = true;
+}
+
 static void plan(Reading *reading, Job *job, const Taker *taker) {
     uint64_t bytes = 0, runs = runs_in(job->sheet), spanned = job->stop_run - job->first_run;
     reading->pieces.length = 0;
@@ -215,11 +222,11 @@ static void plan(Reading *reading, Job *job, const Taker *taker) {
     }
     size_t count = COUNT_OF(reading->pieces, size_t);
     if (reading->lacks_section) return;
+    if (!count && reading->skipped_shards && taker->drops_skipped) return settle(job, SKIPPED);
     job->by_table = 2 * spanned <= runs && bytes / runs * (runs - spanned) > WORTH_A_TABLE;
-    if (reading->most_bytes) {
-        uint64_t cost = MAX(job->by_table ? bytes / runs * spanned : bytes, count * SMALL_GAP);
-        if ((reading->gave_up = cost >= reading->most_bytes)) return;
-        reading->most_bytes -= cost;
+    if (job->by_table && reading->is_alone) { /* A band's table follows its chunks. */
+        const size_t last = ((size_t *)reading->pieces.at)[count - 1];
+        job->by_table = is_local(job->held, table_of(reading, job, last, runs - 1));
     }
     job->first_extent = COUNT_OF(reading->extents, Extent);
     (job->by_table ? plan_runs : plan_chunks)(reading, job, reading->pieces.at, count);
@@ -243,8 +250,7 @@ static void forget_section(Reading *reading) {
 
 /* The head of this file is damaged, so the fields are left to another node. */
 static void abandon(Reading *reading, Job *job) {
-    for (size_t i = 0; i < job->part_count; i++) job->parts[i].fate = ABSENT;
-    job->waiting = true;
+    settle(job, ABSENT);
     forget_section(reading);
 }
 
@@ -342,7 +348,7 @@ static void execute(Reading *reading, Job *job, const Taker *taker) {
     prefetch_rows(job);
     list_rows(reading, job, needed);
     taker->open(reading, job);
-    for (size_t i = job->first_extent; i < job->stop_extent && !reading->gave_up; i++) {
+    for (size_t i = job->first_extent; i < job->stop_extent; i++) {
         Extent extent = ((Extent *)reading->extents.at)[i];
         uint8_t *bytes = room_in(&reading->bytes, extent.length);
         if (!bytes) {
@@ -375,30 +381,21 @@ static void plan_jobs(Reading *reading, const Taker *of_records, const Taker *of
     Job *jobs = reading->jobs.at;
     size_t count = COUNT_OF(reading->jobs, Job);
     reading->out_of_memory |= !(reading->decoder = malloc(sizeof(Decoder)));
-    const Part *parts = reading->parts.at;
-    for (size_t i = 0; reading->all_or_none && i < COUNT_OF(reading->parts, Part); i++)
-        reading->gave_up |= parts[i].fate != WAITING &&
-                            (parts[i].held || (reading->only_cached && !reading->partly));
-    for (size_t i = 0; i < count && !reading->out_of_memory && !reading->gave_up; i++) {
+    for (size_t i = 0; i < count && !reading->out_of_memory; i++)
         if (!jobs[i].waiting)
             try_to_plan(reading, jobs + i, jobs[i].sheet->tile_order ? of_cubes : of_records);
-        reading->gave_up |= reading->all_or_none &&
-                            ((jobs[i].waiting && !reading->partly) || jobs[i].is_put_off);
-    }
-    if ((reading->is_patient = !reading->all_or_none))
-        bring_all_in(reading->lacking.at, COUNT_OF(reading->lacking, FileRange));
-    for (size_t i = 0; i < count && !reading->out_of_memory && !reading->gave_up; i++)
+    reading->is_patient = true;
+    bring_all_in(reading->lacking.at, COUNT_OF(reading->lacking, FileRange));
+    for (size_t i = 0; i < count && !reading->out_of_memory; i++)
         if (jobs[i].is_put_off)
             try_to_plan(reading, jobs + i, jobs[i].sheet->tile_order ? of_cubes : of_records);
-    if (reading->only_cached && !reading->out_of_memory && !reading->gave_up)
-        reading->gave_up = !may_be_cached(reading);
 }
 
 void run_jobs(Reading *reading, const Taker *of_records, const Taker *of_cubes) {
     Job *jobs = reading->jobs.at;
     size_t count = COUNT_OF(reading->jobs, Job);
     plan_jobs(reading, of_records, of_cubes);
-    for (size_t i = 0; i < count && !reading->out_of_memory && !reading->gave_up; i++)
+    for (size_t i = 0; i < count && !reading->out_of_memory; i++)
         if (!jobs[i].waiting)
             execute(reading, jobs + i, jobs[i].sheet->tile_order ? of_cubes : of_records);
 }

@@ -23,9 +23,11 @@ typedef struct {
     int64_t shard_length;
     bool in_memory; /* its file system has no disk */
     _Atomic int *direct_fd;
+    int64_t apron_offset, apron_length; /* in the file, of the bytes that follow `stop` */
 } SealedVolume;
 
-typedef enum { SERVED, ABSENT, WAITING, ONLY_WHOLE } Fate;
+/* What is SKIPPED lies wholly in shards that are left to other calls. */
+typedef enum { SERVED, ABSENT, WAITING, ONLY_WHOLE, SKIPPED } Fate;
 
 /* A row of model/slices.py, and what became of it. */
 typedef struct {
@@ -34,6 +36,7 @@ typedef struct {
     int64_t first_field; /* in the volume's table of rows, unless it is absent */
     const SealedVolume *held;
     const Sheet *sheet;
+    size_t disk; /* among those of the call */
 } Part;
 
 /* Bytes of a body that are wanted from elsewhere, or have come from there. */
@@ -54,6 +57,7 @@ typedef struct {
     size_t first_extent, stop_extent;
     bool by_table, waiting;
     Way way;
+    uint64_t read_bytes, disk_reads;
     bool is_put_off; /* until the disk has read its sections of the chunk table */
 } Job;
 
@@ -68,25 +72,23 @@ typedef struct {
     void (*open)(Reading *reading, const Job *job);
     bool (*take)(Reading *reading, const Job *job, size_t piece, const Bytes *records);
     void (*close)(Reading *reading, const Job *job, bool served);
+    bool drops_skipped; /* Otherwise rows are served even if they have no piece to take. */
 } Taker;
 
-/* Starts zeroed but for the first nine, and ends with reading_free(). */
+/* Starts zeroed but for the first six, and ends with reading_free(). */
 struct Reading {
     const Fetched *patches; /* ascending */
     size_t patch_count;
     int64_t plane;
     uint64_t skipped_shards; /* a bit for each whose chunks another node cuts */
-    uint64_t most_bytes;     /* If this is set, it gives up rather than read more. */
-    bool all_or_none;        /* It reads nothing if any job wants bytes from elsewhere. */
-    bool only_cached;        /* It gives up rather than wait for a disk. */
-    bool partly;             /* Despite all_or_none, it leaves out what is in other files. */
+    bool is_alone;           /* No bytes will come from elsewhere, so it reads more to want none. */
     bool spares_cache;       /* Not even a second read of a chunk goes through the page cache. */
 
     Growing parts, jobs, wanted, extents, pieces, bytes;
     size_t last_stretch;
     uint64_t read_bytes;
     int64_t spare_bytes; /* that may yet be read only to save a seek */
-    bool is_warm, is_cold, has_filled, gave_up, out_of_memory;
+    bool is_warm, is_cold, has_filled, out_of_memory;
     bool by_caller; /* It wants all its bytes, so that its caller chooses how to read them. */
     uint16_t rows[MOST_ROWS]; /* of the sheet, for each of the job's fields */
     Decoder *decoder;
@@ -99,7 +101,7 @@ struct Reading {
 };
 
 /* Adds the parts of a row of pieces. `held` is NULL for a volume that is not here. */
-void add_parts(Reading *reading, const int64_t *piece, const SealedVolume *held);
+void add_parts(Reading *reading, const int64_t *piece, const SealedVolume *held, size_t disk);
 
 /* Orders the parts, and groups them. */
 void make_jobs(Reading *reading);

@@ -6,8 +6,11 @@
 
 static const WantedStrip *strips_of(const Tiling *tiling) { return tiling->strips.at; }
 static size_t strip_count(const Tiling *tiling) { return COUNT_OF(tiling->strips, WantedStrip); }
+
+/* Only strips can be left empty for another call to fill. One cell lies in just one shard. */
 static bool as_floats(const Tiling *tiling) {
-    return tiling->floats || tiling->cells < FEWEST_STRIP_CELLS;
+    const size_t fewest = tiling->reading.skipped_shards ? 2 : FEWEST_STRIP_CELLS;
+    return tiling->floats || tiling->cells < fewest;
 }
 
 /* One past the last that is wanted, counted from the start of the grid. */
@@ -298,8 +301,9 @@ size_t make_tile(Tiling *tiling, uint8_t *tile) {
         for (size_t i = 0; i < strip_count(tiling); i++)
             *tiling->at++ = __builtin_popcount(strips_of(tiling)[i].cells);
     }
-    run_jobs(&tiling->reading, &(Taker){next_wanted_piece, open_job, take_piece, close_job},
-             &(Taker){next_wanted_piece, open_job, take_cubes, close_job});
+    const bool drops = as_floats(tiling);
+    run_jobs(&tiling->reading, &(Taker){next_wanted_piece, open_job, take_piece, close_job, drops},
+             &(Taker){next_wanted_piece, open_job, take_cubes, close_job, drops});
     if (!as_floats(tiling))
         tiling->at = (uint8_t *)memset(tiling->at, 0, STRIPS_PADDING) + STRIPS_PADDING;
     const uint8_t strips = TILE_STRIPS + tiling->has_floats * WITH_FLOATS;

@@ -1,0 +1,105 @@
+"""Cuts the values that some of a node's disks hold sound, in one call of the kernel.
+
+It runs on a thread and asks no other machine. What it leaves goes on as an ordinary Read.
+Each line here takes the GIL from the whole node, so none runs for each stripe.
+"""
+
+import contextlib
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from cubelake import kernel
+from cubelake.flow.disk_queue import SLOW_READ, DiskQueue, DiskUser, disk_user
+from cubelake.flow.spent import spending
+from cubelake.kernel import sheets
+from cubelake.model.arrays import Ints
+from cubelake.model.slices import COUNT, ROW, VOLUME, table_of
+from cubelake.node.calls import Read, Tile, Tiles
+from cubelake.node.reads.reading import Reading
+from cubelake.node.storage.disk import Disk
+from cubelake.runtime import runtime
+from cubelake.transport import Reply
+
+MOST_SHARED_COPIES = 256  # unsealed fields. More take so long that each disk should use a core.
+# Filling the page cache costs several direct reads. On a quick disk, a call that finds its bytes
+# there pays for another to fill it, and one that does not pays this share. So many can be saved up.
+FILL_SHARE, MOST_FILLS = 1 / 32, 8.0
+
+
+class DiskSlices(NamedTuple):
+    disk: Disk
+    queue: DiskQueue
+    slices: bytes
+
+
+class Cut(NamedTuple):
+    reply: Reply[Tiles]
+    left: list[bytes]  # the slices of each disk that the reply lacks
+    was_cold: bool = False  # Some shard's bytes had to come from a disk.
+
+
+def extend(reply: Reply[Tiles], other: Reply[Tiles]) -> None:
+    """Adds the other's tiles."""
+    reply.value.tiles += other.value.tiles
+    reply.value.read_bytes += other.value.read_bytes
+    reply.buffers = [*reply.buffers, *other.buffers]
+
+
+class Cutter:
+    """With `in_turns`, it is one disk's, and waits in that disk's queue.
+
+    Otherwise it reads quick disks side by side, and tells their queues afterwards.
+    """
+
+    def __init__(self, *, in_turns: bool) -> None:
+        self._in_turns, self._fills = in_turns, MOST_FILLS
+
+    def cut(self, call: Read, parts: Sequence[DiskSlices]) -> Cut:
+        began = runtime().thread_time()
+        try:
+            done = self._cut_sealed(call, parts)
+        except ValueError:  # The Read will say what is wrong with the call.
+            return Cut(Reply(Tiles([]), []), [part.slices for part in parts])
+        for at, rest in enumerate(done.left):
+            if rest:
+                done.left[at] = self._cut_copies(call, parts[at], table_of(rest), done.reply)
+        seconds = runtime().thread_time() - began
+        parts[0].disk.counters["read_cpu_microseconds"] += round(seconds * 1e6)
+        spending.get().computing += seconds
+        return done
+
+    def _cut_sealed(self, call: Read, parts: Sequence[DiskSlices]) -> Cut:
+        reply: Reply[Tiles] = Reply(Tiles([]), [])
+        cut = sheets.cut_disks(
+            tuple([(part.disk.opened_shards, part.slices) for part in parts]),
+            call.ranges,
+            call.skipped_shards(),
+            spares_cache=self._fills < 1 and parts[0].queue.seconds_a_read < SLOW_READ,
+            in_turns=self._in_turns,
+        )
+        spending.get().disk += cut.disk_seconds
+        for (disk, queue, _), (_, fields, size, reads) in zip(parts, cut.disks, strict=True):
+            if size:
+                disk.counters["sealed_fields"] += fields
+                disk.counters["read_bytes"] += size
+                reply.value.read_bytes += size
+            if reads and not self._in_turns:
+                queue.note_out_of_turn(reads, size, cut.disk_seconds)
+        if cut.spans:
+            earned = -1 if cut.has_filled and self._fills >= 1 else FILL_SHARE if cut.is_cold else 1
+            self._fills = min(self._fills + earned, MOST_FILLS)
+            tile = kernel.compact_tile(cut.tile, call.newest_tiles)
+            reply.value.tiles, reply.buffers = [Tile(cut.spans, len(tile))], [tile]
+        return Cut(reply, [own[0] for own in cut.disks], cut.is_cold)
+
+    def _cut_copies(self, call: Read, part: DiskSlices, rest: Ints, reply: Reply[Tiles]) -> bytes:
+        """Of the slices that the shards have left. Returns those that are left even so."""
+        rest = rest[rest[:, ROW].argsort()]
+        are_sealed = list(map(part.disk.has_shard, rest[:, VOLUME].tolist()))
+        sealed, copies = rest[are_sealed], rest[[not one for one in are_sealed]]
+        if len(copies) and (self._in_turns or copies[:, COUNT].sum() <= MOST_SHARED_COPIES):
+            disk_user.set(DiskUser(part.queue, call.analyst, quick=not call.bulk))
+            with contextlib.suppress(OSError):
+                extend(reply, own := Reading(part.disk, call).of_copies(copies))
+                rest = table_of(sealed.tobytes() + own.value.lacking)
+        return rest.tobytes()
