@@ -131,11 +131,11 @@ class OpenResult(Call[Opened], tag="OpenShare"):
     request_id: str
     tolerated: list[str] = []  # reasons for a gap, and a size. Any other makes the call fail
     projects: Projects = ()  # A gateway that knows nothing of projects gets only open data.
-    newest_tiles: int = FIRST_TILES  # The encoding. An older gateway sends an older one.
+    newest_tiles: int = FIRST_TILES  # the newest encoding that the client reads
     reread: Reread | None = None
     nearer: Nearer | None = None
     names_only: bool = False  # The fields are chosen as for `want`, but none is read.
-    keeping: Keeping | None = None  # of format 6
+    keeping: Keeping | None = None
     waited: float = 0.0  # seconds, at the entry gateway. It is admitted by these two.
     may_be_large: bool = False
 
@@ -177,7 +177,6 @@ class ReadBatch(Call[BatchEnd]):
 
     ticket: str
     number: int
-    cuts: dict[str, bytes] = {}  # Unused. Calls from gateways yet to be upgraded name it.
 
 
 class ReductionInputs(msgspec.Struct, array_like=True):
