@@ -59,6 +59,7 @@ The replacements are in `tests/compatibility/test_earlier_releases.py` unless an
 | `test_a_client_of_the_last_release_interpolates_its_own_statistics` | The same under a new name. It looks at the reduction, where it looked at the basis's type. |
 | `test_no_attempt_replaces_a_field_until_the_upgrade_ends` | No site serves in format 5. `test_a_site_leaves_its_stored_format_in_one_entry_before_it_serves`. |
 | `test_new_steps_go_on_with_claims_that_an_older_site_can_read`, `test_a_site_in_format_5_compares_an_upload_before_it_takes_its_restart`, `test_news_of_a_silent_sites_upload_waits_until_it_hides_nothing` | Their forms for migrated sites, in the same file, `tests/simulations/test_claims_in_an_upgrade.py`. |
+| The case of format 4 in `test_stripes_with_other_orders_of_disks_are_rebuilt_by_one_call_to_each` | No node serves in that format. The other case stays. |
 | Model tests that read a catalog of formats 2 to 4 before migrating it | Unchanged assertions. The readers that they compare with moved from the product to `tests/simulations/older_readers.py`. |
 
 The stored lake of format 6 is new, with `test_format_6.py`.
@@ -76,4 +77,4 @@ Seven of them ran an earlier release. Only the first needs two releases at once,
 | `upgrade_hides_gaps_at_another_site` | `test_a_run_that_returned_keeps_its_gaps` in `test_runs_that_moved.py` |
 | `upgrade_reinstates_replaced_step` | `test_an_upgrade_supersedes_what_a_restart_of_format_2_found_withdrawn` in `tests/simulations/test_reinstating.py` |
 
-The seventh, `upgrade_refuses_run_that_moved`, still shows its fault: see [1872](bugs/1872-an-upgrade-misjudges-a-run-that-moved.md).
+The five that had been fixed were run again, and pass. The seventh, `upgrade_refuses_run_that_moved`, still shows its fault: see [1872](bugs/1872-an-upgrade-misjudges-a-run-that-moved.md).

@@ -121,8 +121,7 @@ def test_bytes_that_did_not_come_in_time_are_not_checked_for_damage():
     assert not gatherer.short
 
 
-@pytest.mark.parametrize(("site_format", "calls"), [(4, 9), (5, 3)])
-def test_stripes_with_other_orders_of_disks_are_rebuilt_by_one_call_to_each(site_format, calls):
+def test_stripes_with_other_orders_of_disks_are_rebuilt_by_one_call_to_each():
     homes = {1: "xabcd", 2: "bxdac", 3: "cdxba"}  # The disk x is down.
     rng, code, shards, infos, asked = np.random.default_rng(1), gathering.code_of(3, 2), {}, {}, []
     for stripe in homes:
@@ -137,7 +136,7 @@ def test_stripes_with_other_orders_of_disks_are_rebuilt_by_one_call_to_each(site
         body = [shards[n][call.index_of(n)][at : at + size] for n, at, size in call.table]
         return Reply(b"\1" * len(body), [b"".join(body)])
 
-    peers = Peers(None, "a", None, lambda: site_format)
+    peers = Peers(None, "a", None)
     peers.share_among(12)
     peers.read = read
     holders = [
@@ -148,8 +147,8 @@ def test_stripes_with_other_orders_of_disks_are_rebuilt_by_one_call_to_each(site
     gatherer = Gatherer(peers, msgspec.msgpack.encode(holders), bulk=False)
     got = asyncio.run(gatherer.get(Wanted(np.array(ranges), infos)))
     assert got == b"".join(b"".join(shards[n])[at : at + size] for n, at, size, _ in ranges)
-    assert len(asked) == calls
-    assert any(call.other_indexes for call in asked) == (site_format == 5)
+    assert len(asked) == 3
+    assert any(call.other_indexes for call in asked)
 
 
 def test_a_node_rebuilds_for_only_so_many_reads_at_once_and_areas_hold_up_no_point():

@@ -431,10 +431,15 @@ def yearly_exceptions(count):
     return [schedules.Order(float(at), {}, read_schedule(text)) for at, text in enumerate(texts)]
 
 
-@pytest.mark.parametrize(("site_format", "dropped"), [(3, {0, 1}), (4, {1}), (5, set())])
+@pytest.mark.parametrize(
+    ("site_format", "dropped"), [(3, {0, 1}), (4, {1}), (5, set()), (7, set())]
+)
 def test_only_a_record_of_an_earlier_format_drops_schedules(site_format, dropped):
     one, *others = yearly_exceptions(257)
-    merged = schedules.merge(schedules.pack([one]), schedules.pack(others), site_format)
+    (state := State()).tables.format, run = site_format, RunName("a")
+    for orders in [one], others:
+        apply(state, Learn(RunRecord(run, schedule=schedules.pack(orders))))
+    merged = record_of(state.tables, run).schedule
     assert {order.issued for order in schedules.orders_in(merged)} == set(range(258)) - dropped
 
 

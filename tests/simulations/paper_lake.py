@@ -37,10 +37,6 @@ class Catalog:
     def view(self):
         return self._site.view
 
-    @property
-    def format(self):
-        return self.view.format
-
     async def current(self):
         return self.view
 

@@ -45,7 +45,6 @@ from tests.simulations.paper_lake import Lake
 
 
 class Catalog:
-    format = 3
     pinned = contextlib.nullcontext
 
     def __init__(self, site):

@@ -21,7 +21,7 @@ def test_a_new_gateway_sends_news_first_and_every_old_record_in_the_end():
         return [(encode_record(RunRecord(run)), False) for run, _ in call.copies]
 
     spreader = Spreader(
-        SimpleNamespace(view=site.view, ready=True, format=3),
+        SimpleNamespace(view=site.view, ready=True),
         SimpleNamespace(site="orca"),
         SimpleNamespace(leads=lambda: True, partners=lambda _: []),
         SimpleNamespace(others=["lynx"], ask=ask),

@@ -64,7 +64,7 @@ class _Register(Register):
     def pulse(self, accepted: Vitals | None) -> Pulse:
         catalog = self._catalog()
         pulse = Pulse(catalog.format, catalog.fresh_index)
-        if catalog.format >= 4 and accepted:
+        if accepted:
             pulse.accepted_history = accepted.history
             if pulse.index and not catalog.view.disowns(accepted):
                 pulse.history = catalog.view.history

@@ -69,7 +69,7 @@ class Vitals(msgspec.Struct):
     lake: str = ""  # on its disk's label, once it has one
     aside: int = 0  # bytes, which count as used
     held: int = 0  # volumes at which its clean-up has stopped
-    # Free bytes besides `free`, which ingest leaves. An older node keeps none.
+    # Free bytes besides `free`, which ingest leaves.
     for_repair: int = 0
     for_sealing: int = 0
     stripe_bytes: int = 0  # the size of the stripes for which it keeps that room
@@ -95,15 +95,15 @@ class Pulse(Call[Vitals]):
     format: int = FIRST_FORMAT  # that the site uses
     index: int = 0  # that the catalog had reached a moment ago, if the caller can tell
     # The serial of the disk that the caller accepts. A node with another ignores the call.
-    accepted: str | None = None  # None from a release that accepts any
+    accepted: str = ""
     lake: str = ""  # A disk with another label tells only that. One with none takes this.
     now: float | None = None  # a time that most of the site's clocks have passed
     expiry_limit: float | None = None  # The node keeps it for a gateway that starts.
     damaged_strays: list[int] | None = None  # They need no repair, which only the catalog can tell.
-    # From format 4 on. A disk takes `history` only if the caller has seen and accepts its own.
+    # A disk takes `history` only if the caller has seen and accepts its own.
     history: HistoryMark = NO_HISTORY
     accepted_history: HistoryMark = NO_HISTORY
-    claim: StoreClaim | None = None  # only where the receiver reads format 4
+    claim: StoreClaim | None = None
 
 
 class DisksReport(msgspec.Struct, array_like=True):
@@ -132,7 +132,7 @@ class AppendFields(Call[None], tag="Append"):
 
     volume: int
     entries: bytes  # rows of table.ENTRY_WIDTH
-    history: HistoryMark = NO_HISTORY  # which the disk notes first. From format 4 on.
+    history: HistoryMark = NO_HISTORY  # which the disk notes first
 
 
 class Restore(Call[None]):
@@ -179,7 +179,7 @@ class Read(Call[Tiles]):
     holders: bytes = b""  # a list of Holders, for the volumes that are stripes
     grid_cells: int = 0  # of the whole grid. With `ranges`, it tells a gateway which shard to ask.
     shards: tuple[int, ...] = ()  # Only the first's chunks are cut. Other calls have the others'.
-    newest_tiles: int = FIRST_TILES  # The encoding. An older node sends an older one.
+    newest_tiles: int = FIRST_TILES  # the newest encoding that the client reads
     analyst: str = ""  # whose share of the disk it uses.
     screened: bool = False  # The site has no field from before format 5: see reads/screening.py.
     resumes: int = 0  # the ticket of a Leftover with just these slices
@@ -272,7 +272,7 @@ class CopyDeposit(Call[None]):
     ticket: bytes
     source: SourceNode
     incarnation: int = 0  # of the source
-    size: int = 0  # of the message. From format 4 on.
+    size: int = 0  # of the message
 
 
 class FetchDeposit(Call[int]):
@@ -393,7 +393,6 @@ class BuildStripe(Call[ShardInfo]):
     # Stripes and their marks, whose layers of cubes are copied. Each member's origins are there.
     copy_from: list[tuple[Holders, int]] = []
     is_followed: bool = False  # Some disk reports that of a member, so requests must let it by.
-    packed_notes: bool = False  # which only a process of format 5 reads
 
 
 class PutShard(Call[None]):
@@ -427,8 +426,8 @@ class ReadShards(Call[bytes]):
     haste: int = 0  # if it is for upkeep, which gives way to users: see RightOfWay
     bulk: bool = False  # These two are as in Read.
     analyst: str = ""
-    with_digest: bool = False  # from format 5 on
-    other_indexes: dict[int, int] = {}  # by stripe, where it is not `index`; from format 5 on
+    with_digest: bool = False
+    other_indexes: dict[int, int] = {}  # by stripe, where it is not `index`
 
     @property
     def table(self) -> Ints:
@@ -508,7 +507,7 @@ class FitApron(Call[Zones]):
     holders: Holders
 
 
-# Cached copies, from format 5 on
+# Cached copies
 
 
 class ListCached(Call[list[int]]):
@@ -548,7 +547,7 @@ class Delete(Call[None]):
     reason: Literal["expired", "replaced", "surplus", "drained", "unnamed", "unstated"] = "unstated"
     expired: bytes = b""  # slices that are freed at once. Whatever else it holds is kept aside.
     until: int | None = None  # when a spare copy's first field expires, and it is kept no longer
-    cached: bytes = b""  # slices of a replaced volume that stay as a cached copy; from format 5 on
+    cached: bytes = b""  # slices of a replaced volume that stay as a cached copy
 
 
 class Verify(Call[int]):
@@ -612,7 +611,7 @@ class SaveLog(Call[None], tag="Witness"):
     index: int
     checkpoint: bool = False
     era: int = 0  # of the entry before it
-    claim: StoreClaim | None = None  # only where the receiver reads format 4
+    claim: StoreClaim | None = None
 
 
 class Trim(Call[None]):
@@ -620,7 +619,7 @@ class Trim(Call[None]):
 
     index: int
     era: int = 0  # of the entry before it
-    claim: StoreClaim | None = None  # only where the receiver reads format 4
+    claim: StoreClaim | None = None
 
 
 class LogDump(msgspec.Struct):

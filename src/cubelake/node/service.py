@@ -141,7 +141,6 @@ class DiskService:
             commons.connections,
             self.addressee,
             self._read_shards,
-            lambda: self.disk.format,
             commons.shared_work,
             commons.awaiting,
         )
@@ -294,11 +293,11 @@ class DiskService:
             raise
 
     def _is_of_another_lake(self, call: calls.Pulse) -> bool:
-        return self.label.lake not in ("", call.lake) and call.accepted is not None
+        return self.label.lake not in ("", call.lake)
 
     def _is_meant_for_disk(self, call: calls.Pulse) -> bool:
-        is_judged = call.format < 4 or call.accepted_history == self._history.mark
-        return call.accepted in (None, self.label.serial) and is_judged
+        is_judged = call.accepted_history == self._history.mark
+        return call.accepted == self.label.serial and is_judged
 
     def _vitals(self) -> calls.Vitals:
         # In this order, since `logged` must cover what came before the claim, and `era` that entry.

@@ -65,7 +65,7 @@ async def complaint_about(config: LakeConfig, name: str) -> str | None:
 async def _complaint_about_disk(config: LakeConfig, entry: DiskEntry) -> str | None:
     name = entry.disk.name
     try:
-        vitals = await ask_disk(config, entry, Pulse(accepted=""), ANSWER_WAIT)
+        vitals = await ask_disk(config, entry, Pulse(), ANSWER_WAIT)
     except Unavailable as error:
         return str(error) if str(error).startswith(name) else f"{name}: {error}"
     damaged = set(vitals.damaged).difference(vitals.damaged_strays)

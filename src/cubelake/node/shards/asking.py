@@ -72,8 +72,8 @@ class _SharedTurn:
 class Asking:
     """For one read. It joins what is asked for before the event loop's next turn."""
 
-    def __init__(self, send: Send, site_format: Callable[[], int]) -> None:
-        self._send, self._site_format = send, site_format
+    def __init__(self, send: Send) -> None:
+        self._send = send
         self._unsent: dict[Hashable, _Call] = {}
         self._shared: _SharedTurn | None = None
         self.called: set[str] = set()  # machines
@@ -82,7 +82,7 @@ class Asking:
         self, source: SourceNode, shard: int, ranges: Ints, size: int, manner: Manner
     ) -> asyncio.Future[Got]:
         """The call is cancelled once none of its ranges is wanted."""
-        key = source.name, manner, None if self._site_format() >= 5 else shard
+        key = source.name, manner
         call, loop = self._unsent.get(key), asyncio.get_running_loop()
         if not (call and call.task) or call.size + size > JOINED_BYTES:
             call = self._unsent[key] = _Call()
@@ -131,7 +131,7 @@ class Asking:
         first = wishes[0]
         ranges = np.concatenate([wish.ranges for wish in wishes]) if wishes[1:] else first.ranges
         call = ReadShards(first.shard, ranges.tobytes(), *manner, analyst())
-        call.with_digest = manner.verify and self._site_format() >= 5
+        call.with_digest = manner.verify
         for wish in wishes:
             if wish.shard != first.shard:
                 call.other_indexes |= dict.fromkeys(wish.ranges[:, STRIPE].tolist(), wish.shard)

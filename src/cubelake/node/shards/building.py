@@ -237,7 +237,6 @@ class _Job(Executor):
                     cubes=self._call.cubes,
                     memory=self._memory,
                     spare=spare,
-                    packed_notes=self._call.packed_notes,
                 )
         except sealed.Unsealable as error:
             if not self._finds_damage():

@@ -41,7 +41,6 @@ from cubelake.node.shards.awaiting import Awaiting
 from cubelake.node.shards.file import BLOCK, mark_of
 from cubelake.node.shards.scattered import FEWEST_RANGES, WIDEST_GAP
 from cubelake.node.shards.shared import SharedWork
-from cubelake.protocol.formats import FORMAT
 from cubelake.runtime import runtime
 from cubelake.sealed.read.fetching import FAILURES
 from cubelake.transport import Bundling, Callee, Reply
@@ -68,12 +67,11 @@ class Peers:
         connections: Connections,
         own_name: str,
         read_own: Callable[[ReadShards], Awaitable[Reply[bytes]]],
-        site_format: Callable[[], int] = lambda: FORMAT,
         shared: SharedWork | None = None,
         awaiting: Awaiting | None = None,
     ) -> None:
         """The last two are shared with the node's other disks."""
-        self.own_name, self.site_format = own_name, site_format
+        self.own_name = own_name
         self.awaiting = awaiting or Awaiting()
         self.readers = RightOfWay()  # at this disk
         self.gathering, self.rebuilding = FairQueue(MOST_BYTES), FairQueue(MOST_BYTES)
@@ -142,7 +140,7 @@ class StripeGroup:
         self._haste = max(1, holders.sources.count(None)) ** 2 if upkeep else 0
         self._bulk = bulk or upkeep
         self._manner = Manner(verify, self._haste, self._bulk)
-        self._asking = asking or Asking(peers.read, peers.site_format)
+        self._asking = asking or Asking(peers.read)
         self._failed: set[int] = set()  # shards whose nodes did not answer
         self.unreached = False  # A node did not answer, so what is lacking may yet exist.
         self._peers, self._holders, self._verify = peers, holders, verify
@@ -291,7 +289,7 @@ class Gatherer:
         self._is_window, self._unreached = is_window, False
         self._groups: dict[tuple[int, int, bool], StripeGroup] = {}
         self._turn: Turn | None = None
-        self._asking = Asking(peers.read, peers.site_format)
+        self._asking = Asking(peers.read)
         self.short: set[int] = set()  # stripes whose shards were checked, and fell short
         self._in_vain: dict[bytes, Buffer] = {}  # what came of that, by the ranges
         self._unanswered: set[int] = set()  # stripes that fell short because nodes were silent

@@ -69,7 +69,7 @@ async def merged(
     for slices, member in zip(members, call.members, strict=True):
         slices[:, VOLUME] = member.origins[-1].volume
         slices[:, POSITION] += member.origins[-1].shift
-    how = go_on, piece_scale, memory, call.packed_notes
+    how = go_on, piece_scale, memory
     body = await run(sealed.merge(heads, members, scratch_fd, *how))
     await run(sealed.check_merged(body))
 

@@ -142,7 +142,7 @@ def merge(
     go_on: Callable[[], object] = lambda: None,
     piece_scale: int = 1,
     memory: memoryview = NO_MEMORY,
-    packed_notes: bool = False,
+    packed_notes: bool = True,
 ) -> Task[Merged]:
     """Lays out a stripe of these members: slices of the old stripes, for each new slot.
 

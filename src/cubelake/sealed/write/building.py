@@ -62,7 +62,7 @@ def build(
     cubes: bool = False,
     memory: memoryview = NO_MEMORY,
     spare: memoryview = NO_MEMORY,
-    packed_notes: bool = False,
+    packed_notes: bool = True,
 ) -> Built:
     """Returns once every message has come back with its digest. `go_on` may raise to stop it.
 

@@ -68,7 +68,7 @@ async def run(
         raise Unavailable("a node went down")
     targets = [node.source for node in holders.values()]
     call = BuildStripe(job.stripe, job.family, layout.data_shards, targets, members, job.bytes)
-    call.cubes, call.packed_notes = job.cubes, True
+    call.cubes = job.cubes
     call.is_followed = job.is_followed
     if job.by_copying:
         call.copy_from = _stripes_of(members, catalog.view.volumes, locator)
