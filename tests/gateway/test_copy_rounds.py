@@ -19,11 +19,10 @@ def test_only_other_bytes_that_stay_end_a_copy(monkeypatch, conflicts):
     drawer, done = Drawer(AsyncMock(), AsyncMock(), None, None, Mock(), None), Copied("lynx")
     offers = [{"orca": SimpleNamespace(simulation="run", project="", turn=n)} for n in range(3)]
     monkeypatch.setattr(copying.CopyPass, "next_offers", AsyncMock(side_effect=[*offers, {}]))
+    monkeypatch.setattr(copying.Copier, "_copy_reinstated", AsyncMock())
     drawer._round = AsyncMock(side_effect=[*[Conflict("other bytes")] * conflicts, None])
     drawer._prepare = drawer._learn = drawer._declare = drawer._copy_spacing = AsyncMock()
-    work = copying.Copier(AsyncMock(format=5), None, drawer).copy(
-        StepQuery("run"), None, "ana", done
-    )
+    work = copying.Copier(None, drawer).copy(StepQuery("run"), None, "ana", done)
     if conflicts == 2:
         asyncio.run(work)
     else:

@@ -46,8 +46,9 @@ def test_a_step_that_is_hidden_under_a_copy_does_not_fail_the_call(monkeypatch, 
     monkeypatch.setattr(
         copying.CopyPass, "next_offers", AsyncMock(side_effect=[both, one_left, {}])
     )
+    monkeypatch.setattr(copying.Copier, "_copy_reinstated", AsyncMock())
     drawer._round = AsyncMock(side_effect=[failure(), None])
     drawer._learn = drawer._declare = drawer._copy_spacing = AsyncMock()
     done = SimpleNamespace(simulations=["run"], finished=False, after=None)
-    asyncio.run(copying.Copier(AsyncMock(format=5), None, drawer).copy(None, None, "ana", done))
+    asyncio.run(copying.Copier(None, drawer).copy(None, None, "ana", done))
     assert done.finished and drawer._round.await_args.args[0] == one_left

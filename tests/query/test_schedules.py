@@ -8,6 +8,10 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from cubelake.catalog.applying import apply
+from cubelake.catalog.records import Learn
+from cubelake.catalog.runs.recording import record_of
+from cubelake.catalog.state.indexed import State
 from cubelake.errors import BadRequest, TooLarge
 from cubelake.query import Schedule
 from cubelake.query.parse.lists import read_values
@@ -16,6 +20,7 @@ from cubelake.query.schedules import steps
 from cubelake.query.schedules.wording import describe
 from cubelake.query.selection import KeyValues
 from cubelake.runs import schedules
+from cubelake.runs.record import RunName, RunRecord
 from tests.query.lake import Lake, as_moments, every, forecast, monthly, seconds, variable
 from tests.query.test_completeness import HOURS, JANUARY, RUNS, YEARLY, missing
 

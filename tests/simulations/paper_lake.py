@@ -76,7 +76,7 @@ class Lake:
             for k, v in one.handlers.items()
         }
         withdrawer = Withdrawer(catalog, nodes, gatherer, spreader, threads, Settings())
-        releaser = Releaser(catalog, nodes, gatherer, spreader)
+        releaser = Releaser(nodes, gatherer, spreader)
         return SimpleNamespace(withdrawer=withdrawer, releaser=releaser)
 
     def _content(self, site, address):

@@ -158,7 +158,7 @@ class Gateway:
         self.registry = registry = Registry(catalog, nodes, gateways, asker, spreader)
         self.amender, gatherer = Amender(catalog, routes), Gatherer(routes, threads)
         self.withdrawer = Withdrawer(catalog, nodes, gatherer, spreader, threads, settings)
-        self.releaser = Releaser(catalog, nodes, gatherer, spreader)
+        self.releaser = Releaser(nodes, gatherer, spreader)
         self.publisher = Publisher(catalog, routes, spreader)
         self.restarter = Restarter(catalog, nodes, asker, spreader, reader)
         self._mixed_steps = MixedSteps(catalog, gateways, asker)
@@ -193,7 +193,7 @@ class Gateway:
         )
         self.grid_files = grid_files = GridFileComparer(catalog, routes, reads.grid_files)
         drawer = Drawer(catalog, routes, reader, spreader, self.ingest, grid_files)
-        self.copier = Copier(catalog, routes, drawer)
+        self.copier = Copier(routes, drawer)
         self._reconciler = Reconciler(catalog, gateways, routes, reader, comparer)
 
         # Upkeep and operators.

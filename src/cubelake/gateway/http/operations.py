@@ -156,7 +156,7 @@ async def drain(request: web.Request) -> web.Response:
         kind = "disks" if any(disk.machine for disk in gateway.nodes.all.values()) else "nodes"
         raise BadRequest(f"that would leave {len(left)} {kind} for {copies} copies: add one")
     note(node=order.node, drain=order.drain)
-    records = ordered_drains(view, gateway.nodes, order.node, order.drain)
+    records = ordered_drains(gateway.nodes, order.node, order.drain)
     await all_of([gateway.catalog.propose(record) for record in records])
     return reply(order)
 

@@ -34,7 +34,7 @@ Ask = Callable[[str, Call[Any]], Coroutine[Any, Any, Any]]
 
 class Returner:
     def __init__(self, catalog: Replica, routes: Routes, asker: Asker, ask: Ask) -> None:
-        self._catalog, self._routes, self._asker, self._ask = catalog, routes, asker, ask
+        self._catalog, self._asker, self._ask = catalog, asker, ask
         self._here = routes.here
 
     async def take_over(self, sites: list[str], period: int, *, is_known: bool) -> None:

@@ -6,7 +6,6 @@ again verifies what is here, and passes over it.
 
 import asyncio
 
-from cubelake.catalog.log.replica import Replica
 from cubelake.errors import Conflict, CubelakeError, NotFound, Unavailable
 from cubelake.flow.tasks import all_of
 from cubelake.gateway.federation.routes import Routes
@@ -21,8 +20,8 @@ PAUSES = 0.1, 0.3, 1.0  # seconds before each further try at a round that was ov
 
 
 class Copier:
-    def __init__(self, catalog: Replica, routes: Routes, drawer: Drawer) -> None:
-        self._catalog, self._routes, self._drawer = catalog, routes, drawer
+    def __init__(self, routes: Routes, drawer: Drawer) -> None:
+        self._routes, self._drawer = routes, drawer
 
     async def copy(self, steps: StepQuery, expires: str | None, analyst: str, done: Copied) -> None:
         """Goes on from `done.after`, and keeps `done` up to date."""

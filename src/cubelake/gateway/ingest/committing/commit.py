@@ -291,7 +291,7 @@ class Committer:
             if lack_hidings(catalog.view, others):  # The field in its way may be hidden by now.
                 raise Unavailable("the run was changed meanwhile; send the step again") from None
             raise
-        passed = replacement.keys | vouched(catalog.view, sorting.unknown, others)
+        passed = replacement.keys | vouched(sorting.unknown, others)
         refuse_unverified(catalog.view, sorting, passed, terms.upload)
         replacement.give_up(sorting.unknown, others)
         sorting.save_again(replacement.keys)

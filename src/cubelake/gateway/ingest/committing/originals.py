@@ -125,7 +125,7 @@ def _claims_on(record: RunRecord, moments: Moments) -> int:
     return int(spanned.sum())
 
 
-def vouched(view: View, lost: Mapping[Key, Saved], others: Elsewhere) -> set[Key]:
+def vouched(lost: Mapping[Key, Saved], others: Elsewhere) -> set[Key]:
     """Returns the keys of those lost fields of which another site has a sound copy."""
     return {
         key

@@ -9,7 +9,6 @@ import itertools
 from collections import defaultdict
 from operator import attrgetter
 
-from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Correction, Keep, NoteSameBytes, Release
 from cubelake.catalog.runs import same_bytes
 from cubelake.errors import BadRequest, Conflict, Forbidden, NotFound, Unavailable
@@ -36,10 +35,7 @@ Pair = tuple[Copy, Copy]  # one that is released, and the one that is kept in it
 
 
 class Releaser:
-    def __init__(
-        self, catalog: Replica, nodes: Nodes, gatherer: Gatherer, spreader: Spreader
-    ) -> None:
-        self._catalog = catalog
+    def __init__(self, nodes: Nodes, gatherer: Gatherer, spreader: Spreader) -> None:
         self._nodes, self._gatherer, self._spreader = nodes, gatherer, spreader
 
     async def release(

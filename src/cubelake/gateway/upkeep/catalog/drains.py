@@ -36,7 +36,7 @@ def drains_for(view: View, nodes: Nodes, disk: NodeLink) -> list[Drain]:
     return [Drain(name, False) for name in sorted(reused)]
 
 
-def ordered_drains(view: View, nodes: Nodes, name: str, drain: bool) -> list[Drain]:
+def ordered_drains(nodes: Nodes, name: str, drain: bool) -> list[Drain]:
     """What is logged when an operator drains a disk or a node, or undoes that."""
     disks = nodes.named(name)
     node = disks[0].section.name
