@@ -6,7 +6,6 @@ import pytest
 import xarray as xr
 
 from cubelake.errors import BadRequest, Conflict, Incomplete
-from tests.as_a_user import open_bug
 from tests.calendars.runs import POINT
 from tests.cf.datasets import EAST, NORTH, cmip, on_cells
 from tests.cf.reading import read
@@ -105,22 +104,38 @@ def test_each_run_has_its_own_cell_bounds(lake, by, together):
         assert got.values.item() == pytest.approx(wanted)
 
 
-@open_bug(2074)
 @pytest.mark.parametrize(
-    "north",
-    [np.linspace(-90, 90, 192)[130:160], 40 + np.arange(1, 60, 2) / 24, np.arange(281, 300) / 10],
+    ("model", "north"),
+    [("poles", np.linspace(-90, 90, 192)[130:160]), ("thirds", 40 + np.arange(1, 30, 2) / 3)],
 )
-def test_float32_rounding_makes_no_second_grid(north):
-    axes, names = {"lat": north, "lon": np.arange(512) * 360 / 512}, set()
-    for first, then in ("f8", "f8"), ("f4", "f4"), ("f4", "f8"):
-        own = {name: axis.astype(first).astype(then) for name, axis in axes.items()}
-        names.update(read(dataset("tas", np.ones(1), [0.0], **own)).keys("gridspec"))
-    assert len(names) == 1
+def test_a_statistic_goes_on_across_grids_that_differ_by_rounding(lake, model, north):
+    values = np.random.default_rng(1).uniform(1, 2, (10, len(north), 3))
+    for name, types in (model, ("f8", "f4")), (model + "-f8", ("f8", "f8")):
+        for at, kind in enumerate(types):
+            data = dataset("tas", np.ones(5), np.arange(5.0) + 5 * at, lat=north.astype(kind))
+            data.tas.values = values[5 * at :][:5]
+            lake.ingest(data, set={"model": name, "experiment": "ba"[at]})
+    assert len(gridspecs(lake, model)) == 2
+    points = {"feature": {"type": "timeseries", "points": [[48, 2], [44, 19], [48, 2]]}}
+    anomaly = {"time": "anomaly", "baseline": "20000103/to/20000108"}
+    for place, reduce in [
+        (points, "running-3-mean"),
+        (points, "overall-mean"),
+        (points, anomaly),
+        ({"area": "49/0/42/20"}, "area-mean/running-3-mean"),
+    ]:
+        request = place | {"experiment": "b/a", "join": "experiment", "date": "all"}
+        [got], [wanted] = (
+            lake.extract(request | {"model": own}, reduce=reduce).series()
+            for own in (model, model + "-f8")
+        )
+        assert got.times.tolist() == wanted.times.tolist()
+        np.testing.assert_allclose(got.values, wanted.values, atol=1e-4)
 
 
 def test_a_running_mean_across_two_grids_is_not_whole(lake):
     north = np.linspace(-90, 90, 192)[130:160]
-    for at, own in enumerate([north.astype(np.float32), north]):
+    for at, own in enumerate([north + 0.01, north]):
         lake.ingest(
             dataset("tas", np.ones(5), np.arange(5.0) + 5 * at, lat=own), set={"model": "f4"}
         )

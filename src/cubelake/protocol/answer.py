@@ -153,7 +153,7 @@ class Omission(msgspec.Struct, array_like=True):
     rows: bytes | None = None  # int64, counted within the series; None for all of it
 
 
-class Basis(msgspec.Struct, tag="basis"):
+class Basis(msgspec.Struct, tag="basis", omit_defaults=True):
     """All that the plan of a reduction follows from."""
 
     reduction: Reduction
@@ -163,6 +163,7 @@ class Basis(msgspec.Struct, tag="basis"):
     # Those of the sites that are silent.
     last_known: list[LastKnownVariable] = msgspec.field(default_factory=list, name="sightings")
     lacking: bool = False  # some key that was asked for is not delivered
+    twins: dict[str, str] = {}  # grids that differ from others only by rounding, and those others
 
 
 class End(msgspec.Struct, tag="end"):

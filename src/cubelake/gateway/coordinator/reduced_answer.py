@@ -38,6 +38,7 @@ from cubelake.reductions.planning.flows import has_running_values
 from cubelake.reductions.planning.kept import pack_basis, plan_from, planning_size
 from cubelake.reductions.planning.portions import work_of
 from cubelake.reductions.planning.shortfalls import incomplete_results, uncovered_regions
+from cubelake.reductions.planning.twins import twin_grids
 
 ROUNDS = 8
 RESTARTS = 3  # of the whole answer, for a mask that has moved since its snapshot
@@ -282,7 +283,7 @@ def _basis(request: query.Request, results: list[SiteResult], ruling: Ruling) ->
     bare = [msgspec.structs.replace(untold(own), cells={}, alternatives={}) for own in results]
     points = is_points(request.feature) and not request.interpolation
     facts = ruling.omitted, ruling.last_known, lacks_fields(ruling.missing)
-    return Basis(request.reduce, points, bare, *facts)
+    return Basis(request.reduce, points, bare, *facts, twin_grids(results))
 
 
 def _checked_and_packed(request: query.Request, basis: Basis, settled: bool) -> bytes:

@@ -250,7 +250,7 @@ class Batcher:
         read.call.grid_cells = grid.size
         if reduction:
             read = _reduced(read, reduction, sealed)
-            site_result.reach[grid.name] = Reach(read.values, read.seconds)
+            site_result.reach[grid.name] = Reach(read.values, read.seconds, grid=grid)
         elif (size := site_result.rows[grid.name] * read.sent_bytes) > BATCH_BYTES:
             located = Located(self._catalog.view, slices := plan.slices[grid.name])
             is_short = size <= FIRST_WINDOW * MOST_GROWTH * BATCH_BYTES

@@ -53,6 +53,7 @@ from cubelake.reductions.planning.tracks import (
     regrouped,
     stored_tracks,
 )
+from cubelake.reductions.planning.twins import twin_series
 from cubelake.reductions.planning.wholeness import Range
 
 # A stage's result, with `takes` that count through all the tracks before the stage.
@@ -146,9 +147,18 @@ def _plan_for(basis: Basis, tracks: list[InputSeries], every: list[InputSeries])
     planner = _Planner(basis, tracks, every)
     several_grids = len({track.grid for track in tracks}) > 1
     cuts = _phase_starts(reduction, several_grids=several_grids)
+    # Twin grids give the same columns for points, or after a statistic over an area.
+    twins_at = int(reduction.stages[0].over == "area")
+    is_over_time = any(stage.over == "time" for stage in reduction.stages)
+    has_twins = is_over_time and (basis.points or twins_at) and twin_series(basis, tracks)
+    cuts = sorted({*cuts, twins_at}) if has_twins else cuts
     phases: list[list[Flow]] = []
     for start, stop in zip([0, *cuts], [*cuts, len(reduction.stages)], strict=True):
         earlier, stages = reduction.stages[:start], reduction.stages[start:stop]
+        if has_twins and phases and start == twins_at:
+            phases.append([planner.merged(own, earlier) for own in twin_series(basis, tracks)])
+            parts = {track for flow in phases[-1] for track in flow.inputs}
+            tracks = [t for t in tracks if t not in parts] + [f.outputs[0] for f in phases[-1]]
         across_grids = bool(phases) and several_grids and stages[0].over == "model"
         if across_grids and not (basis.points or any(stage.over == "area" for stage in earlier)):
             raise BadRequest("reduce: the models have different grids, so take an area first")
@@ -251,6 +261,16 @@ class _Planner:
         rows = len(levels[-1].sizes) if levels else sum(len(track.times) for track in tracks)
         leaves, steps = _numbered(levels, rows)
         return Flow(inputs, leaves, Program(steps, earlier, direction), tracks, baseline)
+
+    def merged(self, parts: list[InputSeries], earlier: tuple[Stage, ...]) -> Flow:
+        """One series with the rows of all, in the order of time."""
+        grouping = members.side_by_side([part.times for part in parts], 1, by_run=False)
+        grouping = grouping._replace(times=replace(grouping.times, changes_grid=False))
+        sites = frozenset().union(*(part.sites for part in parts))
+        track = replace(regrouped(parts[0], grouping), sites=sites)
+        leaves, steps = _numbered([_level(DIFFERENCE, [(track, grouping)])], len(grouping.sizes))
+        program = Program(steps, earlier, track.meaning.quantity == "direction")
+        return Flow(parts, leaves, program, [track])
 
     def _only_whole(self, track: InputSeries, grouping: Grouping) -> Made:
         """A series without any whole row keeps them all, so that the answer says what it lacks.
