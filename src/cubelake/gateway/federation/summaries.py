@@ -5,9 +5,8 @@ import contextlib
 import functools
 import math
 from collections import defaultdict
+from itertools import chain
 from typing import NamedTuple
-
-import numpy as np
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import OPEN, Owner
@@ -185,8 +184,8 @@ class Summaries:
 
         @functools.cache
         def packed(members: bytes) -> PackedVariables:
-            pages = np.unique(unpack_members(members) // VARIABLES_A_PAGE).tolist()
-            return PackedVariables(members, tuple(filter(None, map(heard.last_known.get, pages))))
+            pages = map(heard.last_known.get, _pages_of(members))
+            return PackedVariables(members, tuple(filter(None, pages)))
 
         return [
             StreamSummary(
@@ -226,5 +225,14 @@ class Summaries:
 
 
 def unpack_variables(packed: PackedVariables) -> list[LastKnownVariable]:
-    near = {n: s for page in packed.pages for n, s in read_page(page).items()}
+    pages = list(map(_recent_page, packed.pages))
+    near = pages[0] if len(pages) == 1 else dict(chain.from_iterable(map(dict.items, pages)))
     return [near[number] for number in unpack_members(packed.members).tolist() if number in near]
+
+
+_recent_page = functools.lru_cache(32)(read_page)  # A hundred small runs share one.
+
+
+@functools.lru_cache(1 << 16)
+def _pages_of(members: bytes) -> list[int]:
+    return sorted(set((unpack_members(members) // VARIABLES_A_PAGE).tolist()))

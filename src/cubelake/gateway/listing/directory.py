@@ -1,6 +1,7 @@
 """Asks every site what it holds, and answers with simulations."""
 
 from dataclasses import dataclass, field
+from functools import cached_property
 
 from cubelake.errors import CubelakeError, Incomplete, Missing, NotFound
 from cubelake.flow.threads import Threads
@@ -8,7 +9,7 @@ from cubelake.gateway.federation.summaries import StreamSummary, Summaries
 from cubelake.gateway.listing.parts import GroupSteps, parts_of
 from cubelake.gateway.listing.search import matches
 from cubelake.gateway.listing.summaries import AccessBySite, grouped, summarize
-from cubelake.protocol.simulations import Simulations, SiteState
+from cubelake.protocol.simulations import Simulation, Simulations, SiteState
 from cubelake.security.tokens import Projects
 
 
@@ -19,6 +20,8 @@ class LiveFields:
     sites: list[SiteState]
     simulations: dict[str, list[GroupSteps]]  # in the order of their names
     access: AccessBySite = field(default_factory=dict)
+    # By name, how a listing without a search last showed each, and all that this rested on.
+    shown: dict[str, tuple[object, Simulation]] = field(default_factory=dict)
 
     @property
     def silent(self) -> list[str]:
@@ -53,11 +56,20 @@ class LiveFields:
             count=len(found),
             fields=sum(part.fields for parts in found for part in parts),
             bytes=sum(part.bytes for parts in found for part in parts),
-            simulations=[
-                summarize(own, self.sites, self.access, search, in_detail=in_detail)
-                for own in found[:limit]
-            ],
+            simulations=[self._summary(own, search, in_detail) for own in found[:limit]],
         )
+
+    def _summary(self, parts: list[GroupSteps], search: str, in_detail: bool) -> Simulation:
+        if search or in_detail:
+            return summarize(parts, self.sites, self.access, search, in_detail=in_detail)
+        facts = parts, self._states, [self.access[one.site].get(one.stream) for one in parts]
+        if (known := self.shown.get(name := parts[0].simulation)) is None or known[0] != facts:
+            known = self.shown[name] = facts, summarize(parts, self.sites, self.access)
+        return known[1]
+
+    @cached_property
+    def _states(self) -> list[tuple[str, bool, bool]]:
+        return [(one.site, one.reachable, one.in_maintenance) for one in self.sites]
 
 
 class Directory:
@@ -65,6 +77,7 @@ class Directory:
         self._threads = threads
         self._summaries = summaries
         self._divided: dict[tuple[str, str], tuple[StreamSummary, list[GroupSteps]]] = {}
+        self._shown: dict[str, tuple[object, Simulation]] = {}
 
     async def survey(self, projects: Projects) -> LiveFields:
         listing = await self._summaries.listing(projects)
@@ -72,7 +85,8 @@ class Directory:
         streams = {each.site: self._summaries.live_streams(each.site) for each in sites}
         hidden = {site: self._summaries.hidden(site, projects) for site in streams}
         access = {site: self._summaries.access(site, projects) for site in streams}
-        return LiveFields(sites, await self._threads.run(self._gather, streams, hidden), access)
+        simulations = await self._threads.run(self._gather, streams, hidden)
+        return LiveFields(sites, simulations, access, self._shown)
 
     def _gather(
         self, streams: dict[str, list[StreamSummary]], hidden: dict[str, set[str]]
@@ -86,6 +100,8 @@ class Directory:
                     known = summary, parts_of(site, summary)
                 divided[site, summary.listing.name] = known
         self._divided = divided
+        live = {part.simulation for _, own in divided.values() for part in own}
+        self._shown = {name: own for name, own in self._shown.copy().items() if name in live}
         parts = (
             part
             for (site, name), (_, own) in divided.items()

@@ -58,7 +58,7 @@ class VariableGroup:
         """A valid time that it has reached, even if those steps have since been withdrawn."""
         own = self.schedule
         lead = own.lead_bounds[int(own.first == own.last)]
-        return int(self.dating.valid_times(Moments.of([(own.last, int(lead))]))[0])
+        return _valid_times(self.dating, ((own.last, int(lead)),))[0]
 
     @functools.cached_property
     def pairs(self) -> frozenset[tuple[str, str]]:
@@ -102,10 +102,9 @@ class GroupSteps:
 def parts_of(site: str, summary: StreamSummary) -> list[GroupSteps]:
     stream, parts = summary.listing, []
     for extent in summary.extents or [_whole(summary)]:
-        corners, breaks = _moments(extent.corners), _moments(extent.breaks)
         for group in _groups(PackedVariables(extent.members, summary.last_known.pages)):
-            base, valid = extent.corners[0][0], group.dating.valid_times(corners)
-            around = group.dating.valid_times(breaks).tolist() if extent.breaks else []
+            base, valid = extent.corners[0][0], _valid_times(group.dating, extent.corners)
+            around = _valid_times(group.dating, sum(extent.breaks, ()))
             parts.append(
                 GroupSteps(
                     run_name(group.name, base) if group.by_run else group.name,
@@ -113,8 +112,8 @@ def parts_of(site: str, summary: StreamSummary) -> list[GroupSteps]:
                     site,
                     summary.source,
                     group,
-                    int(valid.min()),
-                    int(valid.max()),
+                    min(valid),
+                    max(valid),
                     extent.steps,
                     stream.bytes * extent.steps * len(group.variables) // stream.fields,
                     extent.first_expiry,
@@ -128,15 +127,16 @@ def parts_of(site: str, summary: StreamSummary) -> list[GroupSteps]:
     return parts
 
 
-def _moments(pairs: tuple) -> Moments:
-    return Moments(*np.array(pairs, np.int64).reshape(-1, 2).T.copy())
+def _valid_times(dating: Dating, moments: tuple[Moment, ...]) -> list[int]:
+    if dating.is_plain:
+        return list(map(sum, moments))
+    return dating.valid_times(Moments.of(moments)).tolist() if moments else []
 
 
 def _whole(summary: StreamSummary) -> TimeExtent:
     stream = summary.listing
-    calendar = max(
-        (one.variable.calendar for one in unpack_variables(summary.last_known)), default=GREGORIAN
-    )
+    groups = _groups(summary.last_known)
+    calendar = max((one.calendar for own in groups for one in own.variables), default=GREGORIAN)
     corners = _moment(stream.first, calendar), _moment(stream.last, calendar)
     expiries = stream.first_expiry or 0.0, stream.last_expiry or 0.0
     return TimeExtent(summary.last_known.members, corners, stream.steps, *expiries)

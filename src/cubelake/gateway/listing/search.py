@@ -36,15 +36,16 @@ def terms_of(search: str) -> tuple[Term, ...]:
 def matches(parts: list[GroupSteps], search: str) -> bool:
     """Every term must be met. A word may be part of a value; key=value is a whole one."""
     groups = dict.fromkeys(part.group for part in parts)
-    return all(
+    return not search or all(
         any(_group_has(group, term) for group in groups) for term in _about_variables(parts, search)
     )
 
 
 def variables_found(parts: list[GroupSteps], search: str) -> dict[str, list[str]]:
     """The keys of the variables that meet every term, unless all of them do."""
-    terms = _about_variables(parts, search)
-    groups = dict.fromkeys(part.group for part in parts) if terms else {}
+    if not (search and (terms := _about_variables(parts, search))):
+        return {}
+    groups = dict.fromkeys(part.group for part in parts)
     found = [variable for group in groups for variable in _meeting(group, terms)]
     if len(found) == sum(len(group.variables) for group in groups):
         return {}

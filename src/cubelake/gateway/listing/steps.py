@@ -28,7 +28,10 @@ def find_gaps(parts: list[GroupSteps]) -> list[tuple[int, int]]:
     A stretch counts if its steps were hidden or declared. So does one that is much longer than
     the spacing on both sides, if it is over a day or a step is due in it.
     """
-    own = [part.group.dating.valid_times(part.moments()) for part in _unlike(parts)]
+    first, *others = unlike = _unlike(parts)
+    if not (others or first.packed) and first.group.dating.is_plain and _are_untold(parts):
+        return []  # They are evenly spaced.
+    own = [part.group.dating.valid_times(part.moments()) for part in unlike]
     if len(times := distinct(np.concatenate(own))) < 2:
         return []
     leaps = np.diff(times).astype(float)
@@ -49,6 +52,11 @@ def find_gaps(parts: list[GroupSteps]) -> list[tuple[int, int]]:
     gaps = set(zip(times[at].tolist(), times[at + 1].tolist(), strict=True))
     hidden = {pair for part in parts for pair in part.breaks}
     return sorted(gaps.union(pair for pair in hidden if np.diff(times.searchsorted(pair)) == 1))
+
+
+def _are_untold(parts: list[GroupSteps]) -> bool:
+    """Whether no step was hidden, and none is declared."""
+    return not any(part.breaks or part.group.schedule.declared for part in parts)
 
 
 def _unlike(parts: list[GroupSteps]) -> list[GroupSteps]:
