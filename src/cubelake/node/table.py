@@ -15,7 +15,7 @@ from cubelake.grib.messages.sections import only_field
 from cubelake.grib.values.packing import check_reference
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.field import Packing
-from cubelake.model.slices import COLUMN, COUNT, POSITION, STRIDE
+from cubelake.model.slices import COUNT
 
 # An entry. DIGEST takes two columns. A row on disk is an entry and its checksum.
 ENTRY_WIDTH = 9
@@ -126,9 +126,9 @@ class FieldTable:
 
     def look_up(self, slices: Ints) -> Ints:
         """An entry for each field of the slices, all zero where there is none."""
-        found = np.zeros((int(slices[:, COUNT].sum()), ENTRY_WIDTH), np.int64)
-        at = 0
-        for number, first, count, stride in slices[:, [COLUMN, POSITION, COUNT, STRIDE]].tolist():
+        rows, at = slices.tolist(), 0
+        found = np.zeros((sum([row[COUNT] for row in rows]), ENTRY_WIDTH), np.int64)
+        for _, number, first, count, stride, *_ in rows:
             held = self.entries_at(number, first, count, stride)
             found[at : at + len(held)] = held
             at += count

@@ -6,13 +6,15 @@ Each line here takes the GIL from the whole node, so none runs for each stripe.
 
 import contextlib
 from collections.abc import Sequence
+from operator import itemgetter
 from typing import NamedTuple
+
+import numpy as np
 
 from cubelake import kernel
 from cubelake.flow.disk_queue import SLOW_READ, DiskQueue, DiskUser, disk_user
 from cubelake.flow.spent import spending
 from cubelake.kernel import sheets
-from cubelake.model.arrays import Ints
 from cubelake.model.slices import COUNT, ROW, VOLUME, table_of
 from cubelake.node.calls import Read, Tile, Tiles
 from cubelake.node.reads.reading import Reading
@@ -62,7 +64,7 @@ class Cutter:
             return Cut(Reply(Tiles([]), []), [part.slices for part in parts])
         for at, rest in enumerate(done.left):
             if rest:
-                done.left[at] = self._cut_copies(call, parts[at], table_of(rest), done.reply)
+                done.left[at] = self._cut_copies(call, parts[at], rest, done.reply)
         seconds = runtime().thread_time() - began
         parts[0].disk.counters["read_cpu_microseconds"] += round(seconds * 1e6)
         spending.get().computing += seconds
@@ -92,14 +94,14 @@ class Cutter:
             reply.value.tiles, reply.buffers = [Tile(cut.spans, len(tile))], [tile]
         return Cut(reply, [own[0] for own in cut.disks], cut.is_cold)
 
-    def _cut_copies(self, call: Read, part: DiskSlices, rest: Ints, reply: Reply[Tiles]) -> bytes:
+    def _cut_copies(self, call: Read, part: DiskSlices, rest: bytes, reply: Reply[Tiles]) -> bytes:
         """Of the slices that the shards have left. Returns those that are left even so."""
-        rest = rest[rest[:, ROW].argsort()]
-        are_sealed = list(map(part.disk.has_shard, rest[:, VOLUME].tolist()))
-        sealed, copies = rest[are_sealed], rest[[not one for one in are_sealed]]
-        if len(copies) and (self._in_turns or copies[:, COUNT].sum() <= MOST_SHARED_COPIES):
+        slices = sorted(table_of(rest).tolist(), key=itemgetter(ROW))
+        copies = [one for one in slices if not part.disk.has_shard(one[VOLUME])]
+        if copies and (self._in_turns or sum([one[COUNT] for one in copies]) <= MOST_SHARED_COPIES):
             disk_user.set(DiskUser(part.queue, call.analyst, quick=not call.bulk))
             with contextlib.suppress(OSError):
-                extend(reply, own := Reading(part.disk, call).of_copies(copies))
-                rest = table_of(sealed.tobytes() + own.value.lacking)
-        return rest.tobytes()
+                extend(reply, own := Reading(part.disk, call).of_copies(np.array(copies)))
+                slices = [one for one in slices if part.disk.has_shard(one[VOLUME])]
+                slices += table_of(own.value.lacking).tolist()
+        return np.array(slices, np.int64).tobytes()

@@ -1,8 +1,11 @@
 """Turns slices into tiles. What is absent or damaged here is handed back, never guessed."""
 
 import contextlib
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import cached_property
+from itertools import accumulate
 
 import numpy as np
 
@@ -11,7 +14,7 @@ from cubelake.errors import BadGrib
 from cubelake.kernel import sheets
 from cubelake.model.arrays import Buffer, Flags, Ints
 from cubelake.model.ranges import as_ranges, cells_in
-from cubelake.model.slices import COUNT, VOLUME, FieldList, expand, gather, spans_of, table_of
+from cubelake.model.slices import COUNT, ROW, VOLUME, FieldList, expand, gather, spans_of, table_of
 from cubelake.node.calls import Read, Tile, Tiles
 from cubelake.node.copies.volume import VolumeCopy
 from cubelake.node.shards.file import Shard
@@ -25,21 +28,27 @@ VOLUMES_AT_ONCE = 64  # that one read holds open
 SKIMMED_FROM = 1 << 18  # bytes of a message
 
 
-@dataclass(slots=True)
+@dataclass
 class FoundFields:
-    """Fields, and a table entry for each."""
+    """Slices, and a table entry for each of their fields."""
 
-    volumes: dict[int, VolumeCopy]  # in ascending order
-    fields: FieldList
+    volumes: dict[int, VolumeCopy]
+    slices: Ints
     entries: Ints
 
+    @cached_property
+    def fields(self) -> FieldList:
+        """A sound read does without it, since NumPy is slow to call when caches are cold."""
+        return expand(self.slices)
+
     def where(self, which: Flags) -> "FoundFields":
-        return FoundFields(self.volumes, self.fields[which], self.entries[which])
+        slices = gather(self.fields[which]) if which.any() else self.slices[:0]
+        return FoundFields(self.volumes, slices, self.entries[which])
 
     def stored(self) -> kernel.StoredFields:
-        fds = np.array([volume.fd for volume in self.volumes.values()])
-        fds = fds[np.searchsorted(list(self.volumes), self.fields.volume)]
-        return kernel.StoredFields.of(fds, *self.entries.T[[OFFSET, LENGTH, INDEX_LENGTH, SEAL]])
+        fds = np.array([self.volumes[n].fd for n in self.slices[:, VOLUME].tolist()], np.int32)
+        of_each = (self.entries[:, at] for at in (OFFSET, LENGTH, INDEX_LENGTH, SEAL))
+        return kernel.StoredFields.of(fds.repeat(self.slices[:, COUNT]), *of_each)
 
 
 class Reading:
@@ -83,12 +92,10 @@ class Reading:
 
     def find(self, slices: Ints) -> Iterator[FoundFields]:
         """Those that are held here, of many volumes at a time."""
-        if not len(slices):
-            return
-        self._disk.announce(filter(self._disk.holds, set(slices[:, VOLUME].tolist())))
         slices = slices[slices[:, VOLUME].argsort(kind="stable")]
-        starts = np.flatnonzero(np.diff(slices[:, VOLUME], prepend=-1))
-        numbers, bounds = slices[starts, VOLUME].tolist(), [*starts.tolist(), len(slices)]
+        counts = Counter(slices[:, VOLUME].tolist())  # of each volume's slices
+        numbers, bounds = list(counts), [0, *accumulate(counts.values())]
+        self._disk.announce(filter(self._disk.holds, numbers))
         for first in range(0, len(numbers), VOLUMES_AT_ONCE):
             volumes, entries = {}, []
             last = min(first + VOLUMES_AT_ONCE, len(numbers))
@@ -97,11 +104,12 @@ class Reading:
                 if volume := self._volume(numbers[at]):
                     volumes[volume.number] = volume
                 entries.append((volume or FieldTable()).look_up(own))
-            fields = expand(slices[bounds[first] : bounds[last]])
-            found = FoundFields(volumes, fields, np.concatenate(entries))
-            held = found.entries[:, LENGTH] > 0
-            if not held.all():
-                self._lacking.append(gather(fields[~held]))
+            found = FoundFields(
+                volumes, slices[bounds[first] : bounds[last]], np.concatenate(entries)
+            )
+            if np.count_nonzero(found.entries[:, LENGTH]) < len(found.entries):
+                held = found.entries[:, LENGTH] > 0
+                self._lacking.append(found.where(~held).slices)
                 found = found.where(held)
             if len(found.entries):
                 yield found
@@ -116,19 +124,18 @@ class Reading:
     def _values(self, found: FoundFields) -> None:
         entries, ranges = found.entries, as_ranges(self._call.ranges)
         try:
-            result = self._disk.followed.cut(
-                found.fields.volume, entries, found.stored(), self._call
-            )
+            volumes = found.slices[:, VOLUME].repeat(found.slices[:, COUNT])
+            result = self._disk.followed.cut(volumes, entries, found.stored(), self._call)
         except ValueError:  # Indexed by a release that took its grid for a smaller one.
             return self._decode_whole(found, ranges)
         self._disk.counters["indexed_fields"] += len(entries)
         self._answer.read_bytes += result.read_bytes
-        done = result.status == kernel.OK
-        if done.any():
+        if not np.count_nonzero(result.status):
+            return self._add_tile(found.slices[:, (ROW, COUNT)].tobytes(), [result.tile], b"")
+        if (done := result.status == kernel.OK).any():
             self._add(found.fields.row[done], [result.tile])
-        if not done.all():
-            self._damaged(found.where(result.status == kernel.DAMAGED))
-            self._unscaled(found.where(result.status == kernel.OPAQUE), ranges)
+        self._damaged(found.where(result.status == kernel.DAMAGED))
+        self._unscaled(found.where(result.status == kernel.OPAQUE), ranges)
 
     def _unscaled(self, found: FoundFields, ranges: Ints) -> None:
         """Doubles are cut as their words. Only ecCodes decodes the others."""
@@ -196,7 +203,7 @@ class Reading:
             for number in set(found.fields.volume.tolist()):
                 entries = found.entries[found.fields.volume == number]
                 self._disk.report_damage(found.volumes[number], entries)
-            self._lacking.append(gather(found.fields))
+            self._lacking.append(found.slices)
 
     def _add(self, rows: Ints, buffers: list[Buffer], lengths: bytes = b"") -> None:
         self._add_tile(spans_of(rows), buffers, lengths)
