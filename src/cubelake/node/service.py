@@ -416,7 +416,8 @@ class DiskService:
     async def _fill_shard(self, call: calls.FillShard, body: memoryview) -> int:
         await self._keep(call.stripe, call.entry)
         if not (damaged := await self._shard_repairer.fill(call)):
-            await self._aprons.try_to_fit(call.stripe, call.mark, call.holders)
+            with contextlib.suppress(Unavailable):
+                await self._aprons.fit(calls.FitApron(call.stripe, call.mark, call.holders))
         return damaged
 
     async def _keep(self, number: int, entry: int) -> None:

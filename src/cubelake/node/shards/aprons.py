@@ -12,7 +12,7 @@ import numpy as np
 
 from cubelake.errors import StorageFull, Unavailable
 from cubelake.model.arrays import Buffer
-from cubelake.node.calls import FitApron, Holders, Zones
+from cubelake.node.calls import FitApron, Zones
 from cubelake.node.copies.uncached import read_range
 from cubelake.node.shards import file
 from cubelake.node.shards.gathering import Gatherer, Peers, StripeGroup, Wanted
@@ -29,9 +29,11 @@ class Aprons:
         self, disk: Disk, peers: Peers, spawn: Callable[[Coroutine[None, None, None]], object]
     ) -> None:
         self._disk, self._store, self._peers, self._spawn = disk, ShardStore(disk), peers, spawn
-        self._checked: set[int] = set()  # stripes, since the start
+        self._missed: set[int] = set()  # stripes whose lack of one a read has shown
+        self._due: dict[int, FitApron] = {}  # the first is under way
 
     async def fit(self, call: FitApron) -> Zones:
+        """A shard does without if its disk is full, or those bytes are lost."""
         if not (found := await asyncio.to_thread(self._store.head, call.stripe)):
             raise Unavailable(f"the node has no shard of stripe {call.stripe}")
         shard, head = found
@@ -42,31 +44,38 @@ class Aprons:
         if 0 < size <= MOST_SHARE * info.length:
             group = StripeGroup(self._peers, call.holders, info, verify=True, upkeep=True)
             blocks = file.block_ranges(info, np.arange(-(-size // file.BLOCK)))
-            if not (got := await group.get(info.index + 1, blocks)).is_whole:
-                raise Unavailable(f"too few shards of stripe {call.stripe} are sound")
-            await asyncio.to_thread(self._write, shard, memoryview(got.data)[:size])
+            if (got := await group.get(info.index + 1, blocks)).is_whole:
+                with contextlib.suppress(StorageFull):
+                    await asyncio.to_thread(self._write, shard, memoryview(got.data)[:size])
+            elif group.unreached:
+                raise Unavailable(f"too few shards of stripe {call.stripe} answer")
         return zones.starts, zones.ends
 
-    async def try_to_fit(self, stripe: int, mark: int, holders: Holders) -> None:
-        with contextlib.suppress(Unavailable, StorageFull):
-            await self.fit(FitApron(stripe, mark, holders))
-
     def note(self, wanted: Wanted, gatherer: Gatherer) -> None:
-        """Checks, in the background, each apron that should have spared a read these ranges."""
+        """Fits, in the background, each apron that should have spared a read these ranges."""
         for stripe, start, length, failures in wanted.ranges.tolist():
-            info = wanted.stripes[stripe]
-            beyond = start + length - (info.index + 1) * info.length
-            may_be_spoilt = failures == 1 and beyond <= length + MOST_SHARE * info.length
-            if beyond > 0 and (may_be_spoilt or (beyond < length and stripe not in self._checked)):
-                self._checked.add(stripe)
-                self._spawn(self.try_to_fit(stripe, info.mark, gatherer.holders_of(stripe)))
+            info, shard = wanted.stripes[stripe], self._disk.opened_shards.get(stripe)
+            if shard and (beyond := start + length - (info.index + 1) * info.length) > 0:
+                is_absent = not shard.apron_bytes and beyond < length and stripe not in self._missed
+                if is_absent or (failures and beyond <= shard.apron_bytes):
+                    self._missed.add(stripe)
+                    if not self._due:
+                        self._spawn(self._fit_those_due())
+                    self._due[stripe] = FitApron(stripe, info.mark, gatherer.holders_of(stripe))
+
+    async def _fit_those_due(self) -> None:
+        try:
+            while call := next(iter(self._due.values()), None):
+                with contextlib.suppress(Unavailable):
+                    await self.fit(call)
+                del self._due[call.stripe]
+        finally:
+            self._due.clear()
 
     def _write(self, shard: file.Shard, apron: Buffer) -> None:
         present = read_range(shard.fd, shard.apron_at, len(apron), direct=False)
-        if present is not None and present == apron:
+        if present == apron or len(apron) > self._disk.measure_spare(len(apron)):
             return
-        if len(apron) > self._disk.measure_spare(len(apron)):
-            raise StorageFull("the node's disk is full")
         with writing():
             write_at(shard.fd, apron, shard.apron_at)
             sync_data(shard.fd)

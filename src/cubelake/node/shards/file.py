@@ -104,7 +104,8 @@ class Shard:
         span = start, stop, self.body_at, self.info.length
         end = self.body_at + self.info.length + count_blocks(self.info) * SUM_BYTES
         self.apron_at = end + -end % APRON_ALIGNMENT
-        apron = self.apron_at, max(0, os.fstat(self.fd).st_size - self.apron_at) * data
+        self.apron_bytes = max(0, os.fstat(self.fd).st_size - self.apron_at) * data
+        apron = self.apron_at, self.apron_bytes
         self.sealed = sealed.Sealed(head, self.fd, *span, follows_head=True, apron=apron)
         self.handle = self.sealed.handle
         self.scattered = ScatteredReader(self.fd, direct=self.info.length >= UNCACHED_FROM)

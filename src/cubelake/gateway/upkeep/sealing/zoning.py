@@ -9,7 +9,7 @@ import contextlib
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import NoteZones
 from cubelake.catalog.view import View
-from cubelake.errors import StorageFull, Unavailable
+from cubelake.errors import Unavailable
 from cubelake.flow.tasks import all_of, answers_from
 from cubelake.gateway.locator import Locator
 from cubelake.host.process import Pacer
@@ -24,11 +24,11 @@ STRIPES_AN_ENTRY, STRIPES_AT_ONCE = 64, 8
 async def fit_aprons(
     nodes: Nodes, locator: Locator, stripe: int, mark: int, disks: tuple[str, ...], data_shards: int
 ) -> Zones | None:
-    """None unless every shard that needs one has it."""
+    """None unless the disks of all data shards but the last have answered."""
     call = FitApron(stripe, mark, locator.holders_of([stripe], disks))
     links = nodes.answering(disks[: data_shards - 1])
     if links and len(links) == data_shards - 1:
-        with contextlib.suppress(Unavailable, StorageFull):
+        with contextlib.suppress(Unavailable):
             return (await all_of([link.control.ask(call, CALL_WAIT) for link in links.values()]))[0]
     return None
 
