@@ -155,3 +155,16 @@ def test_a_subfolder_imports_only_those_listed_before_it():
                     if (other := name.removeprefix(package).split(".")[0]) in names[rank + 1 :]:
                         upward.add(f"{path.relative_to(SOURCE).as_posix()} imports {other}")
     assert upward == UPWARD
+
+
+def test_no_present_rule_asks_which_format_it_is_in():
+    rules = [
+        path for own in ("rules", "runs", "state") for path in SOURCE.glob(f"catalog/{own}/*.py")
+    ]
+    asking = [
+        str(path)
+        for path in [*rules, *SOURCE.glob("catalog/views/*.py"), *SOURCE.glob("gateway/**/*.py")]
+        if re.search(r"(tables|view|catalog|self)\.format *[<>=!]", path.read_text())
+    ]
+    assert asking == []
+    assert not any(".migrations" in name for path in rules for name in imports_of(path))

@@ -1,14 +1,17 @@
 """Every release must go on reading what the earlier ones stored."""
 
+import asyncio
 import json
 import re
 import shutil
 import tarfile
+from pathlib import Path
 
 import pytest
 import yaml
 
 import cubelake
+from cubelake.catalog.log.rebuilding import replay
 from cubelake.config import load_config
 from cubelake.local.ports import reserve_port
 from cubelake.protocol.formats import FORMAT
@@ -30,6 +33,7 @@ from tests.compatibility.store_a_cluster import (
     digest,
     history,
 )
+from tests.compatibility.store_replays import read_log
 from tests.lake import Simulation, counter, eventually, is_mended, when
 
 RELEASES = ["0.1.0", "5a6c5d5"]  # of three nodes, and of five
@@ -178,12 +182,18 @@ def test_it_is_migrated_by_a_rescue_too(cluster, run_cli, tmp_path):
 
 
 def test_it_is_migrated_only_once_every_node_is_heard_and_marks_each_disk(cluster):
+    def logged(with_entries=True):
+        checkpoint, entries = asyncio.run(read_log(Path(cluster.config.sites[SITE].sqlite)))
+        return replay(checkpoint, entries * with_entries).tables
+
     late = f"{SITE}-node-3"
     start_and_lose(cluster, late)
     lake = cluster.connect()
     check_writing_goes_on(lake)
     assert lake.status()["catalog"]["format"] == FORMAT
+    eventually(lambda: logged(with_entries=False).format == FORMAT)
     cluster.start(late)
+    eventually(lambda: not logged().awaits_eras)
     eventually(
         lambda: (
             len(list(cluster.folder.glob(f"data/*/v{FORMAT}"))) == len(cluster.names(role="node"))
