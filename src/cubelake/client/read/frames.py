@@ -27,7 +27,10 @@ class FrameReader:
             try:
                 frame = decode_header(self.read(header_length))
             except msgspec.MsgspecError as error:
-                raise CubelakeError(f"the answer holds an unknown frame: {error}") from error
+                raise CubelakeError(
+                    "the answer holds an unknown frame. If the lake runs an earlier release than"
+                    f" this client, use that release's client until the lake is upgraded ({error})"
+                ) from error
             if isinstance(frame, Failure):
                 raise CubelakeError.from_problem(frame.problem)
             yield frame, body_length
