@@ -599,6 +599,15 @@ class Census(Entry):
         return {found.digest for file in self.files for found in file.messages}
 
 
+class Unnamed(Entry):
+    """An upload was refused since it named no project. Its call goes on, and names one."""
+
+    site: str
+    start: float
+    was_saved: bool  # whether that site had acknowledged a step of the run before
+    end: float = 0.0
+
+
 class Trouble(Entry):
     """A call that hung, a process that died unasked, or a site that did not recover."""
 
@@ -611,6 +620,7 @@ AnyEntry = (
     | Stream
     | Message
     | Write
+    | Unnamed
     | Extend
     | Read
     | Summary

@@ -41,6 +41,14 @@ def test_each_refused_try_of_a_change_needs_a_cause():
     assert NO_CAUSE in progress_rules(slow)
 
 
+def test_a_site_asks_for_a_project_only_of_a_new_run_while_it_cannot_ask_another():
+    rule = "an upload must name a project that its site could establish"
+    asked = r.Unnamed(site="lynx", start=1, end=21, was_saved=False)
+    assert rule not in progress_rules(down("orca", 0, 30), asked)
+    assert rule in progress_rules(asked)
+    assert rule in progress_rules(down("orca", 0, 30), replace(asked, was_saved=True))
+
+
 def test_a_call_that_was_running_when_a_disk_hung_is_timed_too():
     assert HUNG_DISK in rules(fault("hung-disk"), write(11.5, "replayed", took=20))
     assert HUNG_DISK not in rules(fault("hung-disk"), write(11.5, "replayed", took=15))

@@ -34,6 +34,7 @@ from checks.promises.record import (
     Send,
     Summary,
     Trouble,
+    Unnamed,
     Write,
 )
 
@@ -61,8 +62,18 @@ def judge_progress(history: History) -> Iterator[Finding]:
     for call in history.calls():
         for rule in _breaches(history, call):
             yield Finding(Promise.PROGRESS, rule, str(call), call.start)
+    yield from _unnamed(history)
     yield from _shares(history)
     yield from _stalls(history)
+
+
+def _unnamed(history: History) -> Iterator[Finding]:
+    """A site may ask for the project only of a run that is new to it, and cannot ask another."""
+    for one in history.all(Unnamed):
+        call, others = Call(start=one.start, end=one.end), set(history.run.sites) - {one.site}
+        if one.was_saved or not history.may_be_parted(call, one.site, others):
+            rule = "an upload must name a project that its site could establish"
+            yield Finding(Promise.PROGRESS, rule, str(one), one.start)
 
 
 def _breaches(history: History, call: Call) -> Iterator[str]:

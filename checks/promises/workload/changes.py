@@ -11,9 +11,10 @@ import numpy as np
 
 from checks.promises.record import Change, Key, Send, Simulation, Try, date_text
 from checks.promises.workload import fields
-from checks.promises.workload.clients import OPEN, Clients
+from checks.promises.workload.clients import Clients, send_step
 from checks.promises.workload.writers import KEPT, RETRY_PAUSE
 from cubelake import Conflict, Overloaded, StorageFull, Unavailable
+from cubelake.protocol.api import Receipt
 
 PARAMS = list(fields.PARAMS[:2])
 FIRST_DAY = 100  # leaves room for backfills
@@ -109,7 +110,6 @@ def send(clients: Clients, dice: random.Random, simulation: Simulation, change: 
                 break
             except (Conflict, Overloaded, StorageFull, Unavailable) as error:
                 call.refusals.append(Try(began, time.monotonic(), error.code))
-                change.names_project |= "name the `project`" in str(error)
                 if isinstance(error, Conflict):
                     call.conflicts.append((time.monotonic(), str(error)))
                 if clients.final or not clients.rest(dice, RETRY_PAUSE):
@@ -132,27 +132,20 @@ def _send_once(clients: Clients, simulation: Simulation, change: Change) -> str 
 
 
 def _upload(clients: Clients, simulation: Simulation, change: Change) -> str:
-    lake = clients.lakes[change.site]
-    project = (simulation.project or OPEN) if change.names_project else None
+    lake, terms = clients.lakes[change.site], dict[str, Any](attempt=change.attempt)
     if change.restarts_from is not None and change.attempt is not None:
         onwards = {"date": f"{date_text(change.restarts_from)}/to/.."}
         lake.restart(simulation.selector() | onwards, attempt=change.attempt)
-    if change.kind == "backfill":  # Only files may add a variable to a step.
-        grib = b"".join(change.messages.values())
-        receipt = lake.ingest(
-            grib, None, f"{KEPT}s", simulation.name, project=project, attempt=change.attempt
-        )
-        return receipt.steps[0].stream
-    with lake.step(
-        stream=simulation.name,
-        expires=f"{KEPT}s",
-        attempt=change.attempt,
-        project=project,
-    ) as step:
-        for message in change.messages.values():
-            step.put(message)
-    assert step.receipt
-    return step.receipt.steps[0].stream
+    terms |= {"expires": f"{KEPT}s", "stream": simulation.name}
+
+    def send(asked: str | None) -> Receipt:
+        project = asked or (simulation.project if change.names_project else None)
+        if change.kind == "backfill":  # Only files may add a variable to a step.
+            return lake.ingest(b"".join(change.messages.values()), project=project, **terms)
+        return send_step(lake, list(change.messages.values()), project, **terms)
+
+    run = "changes", simulation.id
+    return clients.upload(run, change.site, send, simulation.project or "-").steps[0].stream
 
 
 class Author:

@@ -8,8 +8,9 @@ import ssl
 import threading
 import time
 import traceback
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from dataclasses import dataclass, field
+from functools import partial
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from pathlib import Path
 from typing import Any, TypeVar
@@ -18,9 +19,10 @@ from urllib.parse import urlsplit
 import msgspec
 
 import cubelake
-from checks.promises.record import Call, Extend, Read, Recorder, Stream
+from checks.promises.record import Call, Extend, Read, Recorder, Stream, Unnamed
 from cubelake.client import Lake
 from cubelake.errors import Problem
+from cubelake.protocol.api import Receipt
 
 STREAMS_IN_GENERATION = 12  # `realization=all` covers this many simulations
 T = TypeVar("T")
@@ -71,6 +73,14 @@ def expver_of(seed: int) -> str:
     return f"p{seed % 4096:03x}"
 
 
+def send_step(lake: Lake, messages: list[bytes], project: str | None, **terms: Any) -> Receipt:
+    with lake.step(project=project, **terms) as step:
+        for message in messages:
+            step.put(message)
+    assert step.receipt
+    return step.receipt
+
+
 def error_of(problem: bytes) -> cubelake.CubelakeError:
     """EDR has its own names for the first two members."""
     names = {"code": "error", "description": "message"}
@@ -102,6 +112,9 @@ class Clients:
     first_stream: int = 0
     subject: str | None = None  # None is the admin
     streams: list[Progress] = field(default_factory=list)
+    # Of each run: the sites that have saved any of it, and whether it now names its project.
+    saved_at: set[tuple[Hashable, str]] = field(default_factory=set)
+    naming: set[Hashable] = field(default_factory=set)
     stopping: threading.Event = field(default_factory=threading.Event)
     lock: threading.RLock = field(default_factory=threading.RLock)
 
@@ -130,6 +143,32 @@ class Clients:
             call.error, call.message = type(error).__name__, traceback.format_exc()
         call.end = time.monotonic()
         self.recorder.add(call)
+
+    def upload(
+        self, run: Hashable, site: str, send: Callable[[str | None], Receipt], project: str = "-"
+    ) -> Receipt:
+        """Sends with no project. A run whose upload is refused for that names it from then on."""
+        call = Unnamed(site=site, start=time.monotonic(), was_saved=(run, site) in self.saved_at)
+        try:
+            receipt = send(project if run in self.naming else None)
+        except cubelake.Unavailable as error:
+            if run in self.naming or "name the `project`" not in str(error):
+                raise
+            call.end = time.monotonic()
+            self.recorder.add(call)
+            self.naming.add(run)
+            receipt = send(project)
+        if any(step.status != "pending" for step in receipt.steps):
+            self.saved_at.add((run, site))
+        return receipt
+
+    def step(
+        self, lake: Lake, run: Hashable, site: str, messages: Iterable[bytes], /, **terms: Any
+    ) -> Receipt:
+        return self.upload(run, site, partial(send_step, lake, list(messages), **terms))
+
+    def ingest(self, lake: Lake, run: Hashable, site: str, *given: Any, **terms: Any) -> Receipt:
+        return self.upload(run, site, lambda name: lake.ingest(*given, project=name, **terms))
 
     def open_stream(
         self,
@@ -185,5 +224,4 @@ class Clients:
         return not self.stopping.wait(dice.uniform(0, 2 * mean))
 
 
-OPEN = "-"  # A job that must go on through a cut gives its uploads their project, or this for none.
 Role = Callable[[Clients, random.Random, float], None]  # The last is its mean pause.

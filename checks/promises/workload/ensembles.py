@@ -23,7 +23,7 @@ from checks.promises.record import (
 from checks.promises.workload import fields
 from checks.promises.workload.audience import hear
 from checks.promises.workload.changes import PARAMS, REALIZATIONS
-from checks.promises.workload.clients import OPEN, Clients
+from checks.promises.workload.clients import Clients
 from checks.promises.workload.mistakes import Stopped, insist
 from checks.promises.workload.writers import KEPT
 from cubelake import NotFound, Unavailable
@@ -117,8 +117,9 @@ class _Modeller:
             lake.copy(selector | {"site": change.source}, change.site, f"{KEPT}s", progress=False)
         elif change.messages:
             grib = b"".join(message for _, message in change.messages)
-            receipt = lake.ingest(
-                grib, expires=f"{KEPT}s", project=OPEN, replace=change.kind == "correct"
+            run, corrects = ("ensemble", self._run), change.kind == "correct"
+            receipt = self._clients.ingest(
+                lake, run, change.site, grib, expires=f"{KEPT}s", replace=corrects
             )
             if change.kind == "correct" and receipt.unasked:
                 raise Unavailable(f"{receipt.unasked} have not heard of it")

@@ -17,7 +17,7 @@ from checks.promises.record import JobFollow, JobRead, JobStep, Key, date_text
 from checks.promises.workload import fields
 from checks.promises.workload.audience import hear
 from checks.promises.workload.changes import PARAMS, REALIZATIONS
-from checks.promises.workload.clients import OPEN, Clients
+from checks.promises.workload.clients import Clients
 from checks.promises.workload.writers import KEPT, RETRY_PAUSE
 from cubelake import Overloaded, StorageFull, Unavailable
 from cubelake.client import Lake
@@ -181,11 +181,8 @@ class _Job:
             unnamed = 0 if self._in_parts else None  # Parts have to name one.
             attempt = unnamed if self._attempt == record.SECOND_RUN else self._attempt
             lake = self._clients.lakes[self._site]
-            with lake.step(expires=f"{KEPT}s", project=OPEN, attempt=attempt, **parts) as step:
-                for grib in gribs:
-                    step.put(grib)
-            assert step.receipt
-            statuses.add(step.receipt.steps[0].status)
+            run, terms = ("jobs", self._run), {"expires": f"{KEPT}s", "attempt": attempt} | parts
+            statuses.add(self._clients.step(lake, run, self._site, gribs, **terms).steps[0].status)
             if self._in_parts and not part:  # so that other attempts' parts come in between
                 self._clients.rest(self._dice, RETRY_PAUSE)
         return statuses != {"pending"}

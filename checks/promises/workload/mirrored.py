@@ -32,7 +32,7 @@ from checks.promises.record import (
 )
 from checks.promises.workload import fields
 from checks.promises.workload.changes import PARAMS
-from checks.promises.workload.clients import OPEN, Clients, Role
+from checks.promises.workload.clients import Clients, Role
 from checks.promises.workload.subscribers import QUIET
 from checks.promises.workload.writers import KEPT, RETRY_PAUSE
 
@@ -166,8 +166,14 @@ def _send(clients: Clients, run: _Run, call: MirroredChange) -> str | None:
             lake.withdraw(step, "a check")
         else:
             gribs, corrects = list(call.messages.values()), call.kind == "correct"
-            receipt = lake.ingest(
-                gribs, site=call.site, expires=f"{KEPT}s", project=OPEN, replace=corrects
+            receipt = clients.ingest(
+                lake,
+                ("mirrored", call.run),
+                call.site,
+                gribs,
+                call.site,
+                f"{KEPT}s",
+                replace=corrects,
             )
             call.unasked = list(receipt.unasked)
     return call.error

@@ -7,7 +7,7 @@ import contextlib
 import itertools
 import random
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from typing import Any, TypeVar
 
 import numpy as np
@@ -16,9 +16,10 @@ from checks.promises import record
 from checks.promises.record import Key, Mend, MendedRead, MendKind, date_text
 from checks.promises.workload import fields
 from checks.promises.workload.changes import PARAMS, REALIZATIONS
-from checks.promises.workload.clients import OPEN, Clients
+from checks.promises.workload.clients import Clients
 from checks.promises.workload.writers import KEPT, RETRY_PAUSE
 from cubelake import NotFound, Overloaded, StorageFull, Unavailable
+from cubelake.client import Lake
 
 C = TypeVar("C", bound=record.Repeated)
 Messages = dict[int, bytes]  # by parameter
@@ -132,9 +133,7 @@ class _Modeller:
     ) -> None:
         def send(call: Mend) -> None:
             grib = b"".join(messages.values())
-            receipt = self._clients.lakes[site].ingest(
-                grib, expires=f"{KEPT}s", project=OPEN, **terms
-            )
+            receipt = self._clients.ingest(*self._place(site), grib, expires=f"{KEPT}s", **terms)
             call.hidden, call.unasked = sum(one.fields for one in receipt.hidden), receipt.unasked
             if until_heard_at in receipt.unasked:
                 raise Unavailable(f"{until_heard_at} has not heard of it")
@@ -162,13 +161,13 @@ class _Modeller:
         messages, attempt = self._make(day, [PARAMS[part]]), 1 if kind == "dead part" else 2
 
         def send(call: Mend) -> None:
-            lake = self._clients.lakes[site]
-            with lake.step(
-                expires=f"{KEPT}s", project=OPEN, part=part, of=len(PARAMS), attempt=attempt
-            ) as step:
-                step.put(messages[PARAMS[part]])
+            terms = {"expires": f"{KEPT}s", "part": part, "of": len(PARAMS), "attempt": attempt}
+            self._clients.step(*self._place(site), [messages[PARAMS[part]]], **terms)
 
         self._insist(Mend(run=self._run, kind=kind, day=day, site=site, messages=messages), send)
+
+    def _place(self, site: str) -> tuple[Lake, Hashable, str]:
+        return self._clients.lakes[site], ("mistakes", self._run), site
 
     def _insist(self, call: Mend, send: Callable[[Mend], None]) -> None:
         insist(self._clients, self._dice, call, send)

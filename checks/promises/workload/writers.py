@@ -5,7 +5,7 @@ import copy
 import random
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -17,7 +17,7 @@ import numpy as np
 
 from checks.promises.record import Extend, Key, Message, Saved, Write, date_text, day_of
 from checks.promises.workload import fields
-from checks.promises.workload.clients import OPEN, Clients, Progress
+from checks.promises.workload.clients import Clients, Progress
 from cubelake import Unavailable
 from cubelake.client import Lake
 from cubelake.protocol.api import IDEMPOTENCY_KEY, Receipt
@@ -183,13 +183,11 @@ class Writer:
     def _send_step(self, call: Write, messages: list[bytes], name: str | None) -> None:
         part, of, attempt = (call.part, call.parts, 0) if call.parts > 1 else (None, None, None)
         with self.clients.calling(call):
-            with self._lake_for(call).step(
-                stream=name, expires=_expiry(call), project=OPEN, part=part, of=of, attempt=attempt
-            ) as step:
-                for message in messages:
-                    step.put(message)
-            assert step.receipt
-            call.receipt = _steps(step.receipt)
+            terms = {"stream": name, "part": part, "of": of, "attempt": attempt}
+            receipt = self.clients.step(
+                *self._place(call), messages, expires=_expiry(call), **terms
+            )
+            call.receipt = _steps(receipt)
 
     def _send_files(self, sequences: list[int], messages: list[bytes]) -> Write:
         call = self._write("save", sequences)
@@ -198,12 +196,17 @@ class Writer:
                 Path(folder, f"{number}.grib2").write_bytes(b"".join(messages[number::2]))
             with self.clients.calling(call):
                 call.receipt = _steps(
-                    self._lake_for(call).ingest(
-                        folder, None, _expiry(call), self._given_name, project=OPEN
+                    self.clients.ingest(
+                        *self._place(call), folder, None, _expiry(call), self._given_name
                     )
                 )
                 self.progress.name = call.receipt[0].name
         return call
+
+    def _place(self, call: Write) -> tuple[Lake, Hashable, str]:
+        """Returns the client, the run and the site of a write."""
+        stream = self.stream
+        return self._lake_for(call), (stream.generation, stream.realization), stream.site
 
     def _lake_for(self, call: Write) -> Lake:
         """The client tries again without a word, so this copy of it notes each refusal."""
