@@ -141,3 +141,17 @@ def a_restarted_job_gets_no_conflict_from_a_site_that_has_yet_to_hear(cluster):
     Committer._rivals = once_the_restart_is_heard
     cluster.connect("orca").ingest(NEW.steps([1]), attempt=2)
     assert read(orca, day=1) == ({NEW.field(1), NEW.field(1, "msl")}, [])
+
+
+@scene()
+def a_restart_hides_a_silent_sites_field_whose_bytes_are_sent_again_after_it(cluster):
+    """Orca's step is noted as a possible rival of Lynx's, which must not be compared first."""
+    _, orca, lynx = start(cluster)
+    lynx.ingest(OLD.steps([0]), attempt=1)
+    cut(cluster, "orca")
+    orca.ingest(OLD.steps([0]), attempt=2)
+    OLD.restart(lynx, 0, attempt=3)
+    lynx.ingest(OLD.field(0) + NEW.field(0, "msl"), attempt=3)
+    heal(cluster, "orca")
+    assert read(orca, site="orca")[0] == set()
+    assert read(orca) == ({OLD.field(0), NEW.field(0, "msl")}, [])

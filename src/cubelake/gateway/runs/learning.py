@@ -67,7 +67,7 @@ class Learner:
         while earlier := self._comparing.get(news.run):
             await asyncio.wait([earlier])
         view = self._catalog.view
-        if _is_older(view, news) or view.comparisons_for_news(news) or _meets_rivals(view, news):
+        if _is_older(view, news) or view.comparisons_for_news(news):
             # After a long cut this takes longer than the caller waits, and must then go on.
             self._comparing[news.run] = task = self._background.spawn(self._compare_and_learn(news))
             await asyncio.wait([task])
@@ -101,6 +101,6 @@ def _has_restart(news: RunRecord) -> bool:
 
 
 def _meets_rivals(view: View, news: RunRecord) -> bool:
-    """A restart from before an upgrade has no fingerprints, so overlaps are compared first."""
-    is_bare = any(one.restart and not one.unchanged for one in news.scopes.values())
+    """A restart from before format 6 has no fingerprints, so overlaps are compared first."""
+    is_bare = _is_older(view, news) and _has_restart(news)
     return is_bare and any(name == news.run.name for name, _ in view.rivals)
