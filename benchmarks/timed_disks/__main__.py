@@ -114,8 +114,15 @@ def report(disks: Disks, before: tuple[float, int, int], after: tuple[float, int
 @click.option("--late", default=0.0, help="Hold each seal back for so many seconds.")
 @click.option("--kill", is_flag=True, help="End one machine just before the first mix.")
 @click.option("--shallow", default=22, help="Stripes of each running series, at the start.")
+@click.option("--keep", type=Path, help="Keep the archive's GRIB files here, for later runs.")
 def main(
-    flash: bool, rates: list[int], seconds: float, late: float, kill: bool, shallow: int
+    flash: bool,
+    rates: list[int],
+    seconds: float,
+    late: float,
+    kill: bool,
+    shallow: int,
+    keep: Path | None,
 ) -> None:
     mix = "--identities", 80, "--window", 15, "--patience", 10
     with contextlib.ExitStack() as stack:
@@ -125,7 +132,7 @@ def main(
         cluster = stack.enter_context(lake_on(disks))
         stack.enter_context(other_writers(cluster, top / "fields"))
         archive = "--nside", NSIDE, "--years", 3, "--days", 1024, "--processes", 5
-        print(bench(cluster, "load", *archive), flush=True)
+        print(bench(cluster, "load", *archive, *(["--keep", keep] if keep else [])), flush=True)
         bench(cluster, "mix", *mix, "--lead-in", 32 * shallow, "--seconds", 1, "--rate", 3600)
         (top / "late").write_text(str(late))
         if late:  # The running simulation begins with the backlog that it would come to have.

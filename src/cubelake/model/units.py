@@ -51,6 +51,7 @@ _LABEL = re.compile(
     | °[CK]""",
     re.VERBOSE,
 )
+_PLAIN_FACTOR = re.compile(r"(kg|mm?|s|W|J|K|Pa)(?:(?:\*\*)?(-?[1-9]))?")  # as in most rates
 _SIGNS = str.maketrans("[]\N{MINUS SIGN}", "()-")
 _PER_SECOND = re.compile(r"(?<![\w/])s(\*\*|\^)?-1(?![\d)])|/ ?s(?![\w*^])")
 _WATTS = re.compile(r"(?<![\w/])W(?![\w*^])")
@@ -106,7 +107,11 @@ def _powers(units: str, *, keeping_apart: bool = False) -> dict[str, Fraction]:
 
     `keeping_apart`, each name ends in its own number of underscores, so that none cancels.
     """
-    from pint.util import ParserHelper  # It is slow to import.
+    factors = [_PLAIN_FACTOR.fullmatch(word) for word in units.split(" ")]
+    plain = {factor[1]: Fraction(factor[2] or 1) for factor in factors if factor}
+    if len(plain) == len(factors) and not keeping_apart:
+        return plain
+    from pint.util import ParserHelper  # Importing it takes longer than a series does.
 
     labels: dict[str, str] = {}
 
