@@ -35,3 +35,42 @@ The hard disks' time fell from 64 to 19%.
 - Flash stops taking volumes one volume short of full. A node that refuses an append fails the step, and the writer would have to send it again.
 - Ingest goes on while only the hard disks are full. Refusing earlier would protect nothing, since each disk keeps its own room for sealing.
 - Whether a site has a tier follows from its config, and not from which disks are up or draining. Otherwise one drain at a small site would send deep stripes onto flash.
+
+## A site without flash
+
+**Half of the busiest disk's time took no turn in its queue.** A point reads an open field in three rounds, each in turns, and then cuts its values from the page cache with no turn.
+The benchmark empties that cache five times a second. Once a read takes longer than that, each round finds the last one's pages gone, and reads them again outside the queue.
+[One disk with four analysts](flash-tier/reads_without_a_turn.py) shows it:
+
+| | Reads that took a turn | All reads | Seconds |
+| --- | --- | --- | --- |
+| The cache is left alone | 372 | 372 | 2.5 |
+| It is emptied | 372 | 1,116 | 7.5 |
+| It is emptied, and such reads take turns | 1,116 | 1,116 | 7.5 |
+
+So the benchmark triples the cost of open steps on a crowded disk, which only a machine that is short of memory would. We left it so, since it is the harder test.
+The first guesses were the file system's read-ahead and seals that restart. Neither was needed to explain it.
+
+**Seals got 1% of that disk.** They shared upkeep's eighth with scrubbing and merges. Now nodes report the volumes that analysts follow. The janitor seals those first and unpaced, and the disk's queue has a class for them.
+Owing that class half of the disk gave it only 12% on a model disk: a seal asks for one transfer at a time, and between two of them small answers begin 16 reads each. With their turns cut short while the seal meets a crowd, it gets 27%.
+
+## Whole fields
+
+A layer has about a kilobyte in each chunk, so a hard disk reads the whole sheet for any 32 steps. By the model, ten whole fields a second take 26% of the site's disk time.
+The plan was to unpack a sheet onto flash for all its steps. But flash can skip, so a plain copy of the shard's bytes does as well. It needs no decoding that may never be asked for, and no new form.
+Bytes are copied on their second sweep. Copying on the first would save one pass, but a stray download of one field would then write 100 GB to flash.
+
+[One analyst went through 1,024 steps of 0.4 MB](flash-tier/through_time.py) on six timed disks, one run each:
+
+| | Bytes read from hard disks, for each byte downloaded | Disk seconds a GB |
+| --- | --- | --- |
+| Without the copies, over 256 steps | 28.2 | 584 |
+| With them | 1.8 | 52 |
+
+Most of the 52 are seeks to tables, which fields of 100 MB would spread over 250 times the bytes. By bytes alone, and with a quarter added for seeks, ten such fields a second would take 1.6% of 720 disks. That was not measured.
+A site without flash has no such copies.
+
+## The first requests
+
+Each phase's first requests took 0.6 s, even on instant disks. It was the client: a process's first series imported Pint to tell whether its units were a rate's, and Pint imports SciPy and Dask.
+That is 205 modules and 0.2 s of CPU on its own, and several generators did so at once on six cores. Plain units such as `m s**-1` are now read without Pint, and a first series takes 1 ms.

@@ -21,6 +21,7 @@ REQUEST_BUCKETS = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2, 5, 10, 30, 12
 STALL_BUCKETS = (0.002, 0.005, 0.01, 0.02, 0.03, 0.05, 0.1, 0.25, 0.5, 1, 5)
 FAN_OUT_BUCKETS = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 64, 128)
 
+GAUGES = "open_steps_bytes", "cached_bytes", "swept_bytes"  # among the nodes' counters
 AVAILABLE = "Whether a current read succeeds"
 
 
@@ -156,7 +157,7 @@ class SiteCollector:
         yield _by_disk("gauge", "unfit_file_system", "Whether it may lose synced data", unfit)
         for name in sorted({name for one in nodes for name in one.counters}):
             counts = [(one, one.counters.get(name, 0)) for one in nodes]
-            kind = "gauge" if name in ("open_steps_bytes", "cached_bytes") else "counter"
+            kind = "gauge" if name in GAUGES else "counter"
             yield _by_disk(kind, name, "As the node counts it", counts)
 
     def _tiers(self) -> Iterator[Metric]:

@@ -39,6 +39,7 @@ from cubelake.node.shards.reading import drive, fetch_sealed
 from cubelake.node.shards.repairing import ShardRepairer
 from cubelake.node.shards.shared import SharedWork
 from cubelake.node.shards.store import ShardStore
+from cubelake.node.shards.sweeps import TRIM_EVERY, SweptShards
 from cubelake.node.storage.disk import Disk
 from cubelake.node.storage.history import DiskHistory
 from cubelake.node.storage.label import DiskLabel
@@ -87,6 +88,7 @@ class Commons:
         self.deposit_memory, self.shared_work = DepositMemory(), SharedWork()
         self.awaiting = Awaiting()
         self.budgets, self.reads = Budgets.of(config, section), MachineReads(self.settings.threads)
+        self.swept: list[SweptShards] = []
         self.sealing_memory = SealingMemory(self.budgets.sealing)
         self.field_memory = FieldMemory(self.budgets.open_steps, config.settings.piece_scale)
 
@@ -136,7 +138,8 @@ class DiskService:
         self.background = Background()
         self.addressee = calls.addressee(section.name, self.label.serial)
         self._cpu = CpuCounter(self.disk.counters)
-        self.shards = ShardStore(self.disk)
+        self.shards = ShardStore(self.disk, commons.swept)
+        self._swept = SweptShards(self.disk, self._disk_queue, settings.cached_share)
         self._peers = Peers(
             commons.connections,
             self.addressee,
@@ -233,6 +236,9 @@ class DiskService:
         self.background.repeat(self.probe_disk, PROBE_PAUSE)
         self.background.repeat(partial(load_followed, self.disk), LOAD_EVERY)
         self.background.repeat(partial(age_followed, self.disk), AGE_EVERY)
+        if self._name in self._commons.reserves.flash:
+            self._commons.swept.append(self._swept)
+            self.background.repeat(partial(asyncio.to_thread, self._swept.trim), TRIM_EVERY)
 
     def _in_background(self, work: Coroutine[None, None, None]) -> None:
         """As upkeep, though a user's call asks for it."""
@@ -256,9 +262,12 @@ class DiskService:
     def stop(self) -> None:
         self.background.cancel()
         self.deposits.drop_all()
+        if self._swept in self._commons.swept:
+            self._commons.swept.remove(self._swept)
 
     def close(self) -> None:
         """On a thread, after `stop`."""
+        self._swept.trim(kept_for=0)
         if self._journal:
             self._journal.close()
         self.disk.close()

@@ -4,7 +4,7 @@ import contextlib
 import io
 import logging
 import os
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -20,6 +20,7 @@ from cubelake.node.calls import LENGTH, OFFSET, STRIPE, ReadShards, ShardInfo, S
 from cubelake.node.shards import file
 from cubelake.node.shards.file import BLOCK, DamagedShard, Shard
 from cubelake.node.shards.scattered import FEWEST_RANGES
+from cubelake.node.shards.sweeps import SweptShards
 from cubelake.node.storage.disk import Disk, shard_file, writing
 from cubelake.node.storage.files import sync_data, sync_folder, write_at
 from cubelake.node.storage.recent import announce
@@ -35,8 +36,9 @@ SYNC_COST = 8 << 20  # bytes that a hard disk moves in the time of one
 class ShardStore:
     """Thread-safe. `disk.damage` has a shard's damaged blocks, or none if its header is damaged."""
 
-    def __init__(self, disk: Disk) -> None:
-        self._disk = disk
+    def __init__(self, disk: Disk, swept: Sequence[SweptShards] = ()) -> None:
+        """`swept` has one for each flash disk that the node has at any time."""
+        self._disk, self._swept = disk, swept
 
     @property
     def _drafts(self) -> Path:
@@ -91,7 +93,7 @@ class ShardStore:
         return ShardReport(found[0].info if found else None, damaged)
 
     def serve(self, call: ReadShards) -> Reply[bytes]:
-        if data := self._read_past_cache(call):
+        if data := self._read_past_cache(call) or self._read_from_flash(call):
             self._disk.counters["shard_read_bytes"] += len(data)
             return Reply(b"\1" * len(call.table), [data])
         ranges = call.table
@@ -197,6 +199,17 @@ class ShardStore:
         shards = [shard for n, shard in opened if shard and shard.info.index == call.index_of(n)]
         data = buffers.take(size)
         return data if read_shards(shards, call.ranges, data) else None
+
+    def _read_from_flash(self, call: ReadShards) -> Buffer | None:
+        """Many ranges of one shard, if analysts go through it step by step."""
+        ranges, swept = call.table, list(self._swept)
+        if call.verify or not swept or len(ranges) <= FEWEST_RANGES or np.ptp(ranges[:, STRIPE]):
+            return None
+        shard = self.get(stripe := int(ranges[0, STRIPE]))
+        if not shard or shard.info.index != call.index_of(stripe):
+            return None
+        places = np.column_stack([ranges[:, OFFSET] + shard.body_at, ranges[:, LENGTH]])
+        return swept[stripe % len(swept)].read(shard, places)
 
     def _read(self, shard: Shard | None, ranges: Ints, call: ReadShards, sound: Flags) -> Buffer:
         """Clears the flags of those that it cannot give."""

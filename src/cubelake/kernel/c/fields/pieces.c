@@ -14,8 +14,7 @@ static bool read_exactly(Reader *reader, uint64_t offset, size_t length, uint8_t
                    field->offset + field->message_length + field->index_length);
     offset += field->offset;
     /* On a slow disk, what was brought in may have left the page cache while later turns waited. */
-    const bool may_be_gone =
-        reader->way == BROUGHT_IN && disk_turns.is_slow && !disk_turns.hides_cache;
+    const bool may_be_gone = reader->way == BROUGHT_IN && is_disk_slow() && !disk_turns.hides_cache;
     if (reader->way == IN_TURNS || may_be_gone) return read_fully(field->fd, offset, length, to);
     if (reader->way == BROUGHT_IN) return read_now(field->fd, offset, length, to);
     return read_cached(field->fd, offset, length, to) || !(reader->has_missed = true);
