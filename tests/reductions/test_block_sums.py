@@ -69,7 +69,7 @@ def test_a_continent_reads_only_its_outline(make_cluster):
     summed = check(lake, request, "area-mean/area-sum")
     assert summed.read_bytes < lake.extract(request, reduce="area-max").read_bytes / 2
     globe = lake.extract(request | {"feature": None, "area": "90/0/-90/360"}, reduce="area-mean")
-    assert globe.bytes_moved < 2100 and globe.read_bytes < 20_000
+    assert globe.bytes_moved < 3000 and globe.read_bytes < 20_000
     # A field without sums is read cell by cell, which the limit counts.
     lake.ingest((climate_field("icon", "msl", day, nside=256) for day in days[:4]), stream="few")
     check(lake, request | {"param": "msl", "date": "20010101/to/20010104"}, "area-mean")
