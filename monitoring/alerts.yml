@@ -156,6 +156,15 @@ groups:
       action: List the mirrors with `cubelake mirror`, and see to the trouble that it names.
       runbook: docs/mirrors.md#lag-and-trouble
       status: BEHIND
+  - alert: CubelakeFlashFull
+    expr: 7 * cubelake_tier_free_bytes{tier="flash"} <= cubelake_tier_used_bytes{tier="flash"}
+    for: 1h
+    labels:
+      severity: warning
+    annotations:
+      summary: The flash of {{ $labels.instance }} is full or gone, so new data goes to hard disks
+      action: See why sealing or merging is behind, or add flash.
+      runbook: docs/disks.md#a-flash-tier
   - alert: CubelakeSiteFillingUp
     expr: cubelake_full_at_seconds - time() < 7 * 86400
     for: 1h

@@ -19,6 +19,7 @@ from cubelake.gateway.upkeep.sealing import plan
 from cubelake.gateway.upkeep.sealing.pacing import SitePace
 from cubelake.gateway.upkeep.sealing.repair import StripeRepairer
 from cubelake.node.calls import Delete
+from cubelake.node.journal import ENTRY, Journal
 from cubelake.node.shards.file import Shard
 from tests.lake import Simulation, eventually, is_mended
 from tests.simulation.scenes import scene_in
@@ -81,8 +82,11 @@ def hard_disks_get_only_deep_stripes(cluster):
     write(lake, range(3 * 32 + 1))
     time.sleep(10)
     assert (copies(cluster), stripes(cluster)) == (["flash"], [("flash", 32)] * 3)
-    assert all("flash" in name for name in lake.status()["catalog"]["log_holders"])
+    assert sum("flash" in name for name in lake.status()["catalog"]["log_holders"]) == 3
+    take, logged = Journal.take, set()
+    Journal.take = lambda journal, *row: logged.add((journal, row[2])) or take(journal, *row)
     write(lake, days := range(5 * 32 + 1))
+    assert len({journal for journal, kind in logged if kind == ENTRY}) == 5, "there are five flash"
     time.sleep(10)
     assert stripes(cluster) == [("hard", 128), ("flash", 32)]
     hard = [disk for disk in lake.status()["nodes"] if not disk["flash"]]
@@ -181,6 +185,36 @@ def flash_is_lost_disk_by_disk(cluster, how):
     holders = lake.status()["catalog"]["log_holders"]
     assert how == "emptied" or not any("flash" in name for name in holders)
     RUN.check_readable(lake, days)
+
+
+@scene("dies", "hangs")
+def the_site_goes_on_if_all_flash_at_once(cluster, how):
+    lake = start_with_flash(cluster, nodes=5)
+    write(lake, range(33))
+    lake.seal()
+    for _, _, disk in cluster.config.disks():
+        if disk.flash and how == "dies":
+            shutil.rmtree(disk.data)
+        elif disk.flash:
+            cluster.processes.disk(cluster.data(disk.name)).hang(True)
+    time.sleep(15)
+    lake.ingest(RUN.steps([33]))
+    assert copies(cluster) == ["hard"]
+    RUN.check_readable(lake, range(34))
+
+
+@scene()
+def a_step_hardly_waits_for_two_holders_of_the_log_that_hang(cluster):
+    lake = start_with_flash(cluster, nodes=7, flash_disks=2)
+    lake.ingest(RUN.steps([0]))
+    (volume,), holders = files(cluster, "data").values(), lake.status()["catalog"]["log_holders"]
+    others = {name for name in holders if "flash" in name} - {one.disk.name for one in volume}
+    assert len(others) > 1
+    for name in sorted(others)[:2]:
+        cluster.processes.disk(cluster.data(name)).hang(True)
+    began = time.monotonic()
+    lake.ingest(RUN.steps([1]))
+    assert time.monotonic() - began < 1
 
 
 @scene("that is slow", "that another janitor undoes")

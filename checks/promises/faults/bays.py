@@ -20,7 +20,7 @@ from checks.promises.record import Inspection
 
 
 def empty_disk(blow: Blow) -> None:
-    with _pulled(blow) as folders:
+    with pulled_out(blow) as folders:
         for folder in folders:
             disks.wipe(folder)
         blow.hold()
@@ -35,7 +35,7 @@ def old_disk(blow: Blow) -> None:
     time.sleep(2)  # A disk shows a rollback by the probe that it writes each second.
     blow.hold()
     if blow.dice.random() < 0.5:
-        with _pulled(blow) as (pulled,):
+        with pulled_out(blow) as (pulled,):
             disks.copy(backup, pulled)
         return
     with _paused(blow, name):
@@ -45,31 +45,31 @@ def old_disk(blow: Blow) -> None:
 
 
 def swap_disks(blow: Blow) -> None:
-    with _pulled(blow) as folders:
+    with pulled_out(blow) as folders:
         disks.rotate(folders, spare=blow.rig.cluster.folder / "backups" / blow.site)
 
 
 def clone_disk(blow: Blow) -> None:
     own = blow.rig.cluster.folder / "backups" / blow.victims[1]
-    with _pulled(blow) as (original, clone):
+    with pulled_out(blow) as (original, clone):
         disks.copy(clone, own)
         disks.copy(original, clone)
     time.sleep(UNNOTICED)
     blow.hold()
-    with _pulled(replace(blow, victims=blow.victims[1:])) as (clone,):
+    with pulled_out(replace(blow, victims=blow.victims[1:])) as (clone,):
         disks.copy(own, clone)
 
 
 def foreign_disk(blow: Blow) -> None:
     (name,), (place,) = blow.victims, blow.disks
     own = blow.rig.cluster.folder / "backups" / name
-    with _pulled(blow) as (folder,):
+    with pulled_out(blow) as (folder,):
         disks.copy(folder, own)
         disks.copy(blow.rig.foreign(blow.site, place.parent) / place.name, folder)
         before = contents(folder)
     time.sleep(UNNOTICED)
     blow.hold()
-    with _pulled(blow) as (folder,):
+    with pulled_out(blow) as (folder,):
         changed = {path for path, _ in before ^ contents(folder)}
         blow.clients.recorder.add(Inspection(time.monotonic(), name, sorted(changed)))
         disks.copy(own, folder)
@@ -101,7 +101,7 @@ def _paused(blow: Blow, disk: str) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def _pulled(blow: Blow) -> Iterator[list[Path]]:
+def pulled_out(blow: Blow) -> Iterator[list[Path]]:
     """Gives the victims' folders once their nodes have let go of them."""
     places = blow.disks
     pulled = [place.rename(place.with_name(f"pulled-{place.name}")) for place in places]

@@ -57,7 +57,14 @@ def lose_flash(blow: Blow) -> None:
         await_site(blow, repaired=True)
 
 
+def pull_flash(blow: Blow) -> None:
+    """All of it at once, and unharmed."""
+    with bays.pulled_out(blow):
+        blow.hold()
+
+
 FLASH_FAULTS = [
+    Kind("pull-flash", pull_flash, [FLASH]),
     Kind("fill-flash", fill_flash, [FLASH], mild=True),
     Kind("drain-flash", drain_flash, [FLASH], destroys=True, mild=True),
     Kind("lose-flash", lose_flash, [FLASH], destroys=True, mild=True),

@@ -35,7 +35,7 @@ def holders_of(view: StorageView, nodes: Mapping[str, NodeLink], quorum: int) ->
 class SpareKeepers:
     """The disks that hold no log, in turn. Machines that have a holder are used last.
 
-    A machine with flash uses only that, since each entry waits for these syncs too.
+    Only flash is used if there is enough, since each entry waits for these syncs too.
     """
 
     def __init__(
@@ -48,11 +48,10 @@ class SpareKeepers:
         for node in itertools.filterfalse(set(holders).__contains__, answering):
             if node.name not in written_off:
                 disks[_machine_of(node)].append(node)
-        for machine, own in disks.items():
-            disks[machine] = [node for node in own if node.is_flash] or own
-        taken = set(map(_machine_of, holders))
-        self._apart = [itertools.cycle(disks[one]) for one in disks if one not in taken]
-        self._beside = [itertools.cycle(disks[one]) for one in disks if one in taken]
+        flash = {one: own for one in disks if (own := [n for n in disks[one] if n.is_flash])}
+        used, taken = flash if len(flash) >= SPARE_COPIES else disks, set(map(_machine_of, holders))
+        self._apart = [itertools.cycle(used[one]) for one in used if one not in taken]
+        self._beside = [itertools.cycle(used[one]) for one in used if one in taken]
 
     def take_turn(self) -> list[NodeLink]:
         """Returns those for the next entry, each on a machine of its own."""
@@ -77,22 +76,25 @@ def choose_holders(
     """Returns the sorted names of the nodes that should hold the log.
 
     Those that the config asks for come first. The rest are spread over failure domains and hosts.
-    Flash is preferred, and then the store's hosts, since a site that starts needs those anyway.
+    The store's hosts are preferred, since a site that starts needs those anyway. Enough are on
+    flash to take an entry alone. The others are not, so that the site outlives all its flash.
     """
     store_hosts = {one.host for one in site.members or site.gateways}
     others = sorted(nodes, key=lambda node: node.name not in present)
     fit = dict.fromkeys(filter(is_fit, others))
     chosen: list[NodeLink] = []
-    domains, hosts = Counter[str](), Counter[str]()
+    domains, hosts, flash_left = Counter[str](), Counter[str](), site.log_copies
 
     def crowding(node: NodeLink) -> tuple[int, bool, int, bool, bool]:
         host = node.section.host
-        is_slow, is_away = not node.is_flash, host not in store_hosts
-        return domains[node.domain], node not in fit, hosts[host], is_slow, is_away
+        is_unwanted, is_away = node.is_flash != (flash_left > 0), host not in store_hosts
+        return domains[node.domain], node not in fit, hosts[host], is_unwanted, is_away
 
     def add_one_of(candidates: Sequence[NodeLink]) -> None:
+        nonlocal flash_left
         if candidates:
             chosen.append(node := min(candidates, key=crowding))
+            flash_left -= node.is_flash
             others.remove(node)
             fit.pop(node, None)
             domains[node.domain] += 1

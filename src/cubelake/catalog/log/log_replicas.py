@@ -4,8 +4,8 @@ import asyncio
 import contextlib
 from asyncio import FIRST_COMPLETED
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator, Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
@@ -26,7 +26,7 @@ from cubelake.errors import Conflict, Unavailable
 from cubelake.flow.tasks import abandon
 from cubelake.membership.belonging import FORKED
 from cubelake.membership.link import look_for_restarts
-from cubelake.membership.node_link import NodeLink, lag_limit
+from cubelake.membership.node_link import LAG_SECONDS, NodeLink, lag_limit
 from cubelake.membership.nodes import Nodes
 from cubelake.node.calls import JOURNAL_FAILED, DumpLog, LogDump, Recall, SaveLog, Trim
 from cubelake.placement.health import WAITED_FOR
@@ -345,18 +345,26 @@ class LogReplicas:
         """Syncs it on every holder that answers, at least on a quorum, and on two other disks.
 
         Once `log_copies` holders have it, a disk that lags is left behind, so a hung one holds up
-        no commit.
+        no commit. Holders on hard disks get an entry only if those on flash fail or are late.
         """
         call = replace(call, claim=self._nodes.claim)  # A later one is for a log that is read anew.
         await self._look_for_holders()
         saved: list[NodeLink] = []
         finishes: list[float] = []
+
+        def ask(nodes: Iterable[NodeLink]) -> dict[asyncio.Future[Any], NodeLink]:
+            saves = {n: n.race(n.log.call(call, [body], SAVE_WAIT), finishes) for n in nodes}
+            return {asyncio.ensure_future(save): node for node, save in saves.items()}
+
         holders = self._recipients()
-        running = {
-            asyncio.ensure_future(node.race(node.log.call(call, [body], SAVE_WAIT), finishes)): node
-            for node in (*holders, *self._spare_keepers())
-        }
+        flash = [node for node in holders if node.is_flash and not (call.checkpoint or _lags(node))]
+        first = ask(flash if self._is_enough(flash) else holders)
+        running = first | ask(self._spare_keepers())
         try:
+            if len(first) < len(holders):
+                done, late = await asyncio.wait(first, timeout=LAG_SECONDS)
+                if late or any(task.exception() for task in done):
+                    running |= ask(node for node in holders if node not in flash)
             while running:
                 is_enough = self._is_enough(saved)
                 if is_enough and all(map(_lags, running.values())):

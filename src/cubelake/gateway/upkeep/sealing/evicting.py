@@ -5,6 +5,7 @@ See journal/flash-tier.md.
 """
 
 import heapq
+from itertools import filterfalse
 
 from cubelake.gateway.upkeep.sealing import plan
 from cubelake.gateway.upkeep.sealing.assigning import Round
@@ -62,9 +63,10 @@ class FlashEviction:
                 self._move(site, family, [unit])
 
     def _oldest_families(self, site: Round, disk: DiskHealth) -> list[int]:
-        volumes = site.view.volumes
-        oldest = heapq.nsmallest(OLDEST_A_LOOK, site.view.volumes_on.get(disk.name, ()))
-        stripes = filter(None, (volumes[number].stripe for number in oldest))
+        view = site.view
+        sealed = filterfalse(view.unsealed.__contains__, view.volumes_on.get(disk.name, ()))
+        oldest = heapq.nsmallest(OLDEST_A_LOOK, sealed)
+        stripes = filter(None, (view.volumes[number].stripe for number in oldest))
         return list(dict.fromkeys(one.family for one in stripes if any(one.volumes)))
 
     def _lacks_room(self, site: Round, disk: DiskHealth) -> bool:
