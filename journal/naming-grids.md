@@ -8,7 +8,7 @@
 | Put the areas into every name | Not built. It renames every stored grid with bounds |
 | Take a float32 axis for the simplest fractions that round to it | Built and undone. It split decimal axes ([1901](bugs/1901-decimal-float32-axis-splits-grid.md)) and stored runs ([1902](bugs/1902-upgrade-renames-float32-grid.md)) |
 | Put areas into a name if the site has others for those coordinates | Built and undone. Another model's file could split a run ([1903](bugs/1903-mask-without-bounds-moves-run.md), [1904](bugs/1904-other-models-file-splits-run.md), [1905](bugs/1905-grid-option-splits-run.md)) |
-| **Name a grid by what is sent, whatever the site holds** | Every client and site agrees. Axes that differ by rounding stay two grids, and a statistic across them is not whole |
+| **Name a grid by what is sent, whatever the site holds** | Every client and site agrees. Axes that differ by rounding stay two grids. The planner later learnt to take statistics across those |
 | **Refuse a new run's other areas, until `cell_areas` gives it a name of its own** | Two sound models share a site, and only the writer decides a name |
 
 The wrong guess was that a run stays whole if its model keeps the name that it has fields under. A run spans sites and clients, and a model may have fields under both names.

@@ -10,6 +10,6 @@
 
 **Fix.** That rule was undone.
 
-**Cost.** 1113 needed another fix.
+**Cost.** 1113 needed another fix, by which such a file takes `--set valid_range=mask` or `ignore`.
 
 **Tests.** `test_many_outliers_of_a_true_range_are_missing` in `tests/cf/test_values.py`.

@@ -10,6 +10,6 @@
 
 **Fix.** Every use of the NetCDF library by the client holds one lock, which a fork waits for.
 
-**Cost.** Threads write NetCDF files one at a time. A program's own calls to the library do not take this lock.
+**Cost.** Threads write NetCDF files one at a time. The lock includes xarray's ([3012](3012-netcdf-beside-xarray.md)), but a program's own calls to netCDF4 take neither.
 
 **Tests.** `test_threads_read_and_write_netcdf` in `tests/client/test_in_a_program.py`.

@@ -1,6 +1,6 @@
 # 2068. Two gregorian calendars
 
-**Status.** Open.
+**Status.** Fixed for the runs of one model and member. Open for statistics over members or models, and for runs that are stored already.
 
 **Found by.** A model trying public reports and files.
 
@@ -8,6 +8,9 @@
 
 **Cause.** By reading: `refuse_two_calendars` in `query/joins.py` and `_refuse_two_calendars` in `reductions/planning/members.py` compare only the calendars.
 
-**Fix.** None has been built. The two calendars count in different stretches of the integers, so sites, the judge and clients would all have to shift one. Saving new `standard` runs as proleptic was considered too. It would change their keys, and a new scenario could then not be joined to its stored historical run, which works today. `--set calendar=proleptic_gregorian` at ingest avoids it.
+**Fix.** `ingest` gives times from 15 October 1582 the Gregorian calendar that their run has, or else that of the same model and member in other experiments. It asks for one listing a call.
+The two calendars count in different stretches of the integers, so joining them in a request would need sites, the judge and clients all to shift one. Saving every new `standard` run as proleptic would part a new scenario from its stored historical run. Neither was built. `--set calendar=proleptic_gregorian` at ingest avoids all of it.
 
-**Tests.** `test_runs_in_both_gregorian_calendars_are_joined` in `tests/cf/test_ordinary_files.py` is expected to fail without that option.
+**Cost.** A run's `calendar` may be another than its files'. If two clients begin a run just as its sibling arrives, they may choose differently, and the second is refused until it tries again. A run that goes on at another site while its first is silent can get both calendars. A step's `put` asks for no listing.
+
+**Tests.** `test_runs_in_both_gregorian_calendars_are_joined` and the test after it in `tests/cf/test_ordinary_files.py`.

@@ -1,6 +1,6 @@
 # 2851. A card shows none of many alternate holes
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the clients and connectors.
 
@@ -8,8 +8,8 @@
 
 **Cause.** A leap counts as a gap only if it is unusual beside its three neighbours.
 
-**Fix.** None has been tried. Asking the inferred schedule about every leap would also show an intended change of interval as hundreds of gaps.
+**Fix.** A leap is also unusual if the run has a shorter one somewhere before it and somewhere after it. It is then a gap if the schedule has a step in it. Asking the schedule about every leap was not built, since it would show a lasting change of interval as hundreds of gaps.
 
-**Cost.** None.
+**Cost.** Alternate holes that last to either end of the run look like such a change, and only requests list them.
 
-**Tests.** `tests/cluster/reading/test_listed_gaps.py` is expected to fail.
+**Tests.** `tests/cluster/reading/test_listed_gaps.py`, and `test_no_line_crosses_alternate_holes` in `tests/frontends/test_page_tells_all.py`.

@@ -1,6 +1,6 @@
 # 2855. `--follow` holds back a very short forecast's small step
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the fixes of requests.
 
@@ -8,8 +8,8 @@
 
 **Cause.** By the fix of 1953, a smaller step needs a neighbour that lacks the same variable, and that forecast has none.
 
-**Fix.** None has been tried. The earlier forecasts' steps could vouch for it.
+**Fix.** Neighbours no longer judge a step. Its writer names the smaller size by `--smaller-step` ([1953](1953-follow-saves-short-steps.md)).
 
-**Cost.** None.
+**Cost.** That option.
 
-**Tests.** `test_the_last_forecast_may_have_the_small_steps_of_the_others` in `tests/cli/test_following.py` is expected to fail.
+**Tests.** `test_the_last_forecast_may_have_the_small_steps_of_the_others` in `tests/cli/test_following.py`.
