@@ -5,11 +5,9 @@ import pytest
 import xarray as xr
 
 from cubelake.client.cf.fields import Reader
-from cubelake.client.net.gateways import Endpoints
 from cubelake.errors import BadRequest, Conflict
 from tests.calendars.runs import POINT
 from tests.cf.datasets import cmip
-from tests.lake import Simulation
 
 LATER = "2000-01-05"
 
@@ -136,40 +134,3 @@ def test_resampled_means_are_not_taken_for_those_of_their_old_frequency():
     months = cmip(periods=6, freq="MS", frequency="mon")[["tas"]]
     with pytest.raises(BadRequest, match="--set timespan="):
         list(Reader({}).fields(months.resample(time="QE").mean(keep_attrs=True)))
-
-
-def test_a_gateway_that_knows_no_cf_gets_no_such_field(lake, monkeypatch):
-    upload = Endpoints.upload
-
-    def refuse():
-        raise BadRequest("bad query parameters: Object contains unknown field `cf`")
-
-    def as_in_release_0_3(self, endpoint, target, *more):
-        exchange = upload(self, endpoint, target, *more)
-        if "&cf=true" in target:
-            exchange.end_chunks = refuse
-        return exchange
-
-    def put(*things, **options):
-        with lake.step(stream="old", **options) as step:
-            for one in things:
-                step.put(one)
-        return step.receipt
-
-    dataset, plain = cmip(model="old", periods=1), Simulation("0001").steps([0], ["2t"])
-    [stated] = Reader({}).fields(cmip("tas", "old", "proleptic_gregorian", "1990-01-01", 1))
-    with monkeypatch.context() as patch:
-        patch.setattr(Endpoints, "upload", as_in_release_0_3)
-        for send in (
-            lambda: lake.ingest(dataset),
-            lambda: lake.ingest(plain + stated),
-            lambda: lake.ingest(plain, set={"Calendar": "noleap"}),
-            lambda: put(dataset),
-            lambda: put(plain, stated),
-            lambda: put(plain + b"\0\0" + stated),
-            lambda: put(plain, set={"calendar": "noleap"}),
-        ):
-            with pytest.raises(BadRequest, match="too old for NetCDF"):
-                send()
-        assert lake.ingest(Simulation("0002").steps([0], ["2t"])).fields == 1
-    assert put(plain, stated).fields == 2

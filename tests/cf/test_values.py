@@ -255,3 +255,10 @@ def test_a_file_that_changes_while_it_is_read_is_refused():
     os.utime(path, (0, 0))
     with pytest.raises(BadRequest, match="changed while it was being read"):
         list(fields)
+
+
+def test_a_stores_broken_metadata_are_named(tmp_path):
+    dataset("v", DAYS, DAYS).to_zarr(tmp_path, zarr_format=2)
+    (tmp_path / "v" / ".zattrs").write_text('{"units": "K",}')
+    with pytest.raises(BadRequest, match=r"v/\.zattrs is no JSON"):
+        read(tmp_path)

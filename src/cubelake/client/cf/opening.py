@@ -200,8 +200,11 @@ def _refuse_pickles(store: Path) -> None:
             raise BadRequest("it has the codec `pickle`, whose chunks can run code")
 
     for path in store.rglob("*"):
-        if path.name in (".zarray", ".zmetadata", "zarr.json"):
-            json.loads(path.read_bytes(), object_hook=check)
+        if path.name in (".zarray", ".zattrs", ".zmetadata", "zarr.json"):
+            try:
+                json.loads(path.read_bytes(), object_hook=check)
+            except json.JSONDecodeError as error:
+                raise BadRequest(f"{path.relative_to(store)} is no JSON: {error}") from error
 
 
 def _refuse_groups(names: list[str]) -> None:

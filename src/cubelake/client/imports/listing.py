@@ -16,7 +16,6 @@ from cubelake.client.imports.sources import SourceFile
 from cubelake.client.write.spool import FileRange, Readable, read_at
 from cubelake.errors import BadGrib
 from cubelake.grib.messages.skimming import hollow_chunks
-from cubelake.grib.naming.stated import holds_stated
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.field import Identity, Variable
 from cubelake.model.moments import Moments
@@ -35,7 +34,7 @@ class Holder(NamedTuple):
 
 class Listing:
     def __init__(self, overrides: Mapping[str, str], stream: str | None) -> None:
-        self.has_stated = self.has_rescued = False
+        self.has_rescued = False
         self.variables: list[Variable] = []
         self.runs: dict[str, int] = {}
         self.holders: list[Holder] = []
@@ -47,7 +46,6 @@ class Listing:
     def add(self, field: Buffer, offset: int) -> None:
         """Notes a field of the last holder. Its values need not be there."""
         variable, run, base, lead = grib.place(field, self._overrides)
-        self.has_stated = self.has_stated or holds_stated(field)
         run_number = self.runs.setdefault(self._stream or run, len(self.runs))
         file = len(self.holders) - 1
         self._values.extend((run_number, self._number(variable), file, len(field)))
@@ -61,7 +59,6 @@ class Listing:
         rows["file"] += len(self.holders)
         self._joined.append(rows)
         self.holders += other.holders
-        self.has_stated |= other.has_stated
 
     def rows(self) -> NDArray:
         """Ordered by run and time, so that each step's fields lie together."""

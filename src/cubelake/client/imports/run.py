@@ -166,7 +166,7 @@ class Importer:
         is_stored = are_stored(self._keys, options.site, listing, rows)
         new = rows[~is_stored]
         report.already_there += len(rows) - len(new)
-        options = replace(options, has_stated=listing.has_stated, has_rescued=listing.has_rescued)
+        options = replace(options, has_rescued=listing.has_rescued)
         if options.dry_run:
             return self._rehearse(listing, new, options)
         sent = rows if self._compares_bytes else new

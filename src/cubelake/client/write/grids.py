@@ -8,7 +8,7 @@ from typing import Any, Protocol
 
 from cubelake import grib
 from cubelake.client.inputs.gridfiles import read_grid_file
-from cubelake.errors import BadRequest, Conflict, Incomplete, NotFound
+from cubelake.errors import BadRequest, Conflict, Incomplete
 from cubelake.geometry import needs_coordinates
 from cubelake.grib.grids import gridfields
 from cubelake.model.arrays import Buffer, Floats
@@ -121,11 +121,8 @@ def _has_fields(lake: GridStore, selector: dict[str, str]) -> bool:
 
 
 def _gateway_finds_other(lake: GridStore, site: str, name: str, areas: Floats) -> bool:
-    try:
-        own = OwnAreas(name, sampled(areas).tolist())
-        return bool(lake.call("POST", AREAS_PATH, own, site)["differ"])
-    except NotFound:  # A gateway of release 0.4 lacks the route, and hides no file.
-        return False
+    own = OwnAreas(name, sampled(areas).tolist())
+    return bool(lake.call("POST", AREAS_PATH, own, site)["differ"])
 
 
 def _latest_version(lake: GridStore, site: str, name: str) -> int | None:

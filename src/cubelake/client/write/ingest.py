@@ -38,12 +38,11 @@ def ingest(
 ) -> Receipt:
     """`once_read` is called when every source has been read, and nothing has been sent."""
     options.target("files")  # A bad option is refused before any file is read.
-    spool, fields = Spool(), SortedFields()
+    spool, fields, has_stated = Spool(), SortedFields(), False
 
     def see(field: Buffer) -> None:
-        nonlocal options
-        if not options.has_stated and holds_stated(field):
-            options = replace(options, has_stated=True)
+        nonlocal has_stated
+        if has_stated := has_stated or holds_stated(field):
             spool.limit(STATED_IN_MEMORY)
 
     def note_rescued() -> None:

@@ -8,8 +8,6 @@ from typing import Any, Literal
 from cubelake.client.inputs.requests import schedule_text
 from cubelake.client.net.gateways import target
 from cubelake.errors import BadRequest
-from cubelake.model.calendars import CALENDAR_KEY
-from cubelake.query.parse.spelling import canonical_key
 
 Expiry = str | date | timedelta
 RANGE_OPTION = "valid_range"  # It is set as keys are, and only the reader of NetCDF takes it.
@@ -52,14 +50,12 @@ class WriteOptions:
     attempt: int | None
     replace: bool = False
     dry_run: bool = False
-    has_stated: bool = False  # fields that state their own names
     has_rescued: bool = False  # fields from a file that a rescue saved
 
     def target(self, mode: Literal["files", "step"]) -> str:
         if (self.part is None) != (self.of is None):
             raise BadRequest("part= and of= go together")
-        needs_cf = self.has_stated or CALENDAR_KEY in map(canonical_key, self.overrides)
-        switches = {"replace": self.replace, "dry_run": self.dry_run, "cf": needs_cf}
+        switches = {"replace": self.replace, "dry_run": self.dry_run}
         switches["rescued"] = self.has_rescued and self.project is None
         return target(
             "/v1/ingest",

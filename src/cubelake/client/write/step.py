@@ -4,7 +4,6 @@ import mmap
 import os
 import threading
 from collections.abc import Iterator
-from dataclasses import replace
 from types import TracebackType
 from typing import Any
 
@@ -18,7 +17,6 @@ from cubelake.client.write.sources import is_xarrays
 from cubelake.client.write.spool import Kept, Spool, chunks
 from cubelake.client.write.upload import OutgoingUpload
 from cubelake.errors import BadGrib, BadRequest, CubelakeError, Unauthorized, Unavailable
-from cubelake.grib.naming.stated import holds_stated
 from cubelake.model.arrays import Buffer
 from cubelake.protocol.api import Receipt
 
@@ -36,7 +34,7 @@ class Step:
     ) -> None:
         self._gateways, self._site = gateways, options.site
         self._affinity, self._arrays = affinity, arrays
-        self._options, self._target = options, options.target("step")
+        self._target = options.target("step")
         self._spool = Spool()
         self._kept: list[Kept] = []
         self._call: tuple[Endpoint, Exchange] | None = None
@@ -102,11 +100,6 @@ class Step:
 
     def _send(self, message: memoryview | bytes) -> None:
         self._kept.append(self._spool.keep(message))
-        if not self._options.has_stated and holds_stated(message):  # The call's head must say so.
-            self._hang_up()
-            self._options = replace(self._options, has_stated=True)
-            self._target = self._options.target("step")
-            self._upload = OutgoingUpload(self._gateways, self._site, self._target)
         if self._call:
             try:
                 return self._upload.send(*self._call, [message])

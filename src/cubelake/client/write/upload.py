@@ -6,7 +6,7 @@ import math
 import socket
 import time
 import uuid
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from itertools import groupby
 
 import msgspec
@@ -16,7 +16,7 @@ from cubelake.client.net.exchange import Exchange, GatewayLate
 from cubelake.client.net.gateways import Endpoints
 from cubelake.client.net.lateness import Lateness
 from cubelake.client.write.spool import Kept, chunks, size_of, whole
-from cubelake.errors import BadGrib, BadRequest, CubelakeError
+from cubelake.errors import BadGrib, CubelakeError
 from cubelake.grib.messages.skimming import header_of
 from cubelake.model.arrays import Buffer
 from cubelake.protocol import deposits, messages
@@ -29,19 +29,6 @@ CONNECT_WAIT = 1.0  # A firewall may drop the attempt without a word.
 SLICE_BYTES, SLICE_WAIT = 4 << 20, 5.0
 LEAST_WAIT, USUAL_TIMES = 0.3, 3  # A node is left once one slice takes so many whole deposits.
 REPLY_BYTES = 1 << 16
-
-
-@contextlib.contextmanager
-def _explaining_refusal() -> Iterator[None]:
-    try:
-        yield
-    except BadRequest as error:
-        if "unknown field `cf`" not in str(error):
-            raise
-        raise BadRequest(
-            "a gateway of this site is too old for NetCDF, Zarr and calendars: send this again"
-            " once the lake is upgraded"
-        ) from None
 
 
 class OutgoingUpload:
@@ -63,13 +50,11 @@ class OutgoingUpload:
         for is_direct, own in groupby(parts, self._goes_direct):
             places = (self._place(endpoint, whole(part)) for part in own)
             for chunk in places if is_direct else chunks(own):
-                with _explaining_refusal():
-                    exchange.send_chunk(chunk)
+                exchange.send_chunk(chunk)
 
     def finish(self, exchange: Exchange) -> Receipt:
-        with _explaining_refusal():
-            exchange.end_chunks()
-            receipt = exchange.read_json(Receipt)
+        exchange.end_chunks()
+        receipt = exchange.read_json(Receipt)
         for stream in receipt.opened:
             log.warning(OPENED, stream)
         if self._deposited:

@@ -69,7 +69,6 @@ class IngestQuery(AtSite):
     schedule: str | None = None
     project: str | None = None
     rescued: bool = False  # The fields are from a file that a rescue saved.
-    cf: bool = False  # Release 0.3 refuses it, and would misname the fields that come with it.
 
 
 class PermitQuery(IngestQuery):
