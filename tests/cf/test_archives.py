@@ -9,6 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from cubelake.client.write import unpacking
 from cubelake.errors import BadRequest
 from tests.as_a_user import POINT, day, grib
 from tests.datasets import dataset, saved
@@ -62,3 +63,20 @@ def test_an_archive_that_is_cut_between_two_files_is_refused(lake, tmp_path):
     with pytest.raises(BadRequest, match=r"cannot unpack .*packed\.tar"):
         lake.ingest(path)
     assert not lake.simulations("model=cut").simulations
+
+
+def test_only_an_archive_of_constants_stays_unpacked_for_later_files(lake, tmp_path, monkeypatch):
+    def sources():
+        for name, content in contents.items():
+            (tmp_path / name).write_bytes(gzip.compress(content))
+            yield tmp_path / name
+            kept.append([path.name for path in scratch.rglob("*.nc")])
+
+    constant = dataset("orog", [1.0], [0.0]).isel(time=0, drop=True).assign_attrs(source_id="waits")
+    contents = {"orog.nc.gz": Path(saved(constant)).read_bytes(), "v.nc.gz": netcdf("waits", 0)}
+    kept, scratch = [], tmp_path / "scratch"
+    scratch.mkdir()
+    monkeypatch.setattr(unpacking, "scratch_folder", lambda: str(scratch))
+    lake.ingest(sources())
+    assert kept == [["orog.nc"]] * 2 and not list(scratch.iterdir())
+    assert [key["calendar"] for key in lake.keys({"model": "waits"})] == ["noleap"] * 2

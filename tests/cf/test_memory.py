@@ -14,13 +14,17 @@ from tests.cf.datasets import EAST, NORTH
 def test_ten_times_the_fields_take_no_more_memory(tmp_path, monkeypatch):
     sent = []
 
-    def count(self, batch, affinity):
+    def count(gateways, options, batch, affinity):
         sent.append(len(batch))
         return ingest.Receipt("here")
 
     def peak(days):
         axes = {
-            "time": ("time", np.arange(days), {"units": "days since 2000-01-01"}),
+            "time": (
+                "time",
+                np.arange(days),
+                {"units": "days since 2000-01-01", "calendar": "noleap"},
+            ),
             "lat": ("lat", np.arange(10.0), NORTH),
             "lon": ("lon", np.arange(40.0), EAST),
         }
@@ -38,7 +42,7 @@ def test_ten_times_the_fields_take_no_more_memory(tmp_path, monkeypatch):
         finally:
             tracemalloc.stop()
 
-    monkeypatch.setattr(ingest._Sending, "_send_batch", count)
+    monkeypatch.setattr(ingest, "send_batch", count)
     monkeypatch.setattr(ingest, "BATCH_FIELDS", 200)
     peak(2)  # Libraries are loaded.
     assert peak(21_000) < peak(2_100) + 2e6  # Their messages take 40 MB, and a list of them 6.

@@ -237,3 +237,16 @@ def test_no_netcdf_call_runs_beside_one_of_xarrays():
         assert not fields
     reader.join()
     assert len(fields) == 2 and not NETCDF4_PYTHON_LOCK.locked()
+
+
+def test_a_plain_series_of_a_wind_loads_no_library_of_units(shared_cluster):
+    shared_cluster.connect().ingest([grib(day(i), param=165, expver="pint") for i in range(2)])
+    program = textwrap.dedent("""
+        import sys, cubelake
+        point = {"type": "timeseries", "points": [[50, 10]]}
+        result = cubelake.connect(sys.argv[1]).extract("expver=pint, date=all", feature=point)
+        [series] = result.series()
+        print(series.variable.standard_name, len(series.times), "pint" in sys.modules)
+    """)
+    command = [sys.executable, "-c", program, shared_cluster.folder]
+    assert subprocess.check_output(command, text=True).split() == ["eastward_wind", "2", "False"]

@@ -30,7 +30,7 @@ from cubelake.geometry.blending import Blender
 from cubelake.model.arrays import Floats, Ints
 from cubelake.model.caching import cached_property
 from cubelake.model.calendars import shift_to_gregorian
-from cubelake.model.dating import Dating, stamps_in
+from cubelake.model.dating import Dating, dating_of, stamps_in
 from cubelake.model.field import TIME_OFFSET_KEY, Variable, key_text
 from cubelake.model.meaning import Meaning, meaning_of
 from cubelake.model.measures import Measure, duration_words, may_change_units, measure_of
@@ -81,11 +81,10 @@ class Series:
             self.reduced, self.region, self.share = reduced, reduced.region, reduced.share
             self.steps, self.whole = reduced.steps, reduced.whole
             self.variable = reduced.describe(self.variable)
-        elif (
-            may_change_units(stored := self.variable)
-            or standard_name_of(stored) != stored.standard_name
-        ):
-            self.variable = relabelled(self.variable, self.measure, self.variable.long_name)
+        elif may_change_units(stored := self.variable):
+            self.variable = relabelled(stored, self.measure, stored.long_name)
+        elif (name := standard_name_of(stored)) != stored.standard_name:  # It loads no Pint.
+            self.variable = msgspec.structs.replace(stored, standard_name=name)
         if cells and cells.blend:
             blender = Blender.of(cells.blend, fragments[0].variable, self.meaning.quantity)
             self._blender = None if reduced else blender  # A reduction has applied it first.
@@ -205,7 +204,9 @@ class Series:
 
     @property
     def _dating(self) -> Dating:
-        return Dating() if self.reduced and self.reduced.bounds is not None else self.meaning.dating
+        if not self.reduced:
+            return dating_of(self.fragments[0].variable)
+        return self.reduced.meaning.dating if self.reduced.bounds is None else Dating()
 
     @property
     def values(self) -> Floats:

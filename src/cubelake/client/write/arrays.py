@@ -47,15 +47,21 @@ class Arrays:
                 if not holds_arrays(source):
                     yield source
                 elif isinstance(source, Path) and source.is_file() and packs_netcdf(source):
-                    for path in flatten(unpacked(source, stack)):
-                        if holds_arrays(path):
-                            yield from self.fields_of(path, may_wait=True)
-                        elif isinstance(path, Path):  # The folder goes before GRIB is sent.
-                            yield path.read_bytes()
+                    yield from self._of_archive(source, stack)
                 else:
                     yield from self.fields_of(source, may_wait=isinstance(source, Path))
-            for path in self._reader.waiting if self._reader else ():
-                yield from self.fields_of(path)
+            while self._reader and self._reader.waiting:
+                yield from self.fields_of(self._reader.waiting.pop(0))
+
+    def _of_archive(self, archive: Path, later: contextlib.ExitStack) -> Iterator[bytes]:
+        """Its files go once they are read. Constants that wait for their run stay till `later`."""
+        with contextlib.ExitStack() as stack:
+            folder = unpacked(archive, stack)
+            for path in (own for own in flatten(folder) if isinstance(own, Path)):
+                is_grib = not holds_arrays(path)
+                yield from [path.read_bytes()] if is_grib else self.fields_of(path, may_wait=True)
+            if self._reader and any(own.is_relative_to(folder) for own in self._reader.waiting):
+                later.push(stack.pop_all())
 
     def save_grid_files(self, *, replace: bool = False, dry_run: bool = False) -> None:
         """The site keeps one that it has, unless a file was named. Then it raises Conflict."""
