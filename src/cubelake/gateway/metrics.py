@@ -40,6 +40,7 @@ class Metrics:
         self._seconds = histogram(
             "request_seconds", "From arrival to the last byte", ["route"], buckets=REQUEST_BUCKETS
         )
+        self._labelled = functools.cache(lambda metric, *labels: metric.labels(*labels))
         self._stalls = histogram(
             "loop_stall_seconds", "How late the event loop ran a timer", buckets=STALL_BUCKETS
         )
@@ -58,10 +59,10 @@ class Metrics:
     def count_request(
         self, route: str, status: int, outcome: str, seconds: float, received: int, sent: int
     ) -> None:
-        self._requests.labels(route, status, outcome).inc()
-        self._seconds.labels(route).observe(seconds)
-        self._received.labels(route).inc(received)
-        self._sent.labels(route).inc(sent)
+        self._labelled(self._requests, route, status, outcome).inc()
+        self._labelled(self._seconds, route).observe(seconds)
+        self._labelled(self._received, route).inc(received)
+        self._labelled(self._sent, route).inc(sent)
 
     def count_stall(self, late: float) -> None:
         self._stalls.observe(late)

@@ -1,7 +1,6 @@
 """Measures where a request's time goes. docs/monitoring.md says what each phase is."""
 
 import math
-from collections import Counter
 from contextvars import ContextVar
 from operator import itemgetter
 
@@ -102,7 +101,8 @@ class SiteCalls:
 
     def __init__(self) -> None:
         self._once = SiteTimings({})
-        self._sums, self._batches, self._longest = Counter[str](), 0, 0.0
+        self._sums: dict[str, float] = {}
+        self._batches, self._longest = 0, 0.0
 
     def note_opened(self, told: SiteTimings, took: float) -> None:
         seconds = told.seconds | {"opening": took}
@@ -112,7 +112,8 @@ class SiteCalls:
     def note_batch(self, told: SiteTimings, took: float) -> None:
         seconds = dict(told.seconds)
         seconds["sending"] = max(0.0, took - seconds.pop("total", 0.0))
-        self._sums.update(seconds)
+        for phase, own in seconds.items():
+            self._sums[phase] = self._sums.get(phase, 0.0) + own
         self._batches += 1
         if told.last_machine and seconds["reading"] >= self._longest:
             self._once.last_machine, self._longest = told.last_machine, seconds["reading"]

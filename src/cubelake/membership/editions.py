@@ -117,7 +117,8 @@ class Editions:
         return self._later | {
             name: one
             for name, one in self.recorded().items()
-            if (self._is_later if name in self._siblings else self._is_revised)(one)
+            if one.revisions != self.own.revisions  # Every request asks, and most are the same.
+            and (self._is_later if name in self._siblings else self._is_revised)(one)
         }
 
     def _revision_in(self, edition: Edition) -> int:

@@ -74,7 +74,7 @@ def base_in_name(name: str, simulation: str) -> int | None:
 
 
 def simulation_name(variable: Variable) -> str:
-    return "_".join(_UNSAFE.sub("-", part) for part in _name_parts(variable).values())
+    return "_".join([_UNSAFE.sub("-", part) for part in _name_parts(variable).values()])
 
 
 def exact_name(variable: Variable) -> str:

@@ -58,7 +58,7 @@ class Answer:
         self._names = sites_asked(shared.routes, request)
         self._sites: SiteStreams
         self._changing = asyncio.Lock()  # which results it has
-        self._breaks = Counter[str]()  # of each site's stream
+        self._breaks: Counter[str] = Counter()  # of each site's stream
         self._ruling = Ruling()
         self._ruled_on: Evidence | None = None
         self._place: Turn | None = None  # among the answers of its size

@@ -60,7 +60,8 @@ class ReadAhead(Generic[T]):
 
     def forget(self, start: int = 0) -> None:
         """Cancels those from that number on, and frees their memory. They can be asked for anew."""
-        abandon([self._drop(number) for number in list(self._asked) if number >= start])
+        if self._asked:
+            abandon([self._drop(number) for number in list(self._asked) if number >= start])
 
     def restart(self) -> None:
         self.forget()

@@ -126,9 +126,12 @@ class SiteStream:
         self._announced = False
         self._count = 0  # of batches
         self._inputs = order.guess.inputs if order.guess else None
-        self._ahead = ReadAhead[Drawn](read_ahead, order.analyst, in_order=not order.is_plain)
+        self._ahead: ReadAhead[Drawn] = ReadAhead(
+            read_ahead, order.analyst, in_order=not order.is_plain
+        )
         self._hold: list[asyncio.Task[None]] = []
-        self._opened: Reply[Opened]
+        self._frames: Sequence[Buffer] = ()  # that came with the result
+        self.opened: Opened
         self.site_result: SiteResult
 
     @classmethod
@@ -157,7 +160,8 @@ class SiteStream:
             elif eager and order.guess:
                 stream._ask_first(order.guess.batches.get(name, 0))
             await stream._open([*tolerated, order.size])
-            await stream._fetch_cells(cells)
+            if stream.opened.held_cells:
+                await stream._fetch_cells(cells)
             if eager and order.is_plain:  # A near site reads on while the far ones answer.
                 stream._ahead.ask(stream._draw, stream._width(), stream._count)
             return stream
@@ -171,10 +175,6 @@ class SiteStream:
             for stream in streams:
                 if stream is not winner:
                     stream.close()
-
-    @property
-    def opened(self) -> Opened:
-        return self._opened.value
 
     @property
     def reread(self) -> Reread | None:
@@ -236,7 +236,7 @@ class SiteStream:
 
     def first_frames(self) -> list[Buffer]:
         """The SiteResult unless it was announced, and any frames that came with it."""
-        return self._result_once() + self._counted(self.opened.read_bytes, [*self._opened.buffers])
+        return self._result_once() + self._counted(self.opened.read_bytes, [*self._frames])
 
     async def relay(self, outlet: Outlet, *, may_restart: bool = False) -> None:
         """Sends the SiteResult and all its frames. Reads ahead only while the client keeps up.
@@ -295,12 +295,14 @@ class SiteStream:
 
     def close(self) -> None:
         self._ahead.forget()
-        abandon(self._hold)
+        if self._hold:
+            abandon(self._hold)
 
     def _finish(self) -> None:
         """Steps that may expire are held until the whole answer ends, which may begin anew."""
-        self._ahead.forget()
-        if not self.opened.kept_as:
+        if self.opened.kept_as:
+            self._ahead.forget()
+        else:
             self.close()
 
     async def _open(self, tolerated: list[str]) -> None:
@@ -320,7 +322,8 @@ class SiteStream:
             waited=waited(),
             may_be_large=order.may_be_large,
         )
-        self._opened = await self._route.call(call, bulk=order.size != "small")
+        reply = await self._route.call(call, bulk=order.size != "small")
+        self.opened, self._frames = reply.value, reply.buffers
         self.calls.note_opened(self.opened.timings, runtime().monotonic() - self._began)
         self.site_result = unpack(self.opened.site_result)
         self.gaps += self.opened.gaps

@@ -172,7 +172,8 @@ async def read_bytes(request: web.Request, most_bytes: int) -> bytearray:
         raise TooLarge(f"the body is over the limit of {MOST_JSON_MEMBERS:,} object members")
     if marks > MOST_JSON_MARKS:
         raise TooLarge(f"the body is over the limit of {MOST_JSON_MARKS:,} items")
-    await confirm(request)
+    if not ((arrived := arrival.get()) and arrived.round):  # Otherwise `vouch` is yet to come.
+        await confirm(request)
     return body
 
 

@@ -194,6 +194,8 @@ class Access:
 
     def _in_groups(self, identity: Identity) -> Identity:
         """Takes away the grants that a later sign-in of the same person has ruled out."""
+        if not (identity.earned or self._gateways.config.sign_in):
+            return identity
         identity = self._with_grants_named(identity)
         return without_grants(identity, self._left_groups(identity))
 

@@ -138,7 +138,7 @@ def _read(path: Path) -> Counts:
 
 def _series_by_run(results: list[SiteResult], published: Published) -> Counter[Run]:
     """It runs Python for each stream, and none for each series."""
-    counts = Counter[Run]()
+    counts: Counter[Run] = Counter()
     for result in results:
         series = result.series
         samples = dict(zip(map(_STREAM, series), series, strict=True))
