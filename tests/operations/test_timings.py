@@ -8,7 +8,7 @@ import pytest
 
 from cubelake.errors import BadRequest, Incomplete, Unauthorized
 from cubelake.flow.spent import Spent
-from cubelake.gateway.timing import SiteCalls, Stopwatch
+from cubelake.gateway.timing import SiteCalls
 from cubelake.protocol.timings import SiteTimings
 from tests.lake import Simulation, eventually
 
@@ -104,10 +104,9 @@ def test_http_has_server_timing(cluster, ask, days, phases):
 def test_a_machine_is_done_at_its_last_reply():
     quick, waiting = Spent(0.5, computing=0.25, disk=0.25), Spent(6, disk=1, helpers=3)
     calls = [(f"node-{n}", 100.0, 101.0 + n, quick) for n in range(10)]
-    watch = Stopwatch()
-    watch.lap_reading([("node-0", 112.0, 120.0, waiting), *calls])
-    seconds = watch.timings.seconds
-    assert watch.timings.last_machine == "node-0"
+    summed = SiteTimings(calls=[("node-0", 112.0, 120.0, waiting), *calls]).summed_up()
+    seconds = summed.seconds
+    assert summed.last_machine == "node-0"
     assert [seconds[f"machines.{some}"] for some in ("half", "most", "last")] == [6, 10, 20]
     assert (seconds["most.computing"], seconds["most.sending"]) == (0.25, 5.5)
     activities = "unasked", "computing", "disk", "helpers", "waiting", "sending"

@@ -13,8 +13,12 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.stores.sqlite import SqliteStore
 from cubelake.gateway.coordinator.agreement import Agreement
 from cubelake.gateway.coordinator.answer import Answer
+from cubelake.gateway.operations.access import Access
+from cubelake.gateway.reading.arrival import arrival
+from cubelake.gateway.reading.fetching.fanout import Fetched
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.host.process import request_id
+from cubelake.query.completeness.gaps import LOST
 from tests.lake import Simulation
 from tests.simulation.scenes import scene_in
 from tests.simulation.site_scenes import DAYS, POINT, RUN, point, start
@@ -134,3 +138,34 @@ def nothing_is_told_to_a_token_before_its_round_has_ended(cluster, how):
         other.revoke(issued["id"])
         with pytest.raises(cubelake.Unauthorized, match="revoked"):
             reader.cost(request) if how == "cost" else reader.extract(request)
+
+
+@scene()
+def an_early_read_that_misses_its_copies_is_made_again(cluster):
+    """As when they were sealed and freed in entries that the round has yet to bring."""
+    lake, read, tried = with_slow_rounds(cluster)["kestrel"][0], FieldReader.read, set()
+    lake.ingest(RUN.steps(DAYS))
+
+    async def miss_at_first(reader, call, slices, *arguments, **options):
+        if call.request in tried:
+            return await read(reader, call, slices, *arguments, **options)
+        tried.add(call.request)
+        return Fetched(gaps=[(LOST, slices)])
+
+    FieldReader.read = miss_at_first
+    RUN.check(point(lake), DAYS)
+
+
+@scene()
+def a_token_that_only_the_old_catalog_refuses_is_let_in(cluster):
+    """As when its subject has just been readmitted."""
+    lake, identify = with_slow_rounds(cluster)["kestrel"][0], Access.identify
+    lake.ingest(RUN.steps(DAYS))
+
+    def refuse_until_caught_up(access, token):
+        if not arrival.get().is_caught_up:
+            raise cubelake.Unauthorized("revoked")
+        return identify(access, token)
+
+    Access.identify = refuse_until_caught_up
+    RUN.check(point(lake), DAYS)

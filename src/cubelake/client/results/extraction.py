@@ -55,13 +55,12 @@ class Extraction:
     @property
     def last_site(self) -> str | None:
         """The one for which the answer waited longest."""
-        return self._ledger.end.timings.last_site() or None
+        return self._ledger.end.timings.last_site()
 
     @property
     def last_machine(self) -> str | None:
         """That site's node which replied last, if it asked any."""
-        site = self.last_site
-        return (site and self._ledger.end.timings.sites[site].last_machine) or None
+        return self._ledger.end.timings.last_machine()
 
     @cached_property
     def request(self) -> dict[str, Any]:

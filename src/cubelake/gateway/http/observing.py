@@ -73,9 +73,8 @@ def _where_time_went(phases: dict[str, float], timings: object) -> dict[str, obj
     """At the entry gateway, and at the site for which it waited longest."""
     line: dict[str, object] = {}
     if isinstance(timings, Timings) and (site := timings.last_site()):
-        last = timings.sites[site]
-        phases = Timings(phases, {site: last}).seconds()
-        line = {"last_site": site, "last_machine": last.last_machine or None}
+        phases = Timings(phases, {site: timings.sites[site]}).seconds()
+        line = {"last_site": site, "last_machine": timings.last_machine()}
     return line | {"timings": {phase: round(seconds, 4) for phase, seconds in phases.items()}}
 
 

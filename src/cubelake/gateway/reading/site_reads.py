@@ -395,9 +395,9 @@ class SiteReads:
         analyst.set(snapshot.call.analyst)
         assert snapshot.reducer
         watch.lap("turn")
-        calls = watch.watch_nodes()
+        watch.watch_nodes()
         batch = await snapshot.reducer.read(call.inputs, call.number)
-        watch.lap_reading(calls)
+        watch.lap("reading")
         return batch.reply(watch)
 
     async def _snapshot(self, ticket: str) -> Snapshot:
@@ -412,9 +412,9 @@ class SiteReads:
     async def _read(self, snapshot: Snapshot, number: int, watch: Stopwatch) -> Batch:
         batches, batch = snapshot.batches.row_ranges, Batch()
         row_ranges = batches[number] if number < len(batches) else []
-        calls = watch.watch_nodes()
+        watch.watch_nodes()
         await all_of([self._read_rows(snapshot, one, batch) for one in row_ranges])
-        watch.lap_reading(calls)
+        watch.lap("reading")
         return batch
 
     async def _read_rows(self, snapshot: Snapshot, part: RowRange, batch: Batch) -> None:
