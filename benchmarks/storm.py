@@ -6,7 +6,8 @@
 It starts a site of 14 machines in DIR, and loads it the first time. A probe learns what the busiest
 node needs at --rate. Every node is then held to the share of a core at which that is --load of the
 site's capacity, so cheaper reads do not make the test easier. Faults strike the busier half of the
-nodes, and every answer is checked. It needs Linux, 2 GB of disk and ten quiet cores.
+nodes, and every answer is checked. It needs 2 GB of disk, ten quiet cores, and the right to make
+cgroups below its own, with the CPU controller of version 1.
 
 The target is that nothing is refused, and that the p99 of points and of small basins is at most
 twice that of the undisturbed control. An overload must keep 90% of the capacity, and is judged from
@@ -21,7 +22,6 @@ import random
 import signal
 import subprocess
 import sys
-import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -44,7 +44,7 @@ ARCHIVE = "--nside", "32", "--years", "10"
 ANALYSTS, GREEDY_BASINS = 300, 8
 WEIGHTS = {"point": 1, "small": 4, "full": 10}  # of the classes, by their calls to disks
 SURGE, SURGE_FROM, RECOVERY = 2.0, 1.0, 2.0  # times the capacity; seconds; seconds
-TICK = 0.004  # seconds between looks at the nodes' CPU clocks
+PERIOD, LEAST_QUOTA = 0.02, 0.00101  # seconds over which a share is counted, and that Linux allows
 PAUSED, DEAD = math.inf, -1.0
 SCENARIOS = {
     "slow": "one machine after another is 2 to 10 times slower",
@@ -85,37 +85,37 @@ def cpu_seconds(pid: int) -> float:
 
 
 class Throttle:
-    """Stops each process that has overdrawn its share of a core, until it has earned that back."""
+    """A cgroup for each process. Stopping them by signals would cost them most of their share."""
 
-    def __init__(self, pids: dict[str, int], share: float) -> None:
-        self.shares = dict.fromkeys(pids, share)
-        self._pids, self._is_over = pids, threading.Event()
+    def __init__(self, pids: dict[str, int]) -> None:
+        lines = (line.split(":") for line in Path("/proc/self/cgroup").read_text().splitlines())
+        own = next(path for _, kinds, path in lines if "cpu" in kinds.split(","))
+        self._home, self._pids = Path(f"/sys/fs/cgroup/cpu{own}"), pids
+        self._groups = {name: self._home / f"storm-{pid}" for name, pid in pids.items()}
 
     @contextlib.contextmanager
-    def running(self) -> Iterator[None]:
-        (thread := threading.Thread(target=self._govern)).start()
-        try:
+    def holding(self, share: float) -> Iterator[None]:
+        with contextlib.ExitStack() as held:
+            for name, group in self._groups.items() if share < math.inf else ():
+                group.mkdir()
+                held.callback(self._release, name)
+                (group / "cgroup.procs").write_text(str(self._pids[name]))
+                self.hold(name, share)
             yield
-        finally:
-            self._is_over.set()
-            thread.join()
-            for pid in self._pids.values():
-                with contextlib.suppress(ProcessLookupError):
-                    os.kill(pid, signal.SIGCONT)
 
-    def _govern(self) -> None:
-        used = {name: cpu_seconds(pid) for name, pid in self._pids.items()}
-        credit, stopped, before = dict.fromkeys(used, 0.0), set[str](), time.monotonic()
-        while not self._is_over.wait(TICK):
-            passed, before = time.monotonic() - before, time.monotonic()
-            for name, pid in self._pids.items():
-                with contextlib.suppress(OSError):  # It has been killed.
-                    now, share = cpu_seconds(pid), self.shares[name]
-                    credit[name] = min(credit[name] + share * passed - now + used[name], TICK)
-                    used[name] = now
-                    if (credit[name] < 0 or not share) != (name in stopped):
-                        stopped ^= {name}
-                        os.kill(pid, signal.SIGSTOP if name in stopped else signal.SIGCONT)
+    def hold(self, name: str, share: float) -> None:
+        if share:
+            period = max(PERIOD, LEAST_QUOTA / share)
+            for setting, seconds in ("quota", share * period), ("period", period):
+                (self._groups[name] / f"cpu.cfs_{setting}_us").write_text(f"{seconds * 1e6:.0f}")
+        os.kill(self._pids[name], signal.SIGCONT if share else signal.SIGSTOP)
+
+    def _release(self, name: str) -> None:
+        for pid in (self._groups[name] / "cgroup.procs").read_text().split():
+            with contextlib.suppress(ProcessLookupError):
+                (self._home / "cgroup.procs").write_text(pid)
+                os.kill(int(pid), signal.SIGCONT)
+        self._groups[name].rmdir()
 
 
 @dataclass
@@ -161,19 +161,17 @@ class Site:
             if scenario == "overload":
                 surge = rate * (SURGE / options.load - 1), start + SURGE_FROM, seconds / 2
                 offers.append(generators.submit(self._offer, *surge, side))
-            sleep_until(start - 0.1)
-            before, throttle = (
-                {n: cpu_seconds(pid) for n, pid in pids.items()},
-                Throttle(pids, share),
-            )
-            with throttle.running():
+            sleep_until(start - 1)
+            with (throttle := Throttle(pids)).holding(share):
+                sleep_until(start)
+                before = {name: cpu_seconds(pid) for name, pid in pids.items()}
                 for at, node, slowness in changes:
                     sleep_until(start + at)
                     if slowness == DEAD:
                         os.kill(pids[node], signal.SIGKILL)
                         del before[node]
                     else:
-                        throttle.shares[node] = share / slowness
+                        throttle.hold(node, share / slowness)
                 sleep_until(start + seconds)
                 cores = {n: (cpu_seconds(pids[n]) - used) / seconds for n, used in before.items()}
                 records = [one for offer in offers for one in offer.result()]
@@ -249,7 +247,7 @@ def main() -> None:
     parser.add_argument("--load", type=float, default=0.7, help="that rate's share of capacity")
     parser.add_argument("--share", type=float, help="of a core, in place of what the probe finds")
     parser.add_argument("--seconds", type=float, default=16, help="of each run")
-    parser.add_argument("--lead", type=float, default=8, help="seconds for generators to start")
+    parser.add_argument("--lead", type=float, default=10, help="seconds for generators to start")
     parser.add_argument("--seed", type=int, default=1)
     site = Site(options := parser.parse_args())
     try:
