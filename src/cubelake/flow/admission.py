@@ -1,4 +1,4 @@
-"""The one rule by which a busy lake refuses requests.
+"""The one rule by which a busy lake refuses requests. See journal/one-admission-rule.md.
 
 A queue is full while more analysts wait in it than it has just served, plus a few. That bounds
 the mean wait, whatever is slow, and needs no measure of capacity. Each analyst counts once, so

@@ -2,7 +2,7 @@
 
 A disk's wait is how late its oldest unanswered read is. So it is nil once the disk has answered
 everything, and a slow disk still gets as much as it can do. A disk is slow while it waits longer
-than a rebuild from the others would.
+than a rebuild from the others would. See journal/going-round-by-waits.md.
 """
 
 import asyncio
@@ -14,7 +14,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
 from cubelake.flow.admission import Load, Ticket
-from cubelake.flow.decay import Decaying
+from cubelake.flow.decay import RecentWait
 from cubelake.membership.node_link import NodeLink
 from cubelake.node.calls import Awaited, ListWaits
 from cubelake.runtime import runtime
@@ -23,7 +23,6 @@ from cubelake.transport import Reply
 IDLE_REBUILD, QUEUES = 0.1, 3  # A rebuild takes so many seconds, and a wait in so many queues.
 STUCK = 2  # times that, from which the reads that a disk already has are hedged
 REST = 1.0  # seconds for which a disk keeps the wait of a read that was hedged
-WEIGHT, HALF_LIFE = 0.3, 1.0  # of a read, in the recent wait
 JUDGE_EVERY = 0.01  # seconds
 # Going round may add this share to the reads of stripes and copies, and so many reads a second.
 EXTRA_SHARE, EXTRA_RATE, MOST_SAVED = 1.0, 200, 2000
@@ -72,7 +71,7 @@ class Waits:
     def __init__(self, site: Site) -> None:
         self._site, self._fewest = site, FEWEST
         self._machines = defaultdict[str, _Machine](lambda: _Machine(Load(self._fewest, PATIENCE)))
-        self._recent = defaultdict[str | NodeLink, Decaying](lambda: Decaying(HALF_LIFE))
+        self._recent = defaultdict[str | NodeLink, RecentWait](RecentWait)
         self._resting: dict[NodeLink, tuple[float, float]] = {}  # its wait, and until when
         self._verdicts: dict[bool, tuple[float, Verdict]] = {}  # by `bulk`, with when it was made
         self._saved, self._saved_at = 0.0, -math.inf
@@ -88,8 +87,8 @@ class Waits:
         if read.analyst is not None:
             machine.load.enter(read.analyst)
 
-    def end(self, read: Pending, answered: float | None) -> None:
-        """`answered` is when it was, less its waits for other disks. None if it never was."""
+    def end(self, read: Pending, answered: float | None, for_helpers: float = 0.0) -> None:
+        """`answered` is when it was, if ever. It waited `for_helpers` for other disks."""
         machine = self._machines[read.machine]
         del machine.reads[read]
         if read.analyst is not None:
@@ -99,10 +98,9 @@ class Waits:
         for disk in read.disks if self._resting else ():
             self._resting.pop(disk, None)
         if not read.is_bulk:
-            of_disk = [self._recent[disk] for disk in read.disks if len(read.disks) == 1]
-            for recent in self._recent[read.machine], *of_disk:
-                before = recent.at(now := runtime().monotonic())
-                recent.set(before + WEIGHT * (max(0.0, answered - read.due) - before), now)
+            self._recent[read.machine].note(answered - read.due - for_helpers)
+            for disk in read.disks if len(read.disks) == 1 else ():
+                self._recent[disk].note(answered - read.due)  # So that stand-ins take turns.
 
     def full_machines(self, ticket: Ticket) -> set[str]:
         """Those that have no room for this request."""
@@ -110,8 +108,7 @@ class Waits:
 
     def recent(self, disk: NodeLink) -> float:
         """What small reads have lately waited, at it and at its machine."""
-        now = runtime().monotonic()
-        return self._recent[disk].at(now) + self._recent[disk.section.name].at(now)
+        return self._recent[disk].seconds() + self._recent[disk.section.name].seconds()
 
     def verdict(self, *, bulk: bool = False) -> Verdict:
         now, known = runtime().monotonic(), self._verdicts.get(bulk)
@@ -134,7 +131,7 @@ class Waits:
         if is_helper or any(read.is_bulk or read.due < since for read in machine.reads):
             machine.asked = now
             answer = disk.reads.begin(ListWaits())
-            answer.add_done_callback(functools.partial(self._hear, machine, now))
+            answer.add_done_callback(functools.partial(self._hear, disk.section.name, now))
 
     def stuck(self, read: Pending) -> list[NodeLink]:
         """The disks that it is better not to wait for any longer: its own, or its helpers'."""
@@ -164,14 +161,15 @@ class Waits:
         """Reads of stripes or copies: those that any route would take, and those of going round."""
         self._saved = min(self._saved + EXTRA_SHARE * needed - extra, MOST_SAVED)
 
-    def _hear(
-        self, machine: _Machine, asked: float, answer: asyncio.Future[Reply[list[Awaited]]]
-    ) -> None:
+    def _hear(self, name: str, asked: float, answer: asyncio.Future[Reply[list[Awaited]]]) -> None:
+        machine = self._machines[name]
         machine.asked, machine.awaited = None, []
         if answer.cancelled() or answer.exception():
             return
         machine.heard, named = runtime().monotonic(), self._site.by_addressee()
         machine.awaited = answer.result().value
+        # A node with a full loop seems to wait for its helpers, and only this shows otherwise.
+        self._recent[name].note(machine.heard - asked)
         for one in machine.awaited:
             one.late -= machine.heard - asked  # A slow node is slow to notice replies, too.
             if one.late > self.verdict().limit / 2 and (helper := named.get(one.helper)):
@@ -187,7 +185,7 @@ class Waits:
         for name in up:
             asked, waits = self._machines[name].asked, sorted(of_disks[name].values())
             of_machines[name] = max([0.0 if asked is None else now - asked, *waits[-2:-1]])
-            ranked.append((max(of_machines[name], *waits[-1:], self._recent[name].at(now)), name))
+            ranked.append((max(of_machines[name], *waits[-1:], self._recent[name].seconds()), name))
         ranked.sort()
         spare = ranked[-max(1, min(self._site.spare_machines(), len(ranked) - 1)) :]
         usual = ranked[-len(spare) - 1][0] if ranked[1:] else sum(of_machines.values())

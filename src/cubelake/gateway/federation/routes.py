@@ -19,6 +19,7 @@ R = TypeVar("R")
 # A call is hedged after so many seconds, plus a multiple of what its site has lately taken.
 # A second gateway would find the same busy machines, and only add to their work.
 LEAST_HEDGE_DELAY, SLOWER = 0.15, 3
+OWN_PATIENCE = 1.0  # more, at this site. A sibling helps only if this gateway is cut off from it.
 
 
 @dataclass(frozen=True, slots=True)
@@ -119,7 +120,7 @@ class Routes:
         gateways = self._gateways
         links = gateways.partners(name)
         if name == self.here:
-            return await self._race(name, [None, *links[:1]], attempt, expected)
+            return await self._race(name, [None, *links[:1]], attempt, expected + OWN_PATIENCE)
         if not links:
             await gateways.look_for_starts(name)
             links = gateways.partners(name)
@@ -152,7 +153,7 @@ class Routes:
             return first is not None and first.is_late() and self.has_stand_in(first)
 
         async def noting(route: Route) -> R:
-            due = runtime().monotonic() + expected + round_trip
+            due = runtime().monotonic() + round_trip
             result = await attempt(route)
             recent.note(runtime().monotonic() - due)
             if first and route is not routes[0]:

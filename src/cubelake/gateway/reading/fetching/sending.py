@@ -170,7 +170,7 @@ class Sender:
             return self._waits.end(sent.pending, None)
         answered = runtime().monotonic() - reply.result().held
         note_call(sent.pending.machine, sent.began, answered, spent := reply.result().value.spent)
-        self._waits.end(sent.pending, answered - spent.helpers)
+        self._waits.end(sent.pending, answered, spent.helpers)
         self.pace.observe(late=answered - sent.began > self.pace.ratio * sent.queued)
 
     def _rebuilds(self, node: NodeLink, fields: dict[int, int]) -> tuple[int, int]:

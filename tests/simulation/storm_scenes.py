@@ -1,0 +1,110 @@
+"""A busy site whose machines are slow, paused or dead, or which is asked too much. See scenes.py.
+
+Code takes no time in the simulator, so here each message costs a node's loop a few milliseconds.
+"""
+
+import contextlib
+import functools
+import random
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+
+import cubelake
+from checks.simulation.machine.scheduler import current
+from cubelake.protocol.messages import MessageKind
+from cubelake.transport.connection import Connection
+from tests.lake import Simulation, decode
+from tests.simulation.scenes import scene_in
+
+SCENES = {}
+scene = functools.partial(scene_in, SCENES)
+RUNS = [Simulation(f"{number:04}", nside=16) for number in range(1, 7)]
+DAYS, NODES, ANALYSTS = range(32), 13, 300
+# Seconds of a node, to send each. A rebuilt read then costs 13 plain ones, and real ones 10 to 15.
+A_REPLY, A_CALL, A_BYTE = 10e-3, 3e-3, 1e-7
+CAPACITY = 170  # points a second, at which the busiest node has no time left
+
+
+class Storm:
+    def __init__(self, cluster):
+        settings = {"seal_after": 600, "heartbeat": 1.0, "silence": 5.0}
+        cluster.configure(sites=["orca"], gateways=2, nodes=NODES, settings=settings)
+        cluster.start(*cluster.names())
+        admin = cluster.connect()
+        for run in RUNS:
+            admin.ingest(run.steps(DAYS, ["2t"]))
+        admin.seal()
+        time.sleep(8)
+        tokens = (admin.issue_token(f"analyst-{n}", "read")["token"] for n in range(ANALYSTS))
+        self._analysts = list(map(admin.with_token, tokens))
+        self._fields = [np.array([decode(run.field(day)) for day in DAYS]) for run in RUNS]
+        self._rng = random.Random(1)
+        self.slowness, self.worked = dict.fromkeys(cluster.names(role="node"), 1), Counter()
+        send = Connection.send
+
+        def charged(connection, kind, call_id, head, body=(), *more, **named):
+            if slowness := self.slowness.get(name := current().process.name):
+                seconds = A_REPLY if kind is MessageKind.REPLY else A_CALL
+                seconds += A_BYTE * sum(map(len, body))
+                self.worked[name] += seconds
+                time.sleep(seconds * slowness)
+            send(connection, kind, call_id, head, body, *more, **named)
+
+        Connection.send = charged
+
+    def offer(self, rate, seconds):
+        """`rate` may be a function of time. Gives when each point was sent, and its wait if any."""
+        start, asked = time.time(), []
+        with ThreadPoolExecutor(1000) as threads:
+            while time.time() < start + seconds:
+                place = [self._rng.uniform(-60, 60), self._rng.uniform(0, 359)]
+                ask = threads.submit(self._ask, self._rng.choice(self._analysts), place)
+                asked.append((time.time() - start, ask))
+                time.sleep(self._rng.expovariate(rate(asked[-1][0]) if callable(rate) else rate))
+        return [(sent, ask.result()) for sent, ask in asked]
+
+    def _ask(self, lake, place):
+        began, feature = time.time(), {"type": "timeseries", "points": [place]}
+        with contextlib.suppress(cubelake.Overloaded):
+            request = RUNS[0].request(DAYS, ["2t"], feature=feature, expver=f"1/to/{len(RUNS)}")
+            series = lake.extract(request).series()
+            for own, fields in zip(series, self._fields, strict=True):
+                assert own.values.tobytes() == fields[:, own.index].tobytes()
+            return time.time() - began
+
+
+def waits_of(points):
+    waits = [wait for _, wait in points]
+    assert None not in waits, f"{waits.count(None)} of {len(waits)} points were refused"
+    return waits
+
+
+@scene()
+def a_healthy_site_at_70_percent_refuses_nothing(cluster):
+    storm = Storm(cluster)
+    assert max(waits_of(storm.offer(0.7 * CAPACITY, 6))) < 0.5
+    assert 0.6 < max(storm.worked.values()) / 6 < 0.8
+
+
+@scene("dead", "paused", "slow")
+def a_site_at_40_percent_refuses_nothing_while_its_busiest_machine_is(cluster, how):
+    storm = Storm(cluster)
+    waits_of(storm.offer(0.4 * CAPACITY, 2))
+    ((busiest, _),) = storm.worked.most_common(1)
+    if how == "slow":
+        storm.slowness[busiest] = 10
+    else:
+        (cluster.kill if how == "dead" else cluster.pause)(busiest)
+    assert max(waits_of(storm.offer(0.4 * CAPACITY, 8))) < 2
+
+
+@scene()
+def an_overload_keeps_90_percent_of_the_capacity_and_is_over_in_two_seconds(cluster):
+    storm = Storm(cluster)
+    points = storm.offer(lambda at: (2 if at < 6 else 0.7) * CAPACITY, 10)
+    ends = [sent + wait for sent, wait in points if wait]
+    assert sum(2 <= end < 6 for end in ends) >= 0.9 * 4 * CAPACITY
+    assert np.percentile(waits_of([one for one in points if one[0] >= 8]), 99) < 0.5
