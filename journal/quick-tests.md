@@ -15,7 +15,7 @@ One run of 14 workers, on a machine with a load of 50 to 80, added up to 373 min
 | Long files' tests are handed out singly, the longest first, to 24 workers | The longest unit took 1,287 s | 417 s |
 
 All these were measured on the loaded machine. A file under 90 s stays whole, since its tests often share cached work, and so do tests that share a fixture of their module.
-`tests/durations.txt` has the times, and `tests/scheduling.py` says how to record them again. Stale times only cost speed.
+`tests/durations.txt` has the times, and `tests/ordering.py` says how to record them again. Stale times only cost speed.
 
 ## Which tests `--quick` runs
 

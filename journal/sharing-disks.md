@@ -20,7 +20,7 @@ They were flash, held to a rate by the VMs' host. We first measured what that me
 | An append and its sync | Three or four operations |
 | The watchdog's probe, a new file every 2 s | Eight operations, so 3% of the disk. In place it takes two |
 
-A real disk takes 7 ms for each read, and never stops for 100. So we also built [model disks](../tests/flow/spindles.py), which run in the simulator's time.
+A real disk takes 7 ms for each read, and never stops for 100. So we also built [model disks](../tests/scheduling/spindles.py), which run in the simulator's time.
 
 ## One queue for each disk
 

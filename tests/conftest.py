@@ -9,7 +9,7 @@ import pytest
 
 from cubelake.grib import codes
 from cubelake.local import LocalCluster
-from tests import choosing, scheduling
+from tests import choosing, ordering
 
 CHANGES = pytest.StashKey()
 # Short enough for tests to wait on, long enough for two busy cores.
@@ -110,10 +110,10 @@ def pytest_report_header(config):
 
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(config, items):
-    units = scheduling.units_of(items, scheduling.read_durations())
+    units = ordering.units_of(items, ordering.read_durations())
     if config.option.quick:
         units = choosing.choose(units, config.stash[CHANGES])
-    items[:] = scheduling.hand_out(units)
+    items[:] = ordering.hand_out(units)
 
 
 def pytest_runtest_setup():

@@ -16,10 +16,10 @@ import numpy as np
 from benchmarks.timed_disks.disks import OPERATION, Disks
 from cubelake import grib, kernel
 from cubelake.bench.driving import page_cache
-from cubelake.flow.disk_queue import DiskQueue, DiskUser, disk_user, take_turn
 from cubelake.grib.synthetic import climate_field
 from cubelake.node import table
 from cubelake.node.copies.volume import VolumeCopy
+from cubelake.scheduling.disk_queue import DiskQueue, DiskUser, disk_user, take_turn
 
 message = climate_field("icon", "2t", datetime(2020, 1, 1), nside=512)
 index, summary = table.index_field(message, grib.describe(message).packing)

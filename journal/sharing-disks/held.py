@@ -5,8 +5,8 @@ import itertools
 import numpy as np
 
 from checks.simulation.machine.scheduler import Thread, current, world
-from cubelake.flow import disk_queue as q
-from tests.flow.spindles import HeldDisk
+from cubelake.scheduling import disk_queue as q
+from tests.scheduling.spindles import HeldDisk
 
 
 def trial(charge, seconds=600, rate=150, transfers=13):

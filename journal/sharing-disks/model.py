@@ -1,7 +1,7 @@
 """Points beside a reader of whole fields, on model disks. Run it with PYTHONPATH=."""
 
-from cubelake.flow import disk_queue
-from tests.flow.spindles import Spindles
+from cubelake.scheduling import disk_queue
+from tests.scheduling.spindles import Spindles
 
 DEVICES = {
     "one disk": (1, 1 / 150, 200e6),

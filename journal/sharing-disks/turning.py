@@ -6,8 +6,8 @@ Only the disks take time. Each also moves 55 MB/s for ingest and sealing, in tra
 import random
 
 from checks.simulation.machine.scheduler import Process, Thread, current, wait_until, world
-from cubelake.flow.disk_queue import UPKEEP, DiskQueue
-from tests.flow.spindles import Spindles
+from cubelake.scheduling.disk_queue import UPKEEP, DiskQueue
+from tests.scheduling.spindles import Spindles
 
 SERIES, STRIPES = 4, 7  # a site's third of a request
 CLASSES = {"point": (90, 1, 1), "small": (9, 4, 8), "full": (1, 12, 40)}  # share, reads, chunks

@@ -12,11 +12,11 @@ from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
 from cubelake.config import MemberConfig, NodeConfig, Settings, SiteConfig
 from cubelake.errors import Unavailable
-from cubelake.flow.hedging import HedgeBudget
 from cubelake.gateway.ingest.deposits import permit
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.membership.register import Enrolled
+from cubelake.scheduling.hedging import HedgeBudget
 from cubelake.transport import Credentials, Peer
 
 SEVEN = "a1 b1 c1 d1 e1 f1 g1"

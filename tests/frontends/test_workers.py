@@ -119,7 +119,7 @@ def test_a_large_answer_starts_again_in_the_large_lane(start):
 
 def test_a_job_that_is_given_up_leaves_its_worker_to_the_next(start, tmp_path, monkeypatch):
     cluster, _ = start()
-    monkeypatch.setattr("cubelake.flow.compute_pool.GRACE", 60)
+    monkeypatch.setattr("cubelake.scheduling.compute_pool.GRACE", 60)
     order = Order(cluster.token, "json", json.dumps(POINT).encode())
     assignment = Assignment(order, str(tmp_path), 1 << 20, "test")
 

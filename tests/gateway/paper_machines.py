@@ -14,8 +14,6 @@ import numpy as np
 
 from cubelake.catalog.state.volume_rows import Stripe, Volume
 from cubelake.errors import Overloaded
-from cubelake.flow.admission import Ticket
-from cubelake.flow.spent import Spent
 from cubelake.gateway.coordinator.admission import Admission, waited
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.reading.fetching.reader import FieldReader
@@ -24,6 +22,8 @@ from cubelake.model.slices import VOLUME, table_of
 from cubelake.node.calls import Holders, Leftover, ListWaits, Read, ReadDisks, Tiles
 from cubelake.node.shards.awaiting import Awaiting
 from cubelake.runtime import runtime
+from cubelake.scheduling.admission import Ticket
+from cubelake.scheduling.spent import Spent
 from cubelake.sealed.head import WHOLE_GRID
 from cubelake.transport import Reply
 from tests.gateway.placement.paper_site import PaperSite

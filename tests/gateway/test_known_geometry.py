@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 
 from cubelake.errors import Outgrown
-from cubelake.flow.effort import charge, within
 from cubelake.gateway.reading.known_geometry import KnownGeometry
+from cubelake.scheduling.effort import charge, within
 
 
 class Counting:

@@ -9,11 +9,11 @@ from types import SimpleNamespace
 import pytest
 
 from cubelake.errors import Overloaded
-from cubelake.flow.admission import Load, Ticket, on_reaching_machines
 from cubelake.gateway.coordinator.admission import AWAITING_SITES, Admission, Quota
 from cubelake.host.process import request_id
 from cubelake.membership.waits import EXTRA_RATE, EXTRA_SHARE, MOST_SAVED
 from cubelake.runtime import runtime
+from cubelake.scheduling.admission import Load, Ticket, on_reaching_machines
 from tests.gateway.paper_machines import DISKS, LEND, READ, Site
 
 CAPACITY, AREA_COST = 20, 8  # points a second, and those that one area displaces

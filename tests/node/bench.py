@@ -7,7 +7,6 @@ import pytest
 
 from cubelake import kernel
 from cubelake.config import Settings
-from cubelake.flow.disk_queue import DiskQueue
 from cubelake.model.slices import rows_of, table_of
 from cubelake.node import table
 from cubelake.node.calls import Read
@@ -15,6 +14,7 @@ from cubelake.node.reads.cutting import Cutter, DiskSlices
 from cubelake.node.reads.reading import Reading
 from cubelake.node.storage.disk import Disk
 from cubelake.node.storage.removal import Remover
+from cubelake.scheduling.disk_queue import DiskQueue
 from tests.kernel.fields import cut, decode_by_both, encode, patchwork, with_holes
 
 VOLUME = 7

@@ -11,7 +11,6 @@ import numpy as np
 import pytest
 
 from cubelake import kernel
-from cubelake.flow.disk_queue import BYTES_A_READ, DiskQueue, DiskUser, disk_user, take_turn
 from cubelake.host.buffers import PAGE
 from cubelake.local import LocalCluster
 from cubelake.node import budgets, table
@@ -19,6 +18,7 @@ from cubelake.node.copies.followed import HALF_LIFE, SEEKS_A_CUT
 from cubelake.node.copies.loading import load_followed
 from cubelake.node.copies.memory import FieldMemory, Slot
 from cubelake.node.copies.repairing import read_verified
+from cubelake.scheduling.disk_queue import BYTES_A_READ, DiskQueue, DiskUser, disk_user, take_turn
 from tests.kernel.fields import encode
 from tests.node.bench import CELLS, VOLUME, Bench, varied_fields
 

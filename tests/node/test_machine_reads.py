@@ -13,9 +13,6 @@ import numpy as np
 import pytest
 
 from cubelake import kernel
-from cubelake.flow.disk_queue import DiskQueue
-from cubelake.flow.right_of_way import RightOfWay
-from cubelake.flow.threads import Threads
 from cubelake.kernel import files, sheets
 from cubelake.model.slices import table_of
 from cubelake.node.calls import Part, Read, ReadDisks
@@ -24,6 +21,9 @@ from cubelake.node.reads.cutting import Cutter, DiskSlices
 from cubelake.node.reads.machine import MachineReads
 from cubelake.node.reads.serving import DiskReads, Pools
 from cubelake.node.storage.sharing import DiskContext
+from cubelake.scheduling.disk_queue import DiskQueue
+from cubelake.scheduling.right_of_way import RightOfWay
+from cubelake.scheduling.threads import Threads
 from tests.kernel.fields import cut
 from tests.node.bench import VOLUME, Bench, varied_fields
 

@@ -10,13 +10,13 @@ import threading
 import pytest
 
 from cubelake.config import Settings
-from cubelake.flow.rate import Rate
 from cubelake.model.slices import slices_at
 from cubelake.node.calls import InspectShard, Verify
 from cubelake.node.copies.repairing import CopyRepairer
 from cubelake.node.shards.repairing import ShardRepairer
 from cubelake.node.shards.store import ShardStore
 from cubelake.node.storage.disk import Disk
+from cubelake.scheduling.rate import Rate
 from tests.lake import Simulation
 from tests.node.test_failing_disks import SIZE, field
 

@@ -11,13 +11,13 @@ import numpy as np
 import pytest
 
 from cubelake import kernel, sealed
-from cubelake.flow.disk_queue import INGEST, UPKEEP, DiskQueue, DiskUser, disk_user, take_turn
 from cubelake.grib.synthetic import climate_field
 from cubelake.host.buffers import take_pages
 from cubelake.node import calls
 from cubelake.node.copies.uncached import read_range, write_range
 from cubelake.node.storage.sharing import SharedPool, user_of
 from cubelake.runtime import runtime
+from cubelake.scheduling.disk_queue import INGEST, UPKEEP, DiskQueue, DiskUser, disk_user, take_turn
 from tests.kernel.fields import Shelf, cut, encode, with_holes
 from tests.sealed.volumes import Site, build, field_of
 

@@ -6,10 +6,10 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from cubelake.flow.disk_queue import UPKEEP, DiskQueue, DiskUser, disk_user
 from cubelake.node.shards import sweeps
 from cubelake.node.shards.sweeps import STRETCH, SweptShards
 from cubelake.node.storage.disk import Disk
+from cubelake.scheduling.disk_queue import UPKEEP, DiskQueue, DiskUser, disk_user
 from tests.node.test_followed import HardDisk
 
 CHUNK, CUBE = 32_003, 1000

@@ -7,9 +7,9 @@ import threading
 import pytest
 
 from cubelake.errors import BadRequest, Incomplete, Unauthorized
-from cubelake.flow.spent import Spent
 from cubelake.gateway.timing import SiteCalls
 from cubelake.protocol.timings import SiteTimings
+from cubelake.scheduling.spent import Spent
 from tests.lake import Simulation, eventually
 
 POINT = {"type": "timeseries", "points": [[50, 10]]}

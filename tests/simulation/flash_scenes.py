@@ -13,7 +13,6 @@ from checks.simulation.machine.loop import Loop
 from cubelake.cli.operating.disks import ask_disk
 from cubelake.config import save_config
 from cubelake.errors import StorageFull
-from cubelake.flow.disk_queue import RELIEF, DiskQueue
 from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.sealing import plan
 from cubelake.gateway.upkeep.sealing.pacing import SitePace
@@ -21,6 +20,7 @@ from cubelake.gateway.upkeep.sealing.repair import StripeRepairer
 from cubelake.node.calls import Delete
 from cubelake.node.journal import ENTRY, Journal
 from cubelake.node.shards.file import Shard
+from cubelake.scheduling.disk_queue import RELIEF, DiskQueue
 from tests.lake import Simulation, eventually, is_mended
 from tests.simulation.scenes import scene_in
 from tests.simulation.spreading_scenes import empty, settles, start

@@ -10,7 +10,7 @@ import sys
 
 
 def count_reads(log: int, scale: int) -> None:
-    from cubelake.flow import disk_queue
+    from cubelake.scheduling import disk_queue
 
     class HardDisk(disk_queue.DiskQueue):
         seconds_a_read = 1 / 150

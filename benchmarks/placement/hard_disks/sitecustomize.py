@@ -25,7 +25,7 @@ TABLE_BYTES = 8192  # Shorter writes are of tables and the log, which do not gro
 
 
 def slow_down(control: Path) -> None:
-    from cubelake.flow import disk_queue
+    from cubelake.scheduling import disk_queue
 
     class HardDisk(disk_queue.DiskQueue):
         seconds_a_read = SEEK
@@ -61,8 +61,8 @@ def slow_down(control: Path) -> None:
 
 
 def enlarge(control: Path, scale: int) -> None:
-    from cubelake.flow import disk_queue
     from cubelake.runtime import runtime
+    from cubelake.scheduling import disk_queue
 
     queue, system, transfer = disk_queue.DiskQueue, type(runtime()), disk_queue.TRANSFER_BYTES
     enter, pwrite, read_cached = queue.enter, system.pwrite, system.read_cached

@@ -32,11 +32,11 @@ def wrap(owner, name):
 
 
 def label_work(hard):
-    from cubelake.flow.disk_queue import DiskQueue
     from cubelake.node.service import DiskService
     from cubelake.node.shards.store import ShardStore
     from cubelake.node.storage.sharing import DiskContext
     from cubelake.node.upkeep import DiskUpkeep
+    from cubelake.scheduling.disk_queue import DiskQueue
 
     @wrap(DiskService, "__init__")
     def number_its_queue(old, service, commons, section, *rest):
@@ -70,9 +70,9 @@ def label_work(hard):
 
 
 def enlarge_upkeep(top, hard, scale):
-    from cubelake.flow import disk_queue
-    from cubelake.flow.disk_queue import TRANSFER_BYTES, DiskQueue, disk_user
     from cubelake.runtime import runtime
+    from cubelake.scheduling import disk_queue
+    from cubelake.scheduling.disk_queue import TRANSFER_BYTES, DiskQueue, disk_user
 
     log = os.open(top / "turns", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
     ballast, switch = os.open(top / "fuse/ballast", os.O_RDONLY), str(top / "enlarged")

@@ -17,8 +17,6 @@ from cubelake.catalog.log.siblings import STORE_READ_EVERY, Siblings
 from cubelake.catalog.supervisor.coordinator import supervisors_of
 from cubelake.config import load_config
 from cubelake.errors import BadRequest, Conflict, Unavailable
-from cubelake.flow.compute_pool import Workshop
-from cubelake.flow.threads import Threads
 from cubelake.gateway.coordinator.admission import Admission
 from cubelake.gateway.coordinator.judging import Judge
 from cubelake.gateway.coordinator.shared import Shared
@@ -92,6 +90,8 @@ from cubelake.membership.gateways import Gateways, Greet, Presence, Recollect
 from cubelake.membership.isolation import Isolation
 from cubelake.protocol.status import SealProgress, SiteStatus
 from cubelake.runtime import runtime
+from cubelake.scheduling.compute_pool import Workshop
+from cubelake.scheduling.threads import Threads
 from cubelake.security.tokens import Identity
 from cubelake.transport import Credentials
 from cubelake.transport.server import Handlers

@@ -2,9 +2,9 @@
 
 from contextvars import ContextVar
 
-from cubelake.flow.spent import Spent
 from cubelake.protocol.timings import NodeCall, SiteTimings
 from cubelake.runtime import runtime
+from cubelake.scheduling.spent import Spent
 
 _node_calls = ContextVar[list[NodeCall] | None]("node_calls", default=None)
 

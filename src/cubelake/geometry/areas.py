@@ -9,11 +9,11 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake.errors import TooLarge
-from cubelake.flow.effort import charge
 from cubelake.geometry.arrays import owners
 from cubelake.geometry.limits import A_CROSSING, MAX_CROSSINGS
 from cubelake.geometry.sphere import haversine
 from cubelake.model.arrays import Floats, Ints, aranges
+from cubelake.scheduling.effort import charge
 
 # A centre this many degrees from the boundary is on it: 0.1 mm, a thousand times the
 # noise in computed coordinates and a thousandth of the finest angle that GRIB stores.

@@ -94,7 +94,7 @@ Feature = Points | Polygons | Circles | Trajectory
 
 
 def least_effort(feature: Feature | None) -> int:
-    """What selecting its cells takes on any grid, in the units of `flow.effort`."""
+    """What selecting its cells takes on any grid, in the units of `scheduling.effort`."""
     if feature is None:
         return 0
     return len(feature.packed) // 16 * (A_POINT if is_points(feature) else A_VERTEX)

@@ -1,7 +1,7 @@
 """How much one feature may ask for. Each is checked before the memory is spent."""
 
 from cubelake.errors import TooLarge
-from cubelake.flow.effort import charge
+from cubelake.scheduling.effort import charge
 
 MAX_POINTS = 100_000  # stations, circle centres or a trajectory's points
 MAX_VERTICES = 1_000_000

@@ -8,12 +8,12 @@ from collections.abc import Callable, Collection
 import msgspec
 
 from cubelake.config import GatewayConfig, LakeConfig, Settings
-from cubelake.flow.hedging import HedgeBudget
 from cubelake.host.process import Background
 from cubelake.membership.editions import Edition, Editions
 from cubelake.membership.link import Link, look_for_restarts
 from cubelake.protocol.status import Losses
 from cubelake.runtime import runtime
+from cubelake.scheduling.hedging import HedgeBudget
 from cubelake.transport import Call, Credentials, Peer
 from cubelake.transport.slices import SharedSlices
 

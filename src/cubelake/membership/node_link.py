@@ -27,7 +27,7 @@ _NOTABLE = attrgetter(
 
 
 class UsualDisk(NamedTuple):
-    """Of a site. Its nodes report these two, which flow/disk_queue.py describes."""
+    """Of a site. Its nodes report these two, which scheduling/disk_queue.py describes."""
 
     seconds_a_read: float = 0.0
     longest_wait: float = 0.0

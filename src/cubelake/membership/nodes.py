@@ -13,7 +13,6 @@ from msgspec.structs import replace
 
 from cubelake.config import NodeConfig, Settings, SiteConfig
 from cubelake.errors import Unavailable
-from cubelake.flow.hedging import HedgeBudget, Pace
 from cubelake.host.process import Background
 from cubelake.membership.belonging import FORKED, UNPROVEN
 from cubelake.membership.clocks import SiteClock
@@ -29,6 +28,7 @@ from cubelake.node.calls import NO_HISTORY, Pulse, StoreClaim, Vitals
 from cubelake.placement import SiteHealth
 from cubelake.placement.sealed import code_for
 from cubelake.runtime import runtime
+from cubelake.scheduling.hedging import HedgeBudget, Pace
 from cubelake.spreading import Breadth, domains_of_nodes, flash_tier
 from cubelake.transport import Credentials
 

@@ -13,11 +13,11 @@ from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
-from cubelake.flow.admission import Load, Ticket
-from cubelake.flow.decay import RecentWait
 from cubelake.membership.node_link import NodeLink
 from cubelake.node.calls import Awaited, ListWaits
 from cubelake.runtime import runtime
+from cubelake.scheduling.admission import Load, Ticket
+from cubelake.scheduling.decay import RecentWait
 from cubelake.transport import Reply
 
 IDLE_REBUILD, QUEUES = 0.1, 3  # A rebuild takes so many seconds, and a wait in so many queues.

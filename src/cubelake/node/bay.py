@@ -9,13 +9,13 @@ from pathlib import Path
 
 from cubelake.config import DiskConfig
 from cubelake.errors import BadRequest, Unavailable
-from cubelake.flow.threads import Threads
 from cubelake.host.file_systems import require_fit, require_mounted
 from cubelake.host.process import disk_name, until_tick
 from cubelake.node.calls import HistoryMark, Pulse, Vitals
 from cubelake.node.service import Commons, DiskService
 from cubelake.node.storage.files import Anchor
 from cubelake.node.storage.watchdog import WENT_BACK
+from cubelake.scheduling.threads import Threads
 from cubelake.transport import Server
 
 log = logging.getLogger(__name__)

@@ -12,9 +12,9 @@ from typing import Any
 import msgspec
 
 from cubelake.errors import Conflict, Unavailable
-from cubelake.flow.disk_queue import pace_sync
 from cubelake.node.calls import JOURNAL_FAILED, LogDump, StoreClaim
 from cubelake.runtime import runtime
+from cubelake.scheduling.disk_queue import pace_sync
 
 log = logging.getLogger(__name__)
 

@@ -12,7 +12,6 @@ import xxhash
 
 from cubelake.config import LakeConfig, NodeConfig, load_config
 from cubelake.errors import BadRequest
-from cubelake.flow.threads import Threads
 from cubelake.host.process import Background, halt, log_as, until_stopped
 from cubelake.kernel.files import close_files_elsewhere
 from cubelake.node.bay import LOOK_EVERY, OPENING, UNLISTED, Bay
@@ -20,6 +19,7 @@ from cubelake.node.calls import DisksReport, PulseDisks, ReadDisks, Vitals, all_
 from cubelake.node.service import FOR_NODES, Commons, DiskService
 from cubelake.node.storage.sharing import ThreadsOfTheDisk
 from cubelake.runtime import runtime
+from cubelake.scheduling.threads import Threads
 from cubelake.security import tls
 from cubelake.transport import Server
 from cubelake.transport.admission import Grant

@@ -12,7 +12,6 @@ from typing import Any
 from cubelake import kernel
 from cubelake.config import DiskConfig, LakeConfig, NodeConfig
 from cubelake.errors import StorageFull, Unavailable
-from cubelake.flow.disk_queue import DiskQueue, take_turn
 from cubelake.host.file_systems import unfit_for_data
 from cubelake.host.process import Background
 from cubelake.kernel.sheets import direct_counts
@@ -50,6 +49,7 @@ from cubelake.node.storage.watchdog import PROBE_PAUSE, WENT_BACK, Watchdog
 from cubelake.node.table import ENTRY_WIDTH
 from cubelake.node.upkeep import DiskUpkeep
 from cubelake.runtime import runtime
+from cubelake.scheduling.disk_queue import DiskQueue, take_turn
 from cubelake.transport import Credentials, Reply
 from cubelake.transport.server import Handler
 

@@ -8,7 +8,6 @@ from pathlib import Path
 
 from cubelake.config import Settings
 from cubelake.errors import Unavailable
-from cubelake.flow.rate import Rate
 from cubelake.host.process import Background
 from cubelake.node.copies.repairing import CopyRepairer
 from cubelake.node.journal import Journal
@@ -18,6 +17,7 @@ from cubelake.node.storage.disk import Disk
 from cubelake.node.storage.files import UNREADABLE
 from cubelake.node.storage.removal import Remover
 from cubelake.runtime import runtime
+from cubelake.scheduling.rate import Rate
 
 log = logging.getLogger(__name__)
 

@@ -5,7 +5,7 @@ from operator import itemgetter
 
 import msgspec
 
-from cubelake.flow.spent import Spent
+from cubelake.scheduling.spent import Spent
 
 NodeCall = tuple[str, float, float, Spent]  # the machine, when it was asked, and when it replied
 ACTIVITIES = "computing", "disk", "helpers", "waiting", "sending"

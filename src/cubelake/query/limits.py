@@ -17,7 +17,7 @@ MAX_KEPT_VALUES = 1 << 26  # regions times the steps that one percentile is take
 MAX_STATISTICS = 64  # of all its stages, multiplied
 MAX_UNFINISHED = 2 << 30  # bytes of partial results that only the client can put together
 MAX_FIELDS = 1_000_000_000
-# The effort of reading or judging each, in the units of `flow.effort`.
+# The effort of reading or judging each, in the units of `scheduling.effort`.
 A_VALUE, A_SERIES, A_MOMENT = 20, 50, 0.1
 
 

@@ -138,7 +138,7 @@ class Request(msgspec.Struct, omit_defaults=True):
 
     @property
     def effort(self) -> int:
-        """Of going through the values that it lists, in the units of `flow.effort`."""
+        """Of going through the values that it lists, in the units of `scheduling.effort`."""
         values = sum(len(own.listed) for own in self.keys.values())
         return A_VALUE * (values + sum(len(own.progressions) for own in self.axes.values()))
 

@@ -6,13 +6,13 @@ from itertools import chain
 import msgspec
 import numpy as np
 
-from cubelake.flow.effort import charge
 from cubelake.model.arrays import Flags, Ints, distinct, ramps
 from cubelake.model.caching import cached_property
 from cubelake.model.calendars import Calendar, first_days, months_of, years_of
 from cubelake.model.moments import Moments
 from cubelake.query.limits import MAX_MOMENTS, check_limit
 from cubelake.query.parse.spelling import DAY, axis_text, parse_number
+from cubelake.scheduling.effort import charge
 
 ALL = "all"
 

@@ -9,9 +9,9 @@ from typing import Any, cast
 
 import msgspec
 
-from cubelake.flow.tasks import abandon
 from cubelake.protocol import messages
 from cubelake.runtime import runtime
+from cubelake.scheduling.tasks import abandon
 from cubelake.security.sessions import Tls, TlsSocket
 from cubelake.transport.admission import GREETING_BYTES, GREETING_WAIT, Dispatcher
 from cubelake.transport.congestion import stop_pacing

@@ -9,8 +9,8 @@ import asyncio
 import statistics
 from dataclasses import dataclass
 
-from cubelake.flow.tasks import abandon
 from cubelake.protocol.messages import MessageKind
+from cubelake.scheduling.tasks import abandon
 from cubelake.transport.congestion import BURST_BYTES, NARROW_LOSS, LongLink, TcpState
 from cubelake.transport.connection import NO_CALL, Connection
 

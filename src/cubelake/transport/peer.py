@@ -9,10 +9,10 @@ from typing import Any, Generic, TypeVar
 import msgspec
 
 from cubelake.errors import CubelakeError, PeerBug, Problem, Unavailable
-from cubelake.flow.tasks import note_seen
 from cubelake.model.arrays import Buffer
 from cubelake.protocol.messages import MessageKind
 from cubelake.runtime import runtime
+from cubelake.scheduling.tasks import note_seen
 from cubelake.security.sessions import Session
 from cubelake.transport.bulk_channel import LEAST_BYTES, BulkChannel, Carriers, Destination
 from cubelake.transport.bundles import Bundle, Bundling, split_replies

@@ -8,7 +8,6 @@ import psutil
 import pytest
 
 from cubelake.errors import Outgrown, TooLarge
-from cubelake.flow.effort import ALLOWANCE, within
 from cubelake.gateway.http.bodies import parse_query
 from cubelake.gateway.reading.cells import select_cells
 from cubelake.gateway.reading.reducing import MOST_SEGMENTS, _Flow
@@ -16,6 +15,7 @@ from cubelake.geometry.regions import selection
 from cubelake.geometry.regions.selection import select_regions
 from cubelake.model.field import GridSpec
 from cubelake.query import judge, parse_request
+from cubelake.scheduling.effort import ALLOWANCE, within
 from tests.client.test_grid_files import AREA, LATITUDE, LONGITUDE, SIZE, field, icon_file
 from tests.lake import Simulation
 

@@ -14,9 +14,9 @@ from cubelake.catalog.log.batches import Batch
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.log.siblings import Siblings
 from cubelake.errors import Unavailable
-from cubelake.flow.hedging import Hedging, first_of
 from cubelake.membership.gateways import GatewayLink, Gateways
 from cubelake.runtime import runtime
+from cubelake.scheduling.hedging import Hedging, first_of
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 

@@ -23,13 +23,13 @@ from cubelake.catalog.storage_view import StorageView
 from cubelake.catalog.stores.base import Checkpoint
 from cubelake.config import Settings, SiteConfig
 from cubelake.errors import Conflict, Unavailable
-from cubelake.flow.tasks import abandon
 from cubelake.membership.belonging import FORKED
 from cubelake.membership.link import look_for_restarts
 from cubelake.membership.node_link import LAG_SECONDS, NodeLink, lag_limit
 from cubelake.membership.nodes import Nodes
 from cubelake.node.calls import JOURNAL_FAILED, DumpLog, LogDump, Recall, SaveLog, Trim
 from cubelake.placement.health import WAITED_FOR
+from cubelake.scheduling.tasks import abandon
 from cubelake.spreading import Breadth, spread
 from cubelake.transport.peer import RUNS_ANOTHER_RELEASE
 

@@ -15,10 +15,10 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import ListGateways
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
-from cubelake.flow.hedging import Hedging, first_of
-from cubelake.flow.tasks import abandon
 from cubelake.membership.gateways import GatewayLink, Gateways
 from cubelake.runtime import runtime
+from cubelake.scheduling.hedging import Hedging, first_of
+from cubelake.scheduling.tasks import abandon
 from cubelake.transport import Call, Reply
 from cubelake.transport.admission import Prompt
 from cubelake.transport.server import Handlers

@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Iterable
 from typing import Any, Generic, NamedTuple, TypeVar
 
 from cubelake.errors import CubelakeError
-from cubelake.flow.tasks import abandon
+from cubelake.scheduling.tasks import abandon
 
 T = TypeVar("T")
 R = TypeVar("R")

@@ -24,10 +24,10 @@ from cubelake.client.net.exchange import Exchange, GatewayLate, GatewayLost, Unt
 from cubelake.client.net.lateness import Lateness
 from cubelake.client.net.login import Login
 from cubelake.errors import BadRequest, CubelakeError, Incomplete, Unauthorized, Unavailable
-from cubelake.flow.hedging import HedgeBudget
 from cubelake.protocol.api import IDEMPOTENCY_KEY, Sites, with_address
 from cubelake.protocol.messages import BULK_PROTOCOL
 from cubelake.protocol.tiles import CALL_HEADER, CHAINED_HEADER, FILLED_IN_HEADER
+from cubelake.scheduling.hedging import HedgeBudget
 
 T = TypeVar("T")
 RECHECK_EVERY = 1.0  # seconds between health checks of a gateway that failed

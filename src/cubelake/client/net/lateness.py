@@ -10,7 +10,7 @@ import threading
 import time
 from collections.abc import Callable, Sequence
 
-from cubelake.flow.hedging import HedgeBudget
+from cubelake.scheduling.hedging import HedgeBudget
 
 LATE = 0.1  # seconds of quiet before a health check, and again before other gateways get one
 LOOK_EVERY = 0.01  # for their answers

@@ -12,10 +12,10 @@ from aiohttp import web
 
 from cubelake.config import LakeConfig
 from cubelake.errors import Overloaded, StorageFull, TooLarge, Unavailable
-from cubelake.flow.fair_queue import FairQueue
 from cubelake.frontends.conversion.orders import Assignment, Order, Product
 from cubelake.frontends.conversion.workers import Workers
 from cubelake.host.process import request_id
+from cubelake.scheduling.fair_queue import FairQueue
 
 SMALL_BYTES = 16 << 20  # A job whose answer passes this starts again as a large one.
 SMALL_NICENESS, LARGE_NICENESS = 2, 19

@@ -2,9 +2,9 @@
 
 from cubelake.config import LakeConfig
 from cubelake.errors import Unavailable
-from cubelake.flow.compute_pool import IDLE_LIFE, in_child
 from cubelake.frontends.conversion.orders import Assignment, Product
 from cubelake.host.pool import ChildEnded, Invocation, ProcessPool
+from cubelake.scheduling.compute_pool import IDLE_LIFE, in_child
 from cubelake.security.tls import TlsFiles
 
 WORKER = f"{__package__}.worker"  # by name, so that the gateway imports none of its libraries

@@ -8,7 +8,6 @@ import shapely
 from aiohttp import web
 
 from cubelake.errors import BadRequest
-from cubelake.flow.effort import charge_at_worst
 from cubelake.gateway.http.bodies import decode_json
 from cubelake.gateway.http.common import GATEWAY, MOST_JSON_BYTES, authorize, read_bytes
 from cubelake.gateway.http.reads import body_turn
@@ -18,6 +17,7 @@ from cubelake.geometry.parsing.geojson import property_text, read_geojson
 from cubelake.geometry.parsing.names import name_column
 from cubelake.geometry.regions.shapes import integers
 from cubelake.model.arrays import Floats
+from cubelake.scheduling.effort import charge_at_worst
 
 MOST_PROPERTIES = 200  # that are searched for one that tells areas apart
 routes = web.RouteTableDef()

@@ -7,10 +7,10 @@ from aiohttp import web
 
 from cubelake.client.inputs.columns import Named
 from cubelake.client.inputs.stations import read_csv
-from cubelake.flow.effort import charge
 from cubelake.gateway.http.bodies import decode_json
 from cubelake.gateway.http.common import GATEWAY, authorize, read_bytes
 from cubelake.gateway.http.reads import body_turn
+from cubelake.scheduling.effort import charge
 
 MOST_BYTES = 1 << 20
 EFFORT_A_BYTE = 50

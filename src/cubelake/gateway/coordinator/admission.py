@@ -1,6 +1,6 @@
 """Shares the entry gateway among analysts. What it has no room for waits in a fair queue.
 
-Each of those queues refuses an overload by the rule in flow/admission.py.
+Each of those queues refuses an overload by the rule in scheduling/admission.py.
 """
 
 import asyncio
@@ -16,14 +16,14 @@ from typing import Protocol
 from cachetools import LRUCache
 
 from cubelake.errors import Overloaded
-from cubelake.flow.admission import Load, Ticket, on_reaching_machines
-from cubelake.flow.effort import Size
-from cubelake.flow.fair_queue import FairQueue, Turn
-from cubelake.flow.turnstile import Turnstile
 from cubelake.gateway.coordinator.window import LinkWindow
 from cubelake.gateway.reading.calls import Guess
 from cubelake.host.process import request_id
 from cubelake.runtime import runtime
+from cubelake.scheduling.admission import Load, Ticket, on_reaching_machines
+from cubelake.scheduling.effort import Size
+from cubelake.scheduling.fair_queue import FairQueue, Turn
+from cubelake.scheduling.turnstile import Turnstile
 
 MOST_TURNS, OPENING_EACH = 32, 4
 # Seconds after which a request makes way: once it waits for machines or sites, and in any case.

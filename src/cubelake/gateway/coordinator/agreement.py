@@ -10,14 +10,14 @@ from collections.abc import Awaitable, Callable, Mapping
 
 from cubelake.catalog.eras import Mark
 from cubelake.errors import Conflict, PeerBug, Unavailable
-from cubelake.flow.compute_pool import Workshop
-from cubelake.flow.tasks import all_of
 from cubelake.gateway.coordinator import moves
 from cubelake.gateway.coordinator.histories import Lag, lagging
 from cubelake.gateway.coordinator.site_stream import SiteStream
 from cubelake.gateway.federation.routes import Routes
 from cubelake.gateway.reading.calls import FirstApplied, ResultHistory
 from cubelake.gateway.runs.spreading import relay
+from cubelake.scheduling.compute_pool import Workshop
+from cubelake.scheduling.tasks import all_of
 
 Streams = Mapping[str, SiteStream]  # by site
 Listing = Callable[[str, str | None], Awaitable[SiteStream]]  # of a site, now or at a mark

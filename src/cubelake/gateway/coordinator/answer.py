@@ -10,8 +10,6 @@ from msgspec.structs import astuple
 
 from cubelake import query
 from cubelake.errors import BadRequest, NodesSilent, PeerBug, Unavailable
-from cubelake.flow.fair_queue import Turn
-from cubelake.flow.tasks import all_of
 from cubelake.gateway.coordinator.admission import Slots
 from cubelake.gateway.coordinator.histories import refuse_two_owners
 from cubelake.gateway.coordinator.judging import Evidence, Ruling
@@ -33,6 +31,8 @@ from cubelake.protocol.timings import SiteTimings
 from cubelake.query.completeness import runs
 from cubelake.query.completeness.gaps import UNREACHABLE
 from cubelake.query.parse.spelling import A_POINT
+from cubelake.scheduling.fair_queue import Turn
+from cubelake.scheduling.tasks import all_of
 
 log = logging.getLogger(__name__)
 RESTARTS = 2  # of one site's result

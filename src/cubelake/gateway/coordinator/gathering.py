@@ -8,10 +8,10 @@ import asyncio
 from collections.abc import Callable, Coroutine, Iterable
 from typing import Any
 
-from cubelake.flow.tasks import abandon, all_of, until_all_end
 from cubelake.gateway.coordinator.site_stream import SiteOrder
 from cubelake.gateway.federation.summaries import Summaries
 from cubelake.protocol.snapshot import has_later_orders
+from cubelake.scheduling.tasks import abandon, all_of, until_all_end
 
 Ask = Callable[[str], Coroutine[Any, Any, bool]]  # It returns whether the site answered.
 

@@ -13,7 +13,6 @@ from msgspec.structs import replace
 
 from cubelake import query
 from cubelake.errors import BadRequest, Missing
-from cubelake.flow.compute_pool import Workshop
 from cubelake.gateway.coordinator import moves
 from cubelake.gateway.coordinator.histories import doubts, seams, without_lapsed_copies
 from cubelake.gateway.federation.summaries import Summaries
@@ -26,6 +25,7 @@ from cubelake.protocol.snapshot import allows_filling_in, is_unheard, last_heard
 from cubelake.query.completeness.gaps import MAINTENANCE, Gap, with_gaps
 from cubelake.query.completeness.proof import Proof, shape_of
 from cubelake.query.completeness.reasons import only_expired, with_reasons
+from cubelake.scheduling.compute_pool import Workshop
 from cubelake.security.tokens import Projects
 
 KEPT_BYTES = 32 << 20

@@ -8,8 +8,8 @@ import itertools
 from collections.abc import Callable
 from typing import Generic, TypeVar
 
-from cubelake.flow.tasks import abandon
 from cubelake.gateway.coordinator.admission import Quota
+from cubelake.scheduling.tasks import abandon
 
 T = TypeVar("T")
 

@@ -13,7 +13,6 @@ import xxhash
 
 from cubelake import query
 from cubelake.errors import BadRequest, Incomplete, Missing, Unavailable
-from cubelake.flow.tasks import all_of
 from cubelake.gateway.coordinator.answer import Answer
 from cubelake.gateway.coordinator.judging import WHOLE, Evidence, Ruling, selection_key
 from cubelake.gateway.coordinator.site_stream import Outlet
@@ -39,6 +38,7 @@ from cubelake.reductions.planning.kept import pack_basis, plan_from, planning_si
 from cubelake.reductions.planning.portions import work_of
 from cubelake.reductions.planning.shortfalls import incomplete_results, uncovered_regions
 from cubelake.reductions.planning.twins import twin_grids
+from cubelake.scheduling.tasks import all_of
 
 ROUNDS = 8
 RESTARTS = 3  # of the whole answer, for a mask that has moved since its snapshot

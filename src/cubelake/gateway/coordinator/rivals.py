@@ -10,7 +10,6 @@ import numpy as np
 
 from cubelake import query
 from cubelake.errors import Conflict, Unavailable
-from cubelake.flow.tasks import all_of
 from cubelake.gateway.coordinator.shared import Shared
 from cubelake.gateway.coordinator.site_streams import SiteStreams
 from cubelake.gateway.reading.calls import (
@@ -24,6 +23,7 @@ from cubelake.model.field import Variable, key_text
 from cubelake.model.moments import Moment, Moments
 from cubelake.model.run_names import simulation_name
 from cubelake.protocol.answer import SeriesRows
+from cubelake.scheduling.tasks import all_of
 
 LARGE_ODD = 0x5851F42D4C957F2D
 DigestPair = tuple[bytes | None, bytes | None]

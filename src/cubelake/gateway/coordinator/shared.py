@@ -4,13 +4,13 @@ from dataclasses import dataclass, field
 
 from cachetools import LRUCache
 
-from cubelake.flow.compute_pool import Workshop
 from cubelake.gateway.coordinator.admission import Admission
 from cubelake.gateway.coordinator.judging import Judge
 from cubelake.gateway.federation.nearest import Nearest
 from cubelake.gateway.federation.routes import Routes
 from cubelake.model.arrays import Ints
 from cubelake.model.field import Identity
+from cubelake.scheduling.compute_pool import Workshop
 
 SAME_BYTES_KEPT = 16 << 20
 

@@ -9,8 +9,6 @@ from typing import Protocol
 
 from cubelake import geometry
 from cubelake.errors import NodesSilent, PeerBug, Unavailable
-from cubelake.flow.effort import Size
-from cubelake.flow.tasks import abandon
 from cubelake.gateway.coordinator.admission import Admission, Client, Quota, waited
 from cubelake.gateway.coordinator.read_ahead import ReadAhead
 from cubelake.gateway.coordinator.window import USUAL_WINDOW, WIDEST_WINDOW, LinkWindow
@@ -44,6 +42,8 @@ from cubelake.protocol.tiles import FIRST_TILES
 from cubelake.query import Request
 from cubelake.query.completeness.gaps import Gap
 from cubelake.runtime import runtime
+from cubelake.scheduling.effort import Size
+from cubelake.scheduling.tasks import abandon
 from cubelake.security.tokens import Projects
 from cubelake.transport import Reply
 

@@ -8,7 +8,6 @@ import msgspec
 
 from cubelake import query
 from cubelake.errors import Missing, NodesSilent, PeerBug, Unavailable
-from cubelake.flow.tasks import all_of
 from cubelake.gateway.coordinator.admission import current_opening
 from cubelake.gateway.coordinator.agreement import Agreement
 from cubelake.gateway.coordinator.gathering import gather
@@ -35,6 +34,7 @@ from cubelake.protocol.snapshot import (
     with_later_orders,
 )
 from cubelake.query.completeness.gaps import LOST, UNREACHABLE
+from cubelake.scheduling.tasks import all_of
 
 log = logging.getLogger(__name__)
 CATCH_UPS = 5  # rounds in which sites are read again, since a running job goes on

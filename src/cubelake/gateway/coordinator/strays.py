@@ -3,12 +3,12 @@
 import numpy as np
 
 from cubelake.errors import Missing
-from cubelake.flow.effort import charge
 from cubelake.geometry import Feature, Points
 from cubelake.model.reduction import SHARE_COVERED, UNCOVERED, is_of_a_place
 from cubelake.protocol.answer import Cells, Omission, SiteResult
 from cubelake.protocol.delivery import deliveries
 from cubelake.query.limits import A_SERIES
+from cubelake.scheduling.effort import charge
 
 
 def stray_places(

@@ -1,7 +1,7 @@
 """How many batches a long answer may have on their way from one site."""
 
-from cubelake.flow.decay import Decaying
 from cubelake.runtime import runtime
+from cubelake.scheduling.decay import Decaying
 
 USUAL_WINDOW, WIDEST_WINDOW = 10, 32
 UNHURRIED = 0.45  # seconds that a short answer's batch may take before long answers give way

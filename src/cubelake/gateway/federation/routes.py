@@ -8,10 +8,10 @@ from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from cubelake.errors import BadRequest, Unavailable
-from cubelake.flow.decay import RecentWait
-from cubelake.flow.hedging import Hedging, first_of
 from cubelake.membership.gateways import GatewayLink, Gateways
 from cubelake.runtime import runtime
+from cubelake.scheduling.decay import RecentWait
+from cubelake.scheduling.hedging import Hedging, first_of
 from cubelake.transport import Call, Reply
 from cubelake.transport.server import Handlers
 

@@ -5,9 +5,9 @@ from typing import TypeVar
 import msgspec
 
 from cubelake.errors import BadRequest
-from cubelake.flow.effort import charge
 from cubelake.protocol.api import Query
 from cubelake.query import Request, parse_request
+from cubelake.scheduling.effort import charge
 
 T = TypeVar("T")
 A_BYTE = 0.4  # the effort of decoding one, and of reading the vertices that it spells

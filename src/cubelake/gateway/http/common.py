@@ -10,8 +10,6 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from cubelake.errors import BadRequest, CubelakeError, TooLarge, Unauthorized, Unavailable
-from cubelake.flow.compute_pool import analyst
-from cubelake.flow.tasks import abandon
 from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.http.anonymous import AnonymousConnections
 from cubelake.gateway.http.bodies import decode_json
@@ -19,6 +17,8 @@ from cubelake.gateway.reading.arrival import Arrival, arrival
 from cubelake.gateway.timing import lap
 from cubelake.protocol.moves import MOVE_PATH
 from cubelake.protocol.resume import RESUME_PATH
+from cubelake.scheduling.compute_pool import analyst
+from cubelake.scheduling.tasks import abandon
 from cubelake.security import tokens
 from cubelake.security.tokens import Identity, Role
 from cubelake.transport.encrypted import Encrypted

@@ -8,7 +8,6 @@ import msgspec
 from aiohttp import web
 
 from cubelake.errors import CubelakeError
-from cubelake.flow.tasks import abandon
 from cubelake.gateway.http.common import (
     GATEWAY,
     authorize,
@@ -19,6 +18,7 @@ from cubelake.gateway.http.common import (
 )
 from cubelake.gateway.http.writes import AtSite, steps_named, target_of
 from cubelake.protocol.api import JSON_LINES, Copied, CopyOrder, Released, ReleaseOrder
+from cubelake.scheduling.tasks import abandon
 
 routes = web.RouteTableDef()
 LINE_PAUSE = 1.0

@@ -10,7 +10,6 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 from cubelake.catalog.log.moving import obey_move
 from cubelake.catalog.records import SetQuota
 from cubelake.errors import BadRequest, Forbidden, NotFound, Unauthorized
-from cubelake.flow.tasks import all_of
 from cubelake.gateway.http.common import (
     GATEWAY,
     authorize,
@@ -32,6 +31,7 @@ from cubelake.protocol.maintenance import MaintenanceOrder, MaintenanceReceipt
 from cubelake.protocol.moves import MOVE_PATH, MoveOrder
 from cubelake.protocol.resume import RESUME_PATH, ResumeOrder
 from cubelake.query import parse_expiry
+from cubelake.scheduling.tasks import all_of
 from cubelake.security import tokens
 from cubelake.security.keys import derive
 

@@ -10,8 +10,6 @@ import xxhash
 from aiohttp import web
 
 from cubelake.errors import BadRequest, CubelakeError, Missing, Outgrown, Unavailable
-from cubelake.flow.compute_pool import analyst
-from cubelake.flow.effort import sizes_for
 from cubelake.gateway.coordinator.answer import Answer
 from cubelake.gateway.coordinator.reduced_answer import ReducedAnswer
 from cubelake.gateway.coordinator.site_stream import SiteOrder
@@ -46,6 +44,8 @@ from cubelake.protocol.tiles import (
     TILES_HEADER,
 )
 from cubelake.protocol.timings import Timings
+from cubelake.scheduling.compute_pool import analyst
+from cubelake.scheduling.effort import sizes_for
 from cubelake.security.tokens import Identity
 from cubelake.transport import LongLink
 

@@ -3,8 +3,8 @@
 import math
 from collections.abc import Mapping
 
-from cubelake.flow.decay import Decaying
 from cubelake.runtime import runtime
+from cubelake.scheduling.decay import Decaying
 
 MEMORY = 15.0  # seconds over which the rate is averaged
 PAUSE = 10.0  # between two writers sent away, so that the first shows in the rates

@@ -4,10 +4,10 @@ import asyncio
 from collections.abc import Awaitable, Callable, Collection
 from typing import Any
 
-from cubelake.flow.tasks import note_seen
 from cubelake.membership.link import LOOK_EVERY
 from cubelake.membership.node_link import NodeLink, lag_limit
 from cubelake.runtime import runtime
+from cubelake.scheduling.tasks import note_seen
 
 MayLeave = Callable[[Collection[NodeLink]], bool]
 

@@ -8,9 +8,6 @@ from typing import Any, TypeVar
 
 from cubelake import grib
 from cubelake.errors import Unavailable
-from cubelake.flow.hedging import HedgeBudget, Hedging, first_of
-from cubelake.flow.tasks import abandon
-from cubelake.flow.threads import Threads
 from cubelake.gateway.ingest.copying import Copying, MayLeave
 from cubelake.grib.messages.sections import END, join_grib2
 from cubelake.host.process import Background
@@ -20,6 +17,9 @@ from cubelake.model.arrays import Buffer
 from cubelake.model.field import FieldHeader
 from cubelake.node import calls, table
 from cubelake.protocol.deposits import Permit
+from cubelake.scheduling.hedging import HedgeBudget, Hedging, first_of
+from cubelake.scheduling.tasks import abandon
+from cubelake.scheduling.threads import Threads
 
 T = TypeVar("T")
 ROOM_WAIT = 10.0

@@ -9,7 +9,6 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import OPEN
 from cubelake.config import Settings
 from cubelake.errors import BadRequest, Conflict, Forbidden, Unavailable
-from cubelake.flow.threads import Threads
 from cubelake.gateway.federation.summaries import Summaries
 from cubelake.gateway.ingest import deposits
 from cubelake.gateway.ingest.balance import Intake
@@ -40,6 +39,7 @@ from cubelake.query import parse_expiry
 from cubelake.query.parse.schedules import read_schedule
 from cubelake.query.parse.spelling import in_some_calendar
 from cubelake.runtime import runtime
+from cubelake.scheduling.threads import Threads
 from cubelake.security.tokens import check_project, is_member
 
 LONGEST_NAME = 200

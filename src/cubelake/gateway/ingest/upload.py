@@ -15,8 +15,6 @@ from cubelake.catalog.records import Define
 from cubelake.catalog.state import rescued
 from cubelake.config import Settings
 from cubelake.errors import StorageFull, TooLarge, Unavailable
-from cubelake.flow.tasks import abandon, all_of
-from cubelake.flow.threads import Threads
 from cubelake.gateway.ingest.committing.owners import refuse_an_outsider
 from cubelake.gateway.ingest.committing.units import (
     described_otherwise,
@@ -40,6 +38,8 @@ from cubelake.model.slices import Address, slices_at, table_of
 from cubelake.node import table
 from cubelake.node.calls import AppendDeposit, AppendFields, Release
 from cubelake.runtime import runtime
+from cubelake.scheduling.tasks import abandon, all_of
+from cubelake.scheduling.threads import Threads
 from cubelake.transport import Bundling
 
 BATCH_BYTES = 2 << 20

@@ -4,12 +4,12 @@ from dataclasses import dataclass, field
 from functools import cached_property
 
 from cubelake.errors import CubelakeError, Incomplete, Missing, NotFound
-from cubelake.flow.threads import Threads
 from cubelake.gateway.federation.summaries import StreamSummary, Summaries
 from cubelake.gateway.listing.parts import GroupSteps, parts_of
 from cubelake.gateway.listing.search import matches
 from cubelake.gateway.listing.summaries import AccessBySite, grouped, summarize
 from cubelake.protocol.simulations import Simulation, Simulations, SiteState
+from cubelake.scheduling.threads import Threads
 from cubelake.security.tokens import Projects
 
 

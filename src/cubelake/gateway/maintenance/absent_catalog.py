@@ -12,7 +12,6 @@ from cubelake.catalog.accounts import OpenAccount
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
-from cubelake.flow.tasks import all_of
 from cubelake.gateway.federation.asking import Asker
 from cubelake.gateway.maintenance.account_digests import AbsentFields
 from cubelake.gateway.maintenance.backlogs import CHANGES_A_RECORD
@@ -23,6 +22,7 @@ from cubelake.gateway.subscriptions.sources import runs_in
 from cubelake.host.process import Pacer
 from cubelake.runs.record import RunRecord, news_until
 from cubelake.runtime import runtime
+from cubelake.scheduling.tasks import all_of
 
 
 def in_maintenance(site: str) -> Unavailable:

@@ -19,7 +19,6 @@ from cubelake.catalog.records import (
 )
 from cubelake.catalog.state.maintenance import Maintenance
 from cubelake.errors import BadRequest, Conflict, Unavailable
-from cubelake.flow.tasks import answers_from, note_seen
 from cubelake.gateway.federation.asking import Asker
 from cubelake.gateway.federation.routes import Routes
 from cubelake.gateway.maintenance.absent_catalog import in_maintenance
@@ -31,6 +30,7 @@ from cubelake.gateway.maintenance.run_records import pass_records
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.protocol.maintenance import MaintenanceReceipt
 from cubelake.runtime import runtime
+from cubelake.scheduling.tasks import answers_from, note_seen
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 

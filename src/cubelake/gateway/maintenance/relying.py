@@ -14,7 +14,6 @@ from cubelake.catalog.records import Deferrable, EndAccount, HoldSteps, RelyOnAc
 from cubelake.catalog.state.maintenance import Account
 from cubelake.catalog.view import View
 from cubelake.errors import BadRequest, Unavailable
-from cubelake.flow.tasks import answers_from, note_seen
 from cubelake.gateway.federation.asking import Asker
 from cubelake.gateway.federation.routes import Routes
 from cubelake.gateway.maintenance.absent_catalog import AbsentCatalog
@@ -33,6 +32,7 @@ from cubelake.gateway.maintenance.stand_in import StandIn
 from cubelake.membership.gateways import GatewayLink, Gateways
 from cubelake.runs.record import RunName
 from cubelake.runtime import runtime
+from cubelake.scheduling.tasks import answers_from, note_seen
 from cubelake.transport.server import Handlers
 
 ANSWER_WAIT = 2.0

@@ -12,7 +12,6 @@ from cubelake.catalog import records as r
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.rules.backlogs import CursorName, cursor_of
 from cubelake.errors import Unavailable
-from cubelake.flow.tasks import all_of, answers_from
 from cubelake.gateway.federation.asking import Asker
 from cubelake.gateway.federation.routes import Routes
 from cubelake.gateway.maintenance import backlogs
@@ -26,6 +25,7 @@ from cubelake.gateway.maintenance.calls import (
 from cubelake.gateway.maintenance.run_records import pass_record_until, pass_records
 from cubelake.gateway.runs.answering import known_writers
 from cubelake.gateway.runs.correction_expiry import MatchExpiries, released_while_held, runs_of
+from cubelake.scheduling.tasks import all_of, answers_from
 from cubelake.transport import Call
 
 RECORDS_AT_ONCE = 256

@@ -18,11 +18,11 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Revoke
 from cubelake.config import LakeConfig
 from cubelake.errors import Forbidden, Unauthorized, Unavailable
-from cubelake.flow.tasks import answers_from
 from cubelake.gateway.federation.routes import Routes
 from cubelake.host.process import Background
 from cubelake.membership.gateways import GatewayLink, Gateways
 from cubelake.membership.nodes import Nodes
+from cubelake.scheduling.tasks import answers_from
 from cubelake.security import tokens
 from cubelake.security.claims import (
     is_still_granted,

@@ -34,7 +34,6 @@ from cubelake.catalog.stores.base import LogStore
 from cubelake.catalog.view import View
 from cubelake.config import GatewayConfig, LakeConfig
 from cubelake.errors import BadRequest, Conflict, Unavailable
-from cubelake.flow.tasks import answers_from
 from cubelake.gateway.storage import open_storage
 from cubelake.gateway.upkeep.sealing.finding import FoundStripe, find_stripes, unrecorded_in
 from cubelake.grib.messages.gaps import RESCUE_LABEL
@@ -51,6 +50,7 @@ from cubelake.node.calls import Contents, Fetch, Inventory, LogDump
 from cubelake.node.table import AT_COLUMN, AT_POSITION, ENTRY_WIDTH, LENGTH
 from cubelake.runs.record import RunRecord, of_unknown_project
 from cubelake.runtime import runtime
+from cubelake.scheduling.tasks import answers_from
 from cubelake.transport import Credentials, Peer, Reply
 
 CALL_WAIT = 30.0

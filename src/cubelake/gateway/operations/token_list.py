@@ -5,12 +5,12 @@ import msgspec
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import NoteToken
 from cubelake.errors import Forbidden
-from cubelake.flow.tasks import answers_from
 from cubelake.gateway.federation.routes import Routes
 from cubelake.gateway.operations.access import Access
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes
 from cubelake.protocol.access import ListedToken, TokenList
+from cubelake.scheduling.tasks import answers_from
 from cubelake.security.tokens import FOLDER_SUBJECT, Identity, is_member
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers

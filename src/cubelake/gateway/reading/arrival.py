@@ -12,7 +12,7 @@ from contextvars import ContextVar
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.view import View
-from cubelake.flow.tasks import until_all_end
+from cubelake.scheduling.tasks import until_all_end
 
 
 class Arrival:

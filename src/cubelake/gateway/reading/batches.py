@@ -13,8 +13,6 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.view import View
 from cubelake.config import Settings
 from cubelake.errors import NodesSilent, TooLarge, Unavailable
-from cubelake.flow.compute_pool import Workshop
-from cubelake.flow.effort import ALLOWANCE, charge
 from cubelake.gateway.locator import Located
 from cubelake.gateway.reading.by_stripe import ByStripe
 from cubelake.gateway.reading.calls import FIRST_WINDOW, STRAYS, BatchEnd, OpenResult
@@ -48,6 +46,8 @@ from cubelake.protocol.api import SiteCost
 from cubelake.query.completeness.gaps import Gap
 from cubelake.reductions.aggregator import seconds_a_value
 from cubelake.reductions.blocks import may_use_blocks, split_segments
+from cubelake.scheduling.compute_pool import Workshop
+from cubelake.scheduling.effort import ALLOWANCE, charge
 from cubelake.transport import Reply
 
 log = logging.getLogger(__name__)

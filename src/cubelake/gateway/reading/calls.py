@@ -7,7 +7,6 @@ import msgspec
 import xxhash
 
 from cubelake.errors import Missing
-from cubelake.flow.effort import ALLOWANCE, Size
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moment
 from cubelake.protocol.answer import PackedResult
@@ -19,6 +18,7 @@ from cubelake.query.completeness.gaps import Gap
 from cubelake.query.completeness.reasons import Gone
 from cubelake.runs.record import RunName, Versions
 from cubelake.runs.scopes import Scopes
+from cubelake.scheduling.effort import ALLOWANCE, Size
 from cubelake.security.tokens import Projects
 from cubelake.transport import Call
 

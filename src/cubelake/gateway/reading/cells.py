@@ -10,7 +10,6 @@ import msgspec
 import xxhash
 
 from cubelake import geometry
-from cubelake.flow.effort import charge
 from cubelake.geometry.features import least_effort
 from cubelake.geometry.grids.cache import Coordinates
 from cubelake.geometry.interpolation import select_to_interpolate
@@ -20,6 +19,7 @@ from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.field import GridSpec
 from cubelake.protocol.answer import PREFIX, Cells, PackedResult, frame_head
 from cubelake.runtime import runtime
+from cubelake.scheduling.effort import charge
 
 MANY = 30_000  # cells. Within their SiteResult they would hold up the connection that points use.
 

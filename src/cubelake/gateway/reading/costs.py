@@ -9,12 +9,12 @@ import numpy as np
 
 from cubelake.catalog.state.volume_rows import Volume
 from cubelake.catalog.view import View
-from cubelake.flow.disk_queue import BYTES_A_READ, SLOW_READ, TRANSFER_BYTES
 from cubelake.kernel.layers import LAYER_ROWS
 from cubelake.kernel.sheets import MOST_ROWS
 from cubelake.model.arrays import Ints
 from cubelake.model.slices import COLUMN, COUNT, STRIDE, VOLUME
 from cubelake.protocol.api import SiteCost
+from cubelake.scheduling.disk_queue import BYTES_A_READ, SLOW_READ, TRANSFER_BYTES
 from cubelake.sealed import piece_cells
 
 CPU_A_READ, CPU_A_DECODED_VALUE = 1e-4, 1e-9  # seconds

@@ -12,7 +12,6 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.view import View
 from cubelake.config import Settings
 from cubelake.errors import BadRequest, Unavailable
-from cubelake.flow.threads import Threads
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.reading.planning.plan import Plan, Planner
 from cubelake.geometry.grids.cache import Coordinates
@@ -24,6 +23,7 @@ from cubelake.model.moments import Moments
 from cubelake.node.calls import Read
 from cubelake.query import parse_request
 from cubelake.query.completeness.gaps import LOST
+from cubelake.scheduling.threads import Threads
 
 
 class GridFileLost(Unavailable):

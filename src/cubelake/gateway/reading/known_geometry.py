@@ -9,9 +9,9 @@ import msgspec
 from cachetools import TTLCache
 
 from cubelake.errors import Outgrown
-from cubelake.flow.compute_pool import Workshop
-from cubelake.flow.effort import Size
 from cubelake.runtime import runtime
+from cubelake.scheduling.compute_pool import Workshop
+from cubelake.scheduling.effort import Size
 
 T = TypeVar("T")
 KEPT_BYTES, KEPT_SECONDS = 192 << 20, 600  # The bands of maps may take as much again.

@@ -13,10 +13,6 @@ import numpy as np
 from cubelake import kernel
 from cubelake.config import Settings, SiteConfig
 from cubelake.errors import Unavailable
-from cubelake.flow.compute_pool import Workshop
-from cubelake.flow.fair_queue import FairQueue
-from cubelake.flow.tasks import all_of, note_seen
-from cubelake.flow.threads import Threads
 from cubelake.gateway.reading.batches import Batch, Batches, GridRead, check_work
 from cubelake.gateway.reading.calls import OpenResult, ReductionInputs
 from cubelake.gateway.reading.fetching.fanout import Fetched
@@ -40,6 +36,10 @@ from cubelake.reductions.aggregator import VALUES, seconds_a_value
 from cubelake.reductions.cascade import DEEP_RUN_STEPS, RUN_STEPS, Cascade, Columns, Ground, Program
 from cubelake.reductions.planning.kept import is_among, plan_from, planning_size
 from cubelake.reductions.planning.portions import Portion, work_of
+from cubelake.scheduling.compute_pool import Workshop
+from cubelake.scheduling.fair_queue import FairQueue
+from cubelake.scheduling.tasks import all_of, note_seen
+from cubelake.scheduling.threads import Threads
 
 PORTION_SECONDS = 0.1  # of work, after which other analysts get their turn
 SHORTEST_PORTION = 0.005

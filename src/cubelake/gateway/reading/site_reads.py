@@ -20,11 +20,6 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.view import View
 from cubelake.config import Settings, SiteConfig
 from cubelake.errors import BadRequest, Conflict, Outgrown, TooLarge, Unavailable
-from cubelake.flow.admission import Ticket
-from cubelake.flow.compute_pool import Workshop, analyst
-from cubelake.flow.fair_queue import FairQueue
-from cubelake.flow.tasks import abandon, all_of
-from cubelake.flow.turnstile import Turnstile
 from cubelake.gateway.reading.arrival import arrival
 from cubelake.gateway.reading.batches import Batch, Batcher, Batches, RowRange
 from cubelake.gateway.reading.calls import (
@@ -64,6 +59,11 @@ from cubelake.protocol.answer import Cells, Messages, Values, frame_head
 from cubelake.query.completeness.gaps import UNREACHABLE
 from cubelake.runs.record import is_behind
 from cubelake.runtime import runtime
+from cubelake.scheduling.admission import Ticket
+from cubelake.scheduling.compute_pool import Workshop, analyst
+from cubelake.scheduling.fair_queue import FairQueue
+from cubelake.scheduling.tasks import abandon, all_of
+from cubelake.scheduling.turnstile import Turnstile
 from cubelake.transport import Reply
 from cubelake.transport.server import CUT_OFF, Handlers
 

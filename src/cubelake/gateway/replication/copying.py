@@ -7,7 +7,6 @@ again verifies what is here, and passes over it.
 import asyncio
 
 from cubelake.errors import Conflict, CubelakeError, NotFound, Unavailable
-from cubelake.flow.tasks import all_of
 from cubelake.gateway.federation.routes import Routes
 from cubelake.gateway.ingest.committing.originals import OriginalGone
 from cubelake.gateway.replication.calls import ListSteps, Offer
@@ -15,6 +14,7 @@ from cubelake.gateway.replication.target import Drawer, Offers, Pass, sources_of
 from cubelake.gateway.runs.amending import check_one_is_meant, described
 from cubelake.gateway.runs.calls import StepQuery
 from cubelake.protocol.api import Copied
+from cubelake.scheduling.tasks import all_of
 
 PAUSES = 0.1, 0.3, 1.0  # seconds before each further try at a round that was overtaken
 

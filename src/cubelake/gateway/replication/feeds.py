@@ -19,8 +19,6 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Commit, MirrorBasis
 from cubelake.catalog.state.simulation_rows import MirrorRow
 from cubelake.errors import BadRequest, Conflict, CubelakeError, Forbidden, Incomplete, Unavailable
-from cubelake.flow.fair_queue import FairQueue
-from cubelake.flow.tasks import all_of
 from cubelake.gateway.federation.routes import Routes
 from cubelake.gateway.federation.summaries import Summaries
 from cubelake.gateway.ingest.committing.originals import OriginalGone
@@ -40,6 +38,8 @@ from cubelake.model.field import GridSpec
 from cubelake.model.moments import Moment, Moments
 from cubelake.protocol.api import Copied, CopyPosition
 from cubelake.runtime import runtime
+from cubelake.scheduling.fair_queue import FairQueue
+from cubelake.scheduling.tasks import all_of
 
 LOOK_PAUSE = 0.5  # seconds after a pass that found nothing new
 RETRY_PAUSE = 2.0  # at least, before what could not be copied is tried again

@@ -7,13 +7,13 @@ import math
 from collections.abc import Callable
 
 from cubelake.errors import NotFound, Unavailable
-from cubelake.flow.tasks import abandon
 from cubelake.gateway.federation.routes import Route, Routes
 from cubelake.gateway.ingest.committing.originals import OriginalGone
 from cubelake.gateway.replication.calls import CHUNK_BYTES, Echo, ReadChunk, ReadMessages
 from cubelake.gateway.runs.calls import Place
 from cubelake.host import buffers
 from cubelake.runtime import runtime
+from cubelake.scheduling.tasks import abandon
 
 ECHO_PAUSE = 0.05
 BEARABLE_QUEUE = 0.015  # seconds that a copy may add to a round trip

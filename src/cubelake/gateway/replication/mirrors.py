@@ -12,8 +12,6 @@ from cubelake.catalog.rules.mirroring import MOST_MIRRORS, given_before
 from cubelake.catalog.state.simulation_rows import MirrorRow
 from cubelake.catalog.view import View
 from cubelake.errors import BadRequest, Forbidden, NotFound, TooLarge
-from cubelake.flow.fair_queue import FairQueue
-from cubelake.flow.tasks import all_of, answers_from
 from cubelake.gateway.federation.asking import Asker
 from cubelake.gateway.replication.caught_up import CaughtUp
 from cubelake.gateway.replication.feeds import Feed, Means
@@ -27,6 +25,8 @@ from cubelake.membership.gateways import GatewayLink
 from cubelake.protocol.mirrors import Mirror, MirrorOrder, site_of
 from cubelake.query import parse_request
 from cubelake.runtime import runtime
+from cubelake.scheduling.fair_queue import FairQueue
+from cubelake.scheduling.tasks import all_of, answers_from
 from cubelake.security.tokens import Identity
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers

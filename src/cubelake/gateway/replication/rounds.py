@@ -8,7 +8,6 @@ from dataclasses import dataclass, field
 
 from cubelake import grib
 from cubelake.catalog.log.replica import Replica
-from cubelake.flow.tasks import abandon, all_of
 from cubelake.gateway.ingest.committing.originals import Original, OriginalGone
 from cubelake.gateway.ingest.fields import Terms, UploadedField
 from cubelake.gateway.ingest.ingest import Ingest
@@ -23,6 +22,7 @@ from cubelake.model.field import FieldHeader
 from cubelake.model.moments import Moment, Moments
 from cubelake.protocol.api import Copied, CopyPosition
 from cubelake.runtime import runtime
+from cubelake.scheduling.tasks import abandon, all_of
 
 ROUND = 60.0  # seconds after which it begins no further commit
 SHARED_ROUND = 2.0  # likewise, while other copies or mirrors wait for a turn

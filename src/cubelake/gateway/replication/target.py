@@ -8,7 +8,6 @@ from collections.abc import Callable, Sequence
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import CopySpacing, Declare, MirrorBasis
 from cubelake.errors import Conflict, CubelakeError
-from cubelake.flow.fair_queue import FairQueue
 from cubelake.gateway.federation.routes import Routes
 from cubelake.gateway.ingest.fields import Terms
 from cubelake.gateway.ingest.ingest import Ingest
@@ -24,6 +23,7 @@ from cubelake.model.field import GridSpec
 from cubelake.model.moments import Moment
 from cubelake.protocol.api import Copied
 from cubelake.query import Schedule
+from cubelake.scheduling.fair_queue import FairQueue
 
 ROUNDS_AT_ONCE = 2  # Each holds up to a gigabyte.
 Offers = dict[str, Offer]  # of one simulation, by site

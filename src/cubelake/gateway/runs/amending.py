@@ -18,7 +18,6 @@ from cubelake.errors import (
     NotFound,
     Unavailable,
 )
-from cubelake.flow.tasks import answers_from
 from cubelake.gateway.federation.routes import Routes
 from cubelake.gateway.runs import selecting
 from cubelake.gateway.runs.calls import Amend, StepCounts, StepQuery
@@ -26,6 +25,7 @@ from cubelake.model.moments import Moments
 from cubelake.protocol.api import Extended
 from cubelake.query.parse.spelling import canonical_key, shorten
 from cubelake.query.window import time_text
+from cubelake.scheduling.tasks import answers_from
 from cubelake.transport.server import Handlers
 
 # A correction may take a field's place while it is being extended, and is then extended in turn.

@@ -10,7 +10,6 @@ from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
-from cubelake.flow.tasks import answers_from
 from cubelake.gateway.federation.asking import Asker
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.runs import lost_fields
@@ -38,6 +37,7 @@ from cubelake.runs.attempts import Senders
 from cubelake.runs.record import RunName, RunRecord, Versions
 from cubelake.runs.versions import Version
 from cubelake.runtime import runtime
+from cubelake.scheduling.tasks import answers_from
 
 ABSENCE_HOLDS = 60.0  # seconds, unless the other site says sooner that it writes the simulation
 ABSENCES_KEPT = 10_000

@@ -19,7 +19,6 @@ from cubelake.catalog.state.hiding_codes import SUPERSEDED, Hiding, ranges_of, s
 from cubelake.catalog.state.spans import HIDDEN
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
-from cubelake.flow.tasks import answers_from
 from cubelake.gateway.federation.asking import Asker
 from cubelake.gateway.runs.answering import has_run, known_writers
 from cubelake.gateway.runs.calls import Run
@@ -29,6 +28,7 @@ from cubelake.model.arrays import Ints
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moments
 from cubelake.model.run_names import simulation_name
+from cubelake.scheduling.tasks import answers_from
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 

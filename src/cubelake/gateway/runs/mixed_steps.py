@@ -16,7 +16,6 @@ from cubelake.catalog.state.spans import SUPERSEDED
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
-from cubelake.flow.tasks import all_of
 from cubelake.gateway.federation.asking import Asker
 from cubelake.gateway.runs.answering import has_run, known_writers
 from cubelake.gateway.runs.calls import Place, Run
@@ -25,6 +24,7 @@ from cubelake.membership.gateways import Gateways
 from cubelake.model.moments import Moment, Moments
 from cubelake.runs.attempts import Senders
 from cubelake.runs.record import FieldSelection
+from cubelake.scheduling.tasks import all_of
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 

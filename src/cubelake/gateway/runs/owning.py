@@ -16,7 +16,6 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import AddFacts, Commit, EndNewness, Learn
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
-from cubelake.flow.tasks import answers_from
 from cubelake.gateway.federation.asking import Asker
 from cubelake.gateway.runs.access import require_owner
 from cubelake.gateway.runs.spreading import Spreader
@@ -24,6 +23,7 @@ from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes
 from cubelake.runs import doubt
 from cubelake.runs.record import ANY_PROJECT, RunName, RunRecord, is_news
+from cubelake.scheduling.tasks import answers_from
 from cubelake.security.tokens import Identity
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers

@@ -11,7 +11,6 @@ from cubelake.catalog.runs.publications import SingleRun
 from cubelake.catalog.state.spans import ALL_TIME
 from cubelake.catalog.view import View
 from cubelake.errors import BadRequest, Conflict, Forbidden, NotFound, Unavailable
-from cubelake.flow.tasks import answers_from
 from cubelake.gateway.federation.routes import Routes
 from cubelake.gateway.runs import selecting
 from cubelake.gateway.runs.amending import check_one_is_meant, described
@@ -22,6 +21,7 @@ from cubelake.protocol.api import Published
 from cubelake.query.parse.spelling import shorten
 from cubelake.runs import doubt
 from cubelake.runs.record import RunName, RunRecord
+from cubelake.scheduling.tasks import answers_from
 from cubelake.security.tokens import Identity, is_member, require
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers

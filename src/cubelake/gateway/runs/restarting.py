@@ -13,7 +13,6 @@ from cubelake.catalog.records import AddFacts, Commit
 from cubelake.catalog.state.hiding_codes import sequences_in
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
-from cubelake.flow.tasks import answers_from
 from cubelake.gateway.federation.asking import Asker
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.runs import restart_ranges, restart_reach, sparing
@@ -28,6 +27,7 @@ from cubelake.runs import doubt
 from cubelake.runs.fingerprints import MOST_CARRIED
 from cubelake.runs.record import FieldSelection, RunRecord
 from cubelake.runs.scopes import VariableSet
+from cubelake.scheduling.tasks import answers_from
 from cubelake.security.tokens import Identity, Projects
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers

@@ -5,7 +5,6 @@ from msgspec.structs import replace
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.errors import BadRequest, Forbidden, NotFound, Unavailable
-from cubelake.flow.tasks import answers_from
 from cubelake.gateway.federation.routes import Routes
 from cubelake.gateway.runs.access import require_owner
 from cubelake.gateway.runs.amending import check_one_is_meant
@@ -24,6 +23,7 @@ from cubelake.query.schedules.wording import describe
 from cubelake.query.selection import Axis, KeyValues
 from cubelake.runs import doubt, schedules
 from cubelake.runs.record import RunName, RunRecord
+from cubelake.scheduling.tasks import answers_from
 from cubelake.security import tokens
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers

@@ -16,7 +16,6 @@ import msgspec
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import AddFacts, Learn
 from cubelake.errors import Unavailable
-from cubelake.flow.tasks import answers_from
 from cubelake.gateway.federation.asking import Asker
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes
@@ -30,6 +29,7 @@ from cubelake.runs.record import (
     merge,
     news_since,
 )
+from cubelake.scheduling.tasks import answers_from
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 

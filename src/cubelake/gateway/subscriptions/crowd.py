@@ -7,12 +7,12 @@ from collections.abc import AsyncIterator, Hashable, Iterator
 from dataclasses import dataclass
 
 from cubelake.errors import Overloaded
-from cubelake.flow.fair_queue import FairQueue
-from cubelake.flow.tasks import abandon
-from cubelake.flow.turnstile import Turnstile
 from cubelake.gateway.subscriptions.follower import Follower
 from cubelake.gateway.subscriptions.position import Position
 from cubelake.protocol.api import Events
+from cubelake.scheduling.fair_queue import FairQueue
+from cubelake.scheduling.tasks import abandon
+from cubelake.scheduling.turnstile import Turnstile
 
 LOOKS = 32  # at the sites at once
 RESULTS = 2  # being extracted for events, which leaves other requests a worker

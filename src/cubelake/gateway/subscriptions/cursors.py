@@ -12,7 +12,6 @@ from cubelake.catalog.runs import cursors
 from cubelake.catalog.runs.bookmarks import Bookmark
 from cubelake.catalog.view import View
 from cubelake.errors import BadRequest, NotFound, TooLarge, Unavailable
-from cubelake.flow.tasks import all_of
 from cubelake.gateway.federation.routes import Routes
 from cubelake.gateway.subscriptions.calls import (
     ForgetCursor,
@@ -23,6 +22,7 @@ from cubelake.gateway.subscriptions.calls import (
 )
 from cubelake.gateway.subscriptions.sources import runs_in
 from cubelake.membership.gateways import Gateways
+from cubelake.scheduling.tasks import all_of
 from cubelake.transport.server import Handlers
 
 PARTS_A_CALL = 256

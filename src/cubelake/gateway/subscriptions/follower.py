@@ -8,7 +8,6 @@ import msgspec
 from cubelake.catalog.runs.bookmarks import Begun, Bookmark
 from cubelake.catalog.summaries.listing import termination_notice
 from cubelake.errors import BadRequest, Conflict, CubelakeError, NotFound, Unavailable
-from cubelake.flow.tasks import all_of
 from cubelake.gateway.subscriptions.calls import ForgetCursor, SaveCursor
 from cubelake.gateway.subscriptions.counting import (
     Count,
@@ -24,6 +23,7 @@ from cubelake.gateway.subscriptions.site_log import Log
 from cubelake.protocol.api import Cursor, Event, Events
 from cubelake.query.match.index import KEY_NAMES
 from cubelake.runtime import runtime
+from cubelake.scheduling.tasks import all_of
 
 EVENTS_A_CALL = 1000
 RETRY_PAUSE = 0.25  # while something is held back

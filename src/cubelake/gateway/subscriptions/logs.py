@@ -13,7 +13,6 @@ from cubelake.catalog.runs.whole_log import LogName
 from cubelake.catalog.view import View
 from cubelake.config import Settings
 from cubelake.errors import Conflict, Unavailable
-from cubelake.flow.turnstile import Turnstile
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.subscriptions.calls import AwaitChange, ListRuns, Look, Looked
 from cubelake.gateway.subscriptions.choosing import Choice
@@ -24,6 +23,7 @@ from cubelake.host.process import Pacer, until_tick
 from cubelake.model.moments import Moments
 from cubelake.runs import doubt
 from cubelake.runtime import runtime
+from cubelake.scheduling.turnstile import Turnstile
 from cubelake.transport.server import Handlers
 
 LOOK_EVERY = 0.05  # for steps that another gateway commits

@@ -14,7 +14,6 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.runs.bookmarks import Bookmark
 from cubelake.config import Settings
 from cubelake.errors import Conflict, Unavailable
-from cubelake.flow.tasks import abandon, all_of
 from cubelake.gateway.federation.routes import Routes
 from cubelake.gateway.federation.summaries import Summaries
 from cubelake.gateway.runs.spreading import relay
@@ -33,6 +32,7 @@ from cubelake.gateway.subscriptions.position import Position
 from cubelake.gateway.subscriptions.site_log import Log
 from cubelake.gateway.subscriptions.sources import merged_as
 from cubelake.model.moments import Moment, Moments
+from cubelake.scheduling.tasks import abandon, all_of
 from cubelake.security.tokens import Identity
 from cubelake.transport import Call
 

@@ -12,7 +12,6 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
 from cubelake.config import CacheRule
-from cubelake.flow.tasks import answers_from
 from cubelake.gateway.reading.fetching.cached import CachedReads
 from cubelake.host.process import Pacer
 from cubelake.membership.node_link import NodeLink
@@ -21,6 +20,7 @@ from cubelake.model.arrays import Flags, Ints, distinct
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moment
 from cubelake.node.calls import Delete, TrimCached
+from cubelake.scheduling.tasks import answers_from
 
 CALL_WAIT = 60.0
 VOLUMES_A_CALL = 64

@@ -16,7 +16,6 @@ from weakref import WeakValueDictionary
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Place
 from cubelake.catalog.state.volume_rows import Volume
-from cubelake.flow.rounds import Rounds
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.upkeep.caching import Caching
 from cubelake.gateway.upkeep.decisions import Stray, fate_of_stray, spare_copy_deletion
@@ -29,6 +28,7 @@ from cubelake.membership.recognition import hold_same_fields
 from cubelake.node.calls import Delete, Verify
 from cubelake.placement import Layout, SealedLayout
 from cubelake.runtime import runtime
+from cubelake.scheduling.rounds import Rounds
 
 log = logging.getLogger(__name__)
 CALL_WAIT = 60.0

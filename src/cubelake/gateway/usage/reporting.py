@@ -9,13 +9,13 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Owner
 from cubelake.catalog.view import View
 from cubelake.errors import BadRequest
-from cubelake.flow.tasks import answers_from
 from cubelake.gateway.federation.asking import Asker
 from cubelake.gateway.usage.counting import PUBLISHED_STARTS, Row, Run, Tally
 from cubelake.membership.gateways import Gateways
 from cubelake.model.run_names import base_in_name
 from cubelake.protocol.usage import DAYS_KEPT, Usage, Use
 from cubelake.runs.record import RunName
+from cubelake.scheduling.tasks import answers_from
 from cubelake.security.tokens import Identity, Projects, is_member
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers

@@ -8,11 +8,11 @@ from typing import Any, Generic, TypeVar
 import numpy as np
 
 from cubelake.errors import TooLarge
-from cubelake.flow.effort import charge
 from cubelake.geometry.areas import TOLERANCE, Area, Box, TooManyCrossings
 from cubelake.geometry.grids.base import FoundCells, Grid
 from cubelake.geometry.limits import MAX_CELLS, MAX_PLACED_CELLS, MAX_SCATTERED_SPANS, check_limit
 from cubelake.model.arrays import Flags, Floats, Ints
+from cubelake.scheduling.effort import charge
 
 _BATCH = 1 << 15
 _SMALLEST_BATCH = 1 << 11

@@ -12,13 +12,13 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from cubelake.errors import BadRequest
-from cubelake.flow.effort import charge
 from cubelake.geometry.features import X
 from cubelake.geometry.limits import A_POINT, MAX_VERTICES, check_limit
 from cubelake.geometry.parsing.coordinates import is_list, read_numbers, shown
 from cubelake.geometry.parsing.poles import around_a_pole
 from cubelake.geometry.sphere import EARTH_RADIUS
 from cubelake.model.arrays import Floats, aranges
+from cubelake.scheduling.effort import charge
 
 if TYPE_CHECKING:
     import pyproj

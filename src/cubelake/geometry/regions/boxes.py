@@ -5,7 +5,6 @@ from collections.abc import Callable, Iterable, Iterator
 import numpy as np
 
 from cubelake.errors import BadRequest
-from cubelake.flow.effort import charge
 from cubelake.geometry.features import Feature
 from cubelake.geometry.grids.base import FoundCells
 from cubelake.geometry.grids.cache import needs_coordinates
@@ -21,6 +20,7 @@ from cubelake.geometry.targets import Interpolation, target_grid
 from cubelake.model.arrays import Floats, Ints, aranges, changes, distinct, lengths_from
 from cubelake.model.field import GridSpec
 from cubelake.model.regions import Segments, segments_of
+from cubelake.scheduling.effort import charge
 
 Entries = tuple[Ints, Ints, Floats]  # regions, cells, and the areas that they have in common
 _WHOLE = 1 - 1e-5  # of a box. Headers round their steps, so a global grid may seem to lack a hair.

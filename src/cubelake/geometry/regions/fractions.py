@@ -10,7 +10,6 @@ from typing import Any, NamedTuple
 import numpy as np
 import shapely
 
-from cubelake.flow.effort import charge_at_worst
 from cubelake.geometry.areas import Box
 from cubelake.geometry.arrays import owners
 from cubelake.geometry.features import Polygons, X, Y
@@ -21,6 +20,7 @@ from cubelake.geometry.regions.sampling import scatter
 from cubelake.geometry.regions.shapes import each_region, integers, part_regions
 from cubelake.geometry.selection import area_of
 from cubelake.model.arrays import Floats, Ints, changes, lengths_from, ramps
+from cubelake.scheduling.effort import charge_at_worst
 
 NOISE = 1e-9  # A share this close to 0 or 1 is left to the cell's centre.
 LONGEST_LEG = 0.05  # degrees. A leg is straight in degrees, and nearly so on the lattice

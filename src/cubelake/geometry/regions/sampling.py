@@ -5,7 +5,6 @@ from collections.abc import Callable
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.flow.effort import charge
 from cubelake.geometry.areas import Area
 from cubelake.geometry.arrays import merge, owners
 from cubelake.geometry.features import Feature, Points, Polygons, Trajectory
@@ -16,6 +15,7 @@ from cubelake.geometry.selection import area_of, is_line
 from cubelake.geometry.sphere import EARTH_RADIUS, to_degrees, to_vectors
 from cubelake.geometry.trajectory import sample_path
 from cubelake.model.arrays import Flags, Floats, ramps
+from cubelake.scheduling.effort import charge
 
 FINE, COARSE, PROBES = 256, 32, 12  # points across a region
 Off = Callable[[Floats, Floats], Flags | None]  # which of these points are off a grid

@@ -5,10 +5,10 @@ from collections.abc import Iterator
 import msgspec
 import numpy as np
 
-from cubelake.flow.effort import charge
 from cubelake.geometry.features import Circles, Polygons, Trajectory
 from cubelake.geometry.limits import A_REGION
 from cubelake.model.arrays import Floats, Ints, aranges
+from cubelake.scheduling.effort import charge
 
 Shape = Polygons | Circles | Trajectory
 

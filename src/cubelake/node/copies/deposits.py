@@ -11,7 +11,6 @@ from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from cubelake.errors import BadRequest, Unavailable
-from cubelake.flow.budget import Budget
 from cubelake.grib.messages.sections import only_field
 from cubelake.grib.messages.skimming import header_of
 from cubelake.grib.values.packing import read_packing
@@ -21,6 +20,7 @@ from cubelake.node import calls, table
 from cubelake.node.shards.gathering import Peers
 from cubelake.protocol.deposits import Deposit
 from cubelake.runtime import runtime
+from cubelake.scheduling.budget import Budget
 from cubelake.transport import Reply
 from cubelake.transport.admission import GREETING_BYTES, Grant, Handler
 

@@ -14,7 +14,6 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake import kernel
-from cubelake.flow.disk_queue import BYTES_A_READ, SLOW_READ, disk_user
 from cubelake.kernel import StoredFields
 from cubelake.model.arrays import Buffer, Flags, Ints
 from cubelake.model.ranges import as_ranges
@@ -23,6 +22,7 @@ from cubelake.node.calls import Read
 from cubelake.node.copies.memory import Demand, FieldMemory, Slot
 from cubelake.node.copies.volume import VolumeCopy, address_keys
 from cubelake.node.table import AT_COLUMN, AT_POSITION, LENGTH, OFFSET
+from cubelake.scheduling.disk_queue import BYTES_A_READ, SLOW_READ, disk_user
 
 log = logging.getLogger(__name__)
 

@@ -9,7 +9,6 @@ import numpy as np
 
 from cubelake.config import Settings
 from cubelake.errors import Conflict, Unavailable
-from cubelake.flow.rate import Rate
 from cubelake.model.arrays import Ints
 from cubelake.model.slices import (
     COUNT,
@@ -26,6 +25,7 @@ from cubelake.node.calls import Fetch, Fill, Origin, Restore, Verify
 from cubelake.node.copies.volume import VolumeCopy, address_keys
 from cubelake.node.storage.disk import Disk
 from cubelake.node.table import ENTRY_WIDTH, LENGTH, OFFSET
+from cubelake.scheduling.rate import Rate
 from cubelake.transport import Callee, Credentials, Peer, Reply
 
 BATCH_BYTES = 8 << 20

@@ -11,11 +11,11 @@ import os
 
 import numpy as np
 
-from cubelake.flow.disk_queue import write_in_turns
 from cubelake.host import buffers
 from cubelake.host.buffers import PAGE
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.node.storage.files import UNREADABLE, read_into, write_at
+from cubelake.scheduling.disk_queue import write_in_turns
 from cubelake.sealed.write.cubes import LARGE_BYTES
 from cubelake.sealed.write.scratch import read_pages
 

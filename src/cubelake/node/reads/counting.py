@@ -4,9 +4,9 @@ from collections import Counter
 from collections.abc import Callable
 from typing import TypeVar
 
-from cubelake.flow.spent import spending
 from cubelake.node.shards.reading import Steps
 from cubelake.runtime import runtime
+from cubelake.scheduling.spent import spending
 
 T = TypeVar("T")
 

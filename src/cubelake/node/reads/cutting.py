@@ -12,14 +12,14 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake import kernel
-from cubelake.flow.disk_queue import SLOW_READ, DiskQueue, DiskUser, disk_user
-from cubelake.flow.spent import spending
 from cubelake.kernel import sheets
 from cubelake.model.slices import COUNT, ROW, VOLUME, table_of
 from cubelake.node.calls import Read, Tile, Tiles
 from cubelake.node.reads.reading import Reading
 from cubelake.node.storage.disk import Disk
 from cubelake.runtime import runtime
+from cubelake.scheduling.disk_queue import SLOW_READ, DiskQueue, DiskUser, disk_user
+from cubelake.scheduling.spent import spending
 from cubelake.transport import Reply
 
 MOST_SHARED_COPIES = 256  # unsealed fields. More take so long that each disk should use a core.

@@ -8,14 +8,14 @@ import asyncio
 import math
 from collections.abc import Callable
 
-from cubelake.flow.fair_queue import FairQueue
-from cubelake.flow.spent import Spent, spending
-from cubelake.flow.tasks import abandon, note_seen, until_all_end
-from cubelake.flow.threads import Threads
 from cubelake.node.calls import Leftover, Read, ReadDisks, Tiles
 from cubelake.node.reads.cutting import Cut, Cutter, DiskSlices, extend
 from cubelake.node.reads.serving import SLOW_CALL, DiskReads
 from cubelake.runtime import runtime
+from cubelake.scheduling.fair_queue import FairQueue
+from cubelake.scheduling.spent import Spent, spending
+from cubelake.scheduling.tasks import abandon, note_seen, until_all_end
+from cubelake.scheduling.threads import Threads
 from cubelake.transport import Reply
 from cubelake.transport.tracing import traced
 

@@ -8,10 +8,6 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from cubelake.flow.disk_queue import SLOW_READ
-from cubelake.flow.spent import Spent, spending
-from cubelake.flow.tasks import abandon
-from cubelake.flow.threads import Threads
 from cubelake.model.slices import COUNT, table_of
 from cubelake.node.calls import Read, Tiles
 from cubelake.node.reads.counting import CpuCounter
@@ -25,6 +21,10 @@ from cubelake.node.shards.reading import Collect, drive
 from cubelake.node.storage.disk import Disk
 from cubelake.node.storage.sharing import DiskContext
 from cubelake.runtime import runtime
+from cubelake.scheduling.disk_queue import SLOW_READ
+from cubelake.scheduling.spent import Spent, spending
+from cubelake.scheduling.tasks import abandon
+from cubelake.scheduling.threads import Threads
 from cubelake.transport import Reply
 from cubelake.transport.bundles import is_bundled
 from cubelake.transport.tracing import traced

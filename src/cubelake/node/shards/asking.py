@@ -9,10 +9,10 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake.errors import Unavailable
-from cubelake.flow.disk_queue import analyst
-from cubelake.flow.fair_queue import FairQueue, Turn
 from cubelake.model.arrays import Buffer, Flags, Ints
 from cubelake.node.calls import STRIPE, ReadShards, SourceNode
+from cubelake.scheduling.disk_queue import analyst
+from cubelake.scheduling.fair_queue import FairQueue, Turn
 from cubelake.transport import Reply
 
 JOINED_BYTES = 4 << 20  # Beside so many, another call costs little.

@@ -18,11 +18,6 @@ import xxhash
 
 from cubelake import sealed
 from cubelake.errors import Unavailable
-from cubelake.flow.disk_queue import longest_wait
-from cubelake.flow.fair_queue import FairQueue, Turn
-from cubelake.flow.right_of_way import RightOfWay
-from cubelake.flow.spent import spending
-from cubelake.flow.tasks import abandon, all_of, until_all_end
 from cubelake.host import buffers
 from cubelake.model.arrays import Buffer, Ints, aranges
 from cubelake.node.calls import (
@@ -42,6 +37,11 @@ from cubelake.node.shards.file import BLOCK, mark_of
 from cubelake.node.shards.scattered import FEWEST_RANGES, WIDEST_GAP
 from cubelake.node.shards.shared import SharedWork
 from cubelake.runtime import runtime
+from cubelake.scheduling.disk_queue import longest_wait
+from cubelake.scheduling.fair_queue import FairQueue, Turn
+from cubelake.scheduling.right_of_way import RightOfWay
+from cubelake.scheduling.spent import spending
+from cubelake.scheduling.tasks import abandon, all_of, until_all_end
 from cubelake.sealed.read.fetching import FAILURES
 from cubelake.transport import Bundling, Callee, Reply
 

@@ -9,9 +9,6 @@ import msgspec
 import numpy as np
 
 from cubelake.errors import PeerBug, Unavailable
-from cubelake.flow.disk_queue import analyst
-from cubelake.flow.fair_queue import FairQueue
-from cubelake.flow.tasks import all_of
 from cubelake.model.arrays import Buffer
 from cubelake.node.calls import DecodedWindow, DecodeWindow, Holders, SourceNode
 from cubelake.node.connections import closing_on_failure
@@ -20,6 +17,9 @@ from cubelake.node.shards.reading import PlainRows, WantedLayer, drive, fetching
 from cubelake.node.shards.shared import ByStep
 from cubelake.node.shards.store import ShardStore
 from cubelake.node.storage.disk import Disk
+from cubelake.scheduling.disk_queue import analyst
+from cubelake.scheduling.fair_queue import FairQueue
+from cubelake.scheduling.tasks import all_of
 from cubelake.sealed import Served
 from cubelake.sealed.head import WHOLE_GRID
 from cubelake.sealed.read import layers

@@ -5,7 +5,7 @@ import contextlib
 import mmap
 from collections.abc import AsyncIterator
 
-from cubelake.flow.budget import Budget
+from cubelake.scheduling.budget import Budget
 
 BUFFER_BYTES = 384 << 20  # that a job uses besides its lease, to read, code and send
 MOST_JOBS = 8

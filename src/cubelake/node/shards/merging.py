@@ -9,13 +9,13 @@ import msgspec
 
 from cubelake import sealed
 from cubelake.errors import Conflict, Unavailable
-from cubelake.flow.tasks import all_of
 from cubelake.model.slices import POSITION, VOLUME, table_of
 from cubelake.node.calls import NOT_WHOLE_LAYERS, BuildStripe, Holders
 from cubelake.node.shards.gathering import Gatherer, Peers
 from cubelake.node.shards.reading import drive, wanting
 from cubelake.node.shards.sending import SEND_BYTES, NewStripe
 from cubelake.node.storage.disk import writing
+from cubelake.scheduling.tasks import all_of
 
 T = TypeVar("T")
 READ_BYTES = 4 << 20  # that a window takes from each old stripe, or a hard disk would mostly seek

@@ -10,9 +10,6 @@ from msgspec.structs import replace
 
 from cubelake.config import Settings
 from cubelake.errors import Conflict, Unavailable
-from cubelake.flow.rate import Rate
-from cubelake.flow.right_of_way import seek_seconds
-from cubelake.flow.tasks import all_of
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.node.calls import LENGTH, FillShard, InspectShard, ShardInfo, ShardReport
 from cubelake.node.shards import file
@@ -20,6 +17,9 @@ from cubelake.node.shards.file import BLOCK, SUM_BYTES, Shard
 from cubelake.node.shards.gathering import Got, Peers, StripeGroup
 from cubelake.node.shards.store import ShardStore
 from cubelake.node.storage.disk import Disk, writing
+from cubelake.scheduling.rate import Rate
+from cubelake.scheduling.right_of_way import seek_seconds
+from cubelake.scheduling.tasks import all_of
 
 BATCHES_AT_ONCE = 3
 

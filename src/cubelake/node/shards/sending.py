@@ -9,7 +9,6 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from cubelake import sealed
-from cubelake.flow.tasks import all_of
 from cubelake.host.buffers import PAGE
 from cubelake.model.arrays import Buffer
 from cubelake.node.calls import BuildStripe, FinishShard, PutShard, ShardInfo, SourceNode
@@ -17,6 +16,7 @@ from cubelake.node.connections import closing_on_failure
 from cubelake.node.shards import file
 from cubelake.node.shards.file import BLOCK, SUM_BYTES
 from cubelake.node.shards.gathering import Peers, code_of
+from cubelake.scheduling.tasks import all_of
 from cubelake.transport import Call
 from cubelake.transport.admission import Handler
 

@@ -11,8 +11,6 @@ import numpy as np
 
 from cubelake import sealed
 from cubelake.errors import Conflict, StorageFull, Unavailable
-from cubelake.flow.disk_queue import take_turn
-from cubelake.flow.right_of_way import seek_seconds
 from cubelake.host import buffers
 from cubelake.kernel.sheets import read_shards
 from cubelake.model.arrays import Buffer, Flags, Ints, changes
@@ -25,6 +23,8 @@ from cubelake.node.storage.disk import Disk, shard_file, writing
 from cubelake.node.storage.files import sync_data, sync_folder, write_at
 from cubelake.node.storage.recent import announce
 from cubelake.runtime import runtime
+from cubelake.scheduling.disk_queue import take_turn
+from cubelake.scheduling.right_of_way import seek_seconds
 from cubelake.transport import Reply
 
 log = logging.getLogger(__name__)

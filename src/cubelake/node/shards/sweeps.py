@@ -17,13 +17,13 @@ from typing import IO, TypeVar
 import numpy as np
 
 from cubelake import sealed
-from cubelake.flow.disk_queue import BYTES_A_READ, DiskQueue, DiskUser, analyst, disk_user
-from cubelake.flow.right_of_way import seek_seconds
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.node.copies.uncached import read_range, write_range
 from cubelake.node.shards.file import Shard
 from cubelake.node.storage.disk import Disk
 from cubelake.runtime import runtime
+from cubelake.scheduling.disk_queue import BYTES_A_READ, DiskQueue, DiskUser, analyst, disk_user
+from cubelake.scheduling.right_of_way import seek_seconds
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")

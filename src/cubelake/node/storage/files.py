@@ -10,12 +10,12 @@ from pathlib import Path
 from typing import IO
 
 from cubelake.errors import BadRequest
-from cubelake.flow.disk_queue import pace_sync, read_in_turns
 from cubelake.host.deleted_files import note_open
 from cubelake.host.files import sync_names
 from cubelake.kernel.files import close_file
 from cubelake.model.arrays import Buffer
 from cubelake.runtime import runtime
+from cubelake.scheduling.disk_queue import pace_sync, read_in_turns
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _PUNCH_HOLE_KEEP_SIZE = 0x03

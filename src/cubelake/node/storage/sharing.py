@@ -8,10 +8,10 @@ from contextvars import ContextVar
 from functools import partial
 from typing import Any, NamedTuple
 
-from cubelake.flow.disk_queue import INGEST, RELIEF, UPKEEP, DiskQueue, DiskUser, disk_user
-from cubelake.flow.threads import Job, Threads
 from cubelake.host.process import disk_name
 from cubelake.node import calls
+from cubelake.scheduling.disk_queue import INGEST, RELIEF, UPKEEP, DiskQueue, DiskUser, disk_user
+from cubelake.scheduling.threads import Job, Threads
 from cubelake.transport.server import Handler
 
 USERS_A_POOL = 4  # that can each keep all their threads waiting for the disk, and delay no other

@@ -17,9 +17,9 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from cubelake.errors import Unavailable
-from cubelake.flow.threads import Threads
 from cubelake.node.storage.files import UNREADABLE, sync_data
 from cubelake.runtime import runtime
+from cubelake.scheduling.threads import Threads
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")

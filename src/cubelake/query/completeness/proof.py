@@ -12,7 +12,6 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake.errors import BadRequest
-from cubelake.flow.effort import charge
 from cubelake.model.dating import Dating
 from cubelake.model.moments import Moments
 from cubelake.protocol.answer import Omission, SiteResult
@@ -26,6 +25,7 @@ from cubelake.query.match.rows import Duplicate
 from cubelake.query.match.table import Stock, stock_of
 from cubelake.query.match.timelines import Timelines
 from cubelake.query.request import Request, Timing
+from cubelake.scheduling.effort import charge
 
 _SHAPE = attrgetter("variable", "timeline", "expired", "cadence", "context", "precedence")
 

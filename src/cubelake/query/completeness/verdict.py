@@ -14,7 +14,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.errors import Missing
-from cubelake.flow.effort import charge
 from cubelake.model.arrays import Ints
 from cubelake.model.dating import DATING_KEYS, RUN_KEYS, dating_of
 from cubelake.model.field import CELL_METHODS, SOFT_KEYS
@@ -68,6 +67,7 @@ from cubelake.query.request import Request, StepPart
 from cubelake.query.schedules.declared import SIBLING_KEYS
 from cubelake.query.schedules.rules import IRREGULAR
 from cubelake.query.selection import ALL, Axis, KeyValues
+from cubelake.scheduling.effort import charge
 
 
 @dataclass(slots=True)

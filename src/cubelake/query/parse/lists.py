@@ -8,7 +8,6 @@ from functools import lru_cache
 from itertools import islice
 from typing import Any
 
-from cubelake.flow.effort import charge
 from cubelake.model.calendars import GREGORIAN, Calendar
 from cubelake.query.limits import A_VALUE, MAX_PERIODS, MAX_SPANS, MAX_VALUES, check_limit
 from cubelake.query.parse.native import plain_value
@@ -29,6 +28,7 @@ from cubelake.query.parse.spelling import (
     refuse_capital_m,
 )
 from cubelake.query.selection import ALL, Axis, KeyValues, joined_spans
+from cubelake.scheduling.effort import charge
 
 # Numbered one by one, so a range without `by` names each number, stored or not.
 COUNTED_KEYS = ("number", "realization", "generation", "param", "expver", "fcmonth")

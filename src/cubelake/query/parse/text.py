@@ -6,9 +6,9 @@ from collections import Counter
 from typing import Any, TypeVar
 
 from cubelake.errors import BadRequest
-from cubelake.flow.effort import charge
 from cubelake.query.limits import A_VALUE, MAX_KEYS, MAX_TEXT, MAX_VALUES, MAX_YAML, check_limit
 from cubelake.query.parse.spelling import shorten
+from cubelake.scheduling.effort import charge
 
 T = TypeVar("T")
 Pairs = list[tuple[str, Any]]

@@ -4,12 +4,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cubelake.flow.effort import charge
 from cubelake.model.arrays import Flags, Ints, distinct
 from cubelake.model.calendars import add_months, first_days, months_of
 from cubelake.model.moments import DAY, Moments, duration_text
 from cubelake.query.limits import A_MOMENT, MAX_MOMENTS, check_limit
 from cubelake.query.selection import Axis
+from cubelake.scheduling.effort import charge
 
 IRREGULAR = "irregular"
 

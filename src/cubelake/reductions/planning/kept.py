@@ -6,7 +6,6 @@ import threading
 import msgspec
 from cachetools import LRUCache, cached
 
-from cubelake.flow.effort import Size
 from cubelake.model.reduction import Reduction
 from cubelake.protocol.answer import (
     Basis,
@@ -14,6 +13,7 @@ from cubelake.protocol.answer import (
 )
 from cubelake.query.completeness.runs import untold
 from cubelake.reductions.planning.flows import ReductionPlan, make_plan
+from cubelake.scheduling.effort import Size
 
 KEPT_FIELDS = 500_000  # Each takes about 150 bytes.
 LARGE_PLAN = 1_000_000  # fields, counted once for each window

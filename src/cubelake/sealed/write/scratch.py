@@ -10,13 +10,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cubelake.flow.disk_queue import read_in_turns, write_in_turns
 from cubelake.host import buffers
 from cubelake.host.buffers import PAGE, take_pages, to_next_page
 from cubelake.kernel.layers import block_checksums
 from cubelake.kernel.sheets import SLACK, address_of, new_workspace, read_ranges
 from cubelake.model.arrays import Buffer, Ints, aranges
 from cubelake.runtime import runtime
+from cubelake.scheduling.disk_queue import read_in_turns, write_in_turns
 from cubelake.sealed.errors import BadScratch
 
 LEAST_DIRECT = 1 << 18  # bytes that are worth a transfer past the page cache

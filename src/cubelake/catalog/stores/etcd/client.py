@@ -15,7 +15,7 @@ from cubelake.catalog.stores.base import StoreSilent
 from cubelake.catalog.stores.etcd.wire import ErrorReply, EtcdReply, Header, Json, TokenReply
 from cubelake.config import LakeConfig
 from cubelake.errors import Unavailable
-from cubelake.flow.hedging import Hedging, first_of
+from cubelake.scheduling.hedging import Hedging, first_of
 from cubelake.transport.connection import is_worn
 
 R = TypeVar("R", bound=EtcdReply)

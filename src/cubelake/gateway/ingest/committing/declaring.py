@@ -9,7 +9,6 @@ import numpy as np
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import AddFacts
 from cubelake.catalog.view import View
-from cubelake.flow.tasks import answers_from
 from cubelake.gateway.ingest.committing.owners import Owners
 from cubelake.gateway.ingest.fields import Terms, UploadedField
 from cubelake.gateway.runs.calls import Run, Span
@@ -30,6 +29,7 @@ from cubelake.query.selection import KeyValues
 from cubelake.runs import schedules
 from cubelake.runs.orders import code_of
 from cubelake.runs.record import RunName, RunRecord
+from cubelake.scheduling.tasks import answers_from
 
 _FAR = 2**52  # seconds, beyond the dates of every calendar
 

@@ -11,7 +11,6 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Close, Open
 from cubelake.config import Settings
 from cubelake.errors import StorageFull, Unavailable
-from cubelake.flow.tasks import note_seen
 from cubelake.gateway.ingest.placing.lanes import Lane, Lanes, past_of
 from cubelake.gateway.ingest.placing.placement import choose_nodes
 from cubelake.membership.gateways import Gateways
@@ -22,6 +21,7 @@ from cubelake.placement.depth import is_whole_layers, room_for_a_layer, shared_l
 from cubelake.placement.replica_sets import Predecessor
 from cubelake.placement.sealed import site_code
 from cubelake.runtime import runtime
+from cubelake.scheduling.tasks import note_seen
 from cubelake.spreading import Breadth
 
 VOLUME_STEPS = 4096

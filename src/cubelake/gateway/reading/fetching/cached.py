@@ -11,12 +11,12 @@ import numpy as np
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.errors import Unavailable
-from cubelake.flow.tasks import all_of, answers_from
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Ints
 from cubelake.model.slices import VOLUME, Address, FieldList, expand, gather, rows_of, spans_of
 from cubelake.node.calls import ListCached, ReadCached, Tile, Tiles, digest_volumes
+from cubelake.scheduling.tasks import all_of, answers_from
 from cubelake.transport import Reply
 
 LIST_WAIT = 2.0

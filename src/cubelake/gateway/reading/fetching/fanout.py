@@ -8,8 +8,6 @@ import numpy as np
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.errors import PeerBug, Unavailable
-from cubelake.flow.hedging import Attempt, Hedging, first_of
-from cubelake.flow.tasks import all_of, until_all_end
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.metrics import Metrics
 from cubelake.gateway.reading.fetching.routing import route, share_among_copies
@@ -21,6 +19,8 @@ from cubelake.model.slices import POSITION, ROW, SLOT_POSITIONS, VOLUME, table_o
 from cubelake.node.calls import Read, Tiles
 from cubelake.query.completeness.gaps import LOST, UNREACHABLE
 from cubelake.runtime import runtime
+from cubelake.scheduling.hedging import Attempt, Hedging, first_of
+from cubelake.scheduling.tasks import all_of, until_all_end
 from cubelake.transport import Reply
 
 NEVER = 86400.0  # seconds

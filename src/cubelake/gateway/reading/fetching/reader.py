@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.errors import Overloaded
-from cubelake.flow.admission import Ticket, on_reaching_machines
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.metrics import Metrics
 from cubelake.gateway.reading.fetching.cached import CachedReads
@@ -18,6 +17,7 @@ from cubelake.model.arrays import Ints
 from cubelake.model.slices import COUNT, Address, cut, rows_of, slices_at
 from cubelake.node.calls import Read
 from cubelake.query.completeness.gaps import LOST
+from cubelake.scheduling.admission import Ticket, on_reaching_machines
 
 DIGEST_BYTES = 16
 CHECKED_BYTES = 64 << 20  # of messages, in one read

@@ -11,13 +11,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake import kernel
-from cubelake.flow.tasks import all_of
 from cubelake.gateway.locator import Located, Locator
 from cubelake.gateway.reading.fetching.fanout import Fanout, Fetched
 from cubelake.kernel.slices import deal
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.slices import table_of
 from cubelake.node.calls import Read, Tile, Tiles
+from cubelake.scheduling.tasks import all_of
 from cubelake.sealed.head import WHOLE_GRID
 from cubelake.transport import Reply
 

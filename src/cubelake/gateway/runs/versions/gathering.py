@@ -8,8 +8,6 @@ from typing import TypeVar
 from cubelake.catalog.records import Correction, NoteRivals
 from cubelake.catalog.runs.apply_orders import record_for
 from cubelake.errors import BadRequest, Unavailable
-from cubelake.flow.compute_pool import Workshop
-from cubelake.flow.tasks import all_of, answers_from
 from cubelake.gateway.federation.routes import Routes
 from cubelake.gateway.runs.amending import Target, check_names_agree, check_one_is_meant
 from cubelake.gateway.runs.calls import StepQuery
@@ -26,6 +24,8 @@ from cubelake.gateway.runs.versions.calls import (
 from cubelake.gateway.runs.versions.table import Copy, Row, live, rows_of
 from cubelake.model.field import GridSpec, Variable
 from cubelake.runs.record import RunName, Versions
+from cubelake.scheduling.compute_pool import Workshop
+from cubelake.scheduling.tasks import all_of, answers_from
 from cubelake.transport import Call
 
 R = TypeVar("R")

@@ -12,7 +12,6 @@ from operator import attrgetter
 from cubelake.catalog.records import Correction, Keep, NoteSameBytes, Release
 from cubelake.catalog.runs import same_bytes
 from cubelake.errors import BadRequest, Conflict, Forbidden, NotFound, Unavailable
-from cubelake.flow.tasks import all_of, answers_from
 from cubelake.gateway.replication.grid_files import DigestGridFile
 from cubelake.gateway.runs.access import require_owner
 from cubelake.gateway.runs.amending import Target, described
@@ -26,6 +25,7 @@ from cubelake.gateway.runs.versions.table import Copy, Row, live
 from cubelake.membership.nodes import Nodes
 from cubelake.protocol.api import Released
 from cubelake.runtime import runtime
+from cubelake.scheduling.tasks import all_of, answers_from
 from cubelake.security.tokens import Identity
 
 TRIES = 8

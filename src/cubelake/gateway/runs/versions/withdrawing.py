@@ -15,8 +15,6 @@ from cubelake.catalog.records import AddFacts
 from cubelake.catalog.runs.elsewhere import LONGEST_TURN
 from cubelake.config import Settings
 from cubelake.errors import BadRequest, Forbidden, NotFound, Unavailable
-from cubelake.flow.compute_pool import Workshop
-from cubelake.flow.tasks import all_of
 from cubelake.gateway.runs.access import require_owner
 from cubelake.gateway.runs.amending import Target, described
 from cubelake.gateway.runs.calls import Run, Span, Survey
@@ -37,6 +35,8 @@ from cubelake.runs.attempts import claims_in
 from cubelake.runs.orders import Fields, Order
 from cubelake.runs.record import RunName, RunRecord
 from cubelake.runtime import runtime
+from cubelake.scheduling.compute_pool import Workshop
+from cubelake.scheduling.tasks import all_of
 from cubelake.security.tokens import Identity
 
 LONGEST_REASON = 500

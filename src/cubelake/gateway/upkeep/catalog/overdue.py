@@ -2,10 +2,10 @@
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import FindOverdue
-from cubelake.flow.tasks import answers_from
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.node.calls import Contents, Inventory
+from cubelake.scheduling.tasks import answers_from
 
 CALL_WAIT = 10.0
 

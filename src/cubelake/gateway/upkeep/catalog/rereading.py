@@ -16,7 +16,6 @@ from cubelake.catalog.records import Define, Relabel, Relabelling
 from cubelake.catalog.rules.relabelling import Fields, fields_of
 from cubelake.catalog.state.stream import Stream
 from cubelake.errors import BadGrib
-from cubelake.flow.threads import Threads
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.grib.naming.revision import revised
 from cubelake.membership.gateways import Gateways
@@ -24,6 +23,7 @@ from cubelake.model.field import GridSpec, Variable
 from cubelake.model.slices import Address, rows_of, slices_at
 from cubelake.node.calls import Read
 from cubelake.query.completeness.gaps import LOST
+from cubelake.scheduling.threads import Threads
 
 FIELDS_A_READ = 512
 FIELDS_AN_ENTRY = 20_000  # and then the rest of that variable's

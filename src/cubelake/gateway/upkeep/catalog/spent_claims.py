@@ -3,7 +3,6 @@
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import AddFacts
 from cubelake.catalog.view import View
-from cubelake.flow.tasks import all_of
 from cubelake.gateway.federation.asking import Asker
 from cubelake.host.process import Pacer
 from cubelake.membership.gateways import Gateways
@@ -11,6 +10,7 @@ from cubelake.membership.nodes import Nodes
 from cubelake.runs import spent
 from cubelake.runs.record import RunName
 from cubelake.runs.spent import Remembered
+from cubelake.scheduling.tasks import all_of
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 

@@ -3,9 +3,9 @@
 from collections.abc import Iterable
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.flow.tasks import answers_from
 from cubelake.membership.nodes import Nodes
 from cubelake.node.calls import InspectShard, ShardReport
+from cubelake.scheduling.tasks import answers_from
 
 CALL_WAIT = 60.0
 

@@ -3,10 +3,10 @@
 import asyncio
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.flow.tasks import answers_from
 from cubelake.gateway.federation.routes import Routes
 from cubelake.membership.gateways import Gateways
 from cubelake.protocol.status import SealProgress
+from cubelake.scheduling.tasks import answers_from
 from cubelake.transport import Call
 
 CALL_WAIT = 10.0

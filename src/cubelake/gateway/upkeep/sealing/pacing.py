@@ -7,7 +7,7 @@ every disk's time for a while, and then none for long. See journal/pacing-upkeep
 import math
 from collections.abc import Mapping
 
-from cubelake.flow.decay import Decaying
+from cubelake.scheduling.decay import Decaying
 
 HEADROOM = 1.5  # times the rate of ingest, so that a backlog shrinks
 LEAST_SHARE = 1 / 40  # of what the site's disks can move, however little is ingested

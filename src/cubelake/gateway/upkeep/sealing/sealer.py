@@ -14,7 +14,6 @@ from collections.abc import Iterator
 from cubelake.catalog.log.replica import Replica
 from cubelake.config import Settings
 from cubelake.errors import CubelakeError
-from cubelake.flow.disk_queue import BYTES_A_READ
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.scheduler import Scheduler
@@ -33,6 +32,7 @@ from cubelake.model.slices import COUNT
 from cubelake.node.calls import NOT_WHOLE_LAYERS
 from cubelake.protocol.status import SealProgress
 from cubelake.runtime import runtime
+from cubelake.scheduling.disk_queue import BYTES_A_READ
 
 log = logging.getLogger(__name__)
 VOLUMES_A_LOOK = 1024

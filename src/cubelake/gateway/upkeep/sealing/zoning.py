@@ -10,12 +10,12 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import NoteZones
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
-from cubelake.flow.tasks import all_of, answers_from
 from cubelake.gateway.locator import Locator
 from cubelake.host.process import Pacer
 from cubelake.membership.nodes import Nodes
 from cubelake.node.calls import FitApron, Zones
 from cubelake.runtime import runtime
+from cubelake.scheduling.tasks import all_of, answers_from
 
 CALL_WAIT = 20.0
 STRIPES_AN_ENTRY, STRIPES_AT_ONCE = 64, 8

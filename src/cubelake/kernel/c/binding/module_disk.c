@@ -6,7 +6,7 @@
 #include "common/direct.h"
 #include "common/lost_pages.h"
 
-static PyObject *turn_taker; /* of flow/disk_queue.py */
+static PyObject *turn_taker; /* of scheduling/disk_queue.py */
 
 /* After an error the read goes ahead with no turn. */
 static void *take(size_t *reads, uint64_t bytes, bool *is_slow) {

@@ -17,7 +17,7 @@
 #define MOST_READS 256 /* of a turn */
 #define MOST_DISKS 256
 #define LONGEST_JOINED (1 << 20)
-#define TRANSFER_BYTES (4 << 20) /* as in flow/disk_queue.py */
+#define TRANSFER_BYTES (4 << 20) /* as in scheduling/disk_queue.py */
 
 DiskTurns disk_turns;
 _Thread_local double *out_of_turn;

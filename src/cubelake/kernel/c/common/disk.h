@@ -1,4 +1,4 @@
-/* Reading files. Whatever would wait for a disk first takes a turn: see flow/disk_queue.py. */
+/* Reading files. Whatever would wait for a disk first takes a turn: see scheduling/disk_queue.py. */
 #pragma once
 
 #include "machine.h"

@@ -14,8 +14,8 @@ from typing import NamedTuple
 
 import xxhash
 
-from cubelake.flow.decay import Decaying
 from cubelake.runtime import runtime
+from cubelake.scheduling.decay import Decaying
 
 BURST = 0.75  # seconds for which a queue may be full before it refuses anything
 FIRST_LARGE, FIRST_POINT = 0.7, 1.0  # how full it must be to refuse any large answer, or any point

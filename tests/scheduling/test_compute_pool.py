@@ -5,9 +5,9 @@ import threading
 import pytest
 
 from cubelake.errors import Outgrown, TooLarge
-from cubelake.flow.compute_pool import Workshop, analyst
-from cubelake.flow.effort import ALLOWANCE, charge, within
-from cubelake.flow.turnstile import Turnstile
+from cubelake.scheduling.compute_pool import Workshop, analyst
+from cubelake.scheduling.effort import ALLOWANCE, charge, within
+from cubelake.scheduling.turnstile import Turnstile
 
 
 def where(effort):

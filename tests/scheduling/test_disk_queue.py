@@ -5,7 +5,8 @@ import itertools
 import pytest
 
 from checks.simulation.machine.scheduler import Process, Thread, current, world
-from cubelake.flow.disk_queue import (
+from cubelake.gateway.reading.fetching.sending import FIRST_LOOK
+from cubelake.scheduling.disk_queue import (
     INGEST,
     LAPSE,
     OWED_SHARE,
@@ -15,8 +16,7 @@ from cubelake.flow.disk_queue import (
     disk_user,
     take_turn,
 )
-from cubelake.gateway.reading.fetching.sending import FIRST_LOOK
-from tests.flow.spindles import HeldDisk, Spindles
+from tests.scheduling.spindles import HeldDisk, Spindles
 
 
 @pytest.mark.parametrize("count", [1, 12])

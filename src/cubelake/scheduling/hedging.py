@@ -7,7 +7,7 @@ from typing import Any, Generic, TypeVar
 import msgspec
 
 from cubelake.errors import PeerBug, Unavailable
-from cubelake.flow.tasks import abandon
+from cubelake.scheduling.tasks import abandon
 
 T = TypeVar("T")
 Attempt = Callable[[], Awaitable[T]]

@@ -11,9 +11,9 @@ from collections.abc import Callable
 from contextvars import ContextVar
 from typing import NamedTuple
 
-from cubelake.flow.decay import Decaying
-from cubelake.flow.spent import spending
 from cubelake.runtime import runtime
+from cubelake.scheduling.decay import Decaying
+from cubelake.scheduling.spent import spending
 
 # Work is counted in reads. A hard disk moves this many bytes in the time that it takes for one.
 BYTES_A_READ = 4e6 / 3

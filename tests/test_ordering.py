@@ -2,7 +2,7 @@
 
 from types import SimpleNamespace
 
-from tests import choosing, scheduling
+from tests import choosing, ordering
 
 
 def item(name, scope="function"):
@@ -13,7 +13,7 @@ def item(name, scope="function"):
 def test_only_a_long_file_is_split_and_those_that_share_a_lake_stay_together():
     items = [item("short.py::a"), item("short.py::b"), item("new.py::a"), item("long.py::a")]
     items += [item("long.py::b", "module"), item("long.py::c"), item("long.py::d", "module")]
-    units = scheduling.units_of(items, {"short.py": 5, "long.py": 260, "long.py::c": 200})
+    units = ordering.units_of(items, {"short.py": 5, "long.py": 260, "long.py::c": 200})
     assert [[one.nodeid for one in unit.items] for unit in units] == [
         ["long.py::c"],
         ["new.py::a"],
@@ -27,7 +27,7 @@ def test_a_change_brings_its_own_test_files_and_those_with_its_words():
     files = [
         str(path.relative_to(choosing.ROOT)) for path in choosing.ROOT.glob("tests/*/test_*.py")
     ]
-    units = [scheduling.Unit(file, file, 1, [file]) for file in sorted(files)]
+    units = [ordering.Unit(file, file, 1, [file]) for file in sorted(files)]
     source, edited = "src/cubelake/gateway/reading/planning/chains.py", "tests/cf/test_times.py"
     changes = {source: (choosing.ROOT / source).read_text(), edited: ""}
     chosen = {unit.file for unit in choosing.choose(units, changes)}

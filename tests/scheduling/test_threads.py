@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from cubelake.flow.threads import Threads
+from cubelake.scheduling.threads import Threads
 
 
 def test_work_that_raises_stop_iteration_fails_and_gives_back_its_place():

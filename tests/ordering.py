@@ -2,7 +2,7 @@
 
 To record those times again:
 
-    scripts/test --junitxml report.xml && python -m tests.scheduling report.xml
+    scripts/test --junitxml report.xml && python -m tests.ordering report.xml
 """
 
 import sys

@@ -3,8 +3,8 @@
 import random
 
 from checks.simulation.machine.scheduler import Process, Thread, current, wait_until, wake, world
-from cubelake.flow.disk_queue import DiskQueue, DiskUser, disk_user, take_turn
 from cubelake.runtime.system import Runtime, _current
+from cubelake.scheduling.disk_queue import DiskQueue, DiskUser, disk_user, take_turn
 
 CHUNK = 64 << 10
 

@@ -5,8 +5,8 @@ import contextlib
 import math
 from collections.abc import Iterator
 
-from cubelake.flow.disk_queue import BYTES_A_READ, SLOW_READ, disk_user
 from cubelake.runtime import runtime
+from cubelake.scheduling.disk_queue import BYTES_A_READ, SLOW_READ, disk_user
 
 LEAST_RATE = 25e6  # bytes a second that background work always gets
 LONGEST_WAIT = 5.0

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from cubelake.flow.rounds import Rounds
+from cubelake.scheduling.rounds import Rounds
 
 
 def test_a_crowd_shares_a_round_but_none_that_began_before_it_asked():

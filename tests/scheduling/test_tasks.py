@@ -6,8 +6,8 @@ import weakref
 import pytest
 
 from cubelake.errors import Conflict, Unavailable
-from cubelake.flow.hedging import Hedging, first_of
-from cubelake.flow.tasks import all_of, answers_from
+from cubelake.scheduling.hedging import Hedging, first_of
+from cubelake.scheduling.tasks import all_of, answers_from
 
 
 async def ask(name):

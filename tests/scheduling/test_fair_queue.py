@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from cubelake.flow.fair_queue import FairQueue
+from cubelake.scheduling.fair_queue import FairQueue
 
 
 def order_of(turns):

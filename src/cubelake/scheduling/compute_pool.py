@@ -14,11 +14,11 @@ from contextvars import ContextVar
 from typing import Any, NamedTuple, TypeVar
 
 from cubelake.errors import Outgrown, TooLarge, Unavailable
-from cubelake.flow.effort import ALLOWANCE, Size, within
-from cubelake.flow.fair_queue import FairQueue
-from cubelake.flow.tasks import abandon
-from cubelake.flow.threads import Threads
 from cubelake.host.pool import ChildEnded, Function, Invocation, ProcessPool, end_after_this_call
+from cubelake.scheduling.effort import ALLOWANCE, Size, within
+from cubelake.scheduling.fair_queue import FairQueue
+from cubelake.scheduling.tasks import abandon
+from cubelake.scheduling.threads import Threads
 
 T = TypeVar("T")
 analyst = ContextVar("analyst", default="")  # to whom the current task's work is charged

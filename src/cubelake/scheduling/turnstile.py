@@ -2,7 +2,7 @@
 
 import asyncio
 
-from cubelake.flow.fair_queue import FairQueue
+from cubelake.scheduling.fair_queue import FairQueue
 
 LONGEST_REST = 1.0  # A longer turn is likely one in which the process was paused.
 

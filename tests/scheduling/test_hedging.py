@@ -5,7 +5,7 @@ import weakref
 import pytest
 
 from cubelake.errors import BadRequest, PeerBug, Unavailable
-from cubelake.flow.hedging import HedgeBudget, Hedging, Progress, first_of
+from cubelake.scheduling.hedging import HedgeBudget, Hedging, Progress, first_of
 
 SOON, NEVER = Hedging(0.001), Hedging(3600)
 

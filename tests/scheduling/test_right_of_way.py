@@ -3,9 +3,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from cubelake.flow import right_of_way
-from cubelake.flow.disk_queue import UPKEEP, DiskUser, disk_user
-from cubelake.flow.right_of_way import RightOfWay
+from cubelake.scheduling import right_of_way
+from cubelake.scheduling.disk_queue import UPKEEP, DiskUser, disk_user
+from cubelake.scheduling.right_of_way import RightOfWay
 
 
 def test_background_work_waits_for_readers_but_is_never_starved(monkeypatch):
