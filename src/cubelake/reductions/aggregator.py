@@ -100,9 +100,10 @@ class Aggregator:
     def fold(self, rows: States, starts: Ints, factors: Factors, more: Limits = ()) -> States:
         """A state for the rows from each of `starts` up to the next. NaN spreads."""
         values, limits = rows[VALUES][0], [*self.stage.thresholds, *more]
-        sums = self._one_sum(rows, np.arange(len(values)), starts, factors, rounded=False)
+        name, takes = self.stage.statistics[0], np.arange(len(values))
+        sums = self._one_sum(name, rows, takes, starts, factors, rounded=False)
         if sums is not None:
-            return {self.stage.statistics[0]: sums if sums[1].any() else sums[:1]}
+            return {name: sums if sums[1].any() else sums[:1]}
         others = self.ingredients - {"squares", *SPELLS}
         single = {name: self._alone(name, values, factors, limits) for name in others}
         if COVER in rows:
@@ -149,16 +150,27 @@ class Aggregator:
 
     def sum_in_place(self, rows: States, takes: Ints, starts: Ints, factors: Factors) -> States:
         """As `compute` of the rows that `takes` names, without copying them. Empty if it cannot."""
-        sums = self._one_sum(rows, takes, starts, factors, rounded=True)
+        is_mean = self.stage.statistics == ("mean",) and not (self.direction or WEIGHTS in factors)
+        name = "sum" if is_mean else self.stage.statistics[0]
+        sums = self._one_sum(name, rows, takes, starts, factors, rounded=True)
         if sums is None:
             return {}
-        return {VALUES: np.maximum(sums, 0, out=sums) if self.stage.from_zero else sums}
+        if is_mean:
+            sums /= lengths_from(starts, len(takes))[:, None, None]
+        return self._rows([sums[0]], None)
 
     def _one_sum(
-        self, rows: States, takes: Ints, starts: Ints, factors: Factors, *, rounded: bool
+        self,
+        name: str,
+        rows: States,
+        takes: Ints,
+        starts: Ints,
+        factors: Factors,
+        *,
+        rounded: bool,
     ) -> Floats | None:
         """The kernel's short cut, for a stage that is only a sum, a total or an excess."""
-        (name, *others), stage, values = self.stage.statistics, self.stage, rows[VALUES][0]
+        others, stage, values = self.stage.statistics[1:], self.stage, rows[VALUES][0]
         is_plain = not (others or self.keeps_inputs) and len(rows) == values.shape[1] == 1
         if name not in _FACTOR_IN_SUM or stage.over != "time" or not is_plain:
             return None

@@ -26,7 +26,8 @@ from cubelake.reductions.area import entries_of, fold_cells
 
 RUN_STEPS = 256  # Sealed fields are read for about this many steps at a time.
 DEEP_RUN_STEPS = 1024  # Where no area joins the cells, a deep stripe's chunks are read whole.
-COPIED_VALUES = 1 << 20  # at once, where a value is copied for each window that holds it
+COPIED_VALUES = 1 << 20  # at once, where a value is copied for each group that holds it
+DONE = "done"  # of an input that waits: 1 if the window that it begins has been finished
 
 Columns = tuple[int, int]  # [start, stop) of the cells that are read, or of the regions
 
@@ -36,6 +37,7 @@ class GroupedStage:
     """A stage, and which of its inputs form groups. Inputs and groups are numbered from 0.
 
     It may be a window on the whole. A stage over an area makes a group of each input's cells.
+    A running window begins at each of `starts` but the last, and overlaps the next.
     With the factor RESULT, a group gives several rows, and no step can follow it.
     """
 
@@ -46,7 +48,7 @@ class GroupedStage:
     first_input: int = 0  # the one that `factors` begin with
 
     def groups_of(self, inputs: Ints) -> Ints:
-        """Of ascending inputs."""
+        """Of ascending inputs. Of several windows, it is the last."""
         if self.stage.over == "area" or not len(inputs):
             return inputs
         first, stop = self.starts.searchsorted(inputs[[0, -1]], "right").tolist()
@@ -54,6 +56,25 @@ class GroupedStage:
             return self.starts.searchsorted(inputs, "right") + (self.first_group - 1)
         counts = lengths_from(inputs.searchsorted(self.starts[first - 1 : stop]), len(inputs))
         return np.arange(first - 1 + self.first_group, stop + self.first_group).repeat(counts)
+
+    def windows_holding(self, inputs: Ints) -> Ints:
+        """How many each of the ascending inputs is in."""
+        starts, earlier = self.starts[:-1], inputs - self.stage.window
+        return starts.searchsorted(inputs, "right") - starts.searchsorted(earlier, "right")
+
+    def windows_among(self, inputs: Ints) -> tuple[Ints, Ints]:
+        """The places at which the ascending inputs have a whole window, and its number."""
+        last, groups = self.stage.window - 1, self.groups_of(inputs)
+        begins = (self.starts[groups - self.first_group] == inputs)[: max(len(inputs) - last, 0)]
+        at = np.flatnonzero(begins & (inputs[last:] - inputs[: len(begins)] == last))
+        return at, groups[at]
+
+    def windows_finished(self, places: Ints, count: int) -> Ints:
+        """For each of so many inputs, how many of the whole windows at these places it is in."""
+        turns = np.zeros(count + 1, np.int64)
+        turns[places] = 1
+        turns[places + self.stage.window] -= 1
+        return turns[:-1].cumsum()
 
     def factors_of(self, inputs: Ints) -> Factors:
         return {name: own[inputs - self.first_input] for name, own in self.factors.items()}
@@ -82,7 +103,7 @@ class Partial(NamedTuple):
     level: int  # the step
     columns: Columns
     firsts: Ints  # each state's first input
-    counts: Ints  # its inputs; over an area, its cells
+    counts: Ints  # its inputs; over an area, its cells; for windows, those that still need it
     states: States
 
     def take(self, which: Ints | Flags) -> "Partial":
@@ -133,21 +154,17 @@ class Cascade:
 
     def feed_shared(self, inputs: Ints, takes: Ints, columns: Columns, rows: States) -> None:
         """As `feed`, where a row may be several inputs. `takes` has each ascending one's row."""
-        step, aggregator = self._steps[0], self._aggregators[0]
-        ones = np.ones_like(inputs)
-        if step.stage.window and (whole := self._are_whole(step, inputs, ones)).any():
-            starts = changes(groups := step.groups_of(inputs[whole]))
-            factors = step.factors_of(inputs[whole])
-            if results := aggregator.sum_in_place(rows, takes[whole], starts, factors):
-                self.feed(groups[starts], columns, results, level=1)
-                inputs, takes = inputs[~whole], takes[~whole]
+        if self._steps[0].stage.window:
+            owed = self._steps[0].windows_holding(inputs)
+            return self.add(self._slid(Partial(0, columns, inputs, owed, rows), takes))
         most = max(1, COPIED_VALUES // (columns[1] - columns[0]))
         for part in (slice(first, first + most) for first in range(0, len(inputs), most)):
             self.feed(inputs[part], columns, {n: own[:, takes[part]] for n, own in rows.items()})
 
     def add(self, partial: Partial) -> None:
-        self._waiting[partial.level].append(partial)
-        self.unsettled += sum(own.size for own in partial.states.values())
+        if len(partial.firsts):
+            self._waiting[partial.level].append(partial)
+            self.unsettled += sum(own.size for own in partial.states.values())
 
     def settle(self) -> None:
         """Merges what can be, and passes each whole group's result to the next step."""
@@ -172,6 +189,9 @@ class Cascade:
         if rows.level == len(self._steps):
             return rows
         step, aggregator = self._steps[rows.level], self._aggregators[rows.level]
+        if step.stage.window:
+            rows = _in_order([rows])
+            return self._slid(rows._replace(counts=step.windows_holding(rows.firsts)))
         if aggregator.keeps_inputs:
             return rows
         if step.stage.over == "area":
@@ -181,6 +201,40 @@ class Cascade:
         states = aggregator.fold(rows.states, starts, step.factors_of(rows.firsts))
         counts = lengths_from(starts, len(rows.firsts))
         return Partial(rows.level, rows.columns, rows.firsts[starts], counts, states)
+
+    def _slid(self, held: Partial, takes: Ints | None = None) -> Partial:
+        """Passes on the results of the whole windows. Returns the inputs that others still need.
+
+        An input is in one place at a time, so only one holder finishes a window. `takes` has each
+        input's row of the states, if those are not its own.
+        """
+        step, aggregator = self._steps[held.level], self._aggregators[held.level]
+        size, count, rows = step.stage.window, len(held.firsts), dict(held.states)
+        takes = np.arange(count) if takes is None else takes
+        done = np.zeros(count, bool) | rows.pop(DONE, np.zeros(1)).ravel().astype(bool)
+        at, windows = step.windows_among(held.firsts)
+        at, windows = at[~done[at]], windows[~done[at]]
+        most = max(1, COPIED_VALUES // size // rows[VALUES][0, 0].size)
+        for part in (slice(first, first + most) for first in range(0, len(at), most)):
+            places = (at[part, None] + np.arange(size)).ravel()
+            own = takes[places]
+            starts = np.arange(0, len(places), size)
+            factors = step.factors_of(held.firsts[places]) if step.factors else {}
+            with np.errstate(all="ignore"):
+                results = aggregator.sum_in_place(rows, own, starts, factors) or aggregator.compute(
+                    {name: states[:, own] for name, states in rows.items()}, starts, factors
+                )
+                ones = np.ones_like(starts)
+                self.add(
+                    self._folded(
+                        Partial(held.level + 1, held.columns, windows[part], ones, results)
+                    )
+                )
+        done[at], owed = True, held.counts - step.windows_finished(at, count)
+        left = np.flatnonzero(owed)
+        states = {name: own[:, takes[left]] for name, own in rows.items()}
+        states[DONE] = done[left].astype(np.float64).reshape(1, -1, 1, 1)
+        return Partial(held.level, held.columns, held.firsts[left], owed[left], states)
 
     def _fold_cells(self, rows: Partial) -> Partial:
         assert self.ground
@@ -203,6 +257,8 @@ class Cascade:
 
     def _settle(self, level: int, waiting: list[Partial]) -> None:
         step, aggregator = self._steps[level], self._aggregators[level]
+        if step.stage.window:
+            return self.add(self._slid(_in_order(waiting)))
         if aggregator.keeps_inputs:
             firsts = np.sort(np.concatenate([each.firsts for each in waiting]))
             if not self._are_whole(step, firsts, np.ones_like(firsts)).any():

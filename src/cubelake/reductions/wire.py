@@ -19,6 +19,10 @@ def job_for(program: Program, rows: Ints, inputs: Ints, columns: Columns) -> Job
     steps, ends = [], np.array([inputs.min(), inputs.max()])
     for step in program.steps:
         (first, last), ends = ends.tolist(), step.groups_of(ends)
+        ends = ends - [
+            min(ends[0], max(step.stage.window - 1, 0)),
+            0,
+        ]  # Earlier windows hold it too.
         factors = {name: own[first : last + 1].tobytes() for name, own in step.factors.items()}
         starts = step.starts[ends[0] : ends[1] + 2].tobytes()
         steps.append(JobStep(step.stage, starts, factors, int(ends[0]), first))

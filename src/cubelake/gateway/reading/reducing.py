@@ -87,11 +87,10 @@ class _Flow:
         return _Flow(self.grid, program, ranges, cells, self.variable, scaled(self.reads), blender)
 
     def a_value(self, way: GridRead) -> float:
-        """The seconds for one column of one input. The windows that hold a field read it once."""
+        """The seconds for one column of one input, which further windows may take too."""
         first = self.program.steps[0].stage if self.program.steps else None
-        if first and first.window:
-            return way.seconds / self.columns / first.window + seconds_a_value(first)
-        return way.seconds / self.columns
+        again = (first.window - 1) * seconds_a_value(first) if first and first.window else 0
+        return way.seconds / self.columns + again
 
     def seconds(self, way: GridRead, part: Portion) -> float:
         return self.a_value(way) * len(part.rows) * (part.columns[1] - part.columns[0])
@@ -204,7 +203,7 @@ class Reducer:
                 widest = MOST_SEALED_CELLS * read.values // max(1, way.values)
                 part = part._replace(band=min(part.band, widest))
             steps = RUN_STEPS if flow.program.ground else DEEP_RUN_STEPS
-            run = 2 * steps * math.prod(own.stage.window or 1 for own in flow.program.steps)
+            run = 2 * steps + 8 * sum(own.stage.window for own in flow.program.steps)
             pace = flow.a_value(way), most, run if read.sealed > 0.5 else 1
             return (own for one in _stretches(part, flow.program) for own in _smaller(one, *pace))
 

@@ -188,11 +188,12 @@ class _Planner:
         self._reduction, self._basis = basis.reduction, basis
         self._asked = asked = _range_asked(basis, stored)
         self._first_day = cache(lambda calendar: _first_day(basis.reduction, every, calendar))
-        self._by_period = cache(self._over_time)
         self._whole_rows = cache(lambda times: times[times.whole])
+        # None of these refers to the planner, or its arrays would wait for a full collection.
         self._baselines = cache(
-            lambda times, at: periods.baseline_means(times, self._stage(at), asked)
+            lambda times, at: periods.baseline_means(times, basis.reduction.stages[at], asked)
         )
+        self._by_period: dict[tuple[Times, int], Grouping] = {}
         self._side_by_side, self._common_length = (
             cache(members.side_by_side),
             cache(sense.common_length),
@@ -356,7 +357,9 @@ class _Planner:
         return replace(regrouped(track, grouping), per=per), grouping
 
     def _over_period(self, track: InputSeries, at: int) -> Made:
-        stage, grouping = self._stage(at), self._by_period(track.times, at)
+        if (track.times, at) not in self._by_period:
+            self._by_period[track.times, at] = self._over_time(track.times, at)
+        stage, grouping = self._stage(at), self._by_period[track.times, at]
         is_first, accrual = track.times.utc_offset is None, track.meaning.accrual
         if is_first:
             if (alike := (track.times, track.meaning)) not in self._checked:
@@ -504,7 +507,8 @@ def _level(stage: Stage, made: list[Made]) -> _Level:
     def factor(grouping: Grouping, name: str) -> Floats:
         if name in grouping.factors:
             return grouping.factors[name]
-        return np.full(len(grouping.takes), np.nan if name == GRAIN else 1.0)
+        shape = (len(grouping.takes), stage.window) if stage.window else len(grouping.takes)
+        return np.full(shape, np.nan if name == GRAIN else 1.0)
 
     factors = {name: np.concatenate([factor(own, name) for own in groupings]) for name in names}
     takes = np.concatenate([grouping.takes for grouping in groupings])
@@ -531,9 +535,10 @@ def _by_series(stage: Stage, made: list[Made], kept: list[Made]) -> _Level:
 def _numbered(levels: list[_Level], results: int) -> tuple[Ints, tuple[GroupedStage, ...]]:
     """From the last stage back, each group's inputs are given the next numbers.
 
-    A row that two groups need gets two numbers, so the groups form a forest.
+    A row that two groups need gets two numbers, so the groups form a forest. Only windows
+    share inputs, within a stretch of them.
     """
-    order, steps = np.arange(results), []
+    order, edges, steps = np.arange(results), np.arange(results), []
     for stage, takes, sizes, factors in reversed(levels):
         if len(takes) == len(sizes) and stage.over in ("area", "fields"):
             order = takes[order]
@@ -541,11 +546,17 @@ def _numbered(levels: list[_Level], results: int) -> tuple[Ints, tuple[GroupedSt
                 steps.append(GroupedStage(stage, NO_STARTS))
             continue
         if any(level.stage.window for level in levels):
-            windows.check_inputs(int(sizes[order].sum()))
+            windows.check_inputs(int(sizes[order].sum()) * (stage.window or 1))
+        if stage.window:
+            factors = {name: own[order] for name, own in factors.items()}
+            shared = windows.sharing_inputs(takes[order], factors, stage.window, edges)
+            order, starts, factors, edges = shared
+            steps.append(GroupedStage(stage, starts, factors))
+            continue
         taken = aranges((sizes.cumsum() - sizes)[order], sizes[order])
         starts = np.append(0, sizes[order].cumsum())
         steps.append(
             GroupedStage(stage, starts, {name: own[taken] for name, own in factors.items()})
         )
-        order = takes[taken]
+        order, edges = takes[taken], starts[edges]
     return order, tuple(reversed(steps))

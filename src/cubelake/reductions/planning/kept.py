@@ -27,7 +27,7 @@ def plan_reduction(basis: Basis) -> ReductionPlan:
 
 
 def planning_size(reduction: Reduction, results: list[SiteResult]) -> Size:
-    """A plan lists a field once for each window that holds it. Large ones are made in turn."""
+    """A plan may list a field once for each window that holds it. Large ones are made in turn."""
     fields = sum(sum(result.rows.values()) for result in results)
     copies = math.prod(stage.window or 1 for stage in reduction.stages)
     return "large" if copies > 1 and fields * copies > LARGE_PLAN else "small"

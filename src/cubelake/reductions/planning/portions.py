@@ -124,12 +124,19 @@ def band_of(flow: Flow, columns: int) -> int:
 def _numbers_sent(flow: Flow, inputs: Ints) -> tuple[Ints, NDArray[np.int32], Ints]:
     sent, results, between = np.zeros((2, len(inputs)), np.int32), inputs, None
     finished, columns, branches = inputs, sent[0], 1
-    places = _narrow(np.arange(len(inputs)))
+    places, may_cut = _narrow(np.arange(len(inputs))), np.ones(len(inputs), bool)
     for step in flow.program.steps:
         opens = changes(results := step.groups_of(results))
         results, between = results[opens], opens if between is None else between[opens]
+        may_cut = may_cut[opens]
         if step.stage.over == "area":
             columns = sent[1]
+        elif step.stage.window:
+            may_cut[1:] &= np.diff(step.starts[results]) >= step.stage.window
+            at, windows = step.windows_among(finished)
+            waits = step.windows_finished(at, len(finished)) < step.windows_holding(finished)
+            columns[places[waits]] += branches
+            finished, places = windows, places[at]
         elif len(finished):
             groups = step.groups_of(finished)
             first = changes(groups)
@@ -146,7 +153,11 @@ def _numbers_sent(flow: Flow, inputs: Ints) -> tuple[Ints, NDArray[np.int32], In
         branches *= len(step.stage.statistics)
     unfinished = sent.sum(axis=1)
     columns[places] += branches
-    return np.append(changes(inputs) if between is None else between, len(inputs)), sent, unfinished
+    return (
+        np.append(changes(inputs) if between is None else between[may_cut], len(inputs)),
+        sent,
+        unfinished,
+    )
 
 
 def _cuts(load: Floats, between: Ints) -> list[int]:

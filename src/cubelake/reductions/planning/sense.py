@@ -8,10 +8,11 @@ from dataclasses import replace
 import numpy as np
 
 from cubelake.errors import BadRequest
-from cubelake.model.arrays import distinct
+from cubelake.model.arrays import Ints, distinct
 from cubelake.model.measures import duration_words
 from cubelake.model.reduction import Stage
 from cubelake.reductions.planning.tracks import Grouping, InputSeries, Times
+from cubelake.reductions.planning.windows import rows_in
 
 
 def common_length(times: Times) -> str:
@@ -33,7 +34,8 @@ def comparable(
     times, cause = track.times, _spoilt(track, stages[-1])
     if not lacking:
         if cause:
-            compared = times[grouping.takes[(grouping.sizes > 1).repeat(grouping.sizes)]]
+            takes, sizes = _inputs(grouping, stages[-1])
+            compared = times[takes[(sizes > 1).repeat(sizes)]]
             if not (compared.are_instants or common_length(compared)):
                 raise BadRequest(cause)
         return grouping
@@ -42,10 +44,17 @@ def comparable(
     may_run = cause or track.meaning.statistic in ("total", "mean")
     if adds_up or not may_run or times.are_instants or common_length(times):
         return grouping
-    lengths = (times.end - times.begin)[grouping.takes]
-    longest = np.maximum.reduceat(lengths, grouping.sizes.cumsum() - grouping.sizes)
+    takes, sizes = _inputs(grouping, stages[-1])
+    lengths = (times.end - times.begin)[takes]
+    longest = np.maximum.reduceat(lengths, sizes.cumsum() - sizes)
     whole = grouping.times.whole & (longest == lengths.min())
     return grouping._replace(times=replace(grouping.times, whole=whole))
+
+
+def _inputs(grouping: Grouping, stage: Stage) -> tuple[Ints, Ints]:
+    """Its `takes` and `sizes`, with all the rows of each window."""
+    size = stage.window or 1
+    return rows_in(grouping.takes, size), grouping.sizes * size
 
 
 def _spoilt(track: InputSeries, stage: Stage) -> str | None:

@@ -1,25 +1,30 @@
-"""Groups a series' rows into running windows. A row is an input of each window that holds it."""
+"""Groups a series' rows into running windows. Windows that follow each other share their inputs."""
 
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 
 from cubelake.errors import BadRequest
-from cubelake.model.arrays import distinct
+from cubelake.model.arrays import Ints, aranges, changes, distinct
 from cubelake.model.measures import duration_words
 from cubelake.model.moments import Moments
-from cubelake.model.reduction import Stage
+from cubelake.model.reduction import SPELLS, Stage, weighs_by_length
 from cubelake.query.limits import MAX_WINDOW_INPUTS, check_limit
-from cubelake.reductions.planning.lengths import factors_for, following
+from cubelake.reductions.aggregator import Factors
+from cubelake.reductions.planning.lengths import BY_LENGTH, factors_for, following
 from cubelake.reductions.planning.periods import OTHER_GRID, judged
 from cubelake.reductions.planning.tracks import Grouping, Times
 from cubelake.reductions.planning.wholeness import Range
+
+SHARING = 16  # window lengths, after which the work may be divided and inputs are taken anew
 
 
 def by_window(times: Times, stage: Stage, asked: Range, *, is_last: bool) -> Grouping:
     """A window takes the place of its last or middle step, so later stages see the same rhythm.
 
     `is_last` says that no stage over time follows. Its rows then have the windows' own bounds.
+    The grouping takes only the first row of each window. Its factors are [window, step].
     """
     size = stage.window
     lengths = judged(times, stage, asked).lengths
@@ -37,14 +42,14 @@ def by_window(times: Times, stage: Stage, asked: Range, *, is_last: bool) -> Gro
     if not len(first):
         raise BadRequest(f"reduce: a series has no {size} successive steps to fill a window")
     check_inputs(len(first) * size)
-    takes, sizes = (first[:, None] + np.arange(size)).ravel(), np.full(len(first), size)
+    sizes, short = np.full(len(first), size), np.append(0, (~times.whole).cumsum())
     before = size // 2 if stage.centred else size - 1
     after = f" and the {size - 1 - before} after" * stage.centred
     cause = (
         f"a step's window needs the {before} steps before it{after}: ask for those dates too,"
         " or for `whole_only`"
     )
-    whole = times.whole[takes].reshape(-1, size).all(axis=1)
+    whole = short[first + size] == short[first]
     made = replace(
         times[first + before],
         steps=sizes,
@@ -61,8 +66,43 @@ def by_window(times: Times, stage: Stage, asked: Range, *, is_last: bool) -> Gro
         made = replace(made, cause=times.cause or cause)
     if times.changes_grid:  # The windows that hold both grids are missing.
         made = replace(made, whole=np.zeros_like(whole), cause=OTHER_GRID)
-    factors = factors_for(stage, local.begin, lengths, follows, takes, sizes)
-    return Grouping(made, takes, sizes, factors)
+    stage = msgspec.structs.replace(stage, statistics=tuple({*stage.statistics} - SPELLS))
+    is_uneven = any(map(weighs_by_length, stage.statistics)) and np.ptp(lengths.shared)
+    factors: Factors = {}
+    if is_uneven or not {"trend", *BY_LENGTH}.isdisjoint(stage.statistics):
+        factors = factors_for(stage, local.begin, lengths, None, rows_in(first, size), sizes)
+    factors = {name: own.reshape(-1, size) for name, own in factors.items()}
+    return Grouping(made, first, np.ones_like(first), factors)
+
+
+def rows_in(first: Ints, size: int) -> Ints:
+    """Those of the windows that begin at these, end to end."""
+    return (first[:, None] + np.arange(size)).ravel()
+
+
+def sharing_inputs(
+    first: Ints, factors: Factors, size: int, edges: Ints
+) -> tuple[Ints, Ints, Factors, Ints]:
+    """Numbers the inputs of the windows that begin at these rows. Those of `edges` begin a result.
+
+    Returns each input's row, each window's first input and the last one's end, the inputs'
+    factors, and the inputs that begin a result and that no earlier window holds.
+    """
+    goes_on, edges = (
+        np.append(False, np.diff(first) == 1),
+        edges[changes(edges // (SHARING * size))],
+    )
+    goes_on[edges] = False
+    for own in factors.values():
+        goes_on[1:] &= (own[1:, :-1] == own[:-1, 1:]).all(axis=1)
+    added = np.where(goes_on, 1, size)
+    ends, window, step = (
+        added.cumsum(),
+        np.arange(len(first)).repeat(added),
+        aranges(size - added, added),
+    )
+    own_factors = {name: own[window, step] for name, own in factors.items()}
+    return first[window] + step, np.append(ends - size, ends[-1]), own_factors, ends[edges] - size
 
 
 def check_inputs(count: int) -> None:
