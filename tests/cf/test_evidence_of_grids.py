@@ -105,6 +105,14 @@ def test_areas_of_three_earths_give_no_mean_until_they_are_replaced(lake, tmp_pa
     assert got.values.item() == pytest.approx(0.9 * EARTH)
 
 
+@pytest.mark.parametrize("factor", [1e-6, 1e4])
+def test_areas_in_other_units_than_they_state_are_refused(factor):
+    with pytest.raises(
+        BadRequest, match=r"area gives the cells .* times the area that their spacing"
+    ):
+        read(with_areas(factor * EARTH))
+
+
 def test_a_global_ocean_has_a_mean_though_it_ends_at_the_coast(lake):
     lake.ingest(data := with_areas(0.9 * EARTH), set={"model": "ocean"})
     [got] = lake.extract(

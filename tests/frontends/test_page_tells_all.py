@@ -5,7 +5,7 @@ from playwright.sync_api import expect
 
 from tests.as_a_user import day
 from tests.calendars.runs import drawn, fields
-from tests.frontends.browser import browser, card, choose_only, settled  # noqa: F401
+from tests.frontends.browser import browser, card, choose_only, download, settled  # noqa: F401
 from tests.frontends.test_page_is_true_to_the_lake import (  # noqa: F401
     chart,
     cluster,
@@ -50,15 +50,18 @@ def test_a_failed_look_for_withdrawals_is_told_and_made_again(page, lake):
 
 
 def test_models_share_a_plot_whatever_their_members_are_called(page, lake):
-    run = drawn("noleap", "2001-01-01", 5)
+    run = drawn("noleap", "2001-01-01", 31)
     for model, member in ("mpi", "r1i1p1f1"), ("mpi", "r1i1p1f2"), ("ukesm", "r1i1p1f2"):
         lake.ingest(fields(run, model=model, realization=member))
     card(page, "mpi", "r1i1p1f1").get_by_role("checkbox").wait_for()
     choose_only(page, "mpi", "r1i1p1f1")
     card(page, "ukesm").get_by_role("checkbox").check()
     expect(page.locator("#legend li")).to_have_text(["mpi · r1i1p1f1", "ukesm · r1i1p1f2"])
-    expect(page.locator("#fields")).to_have_text("10")
+    expect(page.locator("#fields")).to_have_text("62")
+    show(page, "monthly means")
+    expect(page.locator("#legend li")).to_have_count(2)
     expect(page.locator("#notice")).to_be_hidden()
+    assert len(download(page, "CSV").path().read_text().splitlines()) == 3
 
 
 def test_days_that_lie_off_the_axis_have_a_note(page):

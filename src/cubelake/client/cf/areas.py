@@ -13,6 +13,7 @@ log = logging.getLogger(__name__)
 _NEAR = 8  # centres, within a few times whose distance from a corner its own centre must lie
 _FEW_TIMES = 4
 _CROSSED = 1.2  # A cell grows by more than this if crossed edges are uncrossed.
+_LEAST_SHARE, _MOST_SHARE = 1e-5, 10  # of its spacing, in a cell's area. Grids may be thinned.
 _REMEDY = "correct them, or drop the attribute `bounds` and give the areas by `--grid FILE`"
 
 
@@ -51,6 +52,17 @@ def of_spacing(centres: list[Floats], shape: list[int]) -> Floats:
         return np.full(len(centres[0]), np.nan)
     sides = np.gradient(to_vectors(*centres).reshape(*shape, 3), axis=(0, 1))
     return np.ravel(np.linalg.norm(np.cross(*sides), axis=-1) * EARTH_RADIUS**2)
+
+
+def check_against_spacing(name: str, stated: Floats, centres: list[Floats]) -> None:
+    spaced = of_spacing(centres, [*stated.shape])
+    known = (stated.ravel() > 0) & (spaced > 0)
+    ratio = np.median(stated.ravel()[known] / spaced[known]) if known.any() else 1
+    if not _LEAST_SHARE < ratio < _MOST_SHARE:
+        raise BadRequest(
+            f"{name} gives the cells {ratio:.2g} times the area that their spacing does: correct"
+            " its `units`, or drop it"
+        )
 
 
 def within(corners: Floats) -> Floats:

@@ -235,7 +235,9 @@ def _stated_areas(source: Source, name: str, grid: Grid) -> list[Floats]:
     stated = source.take(own).transpose(*grid.dimensions).values.astype(np.float64)
     if not source.text(own, "units"):
         check_square_metres(own, grid.columns[0], grid.columns[1], stated)
-    return [np.nan_to_num(stated) * factor_of(source.text(own, "units"), "area", own)]
+    stated = np.nan_to_num(stated) * factor_of(source.text(own, "units"), "area", own)
+    areas.check_against_spacing(own, stated, [*grid.columns[:2]])
+    return [stated]
 
 
 def _by_mapping(source: Source, name: str, *, is_alone: bool) -> Grid | None:

@@ -54,6 +54,7 @@ class _Begun:
         with contextlib.suppress(OSError):
             self.path = _write([self], "short-step-")
             self.drop()
+            log.warning("a step of only %d fields waits in %s", self.fields, self.path)
 
     def discard(self) -> None:
         self.drop()
