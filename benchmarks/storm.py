@@ -23,7 +23,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -38,6 +38,7 @@ from cubelake.bench.mix import SideLoad, run_mix
 from cubelake.bench.workload.classes import SHARES
 from cubelake.bench.workload.oracle import read_oracles
 from cubelake.bench.workload.schedule import Traffic
+from cubelake.errors import BadRequest
 
 SHAPE = "--sites", "site", "--nodes", "14", "--disks", "4", "--gateways", "4"
 ARCHIVE = "--nside", "32", "--years", "10"
@@ -152,7 +153,17 @@ class Site:
         names = self.cluster.names(role="node")
         return {name: pid for name in names if (pid := self.cluster.pid(name))}
 
-    def run(self, share: float, scenario: str = "", changes: list[Change] = []) -> Run:  # noqa: B006
+    def run(self, share: float, scenario: str = "", changes: Sequence[Change] = ()) -> Run:
+        """Once more, with a longer lead, if a generator was not ready in time."""
+        try:
+            return self._run(share, scenario, changes)
+        except BadRequest:
+            self._options.lead *= 2
+            return self._run(share, scenario, changes)
+
+    def _run(self, share: float, scenario: str, changes: Sequence[Change]) -> Run:
+        if dead := set(self.cluster.names(role="node")) - self.pids().keys():
+            self.cluster.start(*dead)
         options, pids = self._options, self.pids()
         start, rate, seconds = time.time() + options.lead, options.rate, options.seconds
         side = SideLoad(greedy=GREEDY_BASINS * (scenario == "greedy"))
@@ -175,8 +186,6 @@ class Site:
                 sleep_until(start + seconds)
                 cores = {n: (cpu_seconds(pids[n]) - used) / seconds for n, used in before.items()}
                 records = [one for offer in offers for one in offer.result()]
-        if dead := pids.keys() - before.keys():
-            self.cluster.start(*dead)
         return Run(start, [one for one in records if one.kind in SHARES], cores)
 
     def _offer(
