@@ -314,6 +314,26 @@ def test_a_full_machine_gets_only_the_requests_refused_that_need_it(run):
     assert max(waits) < 0.1
 
 
+def test_too_many_rebuilds_get_only_the_requests_refused_that_need_the_dead_machine(run):
+    site = Site(13, 10, 2)
+    site.kill(0)
+
+    def offer():
+        rates = {0: 1500, 1: 50}  # Only the first stripe has that cell on the dead machine.
+        return asyncio.gather(*(site.offer(r, 2, stripes=[n], cell=0) for n, r in rates.items()))
+
+    async def scenario():
+        start = offer()
+        await asyncio.sleep(2)
+        second = offer()
+        await asyncio.sleep(2)
+        return await asyncio.gather(offer(), second, start)
+
+    ((rebuilt, needing_it), (_, others)), *_ = run(scenario())
+    assert needing_it.total() > len(rebuilt) > 800
+    assert "the nodes of kestrel are too busy" not in others
+
+
 def test_a_sites_nodes_refuse_large_answers_before_points(run):
     site = Site(6, 4, 2)
 

@@ -47,7 +47,8 @@ class Pending:
     due: float  # when a healthy disk would have answered it
     is_bulk: bool  # Small reads pass such ones, and so are not judged by them.
     may_gather: bool = False  # It may wait for other disks' bytes.
-    analyst: str | None = None  # if it counts towards the machine's load
+    analyst: str | None = None  # if it counts towards a machine's load
+    stands_in_for: str | None = None  # That machine's load then counts it, and not this one's.
 
 
 @dataclass(slots=True)
@@ -82,17 +83,16 @@ class Waits:
             machine.load.fewest = self._fewest
 
     def begin(self, read: Pending) -> None:
-        machine = self._machines[read.machine]
-        machine.reads[read] = None
+        self._machines[read.machine].reads[read] = None
         if read.analyst is not None:
-            machine.load.enter(read.analyst)
+            self._machines[read.stands_in_for or read.machine].load.enter(read.analyst)
 
     def end(self, read: Pending, answered: float | None, for_helpers: float = 0.0) -> None:
         """`answered` is when it was, if ever. It waited `for_helpers` for other disks."""
-        machine = self._machines[read.machine]
-        del machine.reads[read]
+        del self._machines[read.machine].reads[read]
         if read.analyst is not None:
-            machine.load.leave(read.analyst, served=answered is not None)
+            load = self._machines[read.stands_in_for or read.machine].load
+            load.leave(read.analyst, served=answered is not None)
         if answered is None:
             return
         for disk in read.disks if self._resting else ():

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+from itertools import starmap
 
 import msgspec
 import numpy as np
@@ -98,9 +99,9 @@ class Fanout:
         return fetched
 
     def machines_for(self, slices: Ints) -> set[str]:
-        """Those that `read` would call now."""
+        """Those that `read` would now call, or have another stand in for."""
         try:
-            return {node.section.name for node in self._assign(slices, NOBODY)}
+            return set(starmap(self._sender.machine_needed, self._assign(slices, NOBODY).items()))
         except Unavailable:
             return set()
 

@@ -132,7 +132,17 @@ class Sender:
         reply = (node.bulk if self._bulk else node.reads).begin(call, bundling)
         due = runtime().monotonic() + queued - waited
         pending = Pending(node.section.name, parts, due, is_bulk, may_gather=True)
+        pending.stands_in_for = self.machine_needed(node, slices) if helped else None
         return self._note_sent(parts, costs, asked, list(fields), alone - waited, pending, reply)
+
+    def machine_needed(self, node: NodeLink, slices: Ints) -> str:
+        """The disk's own, unless it stands in. So rebuilds are refused before the reads that they
+        would hold up, each of which costs a tenth as much.
+        """
+        nodes, volumes = self._nodes, self._catalog.view.volumes
+        for _, owner, _ in rebuilt(volumes, nodes.disk_of(node), count_fields(slices), self._call):
+            return nodes.by_disk[owner].section.name if owner in nodes.by_disk else owner
+        return node.section.name
 
     def avoided(self) -> frozenset[NodeLink]:
         return frozenset((*self._waits.verdict(bulk=self._is_bulk).waits, *self._nodes.down()))
