@@ -28,6 +28,31 @@ The route is worked out for admission only while some machine is full, so a heal
 - **Gateways must agree too.** The first to see an overload kept the queue just short enough for the others to see none. It refused points while they admitted basins. Large answers are now refused from a fill at which no gateway refuses many points.
 - **Analysts are counted, and not requests.** So a greedy one can never fill a queue, and only meets their own limit.
 
+## What each rule gains
+
+These are single runs of `tests/simulation/storm_scenes.py`, which repeat exactly. Its 13 machines can answer 170 points a second, and a rebuilt read costs 13 plain ones. Faults strike the busiest machine for 8 s, at 40%.
+A rule was switched off by setting its threshold out of reach. Each cell has the share refused and the p99 in seconds. Those of an overload are from 2 s after it.
+
+| | 10 times slower | Paused | Dead | Twice the capacity |
+| --- | --- | --- | --- | --- |
+| Neither rule | 0, 22 | 0, 9.8 | 0, 0.25 | 0, 4.9 |
+| Only admission | 26%, 6.5 | 22%, 10 | 0, 0.25 | 0, 0.13 |
+| Only going round | 0, 0.90 | 0, 0.63 | 0, 0.28 | 0, 4.8 |
+| **Both** | 0, 0.90 | 0, 0.63 | 0, 0.28 | 0, 0.15 |
+| Both, with gateways' hedges as they were | 0, 0.94 | 0, 1.2 | 0, 1.1 | 0, 0.15 |
+
+With both, the overload's goodput was 124% of that capacity, which is set by the busiest machine. The old rules fail all five scenes: they refused 9, 5 and 14% in those faults, and 23% of a healthy site's points at 70%.
+They also ran with the older reads, which ask a neighbour more often, so not all of that is the rules'. Each fault still more than doubles the healthy p99 of 0.13 s.
+
+At 75%, a lost machine's rebuilds do not fit. They were first counted at their stand-ins, so every machine filled, and cheap reads were refused with them.
+
+| At 75%, a rebuild counts for | 10 times slower | Paused | Dead |
+| --- | --- | --- | --- |
+| Its stand-in | 9%, 3.3 | 5%, 2.5 | 6%, 2.4 |
+| **The machine that it stands in for** | 12%, 2.1 | 8%, 1.8 | 8%, 1.5 |
+
+The second refuses more, but only requests that need that machine, and it halves the median wait.
+
 ## What it costs
 
 - While points alone exceed the capacity, no large answer is admitted. The old rules always ran one.
