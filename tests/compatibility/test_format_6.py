@@ -29,6 +29,8 @@ def cluster(make_module_cluster):
     lake = cluster.connect("kestrel")
     assert {lake.status(site)["catalog"]["format"] for site in SITES} == {FORMAT}
     assert lake.status(CLOSED)["maintenance"]["stage"] == "closed"
+    # A gateway that starts uses the account only once the closed site has vouched for it.
+    eventually(lambda: not lake.status()["maintenance"]["in_doubt"])
     absent = lake.download(job("shut").request(range(4)), partial=True).missing
     assert {one.reason for one in absent} == {"maintenance", "withdrawn"}
     end_maintenance(lake, CLOSED)

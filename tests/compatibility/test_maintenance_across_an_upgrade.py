@@ -3,6 +3,8 @@
 import contextlib
 import time
 
+import pytest
+
 from cubelake.errors import Conflict, Unavailable
 from cubelake.protocol.formats import FORMAT
 from tests.as_a_user import day, grib, lake
@@ -101,3 +103,23 @@ def test_a_site_that_is_restored_to_format_5_applies_its_takeovers(release, monk
         c.up()
         eventually(lambda: formats(orca) == {FORMAT})
         assert orca.download({"param": 167, "date": day(0)}).messages() == [retaken]
+
+
+@pytest.mark.parametrize("stored", [5, 6])
+def test_a_closed_site_may_stay_switched_off_and_be_migrated_later(release, monkeypatch, stored):
+    monkeypatch.setenv("PYTHONPATH", release(stored)["PYTHONPATH"])
+    with lake(sites=["kestrel", "orca"], nodes=1, copies=1, gateways=1) as c:
+        monkeypatch.undo()
+        orca, asked = c.connect("orca"), {"param": 167, "date": f"{day(0)}/to/{day(3)}"}
+        orca.ingest(STEPS, site="kestrel")
+        eventually(lambda: formats(orca) == {stored})
+        orca.maintenance("kestrel")
+        orca.withdraw({"expver": "0001", "date": day(3)}, "while it was closed")
+        c.stop(*c.names())
+        c.start(*c.names("orca"))
+        orca.maintenance("orca", still_closed="kestrel")
+        absent = orca.download(asked, partial=True).missing
+        assert {one.reason for one in absent} == {"maintenance", "withdrawn"}
+        c.start(*c.names("kestrel"))
+        end_maintenance(orca, "kestrel")
+        assert orca.download(asked, partial=True).messages() == STEPS[:3]
