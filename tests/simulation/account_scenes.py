@@ -8,8 +8,10 @@ import time
 import pytest
 
 from cubelake.errors import Conflict, Unavailable
+from cubelake.gateway.coordinator import site_streams
 from cubelake.gateway.ingest.committing.commit import Committer
 from cubelake.gateway.maintenance import account_digests, closing
+from cubelake.gateway.runs.learning import Learner
 from tests.lake import PARAMS, Simulation
 from tests.simulation.maintenance_scenes import SELECTOR, day, everything, heard
 from tests.simulation.scenes import scene_in
@@ -215,3 +217,34 @@ def an_upload_that_the_site_hears_of_only_on_its_return_still_counts(cluster, ho
     time.sleep(10)
     assert served(orca, 0) == due
     assert how == "withdrawn" or heard(orca, cursor="c") == []
+
+
+@scene()
+def a_snapshot_rests_on_no_order_that_only_an_account_had(cluster):
+    """The account has the closed site's mark, at which that site had not heard of the order."""
+    kestrel, orca, lynx = start(cluster)
+    kestrel.ingest(RUN.steps([0]))
+    orca.copy(SELECTOR, "orca")
+    orca.ingest(RUN.steps([1]))
+    kestrel.maintenance("kestrel")
+    learn, relay, may_learn = Learner._learn_in_turns, site_streams.relay, []
+
+    async def late_at_orca(self, news):
+        while self._catalog.view.site == "orca" and not may_learn:
+            await asyncio.sleep(0.05)
+        await learn(self, news)
+
+    def at_once(*arguments):
+        may_learn.append(True)
+        return relay(*arguments)
+
+    Learner._learn_in_turns, site_streams.relay = late_at_orca, at_once
+    threading.Thread(target=lambda: lynx.withdraw(RUN.request([1]), "wrong")).start()
+    time.sleep(0.9)
+    first = lynx.download(RUN.request([0, 1]), partial=True)
+    may_learn.append(True)
+    time.sleep(5)
+    kestrel.maintenance("kestrel", end=True)
+    time.sleep(10)
+    again = lynx.download(RUN.request([0, 1]), partial=True, as_of=first.snapshot)
+    assert set(again.messages()) == set(first.messages())

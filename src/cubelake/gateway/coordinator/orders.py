@@ -8,6 +8,7 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from cubelake.gateway.reading.calls import Reread, ResultHistory
+from cubelake.protocol.snapshot import is_unheard
 from cubelake.runs.record import RunName, is_behind, latest
 
 
@@ -16,9 +17,17 @@ class Lacking(NamedTuple):
     news: list[tuple[RunName, str]]  # each record, with a site that has the orders
 
 
-def lacking_orders(histories: Mapping[str, ResultHistory]) -> dict[str, Lacking]:
+def lacking_orders(
+    histories: Mapping[str, ResultHistory], accounts: Mapping[str, str]
+) -> dict[str, Lacking]:
+    """`accounts` has the marks of the closed sites' accounts among the results.
+
+    One that has its site's own mark gives no orders. They have changed nothing in it, and the
+    site did not have them at that mark, so a snapshot could not come to them.
+    """
     found: dict[str, Lacking] = {}
-    told = [(site, *one) for site, own in histories.items() for one in own.orders.items() if one[1]]
+    givers = [site for site in histories if site not in accounts or is_unheard(accounts[site])]
+    told = [(site, *one) for site in givers for one in histories[site].orders.items() if one[1]]
     for site, history in histories.items():
         for ahead, run, stamps in told:
             if run in history.orders and is_behind(history.orders[run], stamps):

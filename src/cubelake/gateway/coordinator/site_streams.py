@@ -164,7 +164,7 @@ class SiteStreams:
             if not self.may_disagree:
                 break
             stale = await self._agreement.outdated(self.in_order(), at_first=at_first and not done)
-            if not stale and lacking_orders(self.histories()):
+            if not stale and self._lacking_orders():
                 # A result that is read again may have lost a step that has moved since.
                 stale = await self._share_orders()
                 stale = stale or await self._agreement.outdated(self.in_order())
@@ -188,7 +188,7 @@ class SiteStreams:
             await self._open_stream(name, last_try=last_try)
             before, now = old.opened.history, self.histories()
             kept_as = old.kept_as if name in now and old.kept_as in now[name].kept else ""
-            if kept_as or lacking_orders(now) or has_later_orders(self._then.get(name, "")):
+            if kept_as or self._lacking_orders() or has_later_orders(self._then.get(name, "")):
                 self.withdraw(name)
                 reread = Reread(before.mark, before.orders, kept_as)
                 await self._open_stream(name, last_try=last_try, reread=reread)
@@ -275,6 +275,9 @@ class SiteStreams:
         self.withdraw(name)
         await self._open_stream(name)
 
+    def _lacking_orders(self) -> dict[str, Lacking]:
+        return lacking_orders(self.histories(), self.in_maintenance())
+
     async def _share_orders(self) -> set[str]:
         """Gives each result the orders that others have. Returns the sites where that failed."""
         ask, failed = functools.partial(self._routes.ask, expected=1.0), set[str]()
@@ -293,7 +296,7 @@ class SiteStreams:
                 if not await self._open_stream(name, reread=lacking.reread):
                     failed.add(name)  # Its result may be too old for those orders.
 
-        await all_of([catch_up(*one) for one in lacking_orders(self.histories()).items()])
+        await all_of([catch_up(*one) for one in self._lacking_orders().items()])
         return failed
 
     def _withdraw_if_orders_are_unknown(self) -> None:
