@@ -248,3 +248,38 @@ def a_snapshot_rests_on_no_order_that_only_an_account_had(cluster):
     time.sleep(10)
     again = lynx.download(RUN.request([0, 1]), partial=True, as_of=first.snapshot)
     assert set(again.messages()) == set(first.messages())
+
+
+@scene()
+def a_request_outlasts_the_account_that_it_must_read_again(cluster):
+    """The account's later entries mean nothing to the site that has taken its place."""
+    kestrel, orca, lynx = start(cluster)
+    kestrel.ingest(RUN.steps([0]))
+    orca.copy(SELECTOR, "orca")
+    orca.ingest(RUN.steps([1, 2]))
+    kestrel.maintenance("kestrel")
+    for _ in range(30):
+        orca.withdraw(RUN.request([2]), "wrong")
+        orca.reinstate(RUN.request([2]))
+    lacking, relay, has_returned, got = site_streams.lacking_orders, site_streams.relay, [], []
+
+    def as_if_behind(histories, accounts):
+        for name in accounts:
+            histories[name].orders = {run: {} for run in histories[name].orders}
+        return lacking(histories, accounts)
+
+    async def once_it_has_returned(*arguments):
+        while not has_returned:
+            await asyncio.sleep(0.05)
+        await relay(*arguments)
+
+    site_streams.lacking_orders, site_streams.relay = as_if_behind, once_it_has_returned
+    reading = threading.Thread(target=lambda: got.extend(served(lynx, 0)))
+    reading.start()
+    time.sleep(1)
+    cluster.kill(*cluster.names("kestrel"))
+    cluster.start(*cluster.names("kestrel"))
+    kestrel.maintenance("kestrel", end=True)
+    has_returned.append(True)
+    reading.join()
+    assert set(got) == {RUN.field(0), RUN.field(0, OTHER)}

@@ -194,7 +194,8 @@ def test_a_site_that_dies_before_it_has_passed_on_its_news_is_the_one_left_out(m
         if site in dead:
             raise Unavailable("it is dead")
         history = ResultHistory(runs=[RunHistory(RUN, {}, b"")])
-        return SimpleNamespace(opened=SimpleNamespace(history=history), withdraw=lambda: None)
+        opened = SimpleNamespace(history=history, account_mark="")
+        return SimpleNamespace(opened=opened, withdraw=lambda: None)
 
     async def relay(ask, runs, source, target):
         dead.add(source)

@@ -1,13 +1,15 @@
 """The sites' results for one answer: asked for, brought to agree, and asked for again if lost."""
 
+import contextlib
 import functools
 import logging
+from collections.abc import Iterator
 from dataclasses import replace
 
 import msgspec
 
 from cubelake import query
-from cubelake.errors import Missing, NodesSilent, PeerBug, Unavailable
+from cubelake.errors import Conflict, Missing, NodesSilent, PeerBug, Unavailable
 from cubelake.gateway.coordinator.admission import current_opening
 from cubelake.gateway.coordinator.agreement import Agreement
 from cubelake.gateway.coordinator.gathering import gather
@@ -233,9 +235,20 @@ class SiteStreams:
         as_of = {name: mark} if mark else None
         request = msgspec.structs.replace(request or self._order.request, as_of=as_of)
         order = replace(self._order, request=request, want="keys", guess=None, keeping=None)
-        return await SiteStream.open(
-            self._routes, name, order, self._admission, [], self._cells, eager=False
-        )
+        with self._read_again(name, bool(mark)):
+            return await SiteStream.open(
+                self._routes, name, order, self._admission, [], self._cells, eager=False
+            )
+
+    @contextlib.contextmanager
+    def _read_again(self, name: str, has_mark: bool) -> Iterator[None]:
+        """A mark that the caller did not give may be of an account that has ended since."""
+        try:
+            yield
+        except Conflict as error:
+            if self._then or not has_mark:
+                raise
+            raise Unavailable(f"{name} must be read anew: {error}") from None
 
     async def _open_stream(
         self,
@@ -258,7 +271,8 @@ class SiteStreams:
             known = self._agreement.known_before(name, reread.mark)
         known = dict(self._known) if known is None else known
         try:
-            stream = self._streams[name] = await SiteStream.open(*terms, eager=self._eager)
+            with self._read_again(name, bool(reread)):
+                stream = self._streams[name] = await SiteStream.open(*terms, eager=self._eager)
             self._agreement.note(name, stream.opened.history, known)
         except PeerBug:
             raise
