@@ -156,7 +156,7 @@ def test_a_kept_answer_that_the_disk_has_damaged_is_not_sent(start):
     cluster, http = start()
     submitted = submit(http, FIELDS)
     assert fetch(http, submitted).content == b"".join(ICON)
-    [path] = (cluster.data(GATEWAY) / "spool").glob("*/*")
+    [path] = (cluster.data(GATEWAY) / "spool").glob("*/*.grib")
     damaged = bytearray(path.read_bytes())
     damaged[-100] ^= 1
     path.write_bytes(damaged)
