@@ -1,5 +1,7 @@
 # Reads without the GIL
 
+[One call for each machine](one-call-a-machine.md) has since replaced these tasks.
+
 **Small reads now run on the kernel's own threads. The aim, that one node serves as much as a node for each disk, is missed:** its event loop still sends and receives every message, so a node stops at about 1.4 cores.
 
 ## The problem

@@ -1,6 +1,7 @@
 """An area's cold chunks are read past the page cache, until they are asked for a second time."""
 
 import os
+import weakref
 
 import numpy as np
 import pytest
@@ -94,6 +95,23 @@ def test_one_call_reads_several_disks_and_tells_what_each_has_left_and_done(site
         (slices[2].tobytes(), 32, 1),
     ]
     assert cut.disk_seconds > 0 and not cached_bytes(site) and not cached_bytes(other)
+
+
+def test_a_shard_that_is_deleted_during_the_call_stays_open_until_its_end(site, monkeypatch):
+    held, fd = site.volumes.pop(NUMBER), os.dup(site.file.fileno())
+    site.volumes[NUMBER] = sealed.Sealed(site.head, fd, 0, held.stop, held.offset)
+    close = weakref.finalize(site.volumes[NUMBER], os.close, fd)
+
+    def delete_and_take(size):
+        site.volumes.clear()
+        os.unlink(site.file.name)
+        site.file.close()
+        return memoryview(bytearray(size))
+
+    monkeypatch.setattr(sheets.buffers, "take", delete_and_take)
+    cut = site.cut(site.fields, [40_000, 40_001])
+    expected = np.array([field.values[40_000] for field in site.fields.values()])
+    assert kernel.values_of(cut.tile).tobytes() == expected.tobytes() and not close.alive
 
 
 def test_one_call_leaves_the_fields_that_the_disk_does_not_give(site):

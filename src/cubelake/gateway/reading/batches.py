@@ -20,7 +20,6 @@ from cubelake.gateway.reading.cells import Encoded, Selected, select_cells
 from cubelake.gateway.reading.costs import Area, add_cold_cost
 from cubelake.gateway.reading.fetching.fanout import Fetched
 from cubelake.gateway.reading.fetching.reader import FieldReader
-from cubelake.gateway.reading.fetching.routing import likely_readers
 from cubelake.gateway.reading.gridfiles import GridFiles
 from cubelake.gateway.reading.known_geometry import KnownGeometry
 from cubelake.gateway.reading.maps import Blends, Boxes, columns_of, listed
@@ -254,7 +253,7 @@ class Batcher:
         elif (size := site_result.rows[grid.name] * read.sent_bytes) > BATCH_BYTES:
             located = Located(self._catalog.view, slices := plan.slices[grid.name])
             is_short = size <= FIRST_WINDOW * MOST_GROWTH * BATCH_BYTES
-            readers = likely_readers(located, read.call) if is_short else None
+            readers = self._reader.likely_readers(located, read.call) if is_short else None
             read = replace(read, by_stripe=ByStripe(slices, located.slices, readers))
         return read
 

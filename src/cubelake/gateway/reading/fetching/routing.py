@@ -66,11 +66,12 @@ def route(
     return dict(zip(shares, deal(located.slices, list(shares.values())), strict=True))
 
 
-def likely_readers(located: Located, call: Read) -> Ints:
-    """For each slice, a number that is the same for those in shards of one disk."""
+def likely_readers(nodes: Nodes, located: Located, call: Read) -> Ints:
+    """For each slice, a number that is the same for those in shards of one machine."""
     on_grid, numbers = _place_of(call.ranges, call.grid_cells), dict[str | None, int]()
     disks = (_owner(volume, on_grid, call) if volume else None for volume in located.volumes)
-    return np.array([numbers.setdefault(disk, len(numbers)) for disk in disks])[located.which]
+    machines = (node.section.name if (node := nodes.by_disk.get(d or "")) else None for d in disks)
+    return np.array([numbers.setdefault(one, len(numbers)) for one in machines])[located.which]
 
 
 def rebuilt(
