@@ -1,6 +1,6 @@
 # One call for each machine
 
-**A request for values makes one call to each node, which reads all its quick disks in one call of the kernel.**
+**A point now takes the nodes 0.69 of the released CPU, and the whole lake 0.83. The aims are missed:** those were 0.45 for a point, 0.65 and 0.5 for the basins, and four times the calls a second. Basins gained within the noise, and the calls a second not at all.
 
 ## The problem
 
@@ -34,4 +34,37 @@ The tasks, their mailbox and threads in C, the kernel's four ways of giving up, 
 
 ## Measured
 
-Not yet timed on a quiet machine.
+A quiet machine of 32 vCPUs held three sites, each with one node of eight disks, two gateways, etcd and TLS. Reads were cold and one simulation was running. Every answer was checked.
+Each run was `benchmarks/read_cpu.py LAKE --cases point small full --rounds 1 --seconds 6` and `benchmarks/node_calls.py LAKE --seconds 3`, with the versions in turn. All lakes were copies of one that 8d14093c had loaded.
+
+Each cell has three runs, in ms of CPU for a request. A run has 120 points, 24 small basins and only 4 full ones. The host withheld 50 s of CPU in the third run of the last four rows.
+
+| Nodes | Point | Small basin | Full basin | Calls a second |
+| --- | --- | --- | --- | --- |
+| 8d14093c | 20.9, 22.9, 21.2 | 108, 115, 123 | 735, 709, 688 | 859, 863, 996 |
+| 509ddddb, just before this work | 19.0, 20.0, 20.8 | 117, 127, 124 | 637, 650, 771 | 932, 850, 551 |
+| One call, without zones or aprons | 26.7, 28.6, 26.2 | 163, 127, 166 | 886, 796, 924 | |
+| **One call, with them (efde0f72)** | **14.0, 15.4, 14.6** | **124, 98, 115** | **705, 631, 654** | **773, 892, 879** |
+| That, cutting on the event loop | 10.3, 13.1, 13.8 | | | |
+
+| Gateways | Point | Small basin | Full basin |
+| --- | --- | --- | --- |
+| 8d14093c | 16.9, 16.9, 17.1 | 95, 95, 102 | 601, 549, 556 |
+| efde0f72 | 17.6, 16.7, 15.2 | 112, 90, 101 | 634, 575, 574 |
+
+Gateways and nodes together, the medians are 32 ms for 38, 216 for 210, and 1,228 for 1,258. The typical wait did not change.
+
+- **The one call alone loses.** Whatever it leaves takes a second call and the general way, which is slower than the tasks that were deleted. Zones take 12 ms off that. So a lake is slower after its upgrade until the janitor has been through its stripes. **A rebuild also takes the general way now. We did not time that, and it probably costs more than it did.**
+- **The call is still received on the event loop,** and handed to a thread. The last row has no hand-over, queue or deadline, and so shows the most that reading on the receiving thread could save of a point: 1.5 ms of the lake's 32. From that we had expected too little of it, since it says nothing of the calls a second.
+- **Unsealed fields are a second call of the kernel** on the same thread. Finding them took 0.79 ms with cold caches, and takes 0.47 with fewer calls of NumPy. On a crowded machine, a running simulation added 4 ms to the nodes' 10.
+- Ordering a short answer's stripes by machine, in place of by disk, took a site of six nodes from 139 calls to 117 for 12 points and 12 small basins. That is one run each, and shards were being moved in the first.
+
+## What stands in the way
+
+**The calls a second.** A call for 29,000 fields takes 2 ms, and the node stops at 1.8 cores. By a profile, 37% is our kernel, 32% the system and 21% the interpreter, whose caches the cutting has just emptied.
+Under that load a call makes 22 futex calls and 11 context switches, so we believe that it waits for the GIL. The event loop gives that up at each of its turns. We have not measured how long the GIL is held.
+The trial reached 2,900 to 3,500 with a thread for each connection, which takes the GIL about twice a call. That needs a pool of connections in each gateway, a fair queue for threads, and a watcher that can answer for a stuck thread. A site at 1,000,000 requests an hour asks each of 14 nodes about 80 times a second.
+
+**Basins.** The trial halved the nodes' share by sending each 256 kB from the thread that had cut it, while it was still in the cache. Here a tile of up to 4 MB is finished first, and the event loop then encrypts it, which is a third of the node's time. That belongs with the gateways' relay, since the reply becomes a stream.
+
+**Points.** Over half of what is left is the gateways'. Choosing and calling nodes is about 1,700 of their Python calls.
