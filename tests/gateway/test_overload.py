@@ -317,9 +317,11 @@ def test_a_full_machine_gets_only_the_requests_refused_that_need_it(run):
 def test_too_many_rebuilds_get_only_the_requests_refused_that_need_the_dead_machine(run):
     site = Site(13, 10, 2)
     site.kill(0)
+    for machine in site.machines:
+        machine.slowness = 10
 
     def offer():
-        rates = {0: 1500, 1: 50}  # Only the first stripe has that cell on the dead machine.
+        rates = {0: 150, 1: 10}  # Only the first stripe has that cell on the dead machine.
         return asyncio.gather(*(site.offer(r, 2, stripes=[n], cell=0) for n, r in rates.items()))
 
     async def scenario():
@@ -330,8 +332,8 @@ def test_too_many_rebuilds_get_only_the_requests_refused_that_need_the_dead_mach
         return await asyncio.gather(offer(), second, start)
 
     ((rebuilt, needing_it), (_, others)), *_ = run(scenario())
-    assert needing_it.total() > len(rebuilt) > 800
-    assert "the nodes of kestrel are too busy" not in others
+    assert needing_it.total() > len(rebuilt) > 50
+    assert not others
 
 
 def test_a_sites_nodes_refuse_large_answers_before_points(run):
