@@ -1,5 +1,7 @@
 # Admission by the work that is done here
 
+These rules have been replaced: see [One rule of admission](one-admission-rule.md).
+
 ## The problem
 
 A request held its turn until every site had answered, and a gateway took turns away while most lasted over 0.5 s ([the earlier rule](overload.md)).

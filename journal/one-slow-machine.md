@@ -1,5 +1,7 @@
 # One slow machine is no busy site
 
+These rules have been replaced: see [Going round a disk by its wait](going-round-by-waits.md).
+
 ## The problem
 
 On [separate machines](the-whole-load.md#other-vms-and-a-node-for-each-disk), a site refused 58% of its requests while its VMs used 1.3 of six cores.

@@ -1,5 +1,7 @@
 # Refusing an overload
 
+These rules have been replaced: see [One rule of admission](one-admission-rule.md).
+
 [A later entry](admission-by-work-done-here.md) changes what a turn covers, and when there are fewer.
 
 ## The problem

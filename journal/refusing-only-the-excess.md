@@ -1,5 +1,7 @@
 # Refusing only the excess
 
+These rules have been replaced: see [One rule of admission](one-admission-rule.md).
+
 **The aims were 90% of the best goodput at five times capacity, and at most 1 s for the points that are taken. We reach about 85%, with a median of 0.5 s and a p99 of 2 to 3 s, so both are missed.**
 
 ## The problem

@@ -25,4 +25,4 @@ We ran `benchmarks/overload.py` once each, with three sites of six nodes, on a m
 | 640 | 255, 333 | 6.1, 1.7 |
 | 80, with a node killed for 8 s | 85, 83 | 0.20, 0.43 |
 
-**Tests.** `test_nodes_that_pause_in_turn_hold_up_no_point` in `tests/cluster/failures/test_nobody_is_held_up.py`, and `tests/flow/test_silence.py`.
+**Tests.** `test_nodes_that_pause_in_turn_hold_up_no_point` in `tests/cluster/failures/test_nobody_is_held_up.py`. The fix has since given way to [one rule for slow disks](../going-round-by-waits.md), which passes the same test.

@@ -169,7 +169,8 @@ class Waits:
         machine.heard, named = runtime().monotonic(), self._site.by_addressee()
         machine.awaited = answer.result().value
         # A node with a full loop seems to wait for its helpers, and only this shows otherwise.
-        self._recent[name].note(machine.heard - asked)
+        # A pause that is over says little of the present.
+        self._recent[name].note(min(machine.heard - asked, REST / 2))
         for one in machine.awaited:
             one.late -= machine.heard - asked  # A slow node is slow to notice replies, too.
             if one.late > self.verdict().limit / 2 and (helper := named.get(one.helper)):

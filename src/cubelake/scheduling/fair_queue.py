@@ -99,15 +99,7 @@ class FairQueue:
 
     @property
     def waiting(self) -> int:
-        return self.present - self.running
-
-    @property
-    def running(self) -> int:
-        return self._turns - self._free
-
-    @property
-    def turns(self) -> int:
-        return self._turns
+        return self.present - (self._turns - self._free)
 
     def resize(self, turns: int) -> None:
         """Those that are running go on."""
