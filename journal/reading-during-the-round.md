@@ -32,6 +32,28 @@ On separate machines, in one run each:
 **The wait for rounds is gone, but the whole wait did not fall.** The nodes were slower in the later runs, in which a point read more and the hosts stole more, and the runs were not alternated. So this trial shows no gain from end to end.
 In the simulator, with rounds and reads of 50 ms each and 60 ms between sites, a point takes 128 ms, where the three waits in turn would take 210.
 
+On one machine a round is short. There the gateways switched between the two ways every five points, 579 times, at a load of about 90 on 32 cores. The wait fell by 0.4 ms of 17, give or take 0.4, and the gateways' CPU changed by 0.0 ms of 20.5, give or take 0.6.
+
+## Many gateways
+
+**A round's cost still grows with the site's gateways. The aim for eleven was 1.3 times a point's CPU with one, and it is 1.9.**
+These are ms of the lake's CPU for a small point at one site with etcd, less idling. Each is the mean of 400 points, one at a time, on the busy machine.
+
+| Gateways | 1 | 4 | 7 | 11 |
+| --- | --- | --- | --- | --- |
+| Asking each sibling, as now | 4.4 | 6.5 | 7.0 | 8.6 |
+| Asking etcd instead | 4.0 | 10.6 | 9.6 | 11.3 |
+
+We [built](reading-during-the-round/ask-the-store.patch) a rule that asks etcd beyond five siblings, since we had taken a sibling to cost 2 ms. It costs 0.4, so etcd would pay only from about 17 gateways on, and the rule was dropped. Readers who arrive together share a round, so a busy site pays less than this.
+
+What stands in the way is that any gateway may acknowledge a change while it reaches only etcd and two of the log's five holders. A reader must hear from one of those, or else trust a clock.
+
+| Design, not built | Calls a round | Why not |
+| --- | --- | --- |
+| Ask four of the five holders | 4, and one more for any news | By arithmetic it gains only beyond six gateways, and puts the log's nodes in every read's way |
+| List two gateways. Any other waits until one of them has its change, or else for 4 s | 2, which would just meet the aim | Whenever a gateway was cut off from both, a clock would decide what readers see. Today that is so only while one is being added |
+| The same, but it refuses the change | 2 | No clock decides. But two lost gateways would stop the site's ingest, and an unlisted gateway could show nothing, not even an event or a replay's receipt, that a listed one lacks. That needs a change to how entries are applied |
+
 ## The tests
 
-Each of these changes fails a scene in `tests/simulation/arrival_scenes.py`: keeping the early plan unchecked, not awaiting the round at a site, answering before the token is checked again, refusing before that, and never reading early.
+Each of these changes fails a scene in `tests/simulation/arrival_scenes.py`: keeping the early plan unchecked, not awaiting the round at a site, answering before the token is checked again, refusing before that, keeping an early read that has gaps, standing by the old catalog's refusal of a token, and never reading early.

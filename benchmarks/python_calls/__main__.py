@@ -1,10 +1,11 @@
-"""The Python calls that one point makes on the gateways' event loops. Load does not blur a count.
+"""The Python calls that one point makes on the gateways' event loops.
 
     cubelake up lake --detach --nodes 1 --disks 8 --tls --catalog etcd
     cubelake bench load lake --nside 32 && cubelake down lake
     python -m benchmarks.python_calls lake
 
 Resuming a coroutine or a generator counts as a call. What the gateways do when idle is subtracted.
+On a busy machine, late calls are hedged, so counts differ by about 2%.
 """
 
 import argparse
