@@ -210,3 +210,21 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [What the fixes of format 6 cost](cost-of-format-6.md) | Reading and ingest beside 0.4, and which calls now wait or are refused |
 | [The checks under format 6](checks-under-format-6.md) | Five changes to fault checks that were weaker, how each was narrowed, and what is still weaker |
 | [What the last testers found](testing-format-6.md) | New testers still find bugs, a third of them made by earlier fixes. It links [all the promises](promise-check/all-promises.md), and what checked each |
+| [Quicker tests](quick-tests.md) | Setting up side by side, the order of tests, and what `--quick` chooses |
+| [One release at a time](one-release-at-a-time.md) | Why a lake is upgraded while stopped, how the live rules came to know one format, and each deleted test beside its replacement |
+| [Where the time goes](where-the-time-goes.md) | The main job on 63 machines: a point takes twice the limit at 50,000 an hour and seven times at 500,000, mostly waiting for other machines |
+| [Where a step waits](where-a-step-waits.md) | Seven hand-offs in a row, a distant commit for a shared run, and five round trips for a run's first step |
+| [Going round a disk by its wait](going-round-by-waits.md) | Only a gateway goes round a disk, by comparing waits, within a budget. It **replaces** [one slow machine](one-slow-machine.md) |
+| [One rule of admission](one-admission-rule.md) | Each queue refuses by what it has just served. It **replaces** [overload](overload.md), [admission by work](admission-by-work-done-here.md) and [refusing only the excess](refusing-only-the-excess.md) |
+| [Second copies](second-copies.md) | A design for copies of popular shards, which is not built |
+| [One call for each machine](one-call-a-machine.md) | A node reads all its disks for a request in one call. It **replaces** the tasks of [reads without the GIL](reads-without-the-gil.md) |
+| [Zones and aprons](zones-and-aprons.md) | No point or basin of a sound site needs a second machine's chunk |
+| [Reading during the round](reading-during-the-round.md) | Freshness no longer makes a read wait, and what it costs with many gateways |
+| [A flash tier](flash-tier.md) | Why open volumes and shallow stripes lie on flash, and how they leave it |
+| [After a power cut](after-a-power-cut.md) | An operator's word for one start, disks that are written off, and other sites' counts as proof of the time |
+| [No step is saved without its project](no-project-in-doubt.md) | An upload whose project its site cannot establish is refused, and no run is hidden "in doubt" |
+| [What is left of the bugs of sites, runs and rights](what-sites-cannot-know.md) | Each wrong answer or leak that stays, with why, its trigger and a way round |
+| [What an outside record of attempts flagged](an-outside-record-of-attempts.md) | Which of its findings were faults of the lake, and which of the judge |
+| [Believing files](believing-files.md) | A file's evidence is checked against itself, and where the same bytes have two meanings the writer says which |
+| [Importing an archive](import.md) | Listing from headers, resuming from the site's keys, and why files are not attached in place |
+| [Zarr stores and exports](zarr.md) | Why a chunk that fails gets a 200, and what an address holds |

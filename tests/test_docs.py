@@ -45,3 +45,12 @@ def test_no_link_is_dead():
 def test_every_page_is_listed(index, folder):
     listed = {path for path, _ in links(ROOT / index)} | {(ROOT / index).resolve()}
     assert {path.resolve() for path in (ROOT / folder).glob("*.md")} <= listed
+
+
+def test_the_known_issues_are_the_journals_open_bugs():
+    bugs = ROOT / "journal" / "bugs"
+    statuses = {page: re.search(r"\*\*Status.*", page.read_text()) for page in bugs.glob("*.md")}
+    still_open = {page.resolve() for page, status in statuses.items() if "Open" in status[0]}
+    listed = {path for path, _ in links(ROOT / "docs" / "known-issues.md")}
+    assert {path for path in listed if path.parent == bugs.resolve()} == still_open
+    assert f"[{len(still_open)} bugs are open]" in (ROOT / "README.md").read_text()

@@ -1,6 +1,6 @@
 # 1361. A released field counts as lost
 
-**Status:** fixed. A volume that holds only released fields, and has lost one, still keeps its copies until those steps go. Sealing passes it over after two failures, and `seal` does not wait for it.
+**Status:** fixed. A volume that holds only released fields, and has lost one, still keeps its copies until those steps go. Sealing passes it over after two failures, and `seal` does not wait for it. Open for the rest, which the [known issues](../../docs/known-issues.md) describe.
 
 **Found by** a scene in which a mirror's target is wiped.
 

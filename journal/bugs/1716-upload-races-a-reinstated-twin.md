@@ -1,6 +1,6 @@
 # 1716. An upload and a reinstatement give one period two stamps
 
-**Status.** Fixed. Both stamps can still be saved behind a cut.
+**Status.** Fixed. Both stamps can still be saved behind a cut. Open for the rest, which the [known issues](../../docs/known-issues.md) describe.
 
 **Found by.** A model reading the code.
 

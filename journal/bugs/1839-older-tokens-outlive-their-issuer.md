@@ -1,6 +1,6 @@
 # Tokens from before format 5 outlive the admin who issued them
 
-**Status.** Fixed, wherever the lake has any trace that the subject was an admin.
+**Status.** Fixed, wherever the lake has any trace that the subject was an admin. Open for the rest, which the [known issues](../../docs/known-issues.md) describe.
 
 **Found by.** A model reproducing a known limit.
 

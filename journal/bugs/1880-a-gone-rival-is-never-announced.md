@@ -1,6 +1,6 @@
 # A rival that is gone may never be announced
 
-**Status.** Fixed, but for a version that a higher attempt hid after the subscriber had heard the one that stays.
+**Status.** Fixed, but for a version that a higher attempt hid after the subscriber had heard the one that stays. Open for the rest, which the [known issues](../../docs/known-issues.md) describe.
 
 **Found by.** The reference model, once it demanded exact events for keys that both sides of a cut had changed. Until then it only counted them.
 

@@ -1,6 +1,6 @@
 # 2071. Constant refused in model calendar
 
-**Status.** Fixed.
+**Status.** Fixed. Open for the rest, which the [known issues](../../docs/known-issues.md) describe.
 
 **Found by.** A model testing the rules across sites.
 

@@ -1,6 +1,6 @@
 # 2074. Float32 axis splits grid
 
-**Status.** Fixed for statistics at points and over areas. Such axes are still two grids, so maps and plain series come in two parts.
+**Status.** Fixed for statistics at points and over areas. Such axes are still two grids, so maps and plain series come in two parts. Open for the rest, which the [known issues](../../docs/known-issues.md) describe.
 
 **Found by.** A model trying public reports and files.
 

@@ -1,6 +1,6 @@
 # 2651. A restored site passes over its own facts
 
-**Status.** Fixed.
+**Status.** Fixed. Open for the rest, which the [known issues](../../docs/known-issues.md) describe.
 
 **Found by.** A model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # 2743. An unreadable journal ends every scrub
 
-**Status.** Fixed for the scrub. Such a disk still cannot be mended.
+**Status.** Fixed for the scrub. Such a disk still cannot be mended. Open for the rest, which the [known issues](../../docs/known-issues.md) describe.
 
 **Found by.** A model testing the operator's tools.
 

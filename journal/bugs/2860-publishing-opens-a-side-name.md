@@ -1,6 +1,6 @@
 # 2860. Publishing a `source` opens another run
 
-**Status.** Fixed.
+**Status.** Fixed. Open for the rest, which the [known issues](../../docs/known-issues.md) describe.
 
 **Found by.** A model testing the fixes of rights.
 

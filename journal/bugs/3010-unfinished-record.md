@@ -1,6 +1,6 @@
 # 3010. An unwritten record was a whole step
 
-**Status.** Fixed.
+**Status.** Fixed. Open for the rest, which the [known issues](../../docs/known-issues.md) describe.
 
 **Found by.** A model testing files, rights and the web page.
 

@@ -1,6 +1,6 @@
 # 315. Keys that collide or split, and a stale end of a period
 
-**Status:** the stale end is fixed. The two refusals are open.
+**Status:** the stale end is fixed. The two refusals are open. Open for the rest, which the [known issues](../../docs/known-issues.md) describe.
 
 **Found by** a model reading the journal's open leads.
 

@@ -1,6 +1,6 @@
 # 501. What no fault check exercises
 
-**Status:** partly fixed.
+**Status:** partly fixed. Open for the rest, which the [known issues](../../docs/known-issues.md) describe.
 
 **Found by** a model reviewing the fault checks.
 

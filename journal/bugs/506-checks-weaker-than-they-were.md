@@ -1,6 +1,6 @@
 # 506. Four checks are weaker than they were
 
-**Status:** partly fixed.
+**Status:** partly fixed. Open for the rest, which the [known issues](../../docs/known-issues.md) describe.
 
 **Found by** a model reviewing the fault checks.
 

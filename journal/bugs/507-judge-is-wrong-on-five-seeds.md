@@ -1,6 +1,6 @@
 # 507. The judge is wrong on five seeds
 
-**Status:** partly fixed.
+**Status:** partly fixed. Open for the rest, which the [known issues](../../docs/known-issues.md) describe.
 
 **Found by** the simulator, and for seed 3261 the promise check.
 

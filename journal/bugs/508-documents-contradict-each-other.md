@@ -1,6 +1,6 @@
 # 508. The documents contradict each other
 
-**Status:** partly fixed.
+**Status:** partly fixed. Open for the rest, which the [known issues](../../docs/known-issues.md) describe.
 
 **Found by** a model listing what the documents promise.
 

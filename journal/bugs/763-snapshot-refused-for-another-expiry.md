@@ -1,6 +1,6 @@
 # A snapshot is refused because another step has expired
 
-**Status.** Fixed for a stream's last 1,024 expiries, and open beyond them. Keeping every range would let a rolling stream's row grow without end.
+**Status.** Fixed for a stream's last 1,024 expiries, and open beyond them. Keeping every range would let a rolling stream's row grow without end. Open for the rest, which the [known issues](../../docs/known-issues.md) describe.
 
 **Found by.** Random histories, compared with [the reference model](../../checks/histories/README.md): seeds 408 and 9105.
 
