@@ -29,11 +29,11 @@ The switch left the nodes' few additions and some empty calls in place, so the t
 
 | Each row adds to the last | Calls |
 | --- | --- |
-| The new overload rules, timings and [early reads](reading-during-the-round.md) (5f15afbb, or just before) | 6,004 |
+| The new overload rules, timings and [early reads](reading-during-the-round.md) (71c5cbf8) | 6,004 |
 | One call for each machine, and the other changes up to 4c8742c6 | 4,365, 4,501 |
 | A token is checked twice and not three times; fewer properties, label look-ups and empty loops (9b165b6d) | 4,123, 4,011 |
 
 The last row's gain in CPU was not measured, and is probably less than its 8% of the calls, since these were short ones.
 
 **What is left is flat.** No function makes over 70 calls, apart from the constructors of tuples and dataclasses. With what they call, clipping the selection to the dates at three sites makes about 460, routing and sending to nodes 570, the proof that the answer is whole 290, finding the cell 160, parsing 150 and the rounds 150.
-Each depends on the request's own dates or place, so no cache removes it. Halving the rest would take a plan that is clipped and routed in the kernel.
+Each is needed anew for every request, so no cache removes it. Halving the rest would take a plan that is clipped and routed in the kernel.
