@@ -14,4 +14,4 @@ A site still [recovers from an overload](402-no-recovery-from-overload.md). The 
 
 **Cost.** A heartbeat between siblings carries up to 44 names. A gateway hears of its siblings' late reads up to half a second later.
 
-**Tests.** `tests/operations/test_late_analysts.py`, and `test_the_gateways_of_a_site_count_each_late_analyst_once` in `tests/gateway/test_overload.py`.
+**Tests.** `tests/operations/test_late_analysts.py`. The fix has since given way to [one rule of admission](../one-admission-rule.md), whose first version brought this bug back. A queue now needs five analysts to be full, and a read that may rightly take long counts only once it is late.

@@ -11,10 +11,11 @@ import pytest
 from cubelake.errors import Overloaded
 from cubelake.gateway.coordinator.admission import AWAITING_SITES, Admission, Quota
 from cubelake.host.process import request_id
-from cubelake.membership.waits import EXTRA_RATE, EXTRA_SHARE, MOST_SAVED
+from cubelake.membership.waits import EXTRA_RATE, EXTRA_SHARE, MOST_SAVED, Pending
 from cubelake.runtime import runtime
 from cubelake.scheduling.admission import Load, Ticket, on_reaching_machines
 from tests.gateway.paper_machines import DISKS, LEND, READ, Site
+from tests.gateway.placement.paper_site import PaperSite
 
 CAPACITY, AREA_COST = 20, 8  # points a second, and those that one area displaces
 
@@ -392,3 +393,21 @@ def test_a_greedy_analyst_gets_nobody_else_refused(run):
     assert set(of_the_greedy) == {"too many requests are waiting"}
     assert not refused
     assert max(waits) < 0.3
+
+
+def test_reads_that_may_rightly_take_long_are_load_only_once_they_are_late(run):
+    nodes, full = PaperSite(3).nodes, []
+    disk, waits = nodes.all["n0"], nodes.waits
+    disk.reads = SimpleNamespace(begin=lambda _: asyncio.Future())
+
+    async def scenario():
+        due = runtime().monotonic() + 5
+        for number in range(40):
+            waits.begin(Pending("n0", [disk], due, is_bulk=False, analyst=f"analyst-{number}"))
+        for _ in range(8):
+            await asyncio.sleep(0.9)
+            waits.inquire(disk)
+            full.append(waits.full_machines(Ticket(0.0, runtime().monotonic())))
+
+    run(scenario())
+    assert full == [set()] * 6 + [{"n0"}] * 2

@@ -28,6 +28,7 @@ JUDGE_EVERY = 0.01  # seconds
 EXTRA_SHARE, EXTRA_RATE, MOST_SAVED = 1.0, 200, 2000
 # Of a machine's Load. The site's gateways share the first, but each has at least the second.
 FEWEST, FEWEST_EACH, PATIENCE = 12, 2, 0.25
+LONG_READ = 1.0  # seconds. A read that may rightly take longer is load only once it is late.
 
 
 class Site(Protocol):
@@ -55,6 +56,7 @@ class Pending:
 class _Machine:
     load: Load
     reads: dict[Pending, None] = field(default_factory=dict)
+    uncounted: dict[Pending, None] = field(default_factory=dict)  # the long ones among those
     asked: float | None = None  # when, if it has yet to answer a ListWaits
     heard: float = -math.inf  # its last answer to one
     awaited: list[Awaited] = field(default_factory=list)  # as of then
@@ -83,14 +85,24 @@ class Waits:
             machine.load.fewest = self._fewest
 
     def begin(self, read: Pending) -> None:
-        self._machines[read.machine].reads[read] = None
+        machine = self._machines[read.machine]
+        machine.reads[read] = None
+        if not read.is_bulk and read.due > runtime().monotonic() + LONG_READ:
+            machine.uncounted[read] = None
+        else:
+            self._count(read)
+
+    def _count(self, read: Pending) -> None:
         if read.analyst is not None:
             self._machines[read.stands_in_for or read.machine].load.enter(read.analyst)
 
     def end(self, read: Pending, answered: float | None, for_helpers: float = 0.0) -> None:
         """`answered` is when it was, if ever. It waited `for_helpers` for other disks."""
-        del self._machines[read.machine].reads[read]
-        if read.analyst is not None:
+        machine = self._machines[read.machine]
+        del machine.reads[read]
+        if read in machine.uncounted:
+            del machine.uncounted[read]
+        elif read.analyst is not None:
             load = self._machines[read.stands_in_for or read.machine].load
             load.leave(read.analyst, served=answered is not None)
         if answered is None:
@@ -125,6 +137,9 @@ class Waits:
         whether it is waiting for another, and against the node until it has answered.
         """
         machine, now = self._machines[disk.section.name], runtime().monotonic()
+        for read in [read for read in machine.uncounted if read.due < now]:
+            del machine.uncounted[read]
+            self._count(read)
         since = now - self.verdict().limit / 2  # Asking is work too. A busy site is spared it.
         if machine.asked is not None or machine.heard > since:
             return

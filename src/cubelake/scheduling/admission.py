@@ -20,6 +20,7 @@ from cubelake.scheduling.decay import Decaying
 BURST = 0.75  # seconds for which a queue may be full before it refuses anything
 FIRST_LARGE, FIRST_POINT = 0.7, 1.0  # how full it must be to refuse any large answer, or any point
 ONSET = 1.5  # times that, which it must first have stayed at throughout a burst
+CROWD = 5  # analysts. Fewer fill no queue, since their reads may be slow for reasons of their own.
 LONGEST_LINE = 3  # times its room, to which an overload cuts what was let in as a burst
 HALF_LIFE = 2.5  # times its patience, of the rates at which it serves and refuses
 # Once a request is at its site's machines, their queues count it, and its gateway's does not.
@@ -93,9 +94,10 @@ class Load:
 
     def refuses(self, ticket: Ticket) -> bool:
         """What came in a burst may wait, however long the burst takes to answer."""
-        if len(self._waiting) < self.fewest and self._large.since == math.inf:
+        waiting = len(self._waiting)
+        if waiting < CROWD and self._large.since == math.inf:
             return False
-        now, fill = runtime().monotonic(), len(self._waiting) / self._room()
+        now, fill = runtime().monotonic(), waiting / self._room() if waiting >= CROWD else 0.0
         self._points.note(fill, now)
         self._large.note(fill, now)
         since = (self._large if ticket.is_large else self._points).since
