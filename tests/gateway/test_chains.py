@@ -126,6 +126,16 @@ def test_one_lead_of_many_starts_is_one_series_and_counts_only_its_own_fields():
     assert len(taken(site.plan(request | {"step": [0, 29]}, most=400))[0]) == 400
 
 
+@pytest.mark.parametrize(("step", "hours"), [("all", 5), ("0/to/12", 5), ("0/to/7", 3)])
+def test_starts_with_names_of_their_own_are_cut_one_by_one(step, hours):
+    site = Site()
+    for base in range(0, 10 * DAY, DAY // 2):
+        site.save(f"own-{base}", [((base, hour * HOUR), [0]) for hour in range(0, 13, 3)])
+    live, _ = taken(site.plan({"date": f"{date(1)}/to/{date(8)}", "time": 12, "step": step}))
+    asked = [(0, (day * DAY + DAY // 2, 3 * n * HOUR)) for day in range(1, 9) for n in range(hours)]
+    assert live == {key: site.fields[key][:2] for key in asked}
+
+
 def test_a_lake_answers_for_many_starts_of_which_some_have_copies(shared_cluster):
     lake, keys = shared_cluster.connect(), KEYS | {"expver": "c001"}
     days = range(20200101, 20200121)

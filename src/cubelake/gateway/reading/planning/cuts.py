@@ -10,11 +10,12 @@ import numpy as np
 
 from cubelake.catalog.state.extents import AT, FIRST, IN_VOLUME, LENGTH, SPACING
 from cubelake.catalog.state.spans import Bound
-from cubelake.catalog.state.stream import Stream
+from cubelake.catalog.state.stream import STRETCH, Stream
 from cubelake.errors import TooLarge
 from cubelake.gateway.reading.planning.location import within
 from cubelake.gateway.reading.planning.prepared import Group
 from cubelake.model.arrays import Ints, ramps
+from cubelake.model.moments import DAY, ROW, Beat
 from cubelake.model.slices import (
     COUNT,
     POSITION,
@@ -116,6 +117,8 @@ class Cutter:
         beat = stream.beat(start, start + count - 1) if is_plain else None
         if beat and self._request.takes_all(self._timing, beat):  # the usual case
             return Choice(None, beat.pack(), b"")
+        if is_plain and count == stream.last > 1 and (timeline := self._whole_forecast(stream)):
+            return Choice(None, timeline, b"")
         first, counts, spacing = table_of(steps, IN_VOLUME).T
         sequences = first.repeat(counts) + ramps(counts) * spacing.repeat(counts)
         moments = stream.moments(sequences)
@@ -125,6 +128,17 @@ class Cutter:
         taken = np.flatnonzero(live if asked is None else live & asked)
         gone = moments[~live if asked is None else asked & ~live]
         return Choice(taken, moments[taken].pack(), gone.pack())
+
+    def _whole_forecast(self, stream: Stream) -> bytes:
+        """The moments of one start's evenly spaced steps, if all are asked for. Else empty."""
+        (base, lead), (last_base, last_lead) = stream.begins, stream.ends
+        request, steps = self._request, self._request.axes.get("step")
+        if len(stream.stretches) > STRETCH.size or base != last_base or request.valid:
+            return b""
+        has_steps = not steps or steps.every or steps.holds_all(lead, last_lead)
+        if not (has_steps and request.takes_all(self._timing, Beat(base, base, DAY, lead))):
+            return b""
+        return ROW.pack(stream.last, base, 0, lead, (last_lead - lead) // (stream.last - 1))
 
     def _picked(self, stream: Stream, extents: bytes, taken: Ints) -> bytes:
         """The extents of some of their fields."""
