@@ -1,0 +1,15 @@
+# A repair is tried again for minutes after the last fault
+
+**Open. The cause is not known, nor whether it is new.** No answer was wrong, and the judge found nothing lost.
+
+```sh
+PYTHONHASHSEED=0 python -m checks.simulation --seed 6 --seconds 60 --keep /tmp/runs    # at 4c8742c6; about 4 minutes
+```
+
+Two runs gave the digest 046d4263485176e1515f00db9f58a263. Seeds 2 to 5 pass.
+
+The judge says that Orca had not recovered 120 s after the last fault, since it still reported 10 missing copies and 2 waiting repairs.
+Its janitor logged `repair of volume 114 is unfinished ... it will be tried again` for 299 s, and gave no reason. Before that, Orca had had a machine set back to an old copy, a snapshot rolled back, and its catalog rebuilt from the nodes twice.
+A reclaim was also still running after 120 s, and two of its nodes had logged that two fields of a read were absent or damaged.
+
+No test shows it yet, since any change to the messages gives the seed another history.
