@@ -75,3 +75,46 @@ A site without flash has no such copies.
 
 Each phase's first requests took 0.6 s, even on instant disks. It was the client: a process's first series imported Pint to tell whether its units were a rate's, and Pint imports SciPy and Dask.
 That is 205 modules and 0.2 s of CPU on its own, and several generators did so at once on six cores. Plain units such as `m s**-1` are now read without Pint, and a first series takes 1 ms.
+
+## Measured
+
+[Six trials ran side by side](flash-tier/side_by_side.sh) on an idle machine of 32 cores, first with 8d14093c and then with the flash tier. For 8d14093c, copy `benchmarks/timed_disks` into its checkout, and write `flow` for `scheduling` in the tracer.
+**There is only one run of each, and not three**: a run took four minutes, and the time for them ran out. Waits are in seconds, and no answer was wrong.
+
+| Requests an hour | Version | Point p50 | p99 of points, small and full basins | Saved, MB/s | Written for each byte | Hard disks' time: mean; busiest |
+| --- | --- | --- | --- | --- | --- | --- |
+| 20,000 | 8d14093c | 0.11 | 0.27, 0.43, 0.48 | 133 | 4.7 | 54%; 72% |
+| | With flash | 0.038 | 0.10, 0.23, 0.32 | 170 | 1.03 | 22%; 35% |
+| 60,000 | 8d14093c | 0.16 | 2.9, 4.3, 1.9 | 101 | 4.7 | 68%; 90% |
+| | Today, without flash | 0.16 | 4.3, 12 of 96 refused, 3.9 | 100 | 4.7 | 67%; 83% |
+| | With flash | 0.037 | 0.094, 0.20, 0.33 | 171 | 1.02 | 22%; 32% |
+| 60,000, one machine dead | 8d14093c | 2.1 | 25% of all refused | 70 | 4.6 | 78%; 94% |
+| | With flash | 0.045 | 0.14, 0.31, 0.25 | 171 | 0.97 | 24%; 32% |
+| 60,000, late seals | With flash | 0.062 | 0.27, 0.39, 0.37 | 170 | 0.19 | 15%; 19% |
+
+With flash, points' p99 in the first 15 s was 0.07 to 0.08 s where seals were prompt and no machine was dead, so the first requests no longer stand out.
+With late seals, points read 55 to 85 open steps of four series from flash, three reads each, and miss the target. That was not traced further.
+
+**Without flash, today's code shows no gain over 8d14093c.** At 60,000 an hour both had their worst waits in the first 15 s, and p99s of 0.4 to 0.5 s in the last 30 s.
+The trials with late seals and no flash ran into the script's limit of 240 s, in both versions. One more ran on a busy machine, with today's code. It missed 94% of the points at 60,000 an hour, and 78% in the next minute at 20,000.
+Its busiest disk spent 82% of its time on requests, and none outside the queue. The rig held the seals back throughout, so it does not show whether a site recovers once they may run.
+But far more than the excess was refused: every request needs the three disks of the followed lane.
+
+### Earlier trials, without flash
+
+These ran with version 0.4, on modelled disks that knew nothing of the file system, and on flash with caps.
+
+28 disks each carry what one of 700 would: in all 160 MB/s of ingest with seals, merges of 1,024 steps, expiry and scrubbing, and 20,000 cold requests an hour, each for one site's 28,000 fields.
+Each row is 150 s after expiry has begun. The targets are those for 500,000 an hour, less the 0.06 s of a link that these runs lack: 0.19, 0.54 and 1.9.
+
+| Disks | Requests are for | Point p50 | p99 | Disks' time: mean; busiest |
+| --- | --- | --- | --- | --- |
+| Models, the worse of two runs | Finished simulations | 0.078 | 0.14, 0.36, 0.61 | 50%; 73% |
+| | All follow a running one | 0.10 | **0.21**, 0.48, 1.3 | 59%; 82% |
+| Models, while one is rebuilt | Finished simulations | 0.099 | **0.20, 0.55**, 0.94 | 73%; 98% |
+| Held, one on each VM | Finished simulations | 0.096 | **0.47, 0.76**, 1.6 | 80%; **103%** |
+| | All follow a running one | 14 | **44% were refused, and ingest and sealing fell behind** | 75%; **102%** |
+
+A model disk makes 150 seeks or moves 200 MB in a second, and knows nothing of the file system's own work. Its fields are small, and each byte of upkeep counts 64 times.
+A held disk is flash with separate caps of 150 operations and 200 MB a second, `disk_operations: 150`, and fields of 15 MB. Its time is the sum of both shares, so a real disk could not exceed 100%.
+Plain TCP gave those VMs 230 MB/s each, of which they used 32.

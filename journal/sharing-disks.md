@@ -91,7 +91,7 @@ The last five rows are slices of two runs, in which the queue changed its rule e
 | A depth of 4 | The same | 0.10 | 0.29, 0.93, 0.90 |
 | Large work paced at 130 operations a second | The same | 0.042 | 0.18, 0.75, none |
 
-[Capacity](../docs/capacity.md#hard-disks) has the last runs, which miss the target. They took in 15 MB fields, since 70 MB/s of 100 MB ones is only three streams.
+[Another page](flash-tier.md#earlier-trials-without-flash) has the last runs, which miss the target. They took in 15 MB fields, since 70 MB/s of 100 MB ones is only three streams.
 Those lay on at most nine disks, of 22 GB, which nearly filled. One such run, with pacing, had a point p50 of 0.043 and a p99 of 0.86, 1.7 and 3.3.
 Its slowest points came while a node deleted 3.2 GB of copies, which takes no turn. At 100,000 an hour its points had a p50 of 0.051, but basins waited 40 s.
 
