@@ -14,8 +14,10 @@ Their records had not been kept. So we ran new seeds, and read the history of ea
 | `refusal` | A restarted job's step met a site that had yet to hear of the restart | [3104](bugs/3104-restarted-job-refused-as-a-cut-heals.md) |
 | `receipt-left` | A correction kept a lower attempt's field withdrawn | [2899](bugs/2899-a-correction-keeps-a-field-withdrawn.md) |
 | `once` | One restart hid equal fields that had come with different others | [2000](bugs/2000-equal-bytes-told-twice.md) |
+| `as_of` | An answer took an order from a closed site's account, which its snapshot could not name | [3107](bugs/3107-snapshot-rests-on-an-accounts-order.md) |
+| `refusal`, of a read | An account ended while a request was reading it again | [3108](bugs/3108-request-refused-as-a-maintenance-ends.md) |
 
-Our first guess for `wrong-site` was that the judge knew nothing of mirrors' copies. Two cases were the judge's, for another reason, and the third was the lake's. It showed in two of the next three seeds with cut links.
+Our first guess for `wrong-site` was that the judge knew nothing of mirrors' copies. The first two cases were the judge's, for another reason, and the next three were the lake's.
 
 ## The judge's faults
 
@@ -28,12 +30,24 @@ Each was changed to follow a sentence that the manual already had. No rule of th
 | `stale`, `refusal`, `turn` | A takeover hides equal bytes at a silent site | It hides only versions that it has compared, and their copies | No. Traced by reading |
 | `accepted` | A correction belongs to no attempt | It belongs to the run's highest, if its key did | Once |
 | `rival` | A receipt that lists nothing has hidden nothing | It lists what it hid for the sites that answered, and one may fall silent after it was compared | Once |
+| `refusal`, of a numbered upload | A step is judged by all that any site has of it | Behind a cut it is first judged by the sites that answer, which may have only another attempt's withdrawn field | Once |
 | `once`, `turn` | Equal bytes are always one version | They are two if one call did not hide both | Once |
 
-The two numbered uploads that got an unexpected `Conflict` did not come again. They fit 3104, and also the judge's mistake about corrections, after which it expects fields that the lake has left withdrawn. That is a guess.
+Most of these changes let the judge accept either outcome where the record cannot tell, so it is less strict than it was. It still finds every error that it plants in a record, and finds 2899 and 3106 in records from before their fixes. The model that fixed the lake also changed the judge, so another should read those changes.
 
-Four of these changes let the judge accept either outcome where the record cannot tell, so it is less strict than it was. It still finds every error that it plants in a record, and finds 2899 and 3106 in records from before their fixes. The model that fixed the lake also changed the judge, so another should read those changes.
+## Ten new seeds
 
-## After the fixes
+The aim was that ten new seeds pass. It was missed: six did, with the judge as it stood when they began, and the lake without its last two fixes.
 
-RESULTS
+| Faults | Seeds | Result |
+| --- | --- | --- |
+| Links | 801, 802, 803, 805, 807 | Passed |
+| Links | 804 | The judge's mistake about a numbered upload, above |
+| Maintenance | 811 | Passed |
+| Maintenance | 812 | 3107, and the history below |
+| Maintenance | 813 | 3108 |
+| Maintenance | 814 | The judge's check of a mean over time did not know of the changes above. The value was that of the points, which it had accepted |
+
+The judge was then changed for 804 and 814, and two more seeds ran on the lake with all its fixes. Seed 821 passed. Seed 822 broke `once`, through the judge: a takeover hid a field at a site that fell silent before the receipt, the subscriber was rightly told so, and the judge does not count a withdrawal that it only thinks possible. That is not mended.
+
+One history of seed 812 stays open. A field was reinstated whose only copy was at a closed site, and its bytes were then uploaded to two other sites. The subscriber heard nothing, since a reinstatement is told from the log of the site that holds the field, and copies are no news. A higher attempt hid the field before that site returned, so it was never told, as in [1880](bugs/1880-a-gone-rival-is-never-announced.md). The version that stayed was told once. We traced this by reading, and tried no fix.
