@@ -5,7 +5,7 @@ Each broke a rule: no Python for each start, window or run; what follows from a 
 
 ## Where they stand
 
-`python -m benchmarks.hard_traffic` gave the third column, in one run. The second is from one run of earlier scripts for the same requests, with simple packing. Both ran on a 32-core VM with a load of 50 to 90, which stretches CPU time by about half and waits by more.
+`python -m benchmarks.hard_traffic` gave the third column, in one run, but for the ensemble. The second is from one run of earlier scripts for the same requests, with simple packing. Both ran on a 32-core VM with a load of 50 to 90, which stretches CPU time by about half and waits by more.
 No alternating runs on an idle machine were made.
 
 | Case | Before | After | Target |
@@ -17,10 +17,11 @@ No alternating runs on an idle machine were made.
 | Their gateway CPU | 81 to 134 ms | **47 ms** | 15 ms |
 | A running mean of them: the wait; all CPU | 2.2 s; 4.7 s | **0.23 s**; 0.35 s | 0.1 s |
 | A conservative 1° frame after the first: the wait; the lake's CPU | 5.0 s; 5.5 s | **0.59 s**; 0.79 s | 0.25 s |
-| Listing 10,000 runs again, on the earlier script's lake | 3.7 s | 0.5 to 0.7 s | 1 s |
-| Listing them after a restart | 39 s | **2.5 s** | 1 s |
+| Listing 10,000 runs for the first time | 22 s | **2.8 s** | 1 s |
+| Listing them again | 3.7 s | 0.75 s | 1 s |
+| Listing them straight after a restart | 39 s | **5.5 s** | 1 s |
 
-The last row's 39 s began as soon as the gateway was up, and its 2.5 s began 45 s later. After 8 s it took 4.4 s, since the gateway was still comparing its runs' records with the other sites'.
+After a restart the gateway is still comparing its runs' records with the other sites', which took about half of its time. Asked 45 s later, it listed them in 2.5 s.
 
 ## Forecast starts
 
