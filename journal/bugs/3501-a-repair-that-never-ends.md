@@ -13,3 +13,7 @@ Its janitor logged `repair of volume 114 is unfinished ... it will be tried agai
 A reclaim was also still running after 120 s, and two of its nodes had logged that two fields of a read were absent or damaged.
 
 No test shows it yet, since any change to the messages gives the seed another history.
+
+**The count is mended, and the waiting repairs are not.** Stripes 114 and 115 were begun and never sealed. A new janitor's stock-taking found their ten shards absent, and counted them as missing copies.
+`a_stripe_that_is_still_being_built_lacks_no_copies` in `tests/simulation/freeing_scenes.py` repeats that with one stripe, and such stripes no longer count.
+Each still shows as a waiting repair until it is sealed or dropped. Why these two were neither for 299 s has not been traced, though 54 reclaims were waiting for readers.

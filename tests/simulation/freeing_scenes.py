@@ -1,11 +1,14 @@
 """What freeing and sealing wait for, after a death or damage. See scenes.py."""
 
+import asyncio
 import contextlib
 import functools
 import threading
 import time
 
 import cubelake
+from cubelake.gateway.upkeep.reclaim import Reclaimer
+from cubelake.node.shards.building import Builder
 from tests.cluster.failures.test_loss import flip_a_byte, spoil
 from tests.lake import COPIES, PARAMS, Simulation, stored_bytes
 from tests.simulation import cache_scenes
@@ -143,3 +146,26 @@ def the_loser_of_two_equal_uploads_is_not_kept_aside(cluster):
         for writer in writers:
             writer.join()
     check_that_nothing_is_kept_aside(lakes[0], LATER, range(8))
+
+
+@scene()
+def a_stripe_that_is_still_being_built_lacks_no_copies(cluster):
+    """A new janitor may begin one before its disks have said what they hold."""
+    build, take_stock = Builder.build, Reclaimer.take_stock
+
+    def late(work, seconds):
+        async def later(*arguments):
+            await asyncio.sleep(seconds)
+            return await work(*arguments)
+
+        return later
+
+    cluster.configure(sites=["orca"], gateways=1, nodes=5)
+    cluster.start(*cluster.names())
+    (lake := cluster.connect()).ingest(LATER.steps([0]))
+    cluster.kill(GATEWAY)
+    Builder.build, Reclaimer.take_stock = late(build, 60), late(take_stock, 15)
+    cluster.start(GATEWAY)
+    time.sleep(30)
+    status = lake.status()
+    assert (status["catalog"]["volumes"], status["missing_copies"]) == (2, 0), status

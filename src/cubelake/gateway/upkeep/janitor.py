@@ -275,7 +275,8 @@ class Janitor:
             self._unasked.add(disk)
         else:
             self.scheduler.repairs.add(absent, urgent=True)
-            self.repairer.survey.note_absent(disk, absent)
+            # A stripe that holds no volume yet, or any more, is not meant to have its shards.
+            self.repairer.survey.note_absent(disk, absent - {*self._catalog.view.empty_stripes()})
             self.scheduler.repairs.add(unsettled)  # the newest first, which an old disk would lack
             volumes = self._catalog.view.volumes
             never_written = [n for n in absent if n in volumes and not volumes[n].fields]
