@@ -51,3 +51,5 @@ The aim was that ten new seeds pass. It was missed: six did, with the judge as i
 The judge was then changed for 804 and 814, and two more seeds ran on the lake with all its fixes. Seed 821 passed. Seed 822 broke `once`, through the judge: a takeover hid a field at a site that fell silent before the receipt, the subscriber was rightly told so, and the judge does not count a withdrawal that it only thinks possible. That is not mended.
 
 One history of seed 812 stays open. A field was reinstated whose only copy was at a closed site, and its bytes were then uploaded to two other sites. The subscriber heard nothing, since a reinstatement is told from the log of the site that holds the field, and copies are no news. A higher attempt hid the field before that site returned, so it was never told, as in [1880](bugs/1880-a-gone-rival-is-never-announced.md). The version that stayed was told once. We traced this by reading, and tried no fix.
+
+[The changes to its judge](an-outside-record-of-attempts/judge.patch) are kept as a patch.

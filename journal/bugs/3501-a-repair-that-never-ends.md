@@ -1,6 +1,6 @@
-# A repair is tried again for minutes after the last fault
+# 3501. A repair is tried again for minutes after the last fault
 
-**Open. The cause is not known, nor whether it is new.** No answer was wrong, and the judge found nothing lost.
+**Status.** Open. The cause is not known, nor whether it is new. No answer was wrong, and the judge found nothing lost.
 
 ```sh
 PYTHONHASHSEED=0 python -m checks.simulation --seed 6 --seconds 60 --keep /tmp/runs    # at 4c8742c6; about 4 minutes
