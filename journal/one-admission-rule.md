@@ -53,6 +53,28 @@ At 75%, a lost machine's rebuilds do not fit. They were first counted at their s
 
 The second refuses more, but only requests that need that machine, and it halves the median wait.
 
+## On real processes, every target is missed
+
+`benchmarks/storm.py` ran seeds 1 to 3 on 32 vCPUs, with two lakes side by side. Commits 8d14093c and 190db93b took turns. The second also has one call for each machine, and each got the share that its own probe found.
+Runs took 12 s at 70%, and 9 s at 40%. No answer was wrong. The host took CPU from two of the six rounds, and one overload ran out of time.
+
+| Unanswered, % | 8d14093c | 190db93b | Points' p99 in s, before | After |
+| --- | --- | --- | --- | --- |
+| Healthy, at 70% | 16, 5, 30 | 0.4, 8.5, 2.6 | 2.5, 1.8, 3.5 | 1.5, 2.1, 2.1 |
+| A greedy analyst, at 70% | 51, 24, 45 | 3.6, 6.3, 7.6 | 4.0, 3.0, 2.9 | 1.9, 1.8, 2.1 |
+| From 2 s after an overload | 18, 6, 54 | 6, none, 20 | 0.8, 0.8, 2.3 | 1.7, none, 2.6 |
+| *Goodput in it, % of capacity* | 44, 43, 34 | 67, none, 39 | | |
+| Healthy, at 40% | 0, 0, 0 | 0, 0, 0 | 0.12, 0.41, 0.21 | 0.21, 0.28, 0.30 |
+| One slow, at 40% | 0, 0, 7.6 | 1.7, 0, 5.1 | 0.5, 0.2, 1.9 | 1.9, 1.1, 1.9 |
+| One paused, at 40% | 5.3, 0, 2.7 | 6.3, 1.8, 3.2 | 1.6, 0.9, 1.8 | 2.4, 1.4, 1.7 |
+| One dead, at 40% | 0, 0, 0 | **14.5, 0, 3.2** | 1.0, 0.6, 0.8 | **2.6, 1.1, 1.6** |
+
+At 70% far fewer are refused. **At 40% with a fault, the new commit is worse.** Its probe gave it 4 to 27% less CPU there, and a dead machine took its nodes from 34% busy to 78 to 87%.
+
+Neither miss is traced. We suspect that a rebuild now costs over 20 plain reads, since only plain reads became cheaper, while the budget counts it as ten.
+The healthy site's nodes were 73 to 75% busy on average at 70%, where their 34% at 40% would give 60. So it probably still goes round its busiest machine, on a budget that is too large.
+Next: count the rebuilds in such a run, make a rebuild one call to each machine, and charge the budget its measured cost.
+
 ## What it costs
 
 - While points alone exceed the capacity, no large answer is admitted. The old rules always ran one.
