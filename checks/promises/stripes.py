@@ -20,6 +20,7 @@ from cubelake import sealed
 SUFFIX = ".shard"
 PREFIX = struct.Struct("<8sIIQ")
 BLOCK = 64 << 10
+APRON_ALIGNMENT = 4096
 SLOT_POSITIONS = 1 << 13
 
 
@@ -37,6 +38,7 @@ class Shard(NamedTuple):
     head: bytes
     start: int  # of its bytes, in the file
     body: bytes
+    rest: bytes  # after its checksums: nothing, or zeros and then its apron
 
 
 class Stripe(NamedTuple):
@@ -50,6 +52,7 @@ class Kept(NamedTuple):
     volumes: dict[int, int]
     copies: int  # that would survive the loss of as many disks
     disks: list[str]  # with any shard of it
+    wrong_aprons: list[str]  # those of them whose file goes on with anything but its apron
 
 
 def shard_in(content: bytes) -> Shard | None:
@@ -64,8 +67,10 @@ def shard_in(content: bytes) -> Shard | None:
         xxhash.xxh3_64_digest(body[at : at + BLOCK], (seed + at // BLOCK) % 2**64)
         for at in range(0, header.length, BLOCK)
     )
-    is_sound = content.startswith(sums, start + header.length)  # An apron may follow.
-    return Shard(header, content[start - head_length : start], start, body) if is_sound else None
+    if not content.startswith(sums, sums_at := start + header.length):
+        return None
+    head, rest = content[start - head_length : start], content[sums_at + len(sums) :]
+    return Shard(header, head, start, body, rest)
 
 
 class Stripes:
@@ -88,7 +93,17 @@ class Stripes:
                     (d, s.header.index) for d, s in found if s.body == stripe.shards[s.header.index]
                 }
                 if copies := _copies(right, needed=key[1]):
-                    yield Kept(stripe.volumes, copies, sorted({disk for disk, _ in found}))
+                    wrong = [disk for disk, shard in found if not _is_apron_right(shard, stripe)]
+                    yield Kept(stripe.volumes, copies, sorted({disk for disk, _ in found}), wrong)
+
+
+def _is_apron_right(shard: Shard, stripe: Stripe) -> bool:
+    """It repeats at most an eighth of the next data shard, from its start."""
+    header = shard.header
+    end = shard.start + header.length + 8 * -(-header.length // BLOCK)
+    following = b"".join(stripe.shards[header.index + 1 : header.data_shards][:1])
+    longest = bytes(-end % APRON_ALIGNMENT) + following[: header.length // 8]
+    return longest.startswith(shard.rest)
 
 
 def _copies(right: set[tuple[str, int]], needed: int) -> int:

@@ -246,6 +246,7 @@ def test_an_overload_is_soon_rationed_and_hedges_do_not_add_to_it(run):
     waits, _ = run(site.offer(5 * site.capacity, 8))
     needed = len(waits) * READ * len(site.machines)
     assert sum(machine.worked for machine in site.machines) < 1.12 * needed
+    assert len(waits) > 0.95 * 8 * site.capacity
     assert max(waits[-int(2 * site.capacity) :]) < 1
 
 
