@@ -230,3 +230,5 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Zarr stores and exports](zarr.md) | Why a chunk that fails gets a 200, and what an address holds |
 | [What timings cost](timings-of-a-request.md) | Under 1.4% of a point, and a point's Python calls in the gateways |
 | [Hard traffic](hard-traffic.md) | Forecast starts as one series, windows that share their inputs, kept geometry, and listing 10,000 runs |
+| [The checks under format 7](checks-under-format-7.md) | Which changes to fault checks are stricter, as strict or weaker, and two that were made strict again |
+| [Breaking format 7](breaking-format-7.md) | Aprons, flash, early reads, resuming, imports and Zarr under faults, on real processes |

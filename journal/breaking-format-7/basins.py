@@ -99,7 +99,8 @@ def read(lake, dice):
     if not (saved := (run := dice.choice(runs)).saved):
         return
     first = dice.choice([0, dice.randrange(saved)])
-    days = range(first, dice.choice([saved, dice.randint(first + 1, saved)]), dice.choice([1, 1, 7]))
+    end = dice.choice([saved, dice.randint(first + 1, saved)])
+    days = range(first, end, dice.choice([1, 1, 7]))
     names = dice.choice([["2t"], ["msl"], ["2t", "msl"]])
     request = {"expver": run.expver, "param": names, "date": [f"{when(d):%Y%m%d}" for d in days]}
     lat, lon, size = dice.uniform(-88, 70), dice.uniform(1, 300), dice.choice([0, 0, 6, 15, 55])

@@ -1,6 +1,6 @@
 """Kills an import's workers, nodes and gateways, repeats it, and exports the result the same way.
 
-    PYTHONPATH=. python journal/breaking-format-7/importing.py FOLDER SEED
+PYTHONPATH=. python journal/breaking-format-7/importing.py FOLDER SEED
 """
 
 import gzip

@@ -1,6 +1,6 @@
 """Changes a run or a token at one gateway, and at once reads through another, while gateways fail.
 
-    PYTHONPATH=. python journal/breaking-format-7/siblings.py FOLDER SEED SECONDS
+PYTHONPATH=. python journal/breaking-format-7/siblings.py FOLDER SEED SECONDS
 """
 
 import random

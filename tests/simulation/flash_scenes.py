@@ -5,6 +5,7 @@ import collections
 import functools
 import shutil
 import time
+from pathlib import Path
 
 import pytest
 
@@ -215,6 +216,38 @@ def a_step_hardly_waits_for_two_holders_of_the_log_that_hang(cluster):
     began = time.monotonic()
     lake.ingest(RUN.steps([1]))
     assert time.monotonic() - began < 1
+
+
+@scene("4 machines", "5 machines with two flash disks", "5 machines, the last with no flash")
+def a_withdrawal_outlives_a_restore_of_the_machines_whose_flash_holds_the_log(cluster, how):
+    """The holders on hard disks are not sent the entry, so their machines may lack it."""
+
+    def change(site):
+        for node in site.nodes[3:] if "no flash" in how else ():
+            node.disks = node.disks[:1]
+
+    lake = start_with_flash(
+        cluster, change=change, nodes=int(how[0]), flash_disks=1 + (how[0] == "5")
+    )
+    lake.ingest(RUN.steps(days := range(4)))
+    for day in days:
+        time.sleep(20)
+        for turn in range(day):  # so that other disks are next to keep the spare copies
+            lake.set_quota("p", 1 + turn)
+        holders = [name for name in lake.status()["catalog"]["log_holders"] if "flash" in name]
+        nodes = [cluster.config.disks_named(name)[0].node for name in holders]
+        folders = [Path(cluster.config.sites["orca"].sqlite).parent]
+        folders += [disk.data for node in nodes for disk in node.disks]
+        cluster.pause(*cluster.names())
+        backups = [shutil.copytree(one, f"{one}-copy-{day}") for one in folders]
+        cluster.resume(*cluster.names())
+        lake.withdraw({"expver": RUN.expver, "date": RUN.request([day])["date"]}, "wrong forcing")
+        cluster.kill(*cluster.names())
+        for folder, copy in zip(folders, backups, strict=True):
+            shutil.rmtree(folder)
+            shutil.move(copy, folder)
+        cluster.start(*cluster.names())
+        assert not lake.download(RUN.request([day]), partial=True).messages(), "it is served again"
 
 
 @scene("that is slow", "that another janitor undoes")

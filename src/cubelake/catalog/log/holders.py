@@ -8,7 +8,7 @@ The other disks take turns to keep spare copies, in case every holder is set bac
 
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import Callable, Container, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 
 from cubelake.catalog.log.recovery_quorum import Quorum
 from cubelake.catalog.storage_view import StorageView
@@ -35,6 +35,7 @@ def holders_of(view: StorageView, nodes: Mapping[str, NodeLink], quorum: int) ->
 class SpareKeepers:
     """The disks that hold no log, in turn. Machines that have a holder are used last.
 
+    Of those, the ones whose holder is on flash come last, since only they get every entry.
     Only flash is used if there is enough, since each entry waits for these syncs too.
     """
 
@@ -49,18 +50,25 @@ class SpareKeepers:
             if node.name not in written_off:
                 disks[_machine_of(node)].append(node)
         flash = {one: own for one in disks if (own := [n for n in disks[one] if n.is_flash])}
-        used, taken = flash if len(flash) >= SPARE_COPIES else disks, set(map(_machine_of, holders))
-        self._apart = [itertools.cycle(used[one]) for one in used if one not in taken]
-        self._beside = [itertools.cycle(used[one]) for one in used if one in taken]
+        used, taken = flash if len(flash) >= SPARE_COPIES else disks, machines_of(holders)
+        first = machines_of(node for node in holders if node.is_flash)
+        self._ranks = [
+            [itertools.cycle(used[one]) for one in used if one in rank]
+            for rank in (used.keys() - taken, taken - first, first)
+        ]
 
     def take_turn(self) -> list[NodeLink]:
         """Returns those for the next entry, each on a machine of its own."""
         chosen: list[NodeLink] = []
-        for machines in (self._apart, self._beside):
+        for machines in self._ranks:
             for _ in range(min(len(machines), SPARE_COPIES - len(chosen))):
                 machines.append(machines.pop(0))
                 chosen.append(next(machines[-1]))
         return chosen
+
+
+def machines_of(nodes: Iterable[NodeLink]) -> set[tuple[str, str]]:
+    return set(map(_machine_of, nodes))
 
 
 def _machine_of(node: NodeLink) -> tuple[str, str]:

@@ -10,7 +10,13 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from cubelake.catalog.eras import Mark
-from cubelake.catalog.log.holders import HOLDERS, SpareKeepers, choose_holders, holders_of
+from cubelake.catalog.log.holders import (
+    HOLDERS,
+    SpareKeepers,
+    choose_holders,
+    holders_of,
+    machines_of,
+)
 from cubelake.catalog.log.recovery_quorum import (
     Quorum,
     ReplicaStanding,
@@ -345,7 +351,8 @@ class LogReplicas:
         """Syncs it on every holder that answers, at least on a quorum, and on two other disks.
 
         Once `log_copies` holders have it, a disk that lags is left behind, so a hung one holds up
-        no commit. Holders on hard disks get an entry only if those on flash fail or are late.
+        no commit. Holders on hard disks get an entry only if those on flash fail or are late,
+        or if it would otherwise lie on their machines alone, which may be restored together.
         """
         call = replace(call, claim=self._nodes.claim)  # A later one is for a log that is read anew.
         await self._look_for_holders()
@@ -356,10 +363,11 @@ class LogReplicas:
             saves = {n: n.race(n.log.call(call, [body], SAVE_WAIT), finishes) for n in nodes}
             return {asyncio.ensure_future(save): node for node, save in saves.items()}
 
-        holders = self._recipients()
+        holders, spares = self._recipients(), self._spare_keepers()
         flash = [node for node in holders if node.is_flash and not (call.checkpoint or _lags(node))]
-        first = ask(flash if self._is_enough(flash) else holders)
-        running = first | ask(self._spare_keepers())
+        is_crowded = machines_of([*flash, *spares]) == machines_of(flash) != machines_of(holders)
+        first = ask(flash if self._is_enough(flash) and not is_crowded else holders)
+        running = first | ask(spares)
         try:
             if len(first) < len(holders):
                 done, late = await asyncio.wait(first, timeout=LAG_SECONDS)
