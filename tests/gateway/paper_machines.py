@@ -120,8 +120,10 @@ class Site:
 
     async def _read_disks(self, first, call):
         stripes = sum(len(table_of(slices)) for _, slices in call.parts)
+        disks = [int(disk[1:]) for disk, _ in call.parts]
+        spent = await self._gather(disks, call.read) if call.read.holders else Spent()
         await self.machines[first // DISKS].work(READ * stripes)
-        delays = [self.disk_delays[int(disk[1:])] for disk, _ in call.parts]
+        delays = [self.disk_delays[disk] for disk in disks]
         ends, left = [runtime().monotonic() + delay for delay in delays], []
         if any(delays):
             await asyncio.sleep(min(max(delays), call.hold))
@@ -129,7 +131,7 @@ class Site:
             if delays[at] > call.hold:
                 self._late_until.append(ends[at])
                 left.append(Leftover(at, slices, len(self._late_until)))
-        return Reply(Tiles([], left=left), [])
+        return Reply(Tiles([], spent=spent, left=left), [])
 
     async def _tell(self, disk, call):
         await (machine := self.machines[disk // DISKS]).work(TELL)
@@ -139,15 +141,20 @@ class Site:
         if call.resumes:
             await asyncio.sleep(self._late_until[call.resumes - 1] - runtime().monotonic())
             return Reply(Tiles([]), [])
-        shard, helpers = memoryview(call.ranges).cast("q")[0] * self._data // 1000, []
-        for holders in msgspec.msgpack.decode(call.holders, type=list[Holders]):
-            if (disks := self.stripes[holders.stripes[0] - 1])[shard] != disk:
-                helpers += [disks[at] for at in self._helpers(holders, shard, disks.index(disk))]
-        began = runtime().monotonic()
-        await asyncio.gather(*(self._lend(disk, helper) for helper in helpers))
-        spent = Spent(helpers=runtime().monotonic() - began)
+        spent = await self._gather([disk], call)
         await self._work(disk, READ * len(table_of(call.slices)[:, VOLUME]))
         return Reply(Tiles([], spent=spent), [])
+
+    async def _gather(self, own, call):
+        """The first of these disks gathers for all."""
+        shard, helpers = memoryview(call.ranges).cast("q")[0] * self._data // 1000, []
+        for holders in msgspec.msgpack.decode(call.holders, type=list[Holders]):
+            if (disks := self.stripes[holders.stripes[0] - 1])[shard] not in own:
+                (here,) = [at for at, disk in enumerate(disks) if disk in own]
+                helpers += [disks[at] for at in self._helpers(holders, shard, here)]
+        began = runtime().monotonic()
+        await asyncio.gather(*(self._lend(own[0], helper) for helper in helpers))
+        return Spent(helpers=runtime().monotonic() - began)
 
     def _helpers(self, holders, shard, own):
         others = [at for at, one in enumerate(holders.sources) if one and at != shard]
@@ -159,7 +166,7 @@ class Site:
 
     async def _lend(self, disk, helper):
         awaiting = self.machines[disk // DISKS].awaiting
-        with awaiting.call(f"n{disk}", f"n{helper}", LEND, bulk=False):
+        with awaiting.call(f"n{disk}", [f"n{helper}"], LEND, bulk=False):
             await self._work(helper, LEND)
 
     async def _work(self, disk, seconds):

@@ -13,6 +13,7 @@ from cubelake.gateway.reading.fetching.fanout import NOBODY, Fanout
 from cubelake.membership.waits import Verdict
 from cubelake.node.calls import Read
 from cubelake.sealed.head import WHOLE_GRID
+from tests.gateway.paper_machines import DISKS, Site
 from tests.gateway.placement.paper_site import A_POINT, PaperSite
 
 DATA, STRIPES, STEPS = 4, 10, 1000
@@ -57,3 +58,19 @@ def test_one_disk_rebuilds_all_of_a_point_and_the_disks_take_turns():
     sent, _ = asyncio.run(send_points(20, down=["n0"]))
     calls = Counter(node.name for one in itertools.chain(*sent) for node in one.parts)
     assert calls == {f"n{number}": 4 for number in range(1, 6)}
+
+
+def test_one_machine_rebuilds_all_of_a_point_whichever_of_its_disks_have_the_stripes():
+    async def scene():
+        site, calls = Site(machines=6, data=DATA, gateways=1), []
+        site.stripes = [[DISKS * at + (at + n) % DISKS for at in range(6)] for n in range(DISKS)]
+        site._begin = lambda disk, call, bundling=None, plain=site._begin: (
+            calls.append(call) or plain(disk, call)
+        )
+        site._gateways = [site._gateway(1)]
+        site.kill(0)
+        await site.ask("a point", cell=0)
+        return calls
+
+    call, *_ = asyncio.run(scene())
+    assert call.read.holders and len(call.parts) == DISKS

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from cubelake.errors import Unavailable
+from cubelake.model.slices import table_of
 from cubelake.node.calls import Holders, ReadShards, ShardInfo, SourceNode
 from cubelake.node.shards import gathering
 from cubelake.node.shards.gathering import Gatherer, Peers, Wanted
@@ -28,6 +29,17 @@ INFO = ShardInfo(
 HOLDERS = msgspec.msgpack.encode([Holders([1], [SourceNode("own", "", 0)], [])])
 
 
+def peers_of(read_own):
+    """Every machine leaves everything to its disks."""
+
+    async def read_machine(source, call, ranges, size):
+        return Reply(list(range(len(call.parts))))
+
+    peers = Peers(None, "own", read_own)
+    peers.read_machine = read_machine
+    return peers
+
+
 def test_large_reads_take_turns_and_small_ones_pass_them(monkeypatch):
     monkeypatch.setattr(gathering, "QUEUED_FROM", 50)
     monkeypatch.setattr(gathering, "MOST_BYTES", 150)
@@ -43,7 +55,7 @@ def test_large_reads_take_turns_and_small_ones_pass_them(monkeypatch):
             await disk.wait()
             return Reply(b"\1", [bytes(size)])
 
-        peers, reads = Peers(None, "own", read_own), []
+        peers, reads = peers_of(read_own), []
         for size, is_let_in in [(100, True), (101, True), (102, False), (103, False), (9, True)]:
             gatherer = Gatherer(peers, HOLDERS, bulk=True)
             reads.append(asyncio.create_task(drive(steps(size), None, gatherer)))
@@ -91,7 +103,7 @@ def test_shards_that_were_checked_and_fall_short_are_not_asked_again(sound, call
             yield Wanted(np.array([[1, 0, 10, failures]]), {1: INFO})
 
     async def scene():
-        await drive(steps(), None, Gatherer(Peers(None, "own", read_own), HOLDERS, bulk=False))
+        await drive(steps(), None, Gatherer(peers_of(read_own), HOLDERS, bulk=False))
 
     asyncio.run(scene())
     assert asked == [False, True, True, True][:calls]
@@ -112,7 +124,7 @@ def test_bytes_that_did_not_come_in_time_are_not_checked_for_damage():
         for stripe in (1, 1, 2):
             assert len((yield Wanted(np.array([[stripe, 0, 10, 1]]), infos))) == 10
 
-    peers = Peers(None, "own", None)
+    peers = peers_of(None)
     peers.read = read
     gatherer = Gatherer(peers, msgspec.msgpack.encode(holders), bulk=False)
     asyncio.run(drive(steps(), None, gatherer))
@@ -121,8 +133,9 @@ def test_bytes_that_did_not_come_in_time_are_not_checked_for_damage():
     assert not gatherer.short
 
 
-def test_stripes_with_other_orders_of_disks_are_rebuilt_by_one_call_to_each():
-    homes = {1: "xabcd", 2: "bxdac", 3: "cdxba"}  # The disk x is down.
+@pytest.mark.parametrize("left", ["", "B", "abcdABCD"])
+def test_a_rebuild_makes_one_call_to_each_machine_and_one_to_each_disk_that_is_left(left):
+    homes = {1: "xabcd", 2: "BxdAC", 3: "cDxBa"}  # x is down, and b and B are in one machine.
     rng, code, shards, infos, asked = np.random.default_rng(1), gathering.code_of(3, 2), {}, {}, []
     for stripe in homes:
         data = [rng.bytes(4096) for _ in range(3)]
@@ -130,25 +143,33 @@ def test_stripes_with_other_orders_of_disks_are_rebuilt_by_one_call_to_each():
         shape = {"data_shards": 3, "parity_shards": 2, "length": 4096}
         infos[stripe] = msgspec.structs.replace(INFO, stripe=stripe, **shape)
 
-    async def read(source, call, ranges):
-        asked.append(call)
-        assert all(homes[n][call.index_of(n)] == source.name for n, _, _ in call.table)
-        body = [shards[n][call.index_of(n)][at : at + size] for n, at, size in call.table]
-        return Reply(b"\1" * len(body), [b"".join(body)])
+    def copy(disk, index_of, ranges):
+        rows = table_of(ranges, 3)
+        assert all(homes[n][index_of(n)] == disk for n, _, _ in rows)
+        return b"".join(shards[n][index_of(n)][at : at + size] for n, at, size in rows)
 
-    peers = Peers(None, "a", None)
+    async def read(source, call, ranges):
+        asked.append(source.name)
+        return Reply(b"\1" * len(ranges), [copy(source.name, call.index_of, call.ranges)])
+
+    async def read_machine(source, call, ranges, size):
+        machines.append(source.node)
+        assert {part.disk.lower() for part in call.parts} == {source.node}
+        given = [part for part in call.parts if part.disk not in left]
+        body = b"".join(copy(disk, lambda _, own=own: own, rows) for disk, own, rows in given)
+        return Reply([at for at, part in enumerate(call.parts) if part.disk in left], [body])
+
+    peers, machines = Peers(None, "a", None), []
     peers.share_among(12)
-    peers.read = read
-    holders = [
-        Holders([stripe], [SourceNode(disk, "", 0) if disk != "x" else None for disk in home], [])
-        for stripe, home in homes.items()
-    ]
+    peers.read, peers.read_machine = read, read_machine
+    sources = {disk: SourceNode(disk, "", 0, disk.lower()) for disk in "abcdABCD"}
+    holders = [Holders([n], list(map(sources.get, home)), []) for n, home in homes.items()]
     ranges = [(n, 4096 * home.index("x") + 7 * n, 100 * n, 0) for n, home in homes.items()]
     gatherer = Gatherer(peers, msgspec.msgpack.encode(holders), bulk=False)
     got = asyncio.run(gatherer.get(Wanted(np.array(ranges), infos)))
     assert got == b"".join(b"".join(shards[n])[at : at + size] for n, at, size, _ in ranges)
-    assert len(asked) == 3
-    assert any(call.other_indexes for call in asked)
+    assert sorted(machines) == ["a", "b", "d"]
+    assert sorted(asked) == sorted(set(left) & set("abdABD"))
 
 
 def test_a_node_rebuilds_for_only_so_many_reads_at_once_and_areas_hold_up_no_point():
@@ -164,7 +185,7 @@ def test_a_node_rebuilds_for_only_so_many_reads_at_once_and_areas_hold_up_no_poi
             await disk.wait()
             return Reply(b"\1", [bytes(10)])
 
-        peers = Peers(None, "own", read_own)
+        peers = peers_of(read_own)
         groups = [
             gathering.StripeGroup(peers, holders, info, verify=False, bulk=bulk)
             for bulk in [True] * 30 + [False]

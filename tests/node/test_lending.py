@@ -5,7 +5,8 @@ import os
 import numpy as np
 
 from cubelake.kernel.sheets import direct_counts
-from cubelake.node.calls import ReadShards
+from cubelake.node.calls import ShardPart
+from cubelake.node.reads.ranges import copy_ranges
 from cubelake.node.shards.store import ShardStore
 from cubelake.node.storage.disk import Disk
 from tests.lake import Simulation
@@ -19,14 +20,16 @@ def test_a_shard_lends_just_the_bytes_that_its_file_has(make_cluster):
     cluster.down()
     disk = Disk(cluster.data("kestrel-node-1"), None)
     path = max(disk.folder.glob("*.shard"), key=lambda one: one.stat().st_size)
-    shard = (store := ShardStore(disk)).get(int(path.stem))
+    shard = ShardStore(disk).get(int(path.stem))
     info, rng, before = shard.info, np.random.default_rng(0), direct_counts()["direct_reads"]
     body = path.read_bytes()[shard.body_at :][: info.length]
 
     def lent(*ranges, index=info.index):
         table = np.array([(info.stripe, *one) for one in ranges]).tobytes()
-        reply = store.serve(ReadShards(index, table, verify=False))
-        return b"".join(reply.buffers) if all(reply.value) else None
+        other = ShardPart("", info.index + 1, table)
+        reply = copy_ranges([other, ShardPart("", index, table), other], {0: disk, 1: disk})
+        assert not reply or reply.value == [0, 2]
+        return reply and bytes(reply.body)
 
     def empty_cache():
         os.posix_fadvise(shard.fd, 0, 0, os.POSIX_FADV_DONTNEED)

@@ -257,7 +257,7 @@ def read_ranges(
 
 
 def read_shards(shards: Sequence[OpenBody], ranges: bytes, out: memoryview) -> bool:
-    """Whether `out` could be filled. What the page cache lacks is read past it.
+    """Whether `out` could be filled. What the page cache lacks is read past it, out of turn.
 
     `ranges` are rows of stripe, offset and length, each in its own shard.
     """

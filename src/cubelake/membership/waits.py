@@ -47,7 +47,7 @@ class Pending:
     disks: Collection[NodeLink]
     due: float  # when a healthy disk would have answered it
     is_bulk: bool  # Small reads pass such ones, and so are not judged by them.
-    may_gather: bool = False  # It may wait for other disks' bytes.
+    may_gather: bool = False  # It may wait for other disks' bytes, which one of these asks for.
     analyst: str | None = None  # if it counts towards a machine's load
     stands_in_for: str | None = None  # That machine's load then counts it, and not this one's.
 
@@ -111,7 +111,7 @@ class Waits:
             self._resting.pop(disk, None)
         if not read.is_bulk:
             self._recent[read.machine].note(answered - read.due - for_helpers)
-            for disk in read.disks if len(read.disks) == 1 else ():
+            for disk in read.disks if len(read.disks) == 1 or read.may_gather else ():
                 self._recent[disk].note(answered - read.due)  # So that stand-ins take turns.
 
     def full_machines(self, ticket: Ticket) -> set[str]:
@@ -227,5 +227,7 @@ class Waits:
                     yield helper, one.late
             for read in machine.reads:
                 if (bulk or not read.is_bulk) and read.due < machine.heard:
-                    for disk in read.disks:
-                        yield disk, machine.heard - read.due - excused[disk.source.name]
+                    names = [disk.source.name for disk in read.disks]
+                    shared = read.may_gather * max([excused[name] for name in names])
+                    for disk, name in zip(read.disks, names, strict=True):
+                        yield disk, machine.heard - read.due - max(shared, excused[name])

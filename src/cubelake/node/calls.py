@@ -218,10 +218,11 @@ class Part(NamedTuple):
 class ReadDisks(Call[Tiles]):
     """Values from several of a node's disks, as far as each holds them whole and sound.
 
-    No other machine is asked, and nothing is `lacking`: the rest is `left`.
+    The rest is `left`. Only with `holders` are other machines asked, for the shards of which the
+    disks stand in. Nothing is `lacking` unless one of those machines did not answer.
     """
 
-    read: Read  # without slices or holders
+    read: Read  # without slices
     parts: list[Part]
     hold: float  # seconds for which the reply waits for a disk, or twice that if it is a quick one
 
@@ -442,6 +443,27 @@ class ReadShards(Call[bytes]):
         for part in body:
             digest.update(part)
         return digest.digest()
+
+
+class ShardPart(NamedTuple):
+    disk: str  # its addressee
+    shard: int  # that the caller expects there
+    ranges: bytes  # as in ReadShards
+
+
+class ReadRanges(Call[list[int]]):
+    """Unchecked ranges of shards from several of a node's disks, as far as those are quick.
+
+    Replies with the parts that are left for a ReadShards. The body has the others end to end.
+    """
+
+    parts: list[ShardPart]
+    hold: float  # as in ReadDisks
+    bulk: bool  # These two are as in Read.
+    analyst: str
+
+
+MOST_RANGES, MOST_RANGE_BYTES = 128, 3 << 20  # of a ReadRanges
 
 
 class DecodedWindow(msgspec.Struct):

@@ -15,7 +15,7 @@ from cubelake.errors import BadRequest
 from cubelake.host.process import Background, halt, log_as, until_stopped
 from cubelake.kernel.files import close_files_elsewhere
 from cubelake.node.bay import LOOK_EVERY, OPENING, UNLISTED, Bay
-from cubelake.node.calls import DisksReport, PulseDisks, ReadDisks, Vitals, all_disks_of
+from cubelake.node.calls import DisksReport, PulseDisks, Vitals, all_disks_of
 from cubelake.node.service import FOR_NODES, Commons, DiskService
 from cubelake.node.storage.sharing import ThreadsOfTheDisk
 from cubelake.runtime import runtime
@@ -39,7 +39,7 @@ class Node:
             section.name, commons.credentials, {}, for_nodes=FOR_NODES, admit_guest=self._admit
         )
         self.server.serve(
-            all_disks_of(section.name), {PulseDisks: self._pulse, ReadDisks: commons.reads.handle}
+            all_disks_of(section.name), {PulseDisks: self._pulse, **commons.reads.handlers()}
         )
         if section.disks:
             self.server.stop_serving(section.name, JOINED)

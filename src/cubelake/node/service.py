@@ -62,6 +62,7 @@ FOR_NODES = (
     calls.Fetch,
     calls.FetchHead,
     calls.ReadShards,
+    calls.ReadRanges,
     calls.DecodeWindow,
     calls.PutShard,
     calls.FinishShard,
@@ -146,6 +147,7 @@ class DiskService:
             self._read_shards,
             commons.shared_work,
             commons.awaiting,
+            commons.reads,
         )
         self.take_share()
         self._layers = LayerDecoder(self.disk, self._peers, self._reducers, threads)
@@ -218,12 +220,12 @@ class DiskService:
             ),
         }
         guarded = *FOR_NODES, calls.BuildStripe  # The last holds memory that other disks need.
-        handlers |= {kind: self.watchdog.guard(handlers[kind]) for kind in guarded}
+        handlers |= {n: self.watchdog.guard(own) for n, own in handlers.items() if n in guarded}
         handlers = {kind: self.context.around(handler) for kind, handler in handlers.items()}
         return handlers | {
             calls.ListWaits: self._peers.awaiting.tell,
             calls.Read: self.reads.handle,
-            calls.ReadDisks: self._commons.reads.handle,
+            **self._commons.reads.handlers(),
         }
 
     async def look_after_disk(self) -> None:

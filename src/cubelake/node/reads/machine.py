@@ -2,23 +2,34 @@
 
 Quick disks are read together on one thread. Any other is read on one of its own, where it waits
 for its turns. A disk that is late holds up no other: its part goes on as an ordinary Read.
+A node that stands in for another gathers once for all its quick disks, and its helpers read their
+ranges in the same way as values.
 """
 
 import asyncio
+import contextlib
 import math
 from collections.abc import Callable
+from typing import TypeVar
 
-from cubelake.node.calls import Leftover, Read, ReadDisks, Tiles
+from cubelake.node.calls import Leftover, Read, ReadDisks, ReadRanges, Tiles
+from cubelake.node.reads.counting import CpuCounter
 from cubelake.node.reads.cutting import Cut, Cutter, DiskSlices, extend
+from cubelake.node.reads.ranges import copy_ranges
 from cubelake.node.reads.serving import SLOW_CALL, DiskReads
+from cubelake.node.reads.standing_in import stand_in
+from cubelake.node.shards.gathering import Wanted
+from cubelake.node.shards.reading import WantedLayer, step
 from cubelake.runtime import runtime
 from cubelake.scheduling.fair_queue import FairQueue
 from cubelake.scheduling.spent import Spent, spending
 from cubelake.scheduling.tasks import abandon, note_seen, until_all_end
 from cubelake.scheduling.threads import Threads
 from cubelake.transport import Reply
+from cubelake.transport.server import Handlers
 from cubelake.transport.tracing import traced
 
+T = TypeVar("T")
 USERS = 4  # that can each have all their threads at once
 MOST_THREADS = 512  # with those that a hung disk keeps
 
@@ -30,6 +41,9 @@ class MachineReads:
         self._turns = {bulk: FairQueue(USERS * threads, each=threads) for bulk in (False, True)}
         self._threads, self._cutter = Threads(MOST_THREADS, "read"), Cutter(in_turns=False)
         self.handle = traced(self._read, lambda call: call.read.request, SLOW_CALL)
+
+    def handlers(self) -> Handlers:
+        return {ReadDisks: self.handle, ReadRanges: self.read_ranges}
 
     async def _read(self, call: ReadDisks, body: memoryview) -> Reply[Tiles]:
         spending.set(spent := Spent())
@@ -72,37 +86,82 @@ class MachineReads:
         self, call: ReadDisks, disks: dict[int, DiskReads]
     ) -> tuple[Reply[Tiles], dict[int, bytes]]:
         """With what is left of each part that was tried."""
-        if not disks:
-            return Reply(Tiles([]), []), {}
-        async with self._turns[call.read.bulk].turn(call.read.analyst):
-            parts = {
-                at: DiskSlices(disk.disk, disk.queue, call.parts[at].slices)
-                for at, disk in disks.items()
-                if not disk.stuck or disk.stuck.done()
-            }
-            if not parts:
-                return Reply(Tiles([]), []), {}
-            cutting = await self._until_cut_or_stuck(call.read, [*parts.values()], call.hold)
-        if cutting.done():
-            reply, left, _ = cutting.result()
-            return reply, dict(zip(parts, left, strict=True))
-        for at in parts:  # Nothing tells which of them it waits for.
-            disks[at].stuck = cutting
-        return Reply(Tiles([]), []), {}
 
-    async def _until_cut_or_stuck(
-        self, read: Read, parts: list[DiskSlices], hold: float
-    ) -> asyncio.Future[Cut]:
-        """A thread that only lacks a processor is waited for, since a second would lack it too."""
+        def cut(free: dict[int, DiskReads]) -> tuple[Reply[Tiles], dict[int, bytes]]:
+            parts = [DiskSlices(d.disk, d.queue, call.parts[at].slices) for at, d in free.items()]
+            reply, left, _ = self._cutter.cut(call.read, parts)
+            return reply, dict(zip(free, left, strict=True))
+
+        done = await self._together(cut, disks, call.read, call.hold)
+        reply, left = done or (Reply(Tiles([]), []), {})
+        rest = {at: disks[at] for at, own in left.items() if own and call.read.holders}
+        if rest and (done := await self._stand_in(call, rest, left)):
+            extend(done[0], reply)
+            return done[0], left | done[1]
+        return reply, left
+
+    async def _stand_in(
+        self, call: ReadDisks, disks: dict[int, DiskReads], left: dict[int, bytes]
+    ) -> tuple[Reply[Tiles], dict[int, bytes]] | None:
+        """One of the disks gathers for all, within its own share of the node's memory."""
+        gatherer = runtime().random.choice([*disks.values()]).gatherer(call.read)
+        parts = [(disk.disk, left[at]) for at, disk in disks.items()]
+        steps = CpuCounter(parts[0][0].counters).count_steps(stand_in(call.read, parts, gatherer))
+        got: object = None
+
+        def go_on(_: object) -> Wanted | WantedLayer | tuple[Reply[Tiles], list[bytes]]:
+            return step(steps, got)
+
+        with contextlib.closing(gatherer):
+            while done := await self._together(go_on, disks, call.read, call.hold):
+                assert not isinstance(done, WantedLayer)
+                if not isinstance(done, Wanted):
+                    return done[0], dict(zip(disks, done[1], strict=True))
+                got = await gatherer.get(done)
+        return None
+
+    async def read_ranges(self, call: ReadRanges, body: object = None) -> Reply[list[int]]:
+        disks = [self.disks.get(part.disk) for part in call.parts]
+        quick = {at: disk for at, disk in enumerate(disks) if disk and disk.is_quick()}
+
+        def copy(free: dict[int, DiskReads]) -> Reply[list[int]] | None:
+            return copy_ranges(call.parts, {at: one.disk for at, one in free.items()})
+
+        done = await self._together(copy, quick, call, call.hold)
+        if done and disks == [self.disks.get(part.disk) for part in call.parts]:
+            return done
+        return Reply(list(range(len(disks))), [b""])
+
+    async def _together(
+        self,
+        work: Callable[[dict[int, DiskReads]], T],
+        disks: dict[int, DiskReads],
+        user: Read | ReadRanges,
+        hold: float,
+    ) -> T | None:
+        """Runs it on one thread for those of the disks that are not stuck, or gives up.
+
+        A thread that only lacks a processor is waited for, since a second would lack it too.
+        """
+        if not disks:
+            return None
         probes: list[Callable[[], float]] = []
 
-        def cut() -> Cut:
+        def run() -> T:
             probes.append(runtime().thread_progress())
-            return self._cutter.cut(read, parts)
+            return work(disks)
 
-        cutting, seen = self._threads.run(cut), math.nan
-        cutting.add_done_callback(note_seen)
-        while True:
-            await until_all_end([cutting], hold)
-            if cutting.done() or (probes and seen == (seen := probes[0]())):
-                return cutting
+        async with self._turns[user.bulk].turn(user.analyst):
+            if not (disks := {at: d for at, d in disks.items() if not d.stuck or d.stuck.done()}):
+                return None
+            running, seen = self._threads.run(run), math.nan
+            running.add_done_callback(note_seen)
+            while True:
+                await until_all_end([running], hold)
+                if running.done():
+                    return running.result()
+                if probes and seen == (seen := probes[0]()):
+                    break
+        for disk in disks.values():  # Nothing tells which of them it waits for.
+            disk.stuck = running
+        return None

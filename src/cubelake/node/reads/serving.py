@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 from operator import attrgetter
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
@@ -51,8 +51,8 @@ class DiskReads:
         aprons: Aprons,
     ) -> None:
         self.disk, self.queue = disk, context.queue
-        # A cut that it shared with other disks, unless it has since shown that it is not to blame.
-        self.stuck: asyncio.Future[Cut] | None = None
+        # A read that it shared with other disks, unless it has since shown that it is not to blame.
+        self.stuck: asyncio.Future[Any] | None = None
         self._context, self._peers, self._pools, self._collect = context, peers, pools, collect
         self._cutter, self._screen = Cutter(in_turns=True), Screen(disk)
         self._cpu, self._aprons = CpuCounter(disk.counters), aprons
@@ -79,6 +79,11 @@ class DiskReads:
             return done
 
         return asyncio.create_task(cut())
+
+    def gatherer(self, call: Read) -> Gatherer:
+        """The present task then counts as this disk's."""
+        self._context.enter(call)
+        return Gatherer(self._peers, call.holders, bulk=call.bulk)
 
     def keep(self, late: asyncio.Future[Cut]) -> int:
         """Returns a ticket for it, so that the gateway's next call loses no place in the queue."""

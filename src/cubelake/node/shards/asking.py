@@ -1,4 +1,7 @@
-"""Joins what the stripes of one read want of a disk into one call, wherever its shards stand."""
+"""Joins what the stripes of one read want of a machine into one call, wherever its shards stand.
+
+What that call leaves, and whatever must take a disk's turns, is joined into one call for each disk.
+"""
 
 import asyncio
 import contextlib
@@ -10,13 +13,25 @@ import numpy as np
 
 from cubelake.errors import Unavailable
 from cubelake.model.arrays import Buffer, Flags, Ints
-from cubelake.node.calls import STRIPE, ReadShards, SourceNode
+from cubelake.node.calls import (
+    MOST_RANGE_BYTES,
+    MOST_RANGES,
+    STRIPE,
+    ReadRanges,
+    ReadShards,
+    ShardPart,
+    SourceNode,
+)
+from cubelake.node.shards.scattered import FEWEST_RANGES
 from cubelake.scheduling.disk_queue import analyst
 from cubelake.scheduling.fair_queue import FairQueue, Turn
+from cubelake.scheduling.right_of_way import seek_seconds
 from cubelake.transport import Reply
 
 JOINED_BYTES = 4 << 20  # Beside so many, another call costs little.
+HOLD = 0.02  # seconds for which a reply may wait for those of its node's other disks
 Send = Callable[[SourceNode, ReadShards, Ints], Awaitable[Reply[bytes]]]
+SendToMachine = Callable[[SourceNode, ReadRanges, int, int], Awaitable[Reply[list[int]]]]
 
 
 class Got(NamedTuple):
@@ -39,6 +54,7 @@ class Manner(NamedTuple):
 
 
 class _Wish(NamedTuple):
+    source: SourceNode
     shard: int
     ranges: Ints
     size: int
@@ -47,9 +63,18 @@ class _Wish(NamedTuple):
 
 @dataclass(slots=True)
 class _Call:
+    manner: Manner
+    is_to_machine: bool
     wishes: list[_Wish] = field(default_factory=list)
+    ranges: int = 0
     size: int = 0
     task: asyncio.Task[None] | None = None
+
+    def has_room(self, wish: _Wish) -> bool:
+        ranges, size = self.ranges + len(wish.ranges), self.size + wish.size
+        if self.is_to_machine:
+            return ranges <= MOST_RANGES and size <= MOST_RANGE_BYTES
+        return size <= JOINED_BYTES
 
     def fail(self, error: Exception) -> None:
         for wish in self.wishes:
@@ -72,8 +97,8 @@ class _SharedTurn:
 class Asking:
     """For one read. It joins what is asked for before the event loop's next turn."""
 
-    def __init__(self, send: Send) -> None:
-        self._send = send
+    def __init__(self, send: Send, send_to_machine: SendToMachine) -> None:
+        self._send, self._send_to_machine = send, send_to_machine
         self._unsent: dict[Hashable, _Call] = {}
         self._shared: _SharedTurn | None = None
         self.called: set[str] = set()  # machines
@@ -82,16 +107,23 @@ class Asking:
         self, source: SourceNode, shard: int, ranges: Ints, size: int, manner: Manner
     ) -> asyncio.Future[Got]:
         """The call is cancelled once none of its ranges is wanted."""
-        key = source.name, manner
-        call, loop = self._unsent.get(key), asyncio.get_running_loop()
-        if not (call and call.task) or call.size + size > JOINED_BYTES:
-            call = self._unsent[key] = _Call()
-            call.task = loop.create_task(self._make(key, call, source, manner))
-            self.called.add(source.node or source.name)
-        call.wishes.append(wish := _Wish(shard, ranges, size, loop.create_future()))
-        call.size += size
-        wish.got.add_done_callback(call.end_if_unwanted)
+        wish = _Wish(source, shard, ranges, size, asyncio.get_running_loop().create_future())
+        is_plain = not (manner.verify or manner.haste or seek_seconds())
+        self._join(wish, _Call(manner, is_to_machine=is_plain and _is_small(wish)))
+        self.called.add(source.node or source.name)
         return wish.got
+
+    def _join(self, wish: _Wish, new: _Call) -> None:
+        """Adds it to an unsent call that is like `new`, or else to that."""
+        callee = (new.is_to_machine and wish.source.node) or wish.source.name
+        call = self._unsent.get(key := (callee, new.is_to_machine, new.manner))
+        if not (call and call.task and call.has_room(wish)):
+            call = self._unsent[key] = new
+            call.task = asyncio.create_task(self._make(key, call))
+        call.wishes.append(wish)
+        call.ranges += len(wish.ranges)
+        call.size += wish.size
+        wish.got.add_done_callback(call.end_if_unwanted)
 
     @contextlib.asynccontextmanager
     async def sharing_a_turn(self, queue: FairQueue, held: int, most: int) -> AsyncIterator[None]:
@@ -109,15 +141,16 @@ class Asking:
             if not shared.rebuilds:
                 shared.turn.end()
 
-    async def _make(self, key: Hashable, call: _Call, source: SourceNode, manner: Manner) -> None:
+    async def _make(self, key: Hashable, call: _Call) -> None:
         if self._unsent.get(key) is call:
             del self._unsent[key]
         try:
-            data, sound = await self._read(source, call.wishes, manner)
+            read = self._read_machine if call.is_to_machine else self._read_disk
+            data, sound = await read(call)
         except Exception as error:
             call.fail(error)
         else:
-            for _, ranges, size, got in call.wishes:
+            for _, _, ranges, size, got in call.wishes:
                 if not got.done():
                     got.set_result(Got(data[:size], sound[: len(ranges)]))
                 data, sound = data[size:], sound[len(ranges) :]
@@ -125,10 +158,20 @@ class Asking:
             while call.wishes:  # None is left waiting, nor held in a cycle by its error.
                 call.wishes.pop().got.cancel()
 
-    async def _read(
-        self, source: SourceNode, wishes: list[_Wish], manner: Manner
-    ) -> tuple[memoryview, Flags]:
-        first = wishes[0]
+    async def _read_machine(self, joined: _Call) -> tuple[memoryview, Flags]:
+        """The wishes that it leaves go on to their disks."""
+        wishes, manner = joined.wishes, joined.manner
+        parts = [ShardPart(one.source.name, one.shard, one.ranges.tobytes()) for one in wishes]
+        call = ReadRanges(parts, HOLD, manner.bulk, analyst())
+        reply = await self._send_to_machine(wishes[0].source, call, joined.ranges, joined.size)
+        for wish in [wishes.pop(at) for at in reversed(reply.value)][::-1]:
+            if not wish.got.done():
+                self._join(wish, _Call(manner, is_to_machine=False))
+        return memoryview(reply.body), np.ones(joined.ranges, bool)
+
+    async def _read_disk(self, joined: _Call) -> tuple[memoryview, Flags]:
+        wishes, manner = joined.wishes, joined.manner
+        source = (first := wishes[0]).source
         ranges = np.concatenate([wish.ranges for wish in wishes]) if wishes[1:] else first.ranges
         call = ReadShards(first.shard, ranges.tobytes(), *manner, analyst())
         call.with_digest = manner.verify
@@ -141,3 +184,10 @@ class Asking:
         if call.with_digest and digest != call.digest(sound, [data]):
             raise Unavailable(f"a shard was damaged on its way from {source.name}")
         return memoryview(data), np.frombuffer(sound, bool)
+
+
+def _is_small(wish: _Wish) -> bool:
+    """Many ranges of one shard may be quicker to read through, or lie in a copy on flash."""
+    if (count := len(wish.ranges)) > MOST_RANGES or wish.size > MOST_RANGE_BYTES:
+        return False
+    return count <= FEWEST_RANGES or count <= FEWEST_RANGES * len(set(wish.ranges[:, STRIPE]))

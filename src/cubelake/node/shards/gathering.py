@@ -6,11 +6,11 @@ Nothing here is hedged. A gateway says which disks to go round, and sends a read
 import asyncio
 import contextlib
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Container, Mapping
 from functools import cache, cached_property
 from itertools import groupby
 from operator import itemgetter
-from typing import NamedTuple
+from typing import Any, NamedTuple, Protocol
 
 import msgspec
 import numpy as np
@@ -26,12 +26,14 @@ from cubelake.node.calls import (
     STRIPE,
     FetchHead,
     Holders,
+    ReadRanges,
     ReadShards,
     ShardInfo,
     SourceNode,
+    all_disks_of,
 )
 from cubelake.node.connections import Connections, closing_on_failure
-from cubelake.node.shards.asking import Asking, Got, Manner
+from cubelake.node.shards.asking import HOLD, Asking, Got, Manner
 from cubelake.node.shards.awaiting import Awaiting
 from cubelake.node.shards.file import BLOCK, mark_of
 from cubelake.node.shards.scattered import FEWEST_RANGES, WIDEST_GAP
@@ -47,7 +49,6 @@ from cubelake.transport import Bundling, Callee, Reply
 
 CALL_COST, RANGE_COST, BYTE_COST = 5e-3, 1e-4, 3e-8  # seconds that a healthy disk might take
 CALL_WAIT, RANGE_WAIT, LEAST_RATE = 10.0, 3e-3, 5e6
-HOLD = 0.02  # seconds for which a reply may wait for those of its node's other disks
 BULK_BYTES = 1 << 20  # from which a thread receives a reply
 # Gathering for bulk reads starts only while less is under way, and so does rebuilding for any read.
 MOST_BYTES, NODE_BYTES = 128 << 20, 1 << 30  # for one disk, and for all of a node's
@@ -57,6 +58,13 @@ QUEUED_FROM = 16 << 20  # Less does not wait.
 MOST_REBUILDS, FEWEST_REBUILDS = 8, 2  # of a node, though each of its disks gets the second
 code_of = cache(sealed.Code)
 _decode_holders = msgspec.msgpack.Decoder(list[Holders]).decode
+
+
+class OwnNode(Protocol):
+    @property
+    def disks(self) -> Container[str]: ...
+
+    async def read_ranges(self, call: ReadRanges) -> Reply[list[int]]: ...
 
 
 class Peers:
@@ -69,9 +77,10 @@ class Peers:
         read_own: Callable[[ReadShards], Awaitable[Reply[bytes]]],
         shared: SharedWork | None = None,
         awaiting: Awaiting | None = None,
+        own_node: OwnNode | None = None,
     ) -> None:
-        """The last two are shared with the node's other disks."""
-        self.own_name = own_name
+        """The last three are shared with the node's other disks."""
+        self.own_name, self._own_node = own_name, own_node
         self.awaiting = awaiting or Awaiting()
         self.readers = RightOfWay()  # at this disk
         self.gathering, self.rebuilding = FairQueue(MOST_BYTES), FairQueue(MOST_BYTES)
@@ -90,6 +99,9 @@ class Peers:
     def to(self, source: SourceNode, *, bulk: bool) -> Callee:
         return self._connections.to(source, "bulk" if bulk else "small")
 
+    def is_here(self, source: SourceNode) -> bool:
+        return bool(self._own_node and source.name in self._own_node.disks)
+
     def to_process(self, source: SourceNode, incarnation: int) -> Callee:
         return self._connections.to_process(source, incarnation)
 
@@ -106,15 +118,40 @@ class Peers:
         if source.name == self.own_name:
             return await self._read_own(call)
         size = _size_of(ranges)
-        passed_over, peer = _passed_over(ranges, size), self.to(source, bulk=call.bulk)
-        timeout = CALL_WAIT + RANGE_WAIT * len(ranges) + passed_over / LEAST_RATE
-        work = CALL_COST + RANGE_COST * len(ranges) + BYTE_COST * passed_over + longest_wait()
         bundling = Bundling(call.analyst, HOLD) if source.node and not call.bulk else None
-        awaiting = self.awaiting.call(self.own_name, source.name, work, bulk=call.bulk)
-        with contextlib.nullcontext() if call.haste else awaiting, closing_on_failure(peer):
-            return await peer.call(
-                call, timeout=timeout, large_reply=size >= BULK_BYTES, bundling=bundling
-            )
+        helpers, load = (
+            [] if call.haste else [source.name],
+            (len(ranges), _passed_over(ranges, size)),
+        )
+        return await self._call(source, call, helpers, load, size >= BULK_BYTES, bundling)
+
+    async def read_machine(
+        self, source: SourceNode, call: ReadRanges, ranges: int, size: int
+    ) -> Reply[list[int]]:
+        """From the node of that disk."""
+        if self._own_node and self.is_here(source):
+            return await self._own_node.read_ranges(call)
+        helpers = [part.disk for part in call.parts]
+        if source.node:
+            source = msgspec.structs.replace(source, name=all_disks_of(source.node))
+        return await self._call(source, call, helpers, (ranges, size), size >= BULK_BYTES)
+
+    async def _call(
+        self,
+        source: SourceNode,
+        call: ReadShards | ReadRanges,
+        helpers: list[str],
+        load: tuple[int, int],
+        is_large: bool,
+        bundling: Bundling | None = None,
+    ) -> Reply[Any]:
+        """`load` is the number of ranges, and the bytes that a disk may pass over."""
+        peer, (ranges, passed_over) = self.to(source, bulk=call.bulk), load
+        timeout = CALL_WAIT + RANGE_WAIT * ranges + passed_over / LEAST_RATE
+        work = CALL_COST + RANGE_COST * ranges + BYTE_COST * passed_over + longest_wait()
+        awaiting = self.awaiting.call(self.own_name, helpers, work, bulk=call.bulk)
+        with awaiting, closing_on_failure(peer):
+            return await peer.call(call, timeout=timeout, large_reply=is_large, bundling=bundling)
 
 
 def _size_of(ranges: Ints) -> int:
@@ -140,7 +177,7 @@ class StripeGroup:
         self._haste = max(1, holders.sources.count(None)) ** 2 if upkeep else 0
         self._bulk = bulk or upkeep
         self._manner = Manner(verify, self._haste, self._bulk)
-        self._asking = asking or Asking(peers.read)
+        self._asking = asking or Asking(peers.read, peers.read_machine)
         self._failed: set[int] = set()  # shards whose nodes did not answer
         self.unreached = False  # A node did not answer, so what is lacking may yet exist.
         self._peers, self._holders, self._verify = peers, holders, verify
@@ -226,19 +263,18 @@ class StripeGroup:
     def _helpers(self, index: int | None, stripe: int) -> list[int]:
         """This disk first, and slow or busy ones last.
 
-        Machines that the read calls anyway go before the rest, which take turns, stripe by stripe.
+        This machine, and those that the read calls anyway, go before the rest, which take turns.
         """
         sources, slow, busy = self._holders.sources, self._holders.slow, self._holders.busy
-        machines = {
-            at: one.node or one.name for at, one in enumerate(sources) if one and at != index
-        }
+        others = {at: one for at, one in enumerate(sources) if one and at != index}
 
         def rank(at: int) -> tuple[int, ...]:
             dislike = at in self._failed, at in slow, busy.index(at) if at in busy else -1
-            is_new, turn = machines[at] not in self._asking.called, (at + stripe) % len(sources)
-            return not self._is_own(at), *dislike, is_new, turn
+            is_far = not self._peers.is_here(one := others[at])
+            is_new = (one.node or one.name) not in self._asking.called
+            return not self._is_own(at), *dislike, is_far, is_new, (at + stripe) % len(sources)
 
-        return sorted(machines, key=rank)
+        return sorted(others, key=rank)
 
     def _ask(self, index: int, ranges: Ints, size: int) -> asyncio.Future[Got]:
         source = self._holders.sources[index]
@@ -289,7 +325,7 @@ class Gatherer:
         self._is_window, self._unreached = is_window, False
         self._groups: dict[tuple[int, int, bool], StripeGroup] = {}
         self._turn: Turn | None = None
-        self._asking = Asking(peers.read)
+        self._asking = Asking(peers.read, peers.read_machine)
         self.short: set[int] = set()  # stripes whose shards were checked, and fell short
         self._in_vain: dict[bytes, Buffer] = {}  # what came of that, by the ranges
         self._unanswered: set[int] = set()  # stripes that fell short because nodes were silent

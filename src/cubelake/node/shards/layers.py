@@ -91,7 +91,7 @@ class LayerDecoder:
             return await self.serve(call)
         peer = self._peers.to(source, bulk=True)
         awaiting = self._peers.awaiting.call(
-            self._peers.own_name, source.name, WINDOW_WORK, bulk=True
+            self._peers.own_name, [source.name], WINDOW_WORK, bulk=True
         )
         with awaiting, closing_on_failure(peer):
             return await peer.call(call, timeout=WINDOW_WAIT)

@@ -63,7 +63,7 @@ async def drive(
     got: object = None
     with contextlib.closing(gatherer):
         while True:
-            outcome = await loop.run_in_executor(pool, _step, steps, got)
+            outcome = await loop.run_in_executor(pool, step, steps, got)
             if isinstance(outcome, Wanted):
                 if note:
                     note(outcome, gatherer)
@@ -75,7 +75,7 @@ async def drive(
                 return outcome
 
 
-def _step(steps: Steps[T], got: object) -> Wanted | WantedLayer | T:
+def step(steps: Steps[T], got: object) -> Wanted | WantedLayer | T:
     try:
         return steps.send(got)
     except StopIteration as stop:

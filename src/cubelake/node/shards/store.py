@@ -11,8 +11,6 @@ import numpy as np
 
 from cubelake import sealed
 from cubelake.errors import Conflict, StorageFull, Unavailable
-from cubelake.host import buffers
-from cubelake.kernel.sheets import read_shards
 from cubelake.model.arrays import Buffer, Flags, Ints, changes
 from cubelake.node.calls import LENGTH, OFFSET, STRIPE, ReadShards, ShardInfo, ShardReport
 from cubelake.node.shards import file
@@ -24,12 +22,10 @@ from cubelake.node.storage.files import sync_data, sync_folder, write_at
 from cubelake.node.storage.recent import announce
 from cubelake.runtime import runtime
 from cubelake.scheduling.disk_queue import take_turn
-from cubelake.scheduling.right_of_way import seek_seconds
 from cubelake.transport import Reply
 
 log = logging.getLogger(__name__)
 SYNC_BYTES = 32 << 20  # of a draft, so that no one sync takes long
-MOST_LENT = 3 << 20  # bytes that are read past the page cache at once
 SYNC_COST = 8 << 20  # bytes that a hard disk moves in the time of one
 
 
@@ -93,7 +89,7 @@ class ShardStore:
         return ShardReport(found[0].info if found else None, damaged)
 
     def serve(self, call: ReadShards) -> Reply[bytes]:
-        if data := self._read_past_cache(call) or self._read_from_flash(call):
+        if data := self._read_from_flash(call):
             self._disk.counters["shard_read_bytes"] += len(data)
             return Reply(b"\1" * len(call.table), [data])
         ranges = call.table
@@ -186,19 +182,6 @@ class ShardStore:
                 path.unlink()
             return now - seen
         return seen
-
-    def _read_past_cache(self, call: ReadShards) -> memoryview | None:
-        """A few ranges of a quick disk. A read round a lost machine makes a score of such calls."""
-        if call.verify or call.haste or seek_seconds() or not runtime().shows_cache:
-            return None
-        table, width = memoryview(call.ranges).cast("q"), LENGTH + 1
-        stripes, size = table[STRIPE::width], sum(table[LENGTH::width])
-        if not 0 < size <= MOST_LENT or len(stripes) > FEWEST_RANGES * len(set(stripes)):
-            return None
-        opened = zip(stripes, map(self._disk.opened_shards.get, stripes), strict=True)
-        shards = [shard for n, shard in opened if shard and shard.info.index == call.index_of(n)]
-        data = buffers.take(size)
-        return data if read_shards(shards, call.ranges, data) else None
 
     def _read_from_flash(self, call: ReadShards) -> Buffer | None:
         """Many ranges of one shard, if analysts go through it step by step."""

@@ -9,6 +9,7 @@ import bisect
 import heapq
 from collections import defaultdict
 from collections.abc import Container, Iterable, Iterator, Mapping
+from typing import TypeVar
 
 import msgspec
 import numpy as np
@@ -40,6 +41,10 @@ class Bundle(msgspec.Struct, eq=False):
     taken: bool = False
 
 
+K = TypeVar("K")
+Offers = dict[K, list[Bundle]]
+
+
 def route(
     nodes: Nodes,
     located: Located,
@@ -54,13 +59,19 @@ def route(
     `cost` is the estimate for one field, and `pace` what reads really take beside theirs.
     """
     portion = PORTION / min(pace, 1.0)
-    owned, held = _bundles(nodes, located, call, cost, tried, slow, portion)
+    owned, held, to_rebuild = _bundles(nodes, located, call, cost, tried, slow, portion)
+    seed = xxhash.xxh32_intdigest(call.ranges)
     if held:
         for node, bundle in owned.items():
             held[node].insert(0, bundle)
-        shares = _cover(nodes, held, xxhash.xxh32_intdigest(call.ranges), portion)
+        loads = {node: (node.name, node.reading + nodes.waits.recent(node)) for node in held}
+        shares: dict[NodeLink, list[int]] = {}
+        for node, bundle in _cover(held, loads, seed, portion):
+            shares.setdefault(node, []).extend(bundle.volumes)
     else:
         shares = {node: bundle.volumes for node, bundle in owned.items()}
+    for node, bundle in _stand_ins(nodes, to_rebuild, seed, portion) if to_rebuild else ():
+        shares[node] = shares.get(node, []) + bundle.volumes
     if len(shares) == 1:
         return dict.fromkeys(shares, located.slices)
     return dict(zip(shares, deal(located.slices, list(shares.values())), strict=True))
@@ -145,17 +156,23 @@ def _bundles(
     tried: frozenset[NodeLink],
     slow: Container[NodeLink],
     portion: float,
-) -> tuple[dict[NodeLink, Bundle], defaultdict[NodeLink, list[Bundle]]]:
-    """For each sound node, the stripes whose shard it has, and what else it could serve."""
+) -> tuple[dict[NodeLink, Bundle], Offers[NodeLink], dict[Bundle, list[NodeLink]]]:
+    """For each sound disk, the stripes whose shard it has, and what else it could serve.
+
+    Last come the rebuilds that one machine can make for all its disks, with the disks that may.
+    """
+    by_machine = not (call.reduce or nodes.usual_disk.must_seek)
+    to_rebuild: dict[Bundle, list[NodeLink]] = {}
     on_grid = _place_of(call.ranges, call.grid_cells)
     sealed_cost = field_cost * (SEALED_COST if call.ranges and not call.reduce else 1)
     by_disk, may_rebuild = nodes.by_disk, bool(slow) and nodes.waits.can_afford()
     filling: dict[tuple[str, ...], Bundle] = {}
     owned: defaultdict[NodeLink, Bundle] = defaultdict(Bundle)
-    held: defaultdict[NodeLink, list[Bundle]] = defaultdict(list)
+    held: Offers[NodeLink] = defaultdict(list)
     for (number, fields), volume in zip(located.fields.items(), located.volumes, strict=True):
         holders, stripe, owner = volume.disks if volume else (), volume and volume.stripe, None
         cost = fields * (sealed_cost if stripe else field_cost)
+        is_rebuilt = False
         if volume and stripe and (disk := _owner(volume, on_grid, call)) is not None:
             owner = by_disk.get(disk)
             is_slow = (
@@ -165,7 +182,7 @@ def _bundles(
                 <= sum(node not in slow for node in nodes.answering(holders).values())
             )
             if not (owner and (owner in owned or owner.up)) or is_slow or owner in tried:
-                owner, cost = None, cost * stripe.data_shards
+                owner, cost, is_rebuilt = None, cost * stripe.data_shards, True
         if owner:
             bundle = owned[owner]
         elif holders in filling and filling[holders].cost + cost <= portion:
@@ -173,11 +190,15 @@ def _bundles(
         else:
             bundle = filling[holders] = Bundle()
             usable = _usable(nodes, number, holders, tried)
-            for node in [node for node in usable if node not in slow] or usable:
-                held[node].append(bundle)
+            usable = [node for node in usable if node not in slow] or usable
+            if is_rebuilt and by_machine:
+                to_rebuild[bundle] = usable
+            else:
+                for node in usable:
+                    held[node].append(bundle)
         bundle.cost += cost
         bundle.volumes.append(number)
-    return owned, held
+    return owned, held, to_rebuild
 
 
 def _usable(
@@ -189,33 +210,49 @@ def _usable(
     return usable
 
 
-def _cover(
-    site: Nodes, held: dict[NodeLink, list[Bundle]], seed: int, portion: float
-) -> dict[NodeLink, list[int]]:
-    """Greedy set cover: the node that offers the most for its price takes a portion, and so on.
+def _stand_ins(
+    site: Nodes, bundles: dict[Bundle, list[NodeLink]], seed: int, portion: float
+) -> Iterator[tuple[NodeLink, Bundle]]:
+    """On as few machines as will do, since each of them calls all the helpers."""
+    offers, disks = defaultdict[str, dict[Bundle, NodeLink]](dict), site.machines_up()
+    for bundle, usable in bundles.items():
+        for node in usable:
+            offers[node.section.name].setdefault(bundle, node)
+    loads = {}
+    for name, offer in offers.items():
+        reading = sum([disk.reading for disk in disks.get(name, ())])
+        loads[name] = name, reading + max(map(site.waits.recent, set(offer.values())))
+    for name, bundle in _cover({n: list(own) for n, own in offers.items()}, loads, seed, portion):
+        yield offers[name][bundle], bundle
 
-    A node's bid only falls as others take bundles, so it is renewed when it reaches the top.
+
+def _cover(
+    held: Offers[K], loads: Mapping[K, tuple[str, float]], seed: int, portion: float
+) -> Iterator[tuple[K, Bundle]]:
+    """Greedy set cover: whoever offers the most for its price takes a portion, and so on.
+
+    `loads` has the name of each, and the seconds of work that it has. A bid only falls as others
+    take bundles, so it is renewed when it reaches the top.
     """
-    shares: defaultdict[NodeLink, list[int]] = defaultdict(list)
-    nodes, loads, dislikes, bids = list(held), [], [], []
-    for at, node in enumerate(nodes):
-        dislikes.append(1 + JITTER * xxhash.xxh32_intdigest(node.name.encode(), seed) / 2**32)
-        loads.append(CALL + node.reading + site.waits.recent(node))
-        bids.append((-_offer(held[node], portion)[1] / (loads[at] * dislikes[at]), at))
+    takers, prices, dislikes, bids = list(held), [], [], []
+    for at, taker in enumerate(takers):
+        name, load = loads[taker]
+        dislikes.append(1 + JITTER * xxhash.xxh32_intdigest(name.encode(), seed) / 2**32)
+        prices.append(CALL + load)
+        bids.append((-_offer(held[taker], portion)[1] / (prices[at] * dislikes[at]), at))
     heapq.heapify(bids)
     while bids:
         at = heapq.heappop(bids)[1]
-        bundles, cost = _offer(held[nodes[at]], portion)
+        bundles, cost = _offer(held[takers[at]], portion)
         if not bundles:
             continue
-        bid = -cost / (loads[at] * dislikes[at]), at
+        bid = -cost / (prices[at] * dislikes[at]), at
         if not bids or bid <= bids[0]:
-            loads[at] += cost
+            prices[at] += cost
             for bundle in bundles:
                 bundle.taken = True
-                shares[nodes[at]] += bundle.volumes
+                yield takers[at], bundle
         heapq.heappush(bids, bid)
-    return shares
 
 
 def _offer(bundles: list[Bundle], portion: float) -> tuple[list[Bundle], float]:

@@ -75,16 +75,16 @@ class Sender:
         self._is_plain = call.want == "values" and not call.reduce and not _is_large(call.ranges)
 
     def send_all(self, groups: dict[NodeLink, Ints], asked: Asked) -> list[Sent]:
-        """One call to each machine. A disk that stands in for another has a call of its own."""
+        """One call to each machine, and one more to any whose disks stand in for others."""
         may_rebuild, sent = bool(self.avoided() or asked.tried), []
-        machines: dict[str, dict[NodeLink, Ints]] = {}
+        machines: dict[tuple[str, bool], dict[NodeLink, Ints]] = {}
         for node, slices in groups.items():
-            stands_in = may_rebuild and self._rebuilds(node, count_fields(slices))[0]
-            if stands_in or not self._is_plain:
+            stands_in = may_rebuild and self._rebuilds(node, count_fields(slices))[0] > 0
+            if not self._is_plain or (stands_in and self._nodes.usual_disk.must_seek):
                 sent.append(self._to_disk(node, slices, asked))
             else:
-                machines.setdefault(node.section.name, {})[node] = slices
-        sent += [self._to_machine(parts, asked) for parts in machines.values()]
+                machines.setdefault((node.section.name, stands_in), {})[node] = slices
+        sent += [self._to_machine(parts, asked, own[1]) for own, parts in machines.items()]
         self._waits.account(0 if asked.tried else sum([len(one.volumes) for one in sent]), 0)
         return sent
 
@@ -94,18 +94,25 @@ class Sender:
         node = list(sent.parts)[left.part]
         return self._to_disk(node, table_of(left.slices), sent.before, left.ticket, waited)
 
-    def _to_machine(self, parts: dict[NodeLink, Ints], asked: Asked) -> Sent:
+    def _to_machine(self, parts: dict[NodeLink, Ints], asked: Asked, stands_in: bool) -> Sent:
         fields = list(map(count_fields, parts.values()))
         costs = [self._cost * sum(own.values()) for own in fields]
+        volumes, holders = [*itertools.chain(*fields)], b""
+        if stands_in:
+            holders = self._locator.pack_holders(volumes, asked.tried - asked.lacking)
+            for at, (helped, extra) in enumerate(map(self._rebuilds, parts, fields)):
+                costs[at] += self._cost * helped
+                self._waits.account(0, extra)
         disk_wait = max(map(self._disk_wait, parts, parts.values()))
         alone, queued = self._allowances(costs, parts, disk_wait, is_bulk=self._bulk)
         named = [Part(node.source.name, slices.tobytes()) for node, slices in parts.items()]
-        read = msgspec.structs.replace(self._call, bulk=self._bulk)
+        read = msgspec.structs.replace(self._call, bulk=self._bulk, holders=holders)
         node = next(iter(parts))
         line = (node.bulk if self._bulk else node.reads).peer
         reply = line.begin(ReadDisks(read, named, self._hold(alone)))
         pending = Pending(node.section.name, parts, runtime().monotonic() + queued, self._bulk)
-        volumes = [*itertools.chain(*fields)]
+        if stands_in:
+            pending.may_gather, pending.stands_in_for = True, self.machine_needed(node, parts[node])
         return self._note_sent(parts, costs, asked, volumes, alone, pending, reply)
 
     def _to_disk(

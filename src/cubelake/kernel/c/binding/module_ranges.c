@@ -1,4 +1,4 @@
-/* Reads some ranges of shards. What the page cache lacks is read past it. */
+/* Reads some ranges of quick disks' shards, out of turn. It fills no page cache. */
 #include "binding.h"
 #include "common/direct.h"
 #include "sheets/sheet_read.h"
@@ -24,9 +24,10 @@ static void read_lent(Lending *own) {
     for (size_t i = 0; i < own->count; to += ranges[i++].length) {
         const SealedVolume *held = own->held[i];
         const int64_t offset = held->offset + ranges[i].offset, length = ranges[i].length;
-        if (held->in_memory ? read_now(held->fd, offset, length, to)
-                            : is_cached(held->fd, offset + length / 2) &&
-                                  read_cached(held->fd, offset, length, to))
+        if (held->in_memory || disk_turns.hides_cache
+                ? read_now(held->fd, offset, length, to)
+                : is_cached(held->fd, offset + length / 2) &&
+                      read_cached(held->fd, offset, length, to))
             continue;
         places[count] = to;
         cold[count++] = (FileRange){direct_fd(held->fd, held->direct_fd), offset, length};
@@ -61,8 +62,11 @@ static PyObject *py_read_shards(PyObject *module, PyObject *args) {
     if (!PyArg_ParseTuple(args, "O!y*w*", &PyTuple_Type, &own.handles, &own.ranges, &own.out))
         return NULL;
     if (find_shards(&own)) {
+        double seconds = 0;
         Py_BEGIN_ALLOW_THREADS
+        out_of_turn = &seconds;
         read_lent(&own);
+        out_of_turn = NULL;
         Py_END_ALLOW_THREADS
     }
     RELEASE(&own.ranges, &own.out);
