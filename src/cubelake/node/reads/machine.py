@@ -12,7 +12,7 @@ import math
 from collections.abc import Callable
 from typing import TypeVar
 
-from cubelake.node.calls import Leftover, Read, ReadDisks, ReadRanges, Tiles
+from cubelake.node.calls import Leftover, ReadDisks, ReadRanges, Tiles
 from cubelake.node.reads.counting import CpuCounter
 from cubelake.node.reads.cutting import Cut, Cutter, DiskSlices, extend
 from cubelake.node.reads.ranges import copy_ranges
@@ -38,7 +38,11 @@ class MachineReads:
     def __init__(self, threads: int) -> None:
         """One analyst has so many threads for small answers, and as many for large."""
         self.disks: dict[str, DiskReads] = {}  # those that are served, by addressee
-        self._turns = {bulk: FairQueue(USERS * threads, each=threads) for bulk in (False, True)}
+        # A rebuild needs many turns, on many machines. It would wait out the queue for each.
+        self._cuts, self._rebuilds = (
+            {bulk: FairQueue(USERS * threads, each=threads) for bulk in (False, True)}
+            for _ in range(2)
+        )
         self._threads, self._cutter = Threads(MOST_THREADS, "read"), Cutter(in_turns=False)
         self.handle = traced(self._read, lambda call: call.read.request, SLOW_CALL)
 
@@ -92,7 +96,8 @@ class MachineReads:
             reply, left, _ = self._cutter.cut(call.read, parts)
             return reply, dict(zip(free, left, strict=True))
 
-        done = await self._together(cut, disks, call.read, call.hold)
+        queue = self._cuts[call.read.bulk]
+        done = await self._together(cut, disks, queue, call.read.analyst, call.hold)
         reply, left = done or (Reply(Tiles([]), []), {})
         rest = {at: disks[at] for at, own in left.items() if own and call.read.holders}
         if rest and (done := await self._stand_in(call, rest, left)):
@@ -107,13 +112,14 @@ class MachineReads:
         gatherer = runtime().random.choice([*disks.values()]).gatherer(call.read)
         parts = [(disk.disk, left[at]) for at, disk in disks.items()]
         steps = CpuCounter(parts[0][0].counters).count_steps(stand_in(call.read, parts, gatherer))
+        terms = disks, self._rebuilds[call.read.bulk], call.read.analyst, call.hold
         got: object = None
 
         def go_on(_: object) -> Wanted | WantedLayer | tuple[Reply[Tiles], list[bytes]]:
             return step(steps, got)
 
         with contextlib.closing(gatherer):
-            while done := await self._together(go_on, disks, call.read, call.hold):
+            while done := await self._together(go_on, *terms):
                 assert not isinstance(done, WantedLayer)
                 if not isinstance(done, Wanted):
                     return done[0], dict(zip(disks, done[1], strict=True))
@@ -127,7 +133,7 @@ class MachineReads:
         def copy(free: dict[int, DiskReads]) -> Reply[list[int]] | None:
             return copy_ranges(call.parts, {at: one.disk for at, one in free.items()})
 
-        done = await self._together(copy, quick, call, call.hold)
+        done = await self._together(copy, quick, self._rebuilds[call.bulk], call.analyst, call.hold)
         if done and disks == [self.disks.get(part.disk) for part in call.parts]:
             return done
         return Reply(list(range(len(disks))), [b""])
@@ -136,7 +142,8 @@ class MachineReads:
         self,
         work: Callable[[dict[int, DiskReads]], T],
         disks: dict[int, DiskReads],
-        user: Read | ReadRanges,
+        queue: FairQueue,
+        analyst: str,
         hold: float,
     ) -> T | None:
         """Runs it on one thread for those of the disks that are not stuck, or gives up.
@@ -151,7 +158,7 @@ class MachineReads:
             probes.append(runtime().thread_progress())
             return work(disks)
 
-        async with self._turns[user.bulk].turn(user.analyst):
+        async with queue.turn(analyst):
             if not (disks := {at: d for at, d in disks.items() if not d.stuck or d.stuck.done()}):
                 return None
             running, seen = self._threads.run(run), math.nan
