@@ -301,6 +301,8 @@ def test_an_outsider_who_uses_the_same_keys_behind_a_cut_opens_no_step_of_a_memb
             member.ingest(run.steps([1]))
     outsider.ingest(after.steps([2]), attempt=1)  # A new attempt is spread before its receipt.
     rival.ingest(of_rival.steps([2]), project="q")
+    with pytest.raises(cubelake.Unavailable, match="may be p1's at orca"):
+        member.ingest(after.steps([1]), project="p1")
     for other in "kestrel", "lynx":
         cluster.links.heal("orca", other)
     for run in runs:

@@ -302,10 +302,21 @@ class _Chooser:
         is_told = name in defaults and name in self._holders.found  # which outdates a summary
         if heard and not (here or is_told or doubt.is_stand_in(heard.project)):
             taken.add(heard.project)
+        if taken == {""} and not here:
+            self._require_an_answer(name)
         project = _choose(taken, self._terms, name)
         if project and project not in taken and not self._terms.dry_run:
             self.owners.begins.extend(RunName(one, project) for one in defaults)
         return project
+
+    def _require_an_answer(self, name: str) -> None:
+        """Keys that are open at another site may also be the named project's at a silent one."""
+        if (project := self._terms.project) and (silent := self._holders.silent):
+            raise Unavailable(
+                f"{name!r} is open to all at another site, and may be {project}'s at"
+                f" {' or '.join(sorted(silent))}, which cannot be asked. Nothing was saved:"
+                " send it again later"
+            )
 
     def _here(self, default: str) -> str | None:
         return self.owners.by_keys.get(default, self._view.project_by_keys(default))
