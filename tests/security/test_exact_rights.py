@@ -47,7 +47,8 @@ def test_another_writer_gives_a_new_variable_the_runs_own_schedule(shared_cluste
     assert bo.ingest(grib(day(0), expver="x856", param=151), schedule="1d").steps
 
 
-def test_following_a_pipe_keeps_a_rescues_label(shared_cluster):
+def test_following_a_pipe_keeps_a_rescues_label(shared_cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)  # The refused step is set aside in the working directory.
     writer = acting(shared_cluster.connect("orca"), "x855-bo", "write", "orca")
     pipe = io.BytesIO(RESCUE_LABEL + grib(day(0), expver="x857"))
     with pytest.raises(cubelake.BadRequest, match="rescue has lost"):
