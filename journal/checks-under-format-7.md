@@ -16,7 +16,8 @@ A model that wrote none of the code read every change to a fault check from cda0
 | --- | --- |
 | **At five times the capacity, no area need be answered.** The test demanded some, and [an earlier review](checks-at-the-full-site.md) had put that demand back. Now none of 149 is | The rule was changed on purpose, and [the limits](../docs/limits.md) say so. While points alone exceed the capacity, an analyst of basins gets nothing. Restoring the demand needs a change of the rule |
 | At five times the load, the deleted test kept waits under 1 s behind 2 gateways too | They now reach 1.18 s in the model of machines, which is another model than the deleted one |
-| `test_a_busy_site_is_sent_only_what_it_can_do` was deleted with the rule that it tested | Nothing tests an overloaded site behind a long round trip. Such a site is now sent every request, and refuses its share |
+| `test_a_busy_site_is_sent_only_what_it_can_do` was deleted with its rule, and has no successor | Nothing tests an overloaded site behind a long round trip. Such a site is now sent every request, and refuses its share |
+| `test_fewer_large_answers_run_while_a_crowd_is_slow` was deleted, and has no successor | That rule is gone. A new test has large answers refused before points, but none limits those that already run |
 | A damaged apron may stay. Before, every byte of a shard's file had to be right again at the end | The scrub does not read aprons. A read that finds one damaged gathers, and mends it |
 | **An upload without a project may be refused** (`Unnamed`), and is then sent with one | This is the new rule. The excuse holds only for a run that the site has not acknowledged, while a fault may part it from another site. A run names its project from then on, so its later uploads no longer try the default |
 | Scenes of runs in doubt make their entries with a patched rule, and two whose doubt ended during a call are gone | No upload can begin a doubt now, and a stored one refuses those calls. A scene tests that |
@@ -33,7 +34,7 @@ A model that wrote none of the code read every change to a fault check from cda0
 - **The tests of mixed releases.** Each [replacement](one-release-at-a-time.md#each-deleted-test-and-what-replaces-it) under `tests/compatibility` keeps its last assertions on the data. The rollback of a half-upgraded lake is now that of a half-upgraded site.
   The test of a side stream's name stays at format 5, whose release allowed the name. `test_a_correction_has_an_extension_from_format_5` lost its rests.
 - **`paper_machines.py`** gives the gateways the true cost of a read, where their estimate was five times too high. The nine older cases pass with either.
-- **`test_a_long_line_that_moves_quickly_is_no_overload`** has a line of 160 for 400, and a patience in the same ratio.
+- **`test_a_long_line_that_moves_quickly_is_no_overload`** has a line of 160 for 400, and a patience of 0.2 s for 0.5. The ratio is the same, but the longer line would now be refused, so the system admits less.
 - **The tests of silence and stragglers** gave way to tests of a paused machine, a slow disk and a slow helper, which judge the waits.
 - **`test_degraded_reads.py`, `test_sealed_faults.py` and `test_disk_queue.py`** only follow renamed parts.
 - **Seeds below 10,000,000** choose the same set-ups as before.
@@ -42,7 +43,8 @@ A model that wrote none of the code read every change to a fault check from cda0
 
 - The upgrade is killed after each of six durable steps, on both stores, and no call may wait for it. Formats 5 and 6 join the test of a site of another release.
 - Six tests are no longer expected to fail: those of bugs 1755, 1822, 1959, 2742, 2857 and 2865. The tests of 1959 and 2865 were rewritten. That of 1959 now needs other sites, so a lake of one site is as it was.
-- Four faults strike a flash tier, and excuse no refusal. **But `--restarts` has no flash, no drained disk and no `site resume`,** which is how [3801](bugs/3801-a-restore-of-three-machines-forgets-changes.md) got past it.
+- Four faults strike a flash tier, and excuse no refusal. `--restarts` had no flash, and now takes `--flash`. It still has no drained disk and no `site resume`.
+  It always spares one disk with the last entry, so it could not have found [3801](bugs/3801-a-restore-of-three-machines-forgets-changes.md).
 
 ## The outside recorder
 

@@ -1,6 +1,7 @@
 """The command line."""
 
 import contextlib
+import functools
 import importlib
 import io
 import os
@@ -94,7 +95,8 @@ def main(
 
     for number in STOPS:
         signal.signal(number, _stop)
-    work, outcomes = measure if waits else restart_site if restarts else simulate, []
+    restart = functools.partial(restart_site, flash=flash)
+    work, outcomes = measure if waits else restart if restarts else simulate, []
     with contextlib.suppress(KeyboardInterrupt):
         for outcome in in_forks(work, range(seed, seed + seeds), jobs, keep):
             outcomes.append(outcome)

@@ -22,6 +22,7 @@ from msgspec.structs import replace
 from checks.promises.faults import disks
 from checks.promises.health import await_no_complaint
 from checks.promises.record import Key, date_text
+from checks.promises.setups import folder_of
 from checks.promises.workload.fields import PARAMS, SHARED_KEYS, make_field
 from checks.simulation.forks import Outcome
 from checks.simulation.machine.scheduler import Process, Thread, world
@@ -31,13 +32,16 @@ from checks.simulation.servers import Logs
 from checks.simulation.waits import POINT
 from cubelake import CubelakeError
 from cubelake.catalog.stores.sqlite import SqliteStore
-from cubelake.config import save_config
+from cubelake.config import DiskConfig, save_config
 from cubelake.grib import codes
 
 log = logging.getLogger(__name__)
 SITE = "orca"
+DISK = "-disk"  # At a site with flash, it ends each disk's name.
 REPAIR_AFTER = 6.0  # seconds, after which a silent holder is replaced too
 SERVES_WITHIN = 40.0  # seconds from its start
+SHAPES = [(6, 1), (8, 1), (3, 3), (6, 2)]  # machines, and the disks of each
+FLASH_SHAPES = [(3, 3), (4, 2), (5, 2), (7, 2)]
 
 
 def _field(day: int) -> bytes:
@@ -51,6 +55,7 @@ class Trial:
         self.broken: list[str] = []
         self.faults = Counter[str]()
         self._rig, self._dice = rig, random.Random(f"{seed}/restart")
+        self._flash: set[str] = set()  # the first node of each machine, if the rig has flash
         self._first_cells: list[float] = []  # of each acknowledged step
         self._holders: list[set[str]] = []  # each set that status has shown since the snapshot
         self._may_lack_bytes = False  # Two disks or more were emptied or set back.
@@ -73,11 +78,16 @@ class Trial:
 
     def _start_site(self) -> None:
         rig, dice = self._rig, self._dice
-        machines, disks_each = dice.choice([(6, 1), (8, 1), (3, 3), (6, 2)])
+        machines, disks_each = dice.choice(FLASH_SHAPES if rig.flash else SHAPES)
         shape = {"sites": [SITE], "nodes": machines * disks_each, "gateways": 2}
         config = rig.cluster.configure(**shape, settings={"repair_after": REPAIR_AFTER}).config
         for number, node in enumerate(config.sites[SITE].nodes):
             node.host = node.domain = f"127.0.0.{number // disks_each + 1}"
+            if rig.flash:
+                Path(node.data).mkdir(parents=True)
+                disk = DiskConfig(node.name + DISK, f"{node.data}/disk-1")
+                node.disks, node.data, disk.flash = [disk], "", not number % disks_each
+                self._flash |= {node.name} if disk.flash else set()
         save_config(config, rig.cluster.config_path)
         self.story.append(f"{machines} machines of {disks_each} disks")
         rig.up()
@@ -89,7 +99,7 @@ class Trial:
     def _take_snapshots(self) -> None:
         self._note_holders()
         self._rig.cluster.pause(*self._rig.cluster.names())
-        for folder in (self._store, *map(self._rig.cluster.data, self._nodes)):
+        for folder in (self._store, *map(self._folder, self._nodes)):
             self._rig.snapshot(folder, self._backup(folder))
         self._rig.cluster.resume(*self._rig.cluster.names())
 
@@ -138,7 +148,8 @@ class Trial:
             dead[0] = swapped[0]
 
         # Only harm to every running holder may take the log, whatever the journals say.
-        is_spared = all(some.difference(stopped, set_back, emptied) for some in self._holders)
+        logging_all = [some & self._flash or some for some in self._holders]
+        is_spared = all(some.difference(stopped, set_back, emptied) for some in logging_all)
         has_log = is_spared or self._nodes_have_whole_log()
         if (
             never_restored := not (set_back or self.faults["store set back"])
@@ -160,7 +171,7 @@ class Trial:
         """Returns the indexes of its entries, checkpoints and floors. It opens only a copy."""
         found: dict[str, set[int]] = {"entry": set(), "checkpoint": set(), "floor": set()}
         with tempfile.TemporaryDirectory() as folder:
-            for path in self._rig.cluster.data(node).glob("v1/journal.sqlite*"):
+            for path in self._folder(node).rglob("v1/journal.sqlite*"):
                 shutil.copy(path, folder)
             if (copy := Path(folder, "journal.sqlite")).exists():
                 with contextlib.closing(sqlite3.connect(copy)) as database:
@@ -176,8 +187,8 @@ class Trial:
         return bool(checkpoints) and entries.issuperset(range(max(checkpoints) + 1, last + 1))
 
     def _has_bytes_of(self, day: int) -> bool:
-        folders = map(self._rig.cluster.data, self._nodes)
-        paths = (path for folder in folders for path in folder.glob("v1/volumes/*.data"))
+        folders = map(self._folder, self._nodes)
+        paths = (path for folder in folders for path in folder.rglob("v1/volumes/*.data"))
         return any(_field(day) in path.read_bytes() for path in paths)
 
     def _try_a_step(self, *, must_serve: bool) -> None:
@@ -229,7 +240,8 @@ class Trial:
 
     def _note_holders(self) -> None:
         with contextlib.suppress(CubelakeError):
-            holders = set(self._rig.lakes[SITE].status()["catalog"]["log_holders"])
+            named = self._rig.lakes[SITE].status()["catalog"]["log_holders"]
+            holders = {name.removesuffix(DISK) for name in named}
             self._holders += [] if holders in self._holders else [holders]
 
     def _draw(self, fault: str, among: list[str], counts: list[int]) -> list[str]:
@@ -239,6 +251,9 @@ class Trial:
             log.info(self.story[-1])
         return drawn
 
+    def _folder(self, node: str) -> Path:
+        return folder_of(self._rig.cluster.config, node)
+
     def _backup(self, folder: Path) -> Path:
         return self._rig.cluster.folder / "backups" / folder.name
 
@@ -247,7 +262,7 @@ class Trial:
         self.story.append(f"{rule}: {detail}")
 
 
-def restart_site(seed: int, folder: Path) -> Outcome:
+def restart_site(seed: int, folder: Path, *, flash: bool = False) -> Outcome:
     """Once in a process."""
     world.dice.seed(seed)
     random.seed(seed)
@@ -255,7 +270,7 @@ def restart_site(seed: int, folder: Path) -> Outcome:
     tempfile.tempdir = str(folder)
     logs, began = Logs(), world.now
     logging.basicConfig(level=logging.INFO, handlers=[logs], force=True)
-    trial = Trial(SimulatedRig(folder / "lake", logs, machines="apart"), seed)
+    trial = Trial(SimulatedRig(folder / "lake", logs, machines="apart", flash=flash), seed)
     collect_garbage()
     world.run(Thread(Process("operator"), trial.run))
     logs.save(folder / "logs")

@@ -73,7 +73,8 @@ class SimulatedRig(Rig):
         for name in names:
             self._make_folders(name)
             folder = super().disk(name)
-            is_new = self.disks > 1 and folder.exists() and not self.servers.knows(folder)
+            is_new = (self.disks > 1 or self.flash) and folder.exists()
+            is_new = is_new and not self.servers.knows(folder)
             if folder in self._handled or is_new:
                 self._handled.discard(folder)
                 self.servers.disk(folder).settle()

@@ -274,7 +274,7 @@ settings = {"heartbeat": 0.25, "threads": 2, "abandon_after": 8.0, "scrub_pause"
 settings |= {"scrub_rate": 5e7, "seal_after": 1.0, "repair_after": 4.0, "keep_aside": 3.0}
 settings |= {"cleanup_share": 1.0, "piece_scale": dice.choice([1, 16, 256])}
 shape = {"nodes": dice.choice([5, 6, 8]), "disks": dice.choice([1, 2, 3]), "gateways": 2}
-shape |= {"catalog": dice.choice(["embedded", "etcd"])}
+shape |= {"catalog": dice.choice(["embedded", "etcd"]), "sites": ["kestrel"]}
 print(shape, settings["piece_scale"], flags, flush=True)
 runs = [Run(number + 1, grid) for number, grid in enumerate(GRIDS)]
 with LocalCluster(folder) as cluster:

@@ -76,7 +76,7 @@ def count():
 
 
 with LocalCluster(folder / "lake") as cluster:
-    cluster.up(nodes=6, gateways=2, catalog="etcd", settings={"seal_after": 1.0})
+    cluster.up(sites=["kestrel"], nodes=6, gateways=2, catalog="etcd", settings={"seal_after": 1.0})
     lake, command = cluster.connect(), ["import", cluster.folder, source, "--json"]
     for _ in range(6):
         workers = dice.choice([1, 2, 3])

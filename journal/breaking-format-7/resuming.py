@@ -41,7 +41,13 @@ def on_disk(cluster, names):
 
 def play(cluster, dice):
     catalog = dice.choice(["embedded", "etcd"])
-    cluster.up(nodes=8, gateways=2, catalog=catalog, settings=COPIES | {"repair_after": 2})
+    cluster.up(
+        sites=["kestrel"],
+        nodes=8,
+        gateways=2,
+        catalog=catalog,
+        settings=COPIES | {"repair_after": 2},
+    )
     lake, nodes, data = cluster.connect(), cluster.names(role="node"), cluster.folder / "data"
     lake.ingest(RUN.steps(range(3)))
     dead = dice.sample(nodes, dice.choice([0, 1, 1]))

@@ -103,7 +103,7 @@ class Rig:
 
     def _make_folders(self, name: str) -> None:
         """A node with several disks leaves that to whoever mounts them."""
-        for _, node, disk in self.cluster.config.disks() if self.disks > 1 else ():
+        for _, node, disk in self.cluster.config.disks() if self.disks > 1 or self.flash else ():
             if node.name == name:
                 Path(disk.data).mkdir(exist_ok=True)
 
@@ -156,7 +156,8 @@ class Rig:
         self.cluster.wait_ready(*names)
 
     def _bays(self) -> dict[str, int]:
-        return {"disks": self.disks - self.flash, "flash_disks": int(self.flash)}
+        bays = {"disks": self.disks - self.flash, "flash_disks": int(self.flash)}
+        return bays if self.disks > 1 else {}
 
     def _configure(self, **shape: Any) -> LakeConfig:
         config = self.cluster.configure(**shape, **self._bays()).config
