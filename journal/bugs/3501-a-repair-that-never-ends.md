@@ -17,3 +17,7 @@ No test shows it yet, since any change to the messages gives the seed another hi
 **The count is mended, and the waiting repairs are not.** Stripes 114 and 115 were begun and never sealed. A new janitor's stock-taking found their ten shards absent, and counted them as missing copies.
 `a_stripe_that_is_still_being_built_lacks_no_copies` in `tests/simulation/freeing_scenes.py` repeats that with one stripe, and such stripes no longer count.
 Each still shows as a waiting repair until it is sealed or dropped. Why these two were neither for 299 s has not been traced, though 54 reclaims were waiting for readers.
+
+**It shows on real processes too, and so does a count.** In [seed 3801 of an outside recorder](../breaking-format-7.md#the-failures), with that fix, a site reported 3 missing copies and 3 waiting repairs for 90 s.
+Both its gateways had been killed, and a node was later emptied. Stripe 51 seems to have been begun as they came back, and was never sealed, while a reclaim waited for 240 s.
+Three other seals then failed with "the shard went while its stripe waited for readers". So these stripes probably wait for the snapshots of dead requests, for `request_deadline`, and count the shard that the emptied node had. Their volumes stay whole meanwhile.
