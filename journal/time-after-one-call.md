@@ -11,7 +11,7 @@ With one call to each machine and no neighbours' chunks, and the new rules for o
 **No run was within the design's table.** A typical point took 1.8 times the limit at 50,000 an hour. At 500,000 it took 3.4, 11 and 6.3 times, where the released build took 8.9 and 13.
 
 The machines still mostly waited: a point's last machine computed and read for 3 to 10 ms, and the mean node used 0.5 to 0.6 of its four cores.
-**Most points still wait for a neighbour's chunk, and now in a second call.** The cause is a few stripes whose shards are too small to get an apron. The rest of the wait is mostly in links and event loops, on machines whose hosts stole half of their cores.
+**Most points still wait for a neighbour's chunk, and now in a second call.** The cause is a few stripes whose shards are too small to get an apron. The rest of the wait is mostly in links and event loops, and hosts stole over half of some machines' cores.
 
 ## The method
 
@@ -58,7 +58,7 @@ These are ms of the right answers, along the site for which each waited longest.
 | - until 90% were | 35 / 92 | 90 / 390 | 376 / 1,717 | 224 / 943 | 172 / 213 | 159 / 450 |
 | - until the last was | 35 / 92 | 90 / 390 | 376 / 1,723 | 224 / 946 | 172 / 213 | 159 / 450 |
 
-A point calls so few machines at a site that 90% of them is the last. The tail lies between the half and the last, and is two thirds of the new build's time at the nodes.
+A point calls so few machines at a site that 90% of them is the last. The tail lies between the half and the last, and is about 70% of the new build's time at the nodes.
 **The sure gains are before the read, and not in it:** the two rounds of siblings cost a typical point 15 to 91 ms where they cost 209 and 370, and nothing waits seconds for admission. The new build reads during the round, so its figure is only what the read did not hide.
 
 | A machine's time, typical / slowest | 1 | 2 | 4 | 6 | 3 | 5 |
@@ -134,18 +134,18 @@ A gateway is one process with one event loop, so its machine's 1.3 cores, with t
 | More computing, or a slow disk | 0 | 0 | 0 | 0 | 0 | 0 |
 
 - The reports call the second row "a fault: the last machine stood in for another". They cannot tell a stand-in from the second call above, and no fault was caused.
-- **Every refusal of the new build was "the nodes of site2 are too busy".** In run 4 one of them, which had lost 2.3 cores, was last in 35 of the 54 slowest points. Two more had lost over 2, as had two of that site's four gateways. That site's mean node used only 0.8 cores.
+- **Every refusal of the new build was "the nodes of site2 are too busy".** In run 4 one of them, which had lost 2.3 cores, was last in 35 of the 54 slowest points. Two more had lost 2 or more, as had two of that site's four gateways. That site's mean node used only 0.8 cores.
 
 ## What follows
 
 1. A small stripe must need no second call. An apron of a few kB costs nothing, whatever its share of the shard. We have not tried that.
-2. The gateways' loops still carry the basins' bytes, and sending is most of a typical call's time. That is unchanged from the first table.
+2. The gateways' loops still carry the basins' bytes, and sending is the largest part of a typical call's time. That is unchanged from the first table.
 
 ## Not done, and not traced
 
 - There was no time for a third released run, or for a run with a paused machine.
 - The side load's writers fell 22 s behind even at 50,000 an hour, and 22 to 47 s at 500,000, in both builds. So the sites took less than their 40 fields a second.
-- After runs 4 and 6, nodes warned 24 times each that they had kept "unnamed" bytes aside. The first lake and run 3's had no such warning. We did not trace whose bytes they were.
+- About 20 s after runs 4 and 6, the new build's nodes warned 24 times each that they had kept "unnamed" bytes aside. The other three lakes had no such warning. We did not trace whose bytes they were.
 
 ## Wrong guesses
 
