@@ -17,7 +17,8 @@ The runs shared a machine of 32 cores, at a load of up to 107. They used 190db93
 | | 10003804, which chose `--timers unsealed` | 28 faults, 7,655 calls | **Failed** on a withdrawal's event |
 | The outside recorder | 3801, `--sims stored --faults disks --timers deep --disks 3` | 22 faults, 59,663 fields | **Failed** on a stall |
 | | 3802, `--sims young --faults sites` | 12 faults, 16,450 fields | Passed |
-| `checks.simulation --restarts` | 38000 to 38019 with `--flash`, and 38100 to 38109 without | 30 seeds | Passed |
+| | 3804, `--sims first --faults all --disks 2`, by the changed judge alone | 16 faults, 42,093 fields | Passed |
+| `checks.simulation --restarts` | 38000 to 38019 with `--flash`, and 38100 to 38113 without | 34 seeds | Passed |
 | [basins.py](breaking-format-7/basins.py) | 1 to 6. Seeds 2 and 5 began with a lake of 8d14093c, and 3 and 6 had flash | 60 faults, 4,411 harmed aprons, 20,698 boxes, 13,762 points, 2,178 reads of Zarr | Passed, but see below |
 | [siblings.py](breaking-format-7/siblings.py) | 1 and 2 | 24 faults, 2,301 reads just after a change, 954 just after a revocation | Passed |
 | [importing.py](breaking-format-7/importing.py) | 1 and 3 | 1,800 fields each. Three workers and two exports were killed midway | Passed |
@@ -26,7 +27,7 @@ The runs shared a machine of 32 cores, at a load of up to 107. They used 190db93
 - `basins.py` reads four grids, some with bitmaps, in codes of three to five data shards. Runs are sealed, merged and expire meanwhile. Nodes are killed two at a time, paused and wiped, and aprons are torn, flipped, swapped or lengthened.
   The older lakes were started and killed six times each, three of them while the janitor was adding aprons. A Zarr reader raised twice, when the gateway in its address was dead, and never got a fill value.
 - `siblings.py` saves, corrects, withdraws, reinstates or revokes at one of three gateways, and at once reads through others, at both sites for data.
-- The recorder's judge gave the same verdicts before and after [its changes](checks-under-format-7.md#the-outside-recorder). Neither run had the racing attempts that most of those concern.
+- The recorder's judge gave the same verdicts before and after [its changes](checks-under-format-7.md#the-outside-recorder). Neither of those two runs had the racing attempts that most of those concern.
 - Of the 1,144 shards that the first promise check left, 47 had an apron, and all were right. Its fields are mostly too small for one.
 
 ## The failures
@@ -39,7 +40,7 @@ The runs shared a machine of 32 cores, at a load of up to 107. They used 190db93
 
 ## Not tried
 
-- Full simulator seeds. Four with `--flash` were begun, and none ended in time. Nor did a third run of the recorder.
+- Full simulator seeds. Two with `--flash` were stopped after ten minutes of CPU each, while they were still recording calls.
 - `--isolate`, TLS, real power cuts, separate machines, real hard disks and their copies on flash.
 - The rules of overload under faults. No run was loaded until it was refused.
 - `site resume` after a restore that leaves no sign, or with etcd. Expiry that follows other sites' counts was only read.
