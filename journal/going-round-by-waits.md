@@ -59,6 +59,6 @@ The second cost was `ListWaits` itself, which every read of over 40 ms asked for
 
 ## What is left
 
-- A stand-in makes one call to each helping disk, and those to one machine share a message. But the stripes of one read may have several stand-ins, each with its own calls. One stand-in for a whole read, with one call that spans a helper's disks, is not built.
+- On hard disks, the stripes of one read may have several stand-ins, each with its own calls. Quick disks have [one for the whole read](one-call-a-machine.md#rebuilds).
 - The budget does not count a chunk that a node rebuilds in place of a slow neighbour's. Few reads need a neighbour any more.
 - Nothing here was run on hard disks.

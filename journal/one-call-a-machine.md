@@ -11,11 +11,11 @@ A throwaway trial on the real servers had one call for each machine, and [no nei
 
 ## The design
 
-`ReadDisks` names each disk's slices. The node cuts what it holds whole and sound, and names the rest. It needs no holders, and never waits for another machine.
+`ReadDisks` names each disk's slices. The node cuts what it holds whole and sound, and names the rest. It needs no holders, and never waits for another machine, unless it [stands in](#rebuilds) for one.
 
 - **Quick disks share one thread and one call of the kernel,** which submits all their reads at once and makes one tile. It holds their shards open, so a deletion meanwhile does no harm. Their queues are told afterwards what was read.
 - **A hard or paced disk runs the same function on its own thread,** and takes its turns.
-- **What is left goes on as a `Read` of one disk,** the only call that gathers, rebuilds, screens or reports a loss. If the disk is still at work on it, a ticket lets that call take the work over. So a busy disk reads nothing twice, and loses no place in its queue.
+- **What is left goes on as a `Read` of one disk,** the only call that screens or reports a loss. If the disk is still at work on it, a ticket lets that call take the work over. So a busy disk reads nothing twice, and loses no place in its queue.
 - **A shared thread that is stuck is given up.** Each of its disks is then read alone until that thread ends, or until the disk has answered a cold read in time.
 
 The tasks, their mailbox and threads in C, the kernel's four ways of giving up, and the second way of finding unsealed fields are deleted. The simulator runs the same code.
@@ -54,15 +54,62 @@ Each cell has three runs, in ms of CPU for a request. A run has 120 points, 24 s
 
 Gateways and nodes together, the medians are 32 ms for 38, 216 for 210, and 1,228 for 1,258. The typical wait did not change.
 
-- **The one call alone loses.** Whatever it leaves takes a second call and the general way, which is slower than the tasks that were deleted. Zones take 12 ms off that. So a lake is slower after its upgrade until the janitor has been through its stripes. **A rebuild also takes the general way now. We did not time that, and it probably costs more than it did.**
+- **The one call alone loses.** Whatever it leaves takes a second call and the general way, which is slower than the tasks that were deleted. Zones take 12 ms off that. So a lake is slower after its upgrade until the janitor has been through its stripes. A rebuild took the general way too, until it got [calls of its own](#rebuilds).
 - **The call is still received on the event loop,** and handed to a thread. The last row has no hand-over, queue or deadline, and so shows the most that reading on the receiving thread could save of a point: 1.5 ms of the lake's 32. From that we had expected too little of it, since it says nothing of the calls a second.
 - **Unsealed fields are a second call of the kernel** on the same thread. Finding them took 0.79 ms with cold caches, and takes 0.47 with fewer calls of NumPy. On a crowded machine, a running simulation added 4 ms to the nodes' 10.
 - Ordering a short answer's stripes by machine, in place of by disk, took a site of six nodes from 139 calls to 117 for 12 points and 12 small basins. That is one run each, and shards were being moved in the first.
 
+## Rebuilds
+
+**With one machine of 14 dead, a point now takes the nodes 0.69 of the CPU that it did before the one call, and a small basin 0.86.** The gateways' share did not change.
+
+A trace of one point that needed the dead machine showed three disks standing in, and 31 calls for shards, each with a task and a thread. Two changes make that about ten calls.
+
+- **A helper gets one `ReadRanges` for all its disks.** It runs on the shared thread, under the same watch, as one call of the kernel. What it leaves goes on as a `ReadShards` of one disk. Hard disks, checked bytes and upkeep go that way from the start.
+- **One machine stands in.** The gateway covers the stripes by machine, and sends a `ReadDisks` with holders. The node cuts what it has, and gathers the rest once for all its disks.
+
+One site had 14 nodes of four disks, 10+3 shards and TLS, on 32 vCPUs. Each run was `python -m benchmarks.rebuild_cpu lake orca-node-7`, with the versions in turn, on copies of one lake. Each cell has three runs, in ms of the nodes' CPU. They are means of 150 points or 30 basins, only some of which need the dead machine.
+The storm below ran beside the runs of every row but the first.
+
+| | Point, sound | One dead | Small basin, sound | One dead |
+| --- | --- | --- | --- | --- |
+| 509ddddb, before the one call | 16.7, 15.4, 18.8 | 27.7, 27.6, 28.3 | 118, 115, 126 | 289, 272, 282 |
+| The one call | 8.9, 9.0, 8.7 | 29.3, 31.8, 27.8 | 100, 115, 81 | 291, 311, 297 |
+| And `ReadRanges` | | 28.1, 25.1, 25.7 | | 288, 287, 280 |
+| **And one stand-in (7dc314e5)** | 9.2, 9.6, 9.0 | **20.7, 19.2, 19.0** | 105, 103, 90 | **244, 260, 236** |
+| That, with large replies on the ordinary connection. Not kept | | 24.5, 21.7, 20.1 | | 228, 226, 194 |
+
+So a dead machine added 11 ms to a point before the one call, 20 ms with it, and 10 ms now. Zones had halved the sound read, which hid most of that loss in the totals.
+The last row suggests that basins gain on the ordinary connection, and points lose. It would also put their decryption on the event loop, which we did not try under load.
+
+`python -m benchmarks.storm DIR --load 0.4 --scenarios dead --seconds 9 --lead 5` ran seeds 1 to 3. No answer was wrong.
+
+| At 40%, with one dead | The one call | 7dc314e5 |
+| --- | --- | --- |
+| Unanswered, % | 1.8, 1.3, 0.1 | 0, 0, 0 |
+| Points' p99, s. It is 0.12 to 0.16 with none dead | 1.14, 1.90, 1.19 | 0.52, 0.62, 0.56 |
+| The mean node is busy, % | 82, 72, 77 | 58, 61, 61 |
+
+**The aim of at most twice the p99 is still missed.** A point that needs the dead machine moves 4 to 11 MB between nodes, because it rebuilds a whole chunk of each stripe from ten. No arrangement of calls removes that. [A second copy](second-copies.md) would.
+
+**A wrong guess.** At first `ReadRanges` shared the fair queue of the node's cuts. In the simulated overload, a stand-in then took 0.6 to 0.8 s where it had taken 0.3, gateways went round about three times as often, and the scene failed. A rebuild's reads now have a queue of their own.
+
+Stand-ins on hard disks, statistics and large areas still go disk by disk. `membership/waits.py` still charges a rebuild by its number of helpers.
+
 ## What stands in the way
 
 **The calls a second.** A call for 29,000 fields takes 2 ms, and the node stops at 1.8 cores. By a profile, 37% is our kernel, 32% the system and 21% the interpreter, whose caches the cutting has just emptied.
-Under that load a call makes 22 futex calls and 11 context switches, so we believe that it waits for the GIL. The event loop gives that up at each of its turns. We have not measured how long the GIL is held.
+Under that load a call makes 22 futex calls and 11 context switches, and we suspected the hand-over to a thread. **But the GIL is held for 0.89 ms of processor time a call, which alone allows only 1,100 calls a second.**
+A preloaded library wrapped `PyEval_SaveThread` and `PyEval_RestoreThread`, and added up each thread's CPU clock between them. That was one run of 3 s on a busy machine, at 717 calls a second, with the GIL held 64% of the time.
+
+| Who holds it | ms a call | The wait to take it back, ms |
+| --- | --- | --- |
+| The thread, from waking until the kernel begins to cut | 0.26 | 2.0 |
+| The thread, from then until it is idle | 0.24 | 2.9, with its idle time left out |
+| The event loop, with TLS | 0.35 | 0.5 |
+| The rest | 0.04 | |
+
+The thread gives the GIL up only twice a call, so fewer hand-overs cannot give four times the calls. First profile its 0.5 ms. By the code, that includes turning the slices into parts and the parts into spans, which the kernel's binding does with the GIL.
 The trial reached 2,900 to 3,500 with a thread for each connection, which takes the GIL about twice a call. That needs a pool of connections in each gateway, a fair queue for threads, and a watcher that can answer for a stuck thread. A site at 1,000,000 requests an hour asks each of 14 nodes about 80 times a second.
 
 **Basins.** The trial halved the nodes' share by sending each 256 kB from the thread that had cut it, while it was still in the cache. Here a tile of up to 4 MB is finished first, and the event loop then encrypts it, which is a third of the node's time. That belongs with the gateways' relay, since the reply becomes a stream.
