@@ -27,8 +27,8 @@ def test_it_finds_a_bug_whose_fix_is_taken_out(bug, fault, options, finding):
 
 
 def test_it_finds_the_deletion_of_a_last_copy():
-    """Repair may happen to choose a disk that has the copy, and so save it. No seed is chosen."""
-    for seed in range(1, 9):
+    """Every seed breaks a rule, but few show it in the count of copies. The first is known to."""
+    for seed in (14, *range(1, 8)):
         options = f"--seed {seed} --seconds 40 --fault rename-nodes --timers unsealed".split()
         status, report = simulate("--bug", "last_copy_deletion", *PLAIN, *options)
         assert status == 1
