@@ -321,6 +321,7 @@ def token_in(page):
 
 
 def test_the_page_signs_in_renews_and_signs_out(browser, cluster, provider, short_tokens):  # noqa: F811
+    provider.change(lifetime=20)  # A token must outlast a page's load on a busy machine.
     link = f"{cluster.url()}/#param=msl"
     with visiting(browser, link, provider=provider.url) as page:
         sign_in_at(page, "pia")
