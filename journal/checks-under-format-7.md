@@ -55,5 +55,11 @@ The manual's pages on attempts, mirrors and subscriptions have not changed in th
 ## The planted deletion of a last copy
 
 On 8fc22a23, seeds 1 to 8 all caught `last_copy_deletion`, as fields that are called lost. None of them showed it in the count of copies, which its test demands, and of 24 seeds only seed 14 did. [Three of four](last-storage-seeds.md) once did.
-Without the planted bug, seeds 1 and 2 pass. We have not traced why the count sees it so seldom now.
-The test keeps its assertions, but tries seed 14 first. **That is weaker than a test with no chosen seed,** and a change to the lake's timing can make it fail again. A scene that deletes the copy between two counts should replace it.
+Without the planted bug, seeds 1 and 2 pass. For a while the test tried seed 14 first, which was weaker than a test with no chosen seed.
+
+**The count had not gone blind. The bytes were not gone.** In seeds 1 and 2, every field that was called lost was so within 7 s of a renaming, and the last sweep read them all.
+The logs show why. Repair places a volume on three of the renamed disks within milliseconds, and most of those have it already. The unchecked deletion waits for running requests, so it finds only one or two strays left.
+With four or five nodes, a last copy goes only if the deletion wins that race. We did not look for the commit that changed the odds.
+
+`tests/simulation/last_copy_scenes.py` replaces the seeds. Its load has ended before the nodes are renamed, and their disks are full, so repair has nowhere to go.
+The count must report the last copy with the planted bug, and nothing without it. Two more scenes delete the volumes' files, or the shards, between two counts. Five seeds of the simulator's own dice gave the same results for the renaming.

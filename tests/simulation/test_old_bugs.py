@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.simulation.scenes import failures_of
 from tests.simulation.test_runs import PLAIN, simulate
 
 CROWDED = "--machines crowded --seconds 30"
@@ -27,14 +28,8 @@ def test_it_finds_a_bug_whose_fix_is_taken_out(bug, fault, options, finding):
 
 
 def test_it_finds_the_deletion_of_a_last_copy():
-    """Every seed breaks a rule, but few show it in the count of copies. The first is known to."""
-    for seed in (14, *range(1, 8)):
-        options = f"--seed {seed} --seconds 40 --fault rename-nodes --timers unsealed".split()
-        status, report = simulate("--bug", "last_copy_deletion", *PLAIN, *options)
-        assert status == 1
-        if "last copy of a live field is gone" in report:
-            return
-    pytest.fail("no seed shows that the last copy is gone")
+    failures = failures_of("tests.simulation.last_copy_scenes")
+    assert len(failures) == 4 and not any(failures.values()), failures
 
 
 def test_with_the_fixes_those_faults_of_machines_break_nothing():
