@@ -1,6 +1,8 @@
 """An event's key must be a request that can be met, also where a step's fields differ in grid."""
 
+import cProfile
 import itertools
+import pstats
 import random
 
 import pytest
@@ -113,3 +115,30 @@ def test_a_position_that_format_4_gave_within_a_change_resumes_with_its_next_eve
     assert keys_of_events(
         site, "plAGBp2tlc3RyZWyBpDAwMDGSAZCBp2tlc3RyZWyggadrZXN0cmVsgaQwMDAxkZICzkyHvauJrBuh"
     ) == [third]
+
+
+def test_another_part_of_an_ensemble_s_step_is_named_without_python_for_each_field():
+    """A subscriber is served on the event loop, where every other request waits for it."""
+    members = itertools.product(("130", "131", "132"), range(1, 21), range(1, 101))
+    variables = [
+        Variable(
+            {"expver": NAME, "param": param, "number": str(number), "gridspec": "g"}
+            | {"levtype": "pl", "levelist": str(level)},
+            ("date",),
+        )
+        for param, level, number in members
+    ]
+    site = Site("kestrel", variables=variables)
+    site.save(1, 100, members=range(len(variables)), attempt=1)
+
+    def first_entry(lowest):
+        request = parse_request({"expver": NAME, "levelist": f"{lowest}/to/20/by/1"})
+        reader = SourceReader(site.view, Followed(request=request), in_full=True)
+        return reader.read(NAME, Bookmark(), 100).entries[0]
+
+    assert first_entry(1).fields == len(variables)
+    with cProfile.Profile(builtins=False) as profile:
+        entry = first_entry(2)
+    assert entry.fields == 3 * 19 * 100
+    assert entry.varying == ("levelist", "number", "param")
+    assert pstats.Stats(profile).total_calls < entry.fields / 2

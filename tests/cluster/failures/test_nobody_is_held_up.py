@@ -18,7 +18,6 @@ from pathlib import Path
 
 import aiohttp
 import eccodes as ec
-import numpy as np
 
 from tests.as_a_user import POINT, attempt, day, grib, lake, show
 from tests.lake import eventually
@@ -195,25 +194,21 @@ def test_an_ensemble_s_subscribers_hold_up_no_point(make_cluster):
     tokens = [admin.issue_token(f"analyst-{i}", "read")["token"] for i in range(12)]
 
     def used():
-        """Seconds of the event loop's thread, and of the whole process."""
-        stats = (Path(f"/proc/{pid}/{name}").read_text() for name in (f"task/{pid}/stat", "stat"))
-        ticks = [sum(map(int, stat.rpartition(")")[2].split()[11:13])) for stat in stats]
-        return np.array(ticks) / os.sysconf("SC_CLK_TCK")
+        ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+        return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
 
     def first_event(token, lowest):
         selector = {"expver": "0001", "levelist": f"{lowest}/to/{levels[-1]}"}
         return next(iter(admin.with_token(token).subscribe(selector, timeout=600)), None)
 
     point = {"expver": "0002", "param": 167, "date": "all", "feature": POINT}
-    waits, before = [], used()
+    waits = []
     with ThreadPoolExecutor(len(tokens)) as pool:
         events = [pool.submit(first_event, *own) for own in zip(tokens, levels[1:], strict=False)]
         while not all(event.done() for event in events):
-            _, began = used()
+            began = used()
             assert len(admin.extract(point)) == 10
-            waits.append(used()[1] - began)
+            waits.append(used() - began)
             time.sleep(0.05)
-    on_the_loop, in_all = used() - before
     assert all(event.result() for event in events)
     assert sum(wait for wait in waits if wait > 0.5) <= 8
-    assert on_the_loop < 0.6 * in_all

@@ -50,6 +50,9 @@ class FieldView(StreamView):
     def variable(self, number: int) -> Variable:
         return self._tables.variables[number].variable
 
+    def variables(self, numbers: list[int]) -> list[Variable]:
+        return [*map(attrgetter("variable"), map(self._tables.variables.__getitem__, numbers))]
+
     def cadence(self, number: int) -> bytes:
         return self._tables.variables[number].cadence
 

@@ -17,7 +17,6 @@ from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.subscriptions.calls import AwaitChange, ListRuns, Look, Looked
 from cubelake.gateway.subscriptions.choosing import Choice
 from cubelake.gateway.subscriptions.heads import Heads
-from cubelake.gateway.subscriptions.preparing import Preparer
 from cubelake.gateway.subscriptions.sources import SourceReader, checksums_at, names_of, runs_in
 from cubelake.host.process import Pacer, until_tick
 from cubelake.model.moments import Moments
@@ -66,7 +65,7 @@ class Logs:
         self._site_name, self._catalog, self._settings = site_name, catalog, settings
         self._waiting = 0
         self._heads = Heads()
-        self._turnstile, self._preparer = Turnstile(), Preparer()
+        self._turnstile = Turnstile()
         self._awaited = asyncio.Event()
         self.handlers: Handlers = {
             Look: self._look,
@@ -95,9 +94,6 @@ class Logs:
             for name in choice.sent:
                 while not view.whole_log(name)[1]:  # The first look at a long log takes turns.
                     await pacer.rest()
-            heads = self._heads.of(current, call.followed, call.projects)
-            choice = Choice(view, call, heads)
-        if await self._preparer.prepare(view, call.followed, choice.sent):
             heads = self._heads.of(current, call.followed, call.projects)
             choice = Choice(view, call, heads)
         self._check_position(view, call, choice.differing)

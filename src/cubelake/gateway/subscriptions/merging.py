@@ -15,7 +15,8 @@ import xxhash
 
 from cubelake.catalog.runs.whole_log import LogName
 from cubelake.gateway.subscriptions.calls import Entry, Epoch
-from cubelake.gateway.subscriptions.naming import Key, listing, narrowed, split
+from cubelake.gateway.subscriptions.key_table import Key, KeyTable
+from cubelake.gateway.subscriptions.naming import listing, narrowed, split
 from cubelake.gateway.subscriptions.position import Position
 from cubelake.gateway.subscriptions.site_log import AT_ONCE, Log, Variables
 from cubelake.gateway.subscriptions.told import News, Told
@@ -163,9 +164,9 @@ def _events(
     spared = others & had if entry.kind == "withdrawn" or had.isdisjoint(own) else ()
     for part in split(own, [keys[code] for code in spared if code in keys]):
         rest = (keys[code] for code in (others | news.variables) - part.keys() if code in keys)
-        key = short_key = narrowed(entry.key, [*part.values()], rest)
+        key = short_key = narrowed(entry.key, table := KeyTable([*part.values()]), rest)
         if log.source.listings:
-            key = short_key | listing([*part.values()])
+            key = short_key | listing(table)
         readers = {k: n for k, held in news.readers.items() if (n := len(held & part.keys()))}
         yield _event(holder, entry, kind, key, readers, news.copies), frozenset(part), short_key
         kind = "backfill" if kind == "step" else kind

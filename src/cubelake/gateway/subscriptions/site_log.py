@@ -12,7 +12,8 @@ from cubelake.catalog.runs.same_bytes import is_named
 from cubelake.catalog.runs.stamps import Stamps
 from cubelake.catalog.runs.whole_log import CAUSE, Act
 from cubelake.gateway.subscriptions.calls import Acts, Entry, SiteSource
-from cubelake.gateway.subscriptions.naming import Key, unpack_keys
+from cubelake.gateway.subscriptions.key_table import Key
+from cubelake.gateway.subscriptions.naming import unpack_keys
 from cubelake.gateway.subscriptions.sources import forecast_start
 from cubelake.model.caching import cached_property
 from cubelake.model.moments import Moment, Moments

@@ -24,7 +24,8 @@ from cubelake.gateway.subscriptions.calls import (
     SiteSource,
     epoch_of,
 )
-from cubelake.gateway.subscriptions.naming import Key, hash_of, narrowed, variable_set
+from cubelake.gateway.subscriptions.key_table import Key
+from cubelake.gateway.subscriptions.naming import hash_of, narrowed, variable_set
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.moments import TIME_AXES, Moments, time_key
 from cubelake.model.run_names import base_in_name
@@ -121,10 +122,8 @@ class Selection:
             yield variables, everywhere
             return
         if variables not in self._by_timing:
-            groups = defaultdict(list)
-            for number in self.among(variables):
-                groups[request.timing(self._view.variable(number))].append(number)
-            self._by_timing[variables] = {timing: frozenset(own) for timing, own in groups.items()}
+            kinds = variable_set(self._view, variables).by_timing(request).items()
+            self._by_timing[variables] = {t: own for t, some in kinds if (own := self.among(some))}
         always = NONE
         for timing, own in self._by_timing[variables].items():
             if (mask := request.mask(timing, moments)) is None:
@@ -277,7 +276,7 @@ class _SourceWriter:
         key = self._selection.keys | common | fields.listed
         if own == self._followed:
             return key
-        exact = narrowed(key, fields.keys, variable_set(self._view, others).keys)
+        exact = narrowed(key, fields.table, variable_set(self._view, others).keys)
         # Variables with other axes may fit the times of a step that they are no part of.
         return exact if others or followed.is_mixed else {name: exact[name] for name in key}
 
