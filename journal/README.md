@@ -11,6 +11,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | --- | --- |
 | [Baseline](baseline.md) | The first working version, with one read a field, timed beside its peers. **Replaced** by the [byte index](byte-index.md) and [sealing](sealing.md) |
 | [Earlier figures](earlier-figures.md) | Timings of versions 0.1 and 0.2, and of sealing when it was new |
+| [Earlier releases](earlier-releases.md) | What each release added and fixed, beside the changelog's upgrade steps |
 | [Byte index](byte-index.md) | A decoder that resumes at a checksummed mark every 256 values |
 | [Sealing](sealing.md) | A stripe is a volume of shards that other volumes point into, so merging, widening and freeing dead bytes are one operation. **Partly replaced:** large stripes now [merge by copying](merging-by-copying.md) |
 | [Whole fields](whole-fields.md) | A node times its disk, and reads through the gaps if that is quicker than skipping them. **Partly replaced:** [each shard's node](layers.md) decodes a field of cubes |
