@@ -16,6 +16,7 @@ import xxhash
 
 from checks.promises.record import digest
 from cubelake import sealed
+from cubelake.sealed.zones import zones_of
 
 SUFFIX = ".shard"
 PREFIX = struct.Struct("<8sIIQ")
@@ -38,12 +39,13 @@ class Shard(NamedTuple):
     head: bytes
     start: int  # of its bytes, in the file
     body: bytes
-    rest: bytes  # after its checksums: nothing, or zeros and then its apron
+    rest: bytes  # after its checksums: nothing, or zeros, its apron and that one's checksum
 
 
 class Stripe(NamedTuple):
     volumes: dict[int, int]  # the one that each message was sealed from, by its digest
     shards: list[bytes]  # as they should be
+    aprons: list[int]  # the bytes of the body that each repeats
 
 
 class Kept(NamedTuple):
@@ -98,12 +100,13 @@ class Stripes:
 
 
 def _is_apron_right(shard: Shard, stripe: Stripe) -> bool:
-    """It repeats at most an eighth of the next data shard, from its start."""
-    header = shard.header
-    end = shard.start + header.length + 8 * -(-header.length // BLOCK)
-    following = b"".join(stripe.shards[header.index + 1 : header.data_shards][:1])
-    longest = bytes(-end % APRON_ALIGNMENT) + following[: header.length // 8]
-    return longest.startswith(shard.rest)
+    """It has none, or just the body's next bytes as far as its last chunk needs them."""
+    header, blocks = shard.header, -(-shard.header.length // BLOCK)
+    following = b"".join(stripe.shards[header.index + 1 : header.data_shards])
+    apron = following[: stripe.aprons[header.index]]
+    gap = bytes(-(shard.start + header.length + 8 * blocks) % APRON_ALIGNMENT)
+    checksum = xxhash.xxh3_64_digest(apron, (header.mark + (header.index << 40) + blocks) % 2**64)
+    return not shard.rest or (bool(apron) and shard.rest == gap + apron + checksum)
 
 
 def _copies(right: set[tuple[str, int]], needed: int) -> int:
@@ -132,4 +135,5 @@ def _decode(shards: list[Shard]) -> Stripe | None:
         volume = header.volumes[piece[2] // SLOT_POSITIONS]
         for part in sealed.run(sealed.messages({1: form}, piece[None]), fetch).parts:
             volumes |= {digest(bytes(message)): volume for message in part.buffers}
-    return Stripe(volumes, [*data, *map(bytes, code.parity(data))])
+    aprons = zones_of(shards[0].head, header.length, code.data).aprons + [0] * (code.spare + 1)
+    return Stripe(volumes, [*data, *map(bytes, code.parity(data))], aprons)

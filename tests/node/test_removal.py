@@ -30,6 +30,7 @@ MAY_DESTROY = {
     "node/copies/cached.py": "copies that a stripe has replaced, which removal.py handed over",
     "node/storage/disk.py": "moves in a finished shard, and what removal.py kept aside",
     "node/shards/store.py": "drafts of shards, which nothing depends on",
+    "node/shards/file.py": "what follows a shard's checksums, which only repeats other shards",
     "node/journal.py": "a damaged copy of the catalog's log, and ballast",
     "catalog/supervisor/directory.py": "etcd's folder, which the other members or nodes rebuild",
     "catalog/stores/sqlite.py": "a damaged embedded catalog, which is renamed and kept",

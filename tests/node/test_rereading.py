@@ -13,8 +13,8 @@ from cubelake.config import Settings
 from cubelake.model.slices import slices_at
 from cubelake.node.calls import InspectShard, Verify
 from cubelake.node.copies.repairing import CopyRepairer
+from cubelake.node.shards.aprons import Aprons
 from cubelake.node.shards.repairing import ShardRepairer
-from cubelake.node.shards.store import ShardStore
 from cubelake.node.storage.disk import Disk
 from cubelake.scheduling.rate import Rate
 from tests.lake import Simulation
@@ -62,7 +62,7 @@ def test_every_part_of_a_small_shard_is_checked_on_the_disk(make_cluster, monkey
 
     def is_sound():
         disk.damage.clear()
-        repairer = ShardRepairer(disk, ShardStore(disk), None, Settings())
+        repairer = ShardRepairer(disk, Aprons(disk, None, None), None, Settings())
         report = asyncio.run(repairer.inspect(InspectShard(stripe, reread=True)))
         return report.info is not None and not report.damaged
 

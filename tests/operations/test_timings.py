@@ -103,14 +103,21 @@ def test_http_has_server_timing(cluster, ask, days, phases):
 
 def test_a_machine_is_done_at_its_last_reply():
     quick, waiting = Spent(0.5, computing=0.25, disk=0.25), Spent(6, disk=1, helpers=3)
-    calls = [(f"node-{n}", 100.0, 101.0 + n, quick) for n in range(10)]
-    summed = SiteTimings(calls=[("node-0", 112.0, 120.0, waiting), *calls]).summed_up()
+    calls = [(f"node-{n}", 100.0, 101.0 + n, quick, False) for n in range(10)]
+    summed = SiteTimings(calls=[("node-0", 112.0, 120.0, waiting, False), *calls]).summed_up()
     seconds = summed.seconds
     assert summed.last_machine == "node-0"
     assert [seconds[f"machines.{some}"] for some in ("half", "most", "last")] == [6, 10, 20]
     assert (seconds["most.computing"], seconds["most.sending"]) == (0.25, 5.5)
     activities = "unasked", "computing", "disk", "helpers", "waiting", "sending"
     assert [seconds[f"last.{activity}"] for activity in activities] == [12, 0, 1, 3, 2, 2]
+
+
+@pytest.mark.parametrize("stood_in, seconds", [(False, (3, 0)), (True, (0, 3))])
+def test_a_stand_in_is_told_from_a_second_call(stood_in, seconds):
+    calls = [("a", 0.0, 1.0, Spent(), False), ("b", 3.0, 4.0, Spent(), stood_in)]
+    summed = SiteTimings(calls=calls).summed_up().seconds
+    assert (summed["last.unasked"], summed["last.standing_by"]) == seconds
 
 
 def test_batches_are_averaged_and_the_slowest_names_the_last_machine():

@@ -27,8 +27,6 @@ BYTES_PER_NODE = 1 << 20
 BYTES_PER_LARGE_BYTE = 1.01  # so that there is no room to hide a leak in
 OF_A_VOLUME = re.compile(r"(?:.*/)?v\d+/(?:volumes|series|cached)/(\d+)[.-].*")
 CACHED = re.compile(r"(?:.*/)?v\d+/cached/.*")  # Such a file counts as no copy.
-# After these an apron may stay wrong, since only a read that needs it has it written anew.
-SPOILING = re.compile(r"flip-bytes|spoil-shards|lose-fields|power-cut.*")
 PAGE = 4096
 PINNED_PAGES = 3  # a file's last, and those of a small field that was damaged past recognition
 
@@ -40,7 +38,7 @@ def judge_disks(history: History, censuses: list[Census]) -> Iterator[Finding]:
     files = [(census.node, file.shard) for census in censuses for file in census.files]
     shards = [(node, shard) for node, content in files if content and (shard := shard_in(content))]
     stripes = list(Stripes().kept(shards))
-    yield from _aprons(history, stripes)
+    yield from _aprons(stripes)
     findings = _copies(history, owed, censuses, stripes)
     if not all(census.after_cleanup for census in censuses):
         yield from (finding for finding in findings if finding.promise == Promise.SAVED)
@@ -110,14 +108,11 @@ def _copies(
             yield Finding(Promise.EXPIRY, "dead bytes stay on disk", where)
 
 
-def _aprons(history: History, stripes: list[Kept]) -> Iterator[Finding]:
-    faults = history.all(record.Fault)
-    spoiling = [one for one in faults if SPOILING.fullmatch(one.kind) or not one.targets]
+def _aprons(stripes: list[Kept]) -> Iterator[Finding]:
     for stripe in stripes:
         for disk in stripe.wrong_aprons:
-            if not any(one.may_be_inside(disk.partition("-node-")[0]) for one in spoiling):
-                detail = f"{disk}, in the stripe of volumes {sorted(set(stripe.volumes.values()))}"
-                yield Finding(Promise.EXACT, "an apron is not the start of the next shard", detail)
+            detail = f"{disk}, in the stripe of volumes {sorted(set(stripe.volumes.values()))}"
+            yield Finding(Promise.EXACT, "an apron is not the start of the next shard", detail)
 
 
 def _freeable(owed: _Owed, file: StoredFile) -> Iterator[int]:

@@ -48,10 +48,10 @@ def lap(phase: str) -> None:
         own.lap(phase)
 
 
-def note_call(machine: str, began: float, ended: float, spent: Spent) -> None:
+def note_call(machine: str, began: float, ended: float, spent: Spent, stood_in: bool) -> None:
     """A node has replied to a read."""
     if (calls := _node_calls.get()) is not None:
-        calls.append((machine, began, ended, spent))
+        calls.append((machine, began, ended, spent, stood_in))
 
 
 class SiteCalls:

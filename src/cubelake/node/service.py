@@ -158,7 +158,7 @@ class DiskService:
         self.deposits = Deposits(commons.deposit_memory, self._peers, threads)
         put_own = threaded(self._put_shard, None)
         self._builder = Builder(self.disk, self._peers, put_own, commons.sealing_memory, settings)
-        self._shard_repairer = ShardRepairer(self.disk, self.shards, self._peers, settings)
+        self._shard_repairer = ShardRepairer(self.disk, self._aprons, self._peers, settings)
         self.upkeep = DiskUpkeep(
             self.disk,
             self.remover,
@@ -426,10 +426,7 @@ class DiskService:
 
     async def _fill_shard(self, call: calls.FillShard, body: memoryview) -> int:
         await self._keep(call.stripe, call.entry)
-        if not (damaged := await self._shard_repairer.fill(call)):
-            with contextlib.suppress(Unavailable):
-                await self._aprons.fit(calls.FitApron(call.stripe, call.mark, call.holders))
-        return damaged
+        return await self._shard_repairer.fill(call)
 
     async def _keep(self, number: int, entry: int) -> None:
         self.remover.held.discard(number)  # It is wanted here after all.

@@ -7,7 +7,8 @@ import msgspec
 
 from cubelake.scheduling.spent import Spent
 
-NodeCall = tuple[str, float, float, Spent]  # the machine, when it was asked, and when it replied
+# The machine, when it was asked, when it replied, and whether another had been asked in vain.
+NodeCall = tuple[str, float, float, Spent, bool]
 ACTIVITIES = "computing", "disk", "helpers", "waiting", "sending"
 MOST = 0.9  # of the machines
 
@@ -27,11 +28,12 @@ class SiteTimings(msgspec.Struct, array_like=True):
         latest = {call[0]: call for call in sorted(self.calls, key=itemgetter(2))}
         machines = sorted(latest.values(), key=itemgetter(2))
         most = machines[: math.ceil(MOST * len(machines))]
-        last_machine, asked, ended, _ = machines[-1]
+        last_machine, asked, ended, _, stood_in = machines[-1]
         seconds["machines.half"] = machines[(len(machines) - 1) // 2][2] - first
         seconds["machines.most"] = most[-1][2] - first
         seconds["machines.last"] = ended - first
-        seconds["last.unasked"] = asked - first
+        seconds["last.unasked"] = 0.0 if stood_in else asked - first
+        seconds["last.standing_by"] = asked - first if stood_in else 0.0
         seconds |= _activities("most", most) | _activities("last", machines[-1:])
         return SiteTimings(seconds, last_machine)
 
@@ -39,7 +41,7 @@ class SiteTimings(msgspec.Struct, array_like=True):
 def _activities(group: str, calls: list[NodeCall]) -> dict[str, float]:
     """The mean seconds of each."""
     computing = disk = helpers = inside = whole = 0.0
-    for _, began, ended, spent in calls:
+    for _, began, ended, spent, _ in calls:
         computing += spent.computing
         disk += spent.disk
         helpers += spent.helpers

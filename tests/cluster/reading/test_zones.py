@@ -1,6 +1,7 @@
 """No read of a sound site asks a second machine for a chunk, whenever its stripes were sealed."""
 
 import os
+from itertools import cycle
 
 import numpy as np
 import pytest
@@ -14,13 +15,14 @@ DAYS = 64
 
 
 class Site:
-    def __init__(self, cluster, archive):
+    def __init__(self, cluster, archive, days=DAYS):
         self.cluster, self.lake, self._oracle = cluster, cluster.connect(), Oracle(archive)
         self._request, atlas = archive.request(), self._oracle.atlas()
-        days, rng = [archive.date(day) for day in range(DAYS)], np.random.default_rng(0)
+        days, rng = [archive.date(day) for day in range(days)], np.random.default_rng(0)
         self.lake.ingest(b"".join(one for day in days for one in archive.step("icon", day)))
         self._places = [atlas.point_near(cell, rng) for cell in range(0, archive.cells, 31)]
-        self._places += [atlas.basin(cells, rng) for cells in (3, 40, 250) for _ in range(5)]
+        sizes = [cells for cells in (3, 40, 250) if cells <= archive.cells // 12]
+        self._places += [atlas.basin(cells, rng) for cells in sizes for _ in range(5)]
         self._unsealed = self._read()
         self.lake.seal()
 
@@ -62,17 +64,47 @@ def test_new_stripes_need_no_neighbour(site):
     assert list(site.aprons()) and not site.asks_a_neighbour()
 
 
+def test_nor_do_stripes_whose_chunks_are_longer_than_their_shards(make_cluster):
+    shape = {"nside": 4, "packing": "noisy-16", "models": ("icon",), "params": ("2t",)}
+    (archive,) = numbered_archives(1, most_days=3, **shape)
+    site = Site(make_cluster(nodes=8, settings={"sealing": True, "heartbeat": 0.2}), archive, 3)
+    shards = [Shard(path, int(path.stem)) for path, _ in site.aprons()]
+    assert any(shard.apron_bytes > shard.info.length for shard in shards)
+    assert not site.asks_a_neighbour()
+
+
 @pytest.mark.parametrize("harm", ["damaged", "lost"])
 def test_an_apron_is_written_anew_once_a_read_has_missed_it(site, harm):
-    site.cluster.down()
     sound = {path: path.read_bytes() for path, _ in site.aprons()}
+    if harm == "lost":
+        site.cluster.down()
     for path, at in list(site.aprons()):
-        os.truncate(path, at)
-        os.truncate(path, at if harm == "lost" else len(sound[path]))
-    site.cluster.up()
+        os.truncate(path, at if harm == "damaged" else Shard(path, int(path.stem)).end)
+        if harm == "damaged":
+            os.truncate(path, len(sound[path]))
+    if harm == "lost":
+        site.cluster.up()
     assert site.asks_a_neighbour()
     eventually(lambda: not site.asks_a_neighbour())
     assert all(path.read_bytes() == content for path, content in sound.items())
+
+
+def test_the_scrub_mends_whatever_follows_a_shards_checksums(site):
+    site.cluster.down()
+    sound = {path: path.read_bytes() for path in (site.cluster.folder / "data").rglob("*.shard")}
+    harms = cycle(
+        [
+            lambda content, at: content[:-1],
+            lambda content, at: content[:at] + bytes([content[at] ^ 1]) + content[at + 1 :],
+            lambda content, at: content[: at - 1] + b"!" + content[at:],
+        ]
+    )
+    aprons = dict(site.aprons())
+    for path, content in sound.items():
+        path.write_bytes(next(harms)(content, aprons[path]) if path in aprons else content + b"!")
+    site.cluster.up()
+    eventually(lambda: all(path.read_bytes() == content for path, content in sound.items()))
+    eventually(lambda: is_mended(site.lake))
 
 
 def test_a_rebuilt_shard_has_its_apron(site):

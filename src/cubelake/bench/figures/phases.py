@@ -33,7 +33,8 @@ OF_RELAYING = {
 }
 OF_READING = {
     "site.gate": "waiting for others: the site's queue of reads",
-    "site.last.unasked": "a fault: the last machine stood in for another",
+    "site.last.unasked": "more work: the last machine needed a second call",
+    "site.last.standing_by": "a fault: the last machine stood in for another",
     "site.last.computing": "more work: the last machine's computing",
     "site.last.disk": "a slower machine: its disk",
     "site.last.helpers": "waiting for others: the last machine's helpers",

@@ -49,7 +49,8 @@ PHASES = {
     "site.last.sending": "  sending, and both ends' loops",
     "site.last.helpers": "  waiting for other machines",
     "site.last.waiting": "  waiting for its own threads",
-    "site.last.unasked": "  not yet asked",
+    "site.last.unasked": "  not yet sent its last call",
+    "site.last.standing_by": "  not yet asked to stand in",
 }
 
 

@@ -1,27 +1,28 @@
 """Keeps the rest of each shard's last chunk at the end of its file: see sealed/zones.py.
 
-An apron is only a copy of the next shard's first bytes. The chunk's own checksums cover it, so one
-that is absent, torn or damaged costs a read some time, and is then written anew.
+An apron is only a copy of the body's next bytes. The chunk's own checksums cover it, so one that is
+absent, torn or damaged costs a read some time. A read or the scrub then has it written anew.
 """
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import Callable, Coroutine
 
 import numpy as np
 
 from cubelake.errors import StorageFull, Unavailable
-from cubelake.model.arrays import Buffer
-from cubelake.node.calls import FitApron, Zones
-from cubelake.node.copies.uncached import read_range
+from cubelake.node.calls import FitApron, ShardInfo, Zones
 from cubelake.node.shards import file
 from cubelake.node.shards.gathering import Gatherer, Peers, StripeGroup, Wanted
 from cubelake.node.shards.store import ShardStore
 from cubelake.node.storage.disk import Disk, writing
-from cubelake.node.storage.files import sync_data, write_at
+from cubelake.node.storage.files import sync_data
+from cubelake.runtime import runtime
 from cubelake.sealed.zones import zones_of
 
-MOST_SHARE = 1 / 8  # of its shard. A smaller shard does without.
+log = logging.getLogger(__name__)
+APRON = -1  # stands for it among a shard's damaged blocks
 
 
 class Aprons:
@@ -31,6 +32,7 @@ class Aprons:
         self._disk, self._store, self._peers, self._spawn = disk, ShardStore(disk), peers, spawn
         self._missed: set[int] = set()  # stripes whose lack of one a read has shown
         self._due: dict[int, FitApron] = {}  # the first is under way
+        self._writing = runtime().lock()  # so that the scrub sees no half of one
 
     async def fit(self, call: FitApron) -> Zones:
         """A shard does without if its disk is full, or those bytes are lost."""
@@ -41,15 +43,34 @@ class Aprons:
             raise Unavailable(f"the node has a shard of another stripe {call.stripe}")
         zones = await asyncio.to_thread(zones_of, head, info.length, info.data_shards)
         size = zones.aprons[info.index] if info.index < len(zones.aprons) else 0
-        if 0 < size <= MOST_SHARE * info.length:
-            group = StripeGroup(self._peers, call.holders, info, verify=True, upkeep=True)
-            blocks = file.block_ranges(info, np.arange(-(-size // file.BLOCK)))
-            if (got := await group.get(info.index + 1, blocks)).is_whole:
-                with contextlib.suppress(StorageFull):
-                    await asyncio.to_thread(self._write, shard, memoryview(got.data)[:size])
-            elif group.unreached:
-                raise Unavailable(f"too few shards of stripe {call.stripe} answer")
+        present = await asyncio.to_thread(shard.reread_apron)
+        if present is None or len(present) != size:
+            apron = await self._fetch(call, info, size)
+            with contextlib.suppress(StorageFull):
+                await asyncio.to_thread(self._write, shard, apron)
         return zones.starts, zones.ends
+
+    async def _fetch(self, call: FitApron, info: ShardInfo, size: int) -> bytes:
+        """Empty if those bytes are lost. A chunk of a small stripe may lie in many shards."""
+        group = StripeGroup(self._peers, call.holders, info, verify=True, upkeep=True)
+        parts = []
+        for index, start in enumerate(range(0, size, info.length), info.index + 1):
+            blocks = np.arange(-(-min(size - start, info.length) // file.BLOCK))
+            if not (got := await group.get(index, file.block_ranges(info, blocks))).is_whole:
+                if group.unreached:
+                    raise Unavailable(f"too few shards of stripe {call.stripe} answer")
+                return b""
+            parts.append(got.data)
+        return b"".join(parts)[:size]
+
+    def check(self, stripe: int) -> None:
+        """Rereads it, on a thread. Repair hears of one that is wrong."""
+        if shard := self._store.get(stripe):
+            with self._writing:
+                is_wrong = shard.reread_apron() is None
+            if is_wrong and self._disk.holds(stripe):
+                log.warning("the shard of stripe %d has a damaged apron", stripe)
+                self._disk.damage.setdefault(stripe, set()).add(APRON)
 
     def note(self, wanted: Wanted, gatherer: Gatherer) -> None:
         """Fits, in the background, each apron that should have spared a read these ranges."""
@@ -72,12 +93,14 @@ class Aprons:
         finally:
             self._due.clear()
 
-    def _write(self, shard: file.Shard, apron: Buffer) -> None:
-        present = read_range(shard.fd, shard.apron_at, len(apron), direct=False)
-        if present == apron or len(apron) > self._disk.measure_spare(len(apron)):
-            return
-        with writing():
-            write_at(shard.fd, apron, shard.apron_at)
-            sync_data(shard.fd)
-        self._disk.reopen_shard(shard.info.stripe, shard.fd)
+    def _write(self, shard: file.Shard, apron: bytes) -> None:
+        spare = self._disk.measure_spare
+        has_room = (more := len(apron) - shard.apron_bytes) <= 0 or more <= spare(more)
+        try:
+            with writing():
+                with self._writing:
+                    shard.write_apron(apron if has_room else b"")
+                sync_data(shard.fd)
+        finally:
+            self._disk.reopen_shard(shard.info.stripe, shard.fd)
         self._store.get(shard.info.stripe)

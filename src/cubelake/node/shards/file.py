@@ -102,9 +102,9 @@ class Shard:
             start, data = 0, True
         stop = start + self.info.length * data
         span = start, stop, self.body_at, self.info.length
-        end = self.body_at + self.info.length + count_blocks(self.info) * SUM_BYTES
-        self.apron_at = end + -end % APRON_ALIGNMENT
-        self.apron_bytes = max(0, os.fstat(self.fd).st_size - self.apron_at) * data
+        self.end = self.body_at + self.info.length + count_blocks(self.info) * SUM_BYTES
+        self.apron_at = self.end + -self.end % APRON_ALIGNMENT
+        self.apron_bytes = max(0, os.fstat(self.fd).st_size - self.apron_at - SUM_BYTES) * data
         apron = self.apron_at, self.apron_bytes
         self.sealed = sealed.Sealed(head, self.fd, *span, follows_head=True, apron=apron)
         self.handle = self.sealed.handle
@@ -138,6 +138,31 @@ class Shard:
             sums = checksums(self.info, block, own)
             write_blocks(self.fd, self.body_at, self.info, block, own, sums)
         runtime().fdatasync(self.fd)
+
+    def reread_apron(self) -> Buffer | None:
+        """Empty if it has none. None if anything but a sound one follows its checksums."""
+        size = max(0, os.fstat(self.fd).st_size - self.end)
+        if (found := read_range(self.fd, self.end, size, direct=True)) is None:
+            return None
+        apron = found[self.apron_at - self.end : -SUM_BYTES]
+        return apron if bytes(found) == self._ending_with(apron) else None
+
+    def write_apron(self, apron: Buffer) -> None:
+        """The caller must sync. The last sector of the checksums is written only if it is wrong."""
+        ending, gap = self._ending_with(apron), self.apron_at - self.end
+        if os.fstat(self.fd).st_size > self.end:
+            found = read_range(self.fd, self.end, gap, direct=True)
+            os.ftruncate(self.fd, self.apron_at if apron and found == bytes(gap) else self.end)
+        try:
+            write_at(self.fd, ending[gap:], self.apron_at)
+        except OSError:  # Half of one would count as damage for as long as the disk is full.
+            os.ftruncate(self.fd, self.end)
+            raise
+
+    def _ending_with(self, apron: Buffer) -> bytes:
+        seed = self.info.mark + (self.info.index << 40) + count_blocks(self.info)
+        checksum = xxhash.xxh3_64_digest(apron, seed % 2**64)
+        return b"".join([bytes(self.apron_at - self.end), apron, checksum]) if apron else b""
 
     def read_run(self, first: int, count: int) -> tuple[Buffer, Flags]:
         """Consecutive blocks from the disk, and which pass their checksums. Raises OSError."""

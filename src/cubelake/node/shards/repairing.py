@@ -11,8 +11,9 @@ from msgspec.structs import replace
 from cubelake.config import Settings
 from cubelake.errors import Conflict, Unavailable
 from cubelake.model.arrays import Buffer, Ints
-from cubelake.node.calls import LENGTH, FillShard, InspectShard, ShardInfo, ShardReport
+from cubelake.node.calls import LENGTH, FillShard, FitApron, InspectShard, ShardInfo, ShardReport
 from cubelake.node.shards import file
+from cubelake.node.shards.aprons import APRON, Aprons
 from cubelake.node.shards.file import BLOCK, SUM_BYTES, Shard
 from cubelake.node.shards.gathering import Got, Peers, StripeGroup
 from cubelake.node.shards.store import ShardStore
@@ -25,8 +26,8 @@ BATCHES_AT_ONCE = 3
 
 
 class ShardRepairer:
-    def __init__(self, disk: Disk, store: ShardStore, peers: Peers, settings: Settings) -> None:
-        self._disk, self._store, self._peers = disk, store, peers
+    def __init__(self, disk: Disk, aprons: Aprons, peers: Peers, settings: Settings) -> None:
+        self._disk, self._store, self._aprons, self._peers = disk, ShardStore(disk), aprons, peers
         # Apart, so that no repair waits behind a check.
         self._repairing, self._checking = _Pace(settings.repair_rate), _Pace(settings.repair_rate)
         self._filling: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
@@ -36,6 +37,7 @@ class ShardRepairer:
             for batch in _all_blocks(shard.info):
                 async with self._checking.turn(_size(shard.info, batch)):
                     await asyncio.to_thread(self._store.check, shard, batch)
+            await asyncio.to_thread(self._aprons.check, call.stripe)
         return await asyncio.to_thread(self._store.report, call.stripe)
 
     async def scrub(self, stripe: int, rate: Rate) -> None:
@@ -52,6 +54,7 @@ class ShardRepairer:
                     break
                 await asyncio.to_thread(check, batch)
                 self._disk.counters["scrubbed_bytes"] += size
+            await asyncio.to_thread(self._aprons.check, stripe)
 
     async def finish(
         self, info: ShardInfo, head: Buffer, lost: set[int] | None = None, *, paced: bool = False
@@ -75,7 +78,11 @@ class ShardRepairer:
                 raise Conflict(f"the node has another shard of stripe {call.stripe}")
             else:
                 await self._repair(call, found[0])
-            return len(self._disk.damage.get(call.stripe, ()))
+            with contextlib.suppress(Unavailable):  # The scrub will find a wrong one again.
+                await self._aprons.fit(FitApron(call.stripe, call.mark, call.holders))
+            if (damage := self._disk.damage.get(call.stripe, set())) == {APRON}:
+                del self._disk.damage[call.stripe]
+            return len(damage - {APRON})
 
     async def _make(self, call: FillShard) -> None:
         info, head = await self._peers.fetch_head(call.holders, call.mark)
@@ -108,7 +115,7 @@ class ShardRepairer:
     async def _repair(self, call: FillShard, shard: Shard) -> None:
         info, damage = shard.info, self._disk.damage.get(call.stripe, set())
         group = StripeGroup(self._peers, call.holders, info, verify=True, upkeep=True)
-        for batch in file.in_batches(np.array(sorted(damage), np.int64)):
+        for batch in file.in_batches(np.array(sorted(damage - {APRON}), np.int64)):
             got = await self._get(call, group, info, batch)
             await asyncio.to_thread(self._overwrite, shard, batch, got)
             damage.difference_update(batch[got.sound].tolist())

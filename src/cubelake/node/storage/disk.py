@@ -201,7 +201,7 @@ class Disk:
         del last_reference
 
     def reopen_shard(self, stripe: int, fd: int) -> None:
-        """That file has grown. It may have been deleted or replaced meanwhile."""
+        """That file has changed its size. It may have been deleted or replaced meanwhile."""
         grown = os.fstat(fd)
         with self._lock, contextlib.suppress(FileNotFoundError):
             if os.path.samestat(grown, shard_file(self.folder, stripe).stat()):

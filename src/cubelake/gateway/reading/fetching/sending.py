@@ -186,7 +186,8 @@ class Sender:
         if reply.cancelled() or reply.exception():
             return self._waits.end(sent.pending, None)
         answered = runtime().monotonic() - reply.result().held
-        note_call(sent.pending.machine, sent.began, answered, spent := reply.result().value.spent)
+        spent = reply.result().value.spent
+        note_call(sent.pending.machine, sent.began, answered, spent, bool(sent.before.tried))
         self._waits.end(sent.pending, answered, spent.helpers)
         self.pace.observe(late=answered - sent.began > self.pace.ratio * sent.queued)
 
