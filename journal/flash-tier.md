@@ -34,7 +34,7 @@ The hard disks' time fell from 64 to 19%.
 - When flash fills, the oldest stripe takes its series' other shallow ones along. Alone, each would cost every point a seek, which is the load that flash is there to take.
 - Flash stops taking volumes one volume short of full. A node that refuses an append fails the step, and the writer would have to send it again.
 - Ingest goes on while only the hard disks are full. Refusing earlier would protect nothing, since each disk keeps its own room for sealing.
-- Two of the log's five holders are hard disks. With all five on flash, as at first, losing the tier at once stopped the site, though its deep stripes were whole. Giving those two every entry would take most of their time, and every step would wait for them. So they are asked only when a flash holder fails or takes 0.25 s.
+- The log's five holders are on flash, with [two reserves](log-holders.md#with-flash) on hard disks.
 - Whether a site has a tier follows from its config, and not from which disks are up or draining. Otherwise one drain at a small site would send deep stripes onto flash.
 
 ## A site without flash

@@ -85,6 +85,21 @@ By the rates above, 0.1% of power cuts then need an operator, and not 5.4%. It i
 | Ask other sites how far the log had come | A cut link hides just the entries in question |
 | **Five holders, all awaited** | Chosen. A site of five disks or fewer gains nothing |
 
+## With flash
+
+An entry costs a hard disk three seeks, and a busy site makes dozens a second. But with no holder on a hard disk, a site stops when all its flash fails at once.
+
+| Option | Disks with each entry | Verdict |
+| --- | --- | --- |
+| Five holders on flash | 7 | Losing the tier stopped the site, though its deep stripes were whole |
+| Three on flash, and two on hard disks that are asked only if those fail | 5 | It [weakened the promise](bugs/3801-a-restore-of-three-machines-forgets-changes.md) |
+| The same, with four spare copies | 7 | Not built. Spare copies take turns, so a restore of three machines could leave gaps that only a rescue mends |
+| **Five on flash, and two reserves on hard disks of the same machines** | 7 | Chosen |
+
+A reserve is a holder like any other in the argument above, since it may be part of a quorum. It adds no machine that a start must wait for.
+But one that has kept running knows only what the last heartbeat told it. So every disk is awaited once all the other holders have restarted, whatever the reserves say.
+Hard disks are reserves only if flash gives the site all the holders that it would have without, on as many machines. Otherwise they get every entry.
+
 ## What it costs
 
 An entry is synced seven times and not three. Four holders that fail within 30 s stop changes until one returns, starts empty or leaves the config, and five stop reads too. Before, any two nodes would do.

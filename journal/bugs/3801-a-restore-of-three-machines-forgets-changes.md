@@ -9,9 +9,8 @@ Spare copies avoided the machines of all five holders alike. So at a site with f
 Those three are also the catalog's machines by preference. If they and the catalog went back to snapshots, an intact fourth machine did not help, as it does without flash.
 If it lacked all the later entries, the site went on from the snapshots and served a withdrawn step again. An acknowledged step or a revocation would have gone likewise. If it lacked only some, the site did not start.
 
-**The fix.** Spare copies go to the machines of the holders on hard disks before those of the holders on flash. If no spare copy can lie on a fourth machine, the hard disks get the entry.
+**The first fix** sent spare copies to a fourth machine. But an entry then lay on five disks, where the promise says seven, and a holder on a hard disk vouched for a log that it was not given.
 
-**What is left.** An entry lies on five disks with flash, and on seven without. [The promises](../../docs/promises.md#what-no-lake-can-know) now say so.
-A holder on a hard disk that has kept running also vouches for the log, though it knows only what the last heartbeat told it. By reading alone, that matters if the three are restored to a snapshot from the last half second, while both spare keepers are silent.
+**The fix.** All five holders are on flash, and the two hard disks are [reserves](../log-holders.md#with-flash) beside them. A reserve vouches for nothing. The promise has its released words again.
 
-**Test.** `a_withdrawal_outlives_a_restore_of_the_machines_whose_flash_holds_the_log` in `tests/simulation/flash_scenes.py`. Without the fix, two of its variants serve the step again, and the third does not start.
+**Tests.** `a_withdrawal_outlives_a_restore_of_all_machines_but_one` in `tests/simulation/flash_scenes.py`, which restored only three machines at first. `test_a_reserve_that_has_kept_running_does_not_vouch_for_the_holders_on_flash` in `tests/catalog/test_log_replicas.py`.

@@ -20,15 +20,16 @@ from cubelake.scheduling.hedging import HedgeBudget
 from cubelake.transport import Credentials, Peer
 
 SEVEN = "a1 b1 c1 d1 e1 f1 g1"
+TIERED, WITH_RESERVES = f"{SEVEN} af bf cf df ef ff gf", "a1 af b1 bf cf df ef"
 
 
 def site_of(names, down="", holders="", retired=""):
-    """A node's first letter is its machine."""
+    """A node's first letter is its machine, and it is flash if it ends in f."""
     nodes, state = Nodes("kestrel", Credentials(b"secret"), Settings(), background=None), State()
     nodes.log_copies, nodes.log_quorum = 3, 2
     for name in names.split():
         node = nodes.add(NodeConfig(name=name, host=name[0], port=1, data="", domain=name[0]))
-        node.up = name not in down.split()
+        node.up, node.is_flash = name not in down.split(), name.endswith("f")
         node.tried.set()
     state.tables.log_holders = tuple(holders.split())
     state.tables.retired = frozenset(retired.split())
@@ -66,6 +67,11 @@ def save(log_replicas):
         ({"names": SEVEN, "holders": "b1 f1 g1"}, "b1 f1 g1 a1 c1"),
         ({"names": SEVEN, "holders": SEVEN}, SEVEN),
         ({"names": SEVEN, "holders": "b1 f1 g1", "down": "b1 f1"}, "waits for b1, f1"),
+        # Hard disks take an entry if flash is too little, or too few of it work.
+        ({"names": TIERED, "holders": WITH_RESERVES}, "cf df ef af bf ff gf"),
+        ({"names": TIERED, "holders": WITH_RESERVES, "down": "af bf"}, "cf df ef ff gf"),
+        ({"names": TIERED, "holders": WITH_RESERVES, "down": "af bf cf"}, "df ef ff gf a1 b1"),
+        ({"names": TIERED, "holders": "a1 af b1 bf cf df"}, "a1 b1 cf df af bf ef ff"),
         # The config has shrunk.
         ({"names": "a1 b1 c1", "holders": "b1 c1 d1"}, "b1 c1 a1"),
         ({"names": "a1 b1 c1", "holders": "c1 d1 e1"}, "a1 b1 c1"),
@@ -126,6 +132,16 @@ def test_every_disk_is_awaited_if_no_holder_has_kept_running():
     assert "waits for d1, e1," in doubt_without("d1 e1", running="f1")
 
 
+def test_a_reserve_that_has_kept_running_does_not_vouch_for_the_holders_on_flash():
+    log_replicas, state = site_of(TIERED, "ff gf", holders=WITH_RESERVES)
+    state.tables.disks = {name: Enrolled(name, name, 1) for name in TIERED.split()}
+    standings = [
+        ReplicaStanding(name, name[0], name not in "ff gf", 9, confirmed=name == "a1", serial=name)
+        for name in TIERED.split()
+    ]
+    assert "waits for ff, gf," in log_replicas.doubt(standings, state)
+
+
 def test_only_holders_are_awaited_if_one_has_kept_running():
     assert not doubt_without("d1 e1 f1 g1")
     assert "waits for c1," in doubt_without("c1 d1")
@@ -168,6 +184,10 @@ def chosen(names, present="", unfit="", log="", store=""):
         ({"names": "a1 b1 c1 d1", "present": "b1 c1 d1", "unfit": "a1 d1"}, "b1 c1 d1"),
         ({"names": "a1 a2 a3 b1 c1 d1", "log": "a1 a2 a3"}, "a1 a2 a3 b1 c1"),
         ({"names": SEVEN, "log": "g"}, "a1 b1 g1"),
+        ({"names": TIERED}, WITH_RESERVES),
+        ({"names": TIERED, "present": WITH_RESERVES, "unfit": "af"}, "b1 bf c1 cf df ef ff"),
+        ({"names": TIERED, "log": "e f g"}, "e1 ef f1 ff gf"),
+        ({"names": "af bf cf"}, "af bf cf"),
     ],
 )
 def test_which_holders_are_chosen_and_that_they_then_stay(site, holders):

@@ -79,15 +79,15 @@ def write(lake, days, run=RUN, pause=2):
 @scene()
 def hard_disks_get_only_deep_stripes(cluster):
     plan.DEEP_STEPS = 4 * 32
-    lake = start_with_flash(cluster, nodes=5)
+    lake = start_with_flash(cluster, nodes=7)
     write(lake, range(3 * 32 + 1))
     time.sleep(10)
     assert (copies(cluster), stripes(cluster)) == (["flash"], [("flash", 32)] * 3)
-    assert sum("flash" in name for name in lake.status()["catalog"]["log_holders"]) == 3
+    assert sum("flash" in name for name in lake.status()["catalog"]["log_holders"]) == 5
     take, logged = Journal.take, set()
     Journal.take = lambda journal, *row: logged.add((journal, row[2])) or take(journal, *row)
     write(lake, days := range(5 * 32 + 1))
-    assert len({journal for journal, kind in logged if kind == ENTRY}) == 5, "there are five flash"
+    assert len({journal for journal, kind in logged if kind == ENTRY}) == 7, "there are seven flash"
     time.sleep(10)
     assert stripes(cluster) == [("hard", 128), ("flash", 32)]
     hard = [disk for disk in lake.status()["nodes"] if not disk["flash"]]
@@ -219,9 +219,7 @@ def a_step_hardly_waits_for_two_holders_of_the_log_that_hang(cluster):
 
 
 @scene("4 machines", "5 machines with two flash disks", "5 machines, the last with no flash")
-def a_withdrawal_outlives_a_restore_of_the_machines_whose_flash_holds_the_log(cluster, how):
-    """The holders on hard disks are not sent the entry, so their machines may lack it."""
-
+def a_withdrawal_outlives_a_restore_of_all_machines_but_one(cluster, how):
     def change(site):
         for node in site.nodes[3:] if "no flash" in how else ():
             node.disks = node.disks[:1]
@@ -234,8 +232,8 @@ def a_withdrawal_outlives_a_restore_of_the_machines_whose_flash_holds_the_log(cl
         time.sleep(20)
         for turn in range(day):  # so that other disks are next to keep the spare copies
             lake.set_quota("p", 1 + turn)
-        holders = [name for name in lake.status()["catalog"]["log_holders"] if "flash" in name]
-        nodes = [cluster.config.disks_named(name)[0].node for name in holders]
+        nodes = list(cluster.config.sites["orca"].nodes)
+        del nodes[-1 - day]
         folders = [Path(cluster.config.sites["orca"].sqlite).parent]
         folders += [disk.data for node in nodes for disk in node.disks]
         cluster.pause(*cluster.names())

@@ -74,6 +74,7 @@ class Nodes:
         self.all: dict[str, NodeLink] = {}  # by the disk's name in the config
         self.copies = self.least_copies = 1  # of a field
         self.log_copies = self.log_quorum = 1  # of an entry of the catalog's log
+        self.log_wishes = 0  # the holders that the config names
         self.claim: StoreClaim | None = None  # that heartbeats make. See catalog/log/fencing.py.
         self.successors_claim: StoreClaim | None = None  # that they make instead, after a move
         self.gone_since: dict[str, float] = {}  # by disk, as of the last heartbeat
@@ -102,6 +103,7 @@ class Nodes:
     def configure(self, site: SiteConfig) -> None:
         self.copies, self.least_copies = site.copies, site.least_copies
         self.log_copies, self.log_quorum = site.log_copies, site.log_quorum
+        self.log_wishes = len(site.log)
         self.waits.share_among(len(site.gateways))
         sections = {section.name: section for section in site.nodes}
         for name, before in list(self._sections.items()):

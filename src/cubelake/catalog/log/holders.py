@@ -32,10 +32,19 @@ def holders_of(view: StorageView, nodes: Mapping[str, NodeLink], quorum: int) ->
     return named if Quorum.of(quorum, nodes.values()).is_met_by(named) else list(nodes.values())
 
 
+def reserves_among(holders: Sequence[NodeLink], wishes: int) -> list[NodeLink]:
+    """Returns the hard disks, if flash gives as many holders as are wanted, on all their machines.
+
+    They take an entry only if flash fails, since each would cost them three seeks.
+    """
+    flash = [node for node in holders if node.is_flash]
+    suffices = len(flash) >= (wishes or HOLDERS) and machines_of(flash) == machines_of(holders)
+    return [node for node in holders if suffices and not node.is_flash]
+
+
 class SpareKeepers:
     """The disks that hold no log, in turn. Machines that have a holder are used last.
 
-    Of those, the ones whose holder is on flash come last, since only they get every entry.
     Only flash is used if there is enough, since each entry waits for these syncs too.
     """
 
@@ -51,10 +60,9 @@ class SpareKeepers:
                 disks[_machine_of(node)].append(node)
         flash = {one: own for one in disks if (own := [n for n in disks[one] if n.is_flash])}
         used, taken = flash if len(flash) >= SPARE_COPIES else disks, machines_of(holders)
-        first = machines_of(node for node in holders if node.is_flash)
         self._ranks = [
-            [itertools.cycle(used[one]) for one in used if one in rank]
-            for rank in (used.keys() - taken, taken - first, first)
+            [itertools.cycle(used[one]) for one in used if (one in taken) == is_taken]
+            for is_taken in (False, True)
         ]
 
     def take_turn(self) -> list[NodeLink]:
@@ -84,25 +92,23 @@ def choose_holders(
     """Returns the sorted names of the nodes that should hold the log.
 
     Those that the config asks for come first. The rest are spread over failure domains and hosts.
-    The store's hosts are preferred, since a site that starts needs those anyway. Enough are on
-    flash to take an entry alone. The others are not, so that the site outlives all its flash.
+    Flash is preferred, and so are the store's hosts, since a site that starts needs those anyway.
+    Hard disks of the same machines are added until the site would outlive all its flash.
     """
     store_hosts = {one.host for one in site.members or site.gateways}
     others = sorted(nodes, key=lambda node: node.name not in present)
     fit = dict.fromkeys(filter(is_fit, others))
     chosen: list[NodeLink] = []
-    domains, hosts, flash_left = Counter[str](), Counter[str](), site.log_copies
+    domains, hosts = Counter[str](), Counter[str]()
 
     def crowding(node: NodeLink) -> tuple[int, bool, int, bool, bool]:
         host = node.section.host
-        is_unwanted, is_away = node.is_flash != (flash_left > 0), host not in store_hosts
-        return domains[node.domain], node not in fit, hosts[host], is_unwanted, is_away
+        is_away = host not in store_hosts
+        return domains[node.domain], node not in fit, hosts[host], not node.is_flash, is_away
 
     def add_one_of(candidates: Sequence[NodeLink]) -> None:
-        nonlocal flash_left
         if candidates:
             chosen.append(node := min(candidates, key=crowding))
-            flash_left -= node.is_flash
             others.remove(node)
             fit.pop(node, None)
             domains[node.domain] += 1
@@ -116,6 +122,13 @@ def choose_holders(
     with_spare = Quorum.of(site.log_quorum + 1, nodes)
     while others and not with_spare.is_met_by(chosen):
         add_one_of(others)
+    without_flash, machines = Quorum.of(site.log_quorum, nodes), machines_of(chosen)
+    for node in sorted(fit, key=lambda node: _machine_of(node) not in machines):
+        hard = [one for one in chosen if not one.is_flash]
+        if len(hard) == len(chosen) or without_flash.is_met_by(hard):
+            break
+        if not node.is_flash and all(node.domain != one.domain for one in hard):
+            chosen.append(node)
     return sorted(node.name for node in chosen)
 
 

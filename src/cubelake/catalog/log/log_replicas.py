@@ -15,7 +15,7 @@ from cubelake.catalog.log.holders import (
     SpareKeepers,
     choose_holders,
     holders_of,
-    machines_of,
+    reserves_among,
 )
 from cubelake.catalog.log.recovery_quorum import (
     Quorum,
@@ -324,8 +324,13 @@ class LogReplicas:
         written_off = (
             state.tables.written_off if sum(stayed) == sum(s.up for s in standings) else ()
         )
+        reserves = {node.name for node in self._reserves(StorageView(state))}
         return [
-            one._replace(is_holder=one.name in holders, is_written_off=one.name in written_off)
+            one._replace(
+                is_holder=one.name in holders,
+                is_reserve=one.name in reserves,
+                is_written_off=one.name in written_off,
+            )
             for one in standings
         ]
 
@@ -351,8 +356,7 @@ class LogReplicas:
         """Syncs it on every holder that answers, at least on a quorum, and on two other disks.
 
         Once `log_copies` holders have it, a disk that lags is left behind, so a hung one holds up
-        no commit. Holders on hard disks get an entry only if those on flash fail or are late,
-        or if it would otherwise lie on their machines alone, which may be restored together.
+        no commit. Reserves get an entry only if too few of the other holders sync it promptly.
         """
         call = replace(call, claim=self._nodes.claim)  # A later one is for a log that is read anew.
         await self._look_for_holders()
@@ -363,32 +367,33 @@ class LogReplicas:
             saves = {n: n.race(n.log.call(call, [body], SAVE_WAIT), finishes) for n in nodes}
             return {asyncio.ensure_future(save): node for node, save in saves.items()}
 
-        holders, spares = self._recipients(), self._spare_keepers()
-        flash = [node for node in holders if node.is_flash and not (call.checkpoint or _lags(node))]
-        is_crowded = machines_of([*flash, *spares]) == machines_of(flash) != machines_of(holders)
-        first = ask(flash if self._is_enough(flash) and not is_crowded else holders)
-        running = first | ask(spares)
+        holders, idle = self._recipients(), [] if call.checkpoint else self._reserves(self._view())
+        reserves, is_late = [node for node in holders if node in idle], False
+        running = ask([*(node for node in holders if node not in idle), *self._spare_keepers()])
         try:
-            if len(first) < len(holders):
-                done, late = await asyncio.wait(first, timeout=LAG_SECONDS)
-                if late or any(task.exception() for task in done):
-                    running |= ask(node for node in holders if node not in flash)
-            while running:
+            while True:
+                prompt = [node for node in running.values() if node in holders and not _lags(node)]
+                if reserves and (is_late or not self._is_enough([*saved, *prompt])):
+                    running, reserves = running | ask(reserves), []
                 is_enough = self._is_enough(saved)
-                if is_enough and all(map(_lags, running.values())):
+                if not running or (is_enough and all(map(_lags, running.values()))):
                     break
-                delay = lag_limit(finishes[0]) if is_enough else None
+                delay = lag_limit(finishes[0]) if is_enough else LAG_SECONDS if reserves else None
                 done, _ = await asyncio.wait(running, timeout=delay, return_when=FIRST_COMPLETED)
                 for task in [task for task in running if task in done]:
                     node, error = running.pop(task), task.exception()
                     if isinstance(error, Conflict):
                         raise error
                     saved += [node] if not error and node in holders else []
-                for node in () if done else running.values():
+                is_late = not (done or is_enough)
+                for node in running.values() if is_enough and not done else ():
                     node.note_overdue()
         finally:
             abandon(running)
         self._require_quorum(saved)
+
+    def _reserves(self, view: StorageView) -> list[NodeLink]:
+        return reserves_among(self.holders(view), self._nodes.log_wishes)
 
     def _is_enough(self, nodes: list[NodeLink]) -> bool:
         return len(nodes) >= self._nodes.log_copies and self.quorum.is_met_by(nodes)

@@ -54,6 +54,7 @@ class ReplicaStanding(NamedTuple):
     blank: bool = False  # it has no records for a rebuild
     serial: str = ""  # of its disk
     is_holder: bool = True
+    is_reserve: bool = False  # a holder that is seldom given an entry
     is_written_off: bool = False
     served: int = 0  # an index that had been committed in its disk's history
 
@@ -79,8 +80,7 @@ def doubt(
     if all(node.up for node in nodes) or not quorum.is_met_by(unsure):
         return None
     silent = [node for node in holders if not node.up]
-    may_all_be_set_back = len(unsure) == len(holders) and not never_restored
-    if may_all_be_set_back:
+    if not (never_restored or any(node.confirmed and not node.is_reserve for node in holders)):
         silent += [node for node in nodes if not (node.up or node.is_holder or node.is_written_off)]
     awaited = list_names([node.name for node in silent or nodes if not node.up])
     waiting = f"it waits for {awaited}, which may hold later entries"
