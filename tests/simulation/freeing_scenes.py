@@ -6,7 +6,10 @@ import functools
 import threading
 import time
 
+import pytest
+
 import cubelake
+from cubelake.catalog.log.log_replicas import LogReplicas
 from cubelake.gateway.upkeep.reclaim import Reclaimer
 from cubelake.node.shards.building import Builder
 from tests.cluster.failures.test_loss import flip_a_byte, spoil
@@ -146,6 +149,27 @@ def the_loser_of_two_equal_uploads_is_not_kept_aside(cluster):
         for writer in writers:
             writer.join()
     check_that_nothing_is_kept_aside(lakes[0], LATER, range(8))
+
+
+@scene()
+def what_a_writer_left_while_the_log_was_busy_is_not_kept_aside(cluster):
+    cluster.configure(sites=["orca"], gateways=1, nodes=4)
+    cluster.start(*cluster.names())
+    lake, save = cluster.connect(), LogReplicas.save_entry
+    lake.ingest(LATER.steps([0]))
+
+    async def save_late(*arguments):
+        await asyncio.sleep(1)
+        await save(*arguments)
+
+    LogReplicas.save_entry = save_late
+    (other := threading.Thread(target=lake.set_quota, args=["p", 1])).start()
+    hasty = cluster.connect(timeouts=cubelake.Timeouts(quiet=0.2, silence=0.1, retry=0))
+    with pytest.raises(cubelake.CubelakeError):
+        hasty.ingest(LATER.steps([1]))
+    other.join()
+    LogReplicas.save_entry = save
+    check_that_nothing_is_kept_aside(lake, LATER, range(1))
 
 
 @scene()

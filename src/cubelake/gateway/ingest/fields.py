@@ -1,8 +1,10 @@
 """An upload's fields against what the site has: new, sent before, or in conflict."""
 
+import asyncio
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Coroutine, Mapping
 from dataclasses import dataclass, field
+from typing import Any, TypeVar
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import MirrorBasis
@@ -17,7 +19,10 @@ from cubelake.model.field import GRID_FILE_KEY, key_text
 from cubelake.model.moments import Moment
 from cubelake.model.run_names import is_operational_forecast, simulation_name
 from cubelake.model.slices import Address
+from cubelake.scheduling.tasks import note_seen
 from cubelake.security.tokens import Identity, Projects
+
+T = TypeVar("T")
 
 
 @dataclass(frozen=True)
@@ -59,6 +64,20 @@ class UploadedField:
     @property
     def key(self) -> tuple[int, Moment]:
         return self.variable, self.moment
+
+
+@dataclass
+class Recorded:
+    """The addresses that an upload's records name, or may yet. It frees its other fields."""
+
+    addresses: set[Address | None] = field(default_factory=set)
+    proposals: list[asyncio.Task[Any]] = field(default_factory=list)
+
+    async def see_through(self, proposing: Coroutine[Any, Any, T]) -> T:
+        """It goes on if the writer leaves, since nobody could tell later whether it took effect."""
+        self.proposals.append(task := asyncio.create_task(proposing))
+        task.add_done_callback(note_seen)
+        return await asyncio.shield(task)
 
 
 @dataclass

@@ -23,7 +23,7 @@ from cubelake.gateway.ingest.committing.parts import Parts
 from cubelake.gateway.ingest.committing.restoring import Restorer
 from cubelake.gateway.ingest.committing.staged import with_project_that_waits
 from cubelake.gateway.ingest.committing.twins import refuse_twins
-from cubelake.gateway.ingest.fields import Terms, UploadedField, key_of
+from cubelake.gateway.ingest.fields import Recorded, Terms, UploadedField, key_of
 from cubelake.gateway.ingest.placing.volumes import Volumes
 from cubelake.gateway.ingest.upload import Upload
 from cubelake.gateway.reading.fetching.reader import FieldReader
@@ -153,7 +153,7 @@ class Ingest:
             return self._with_access(receipt, order, opened)
         finally:
             self._uploads.remove(upload)
-            upload.finish(committed=receipt is not None, named=order.named if order else ())
+            upload.finish(committed=receipt is not None, named=order.named if order else Recorded())
 
     async def _rehearse(self, order: Order) -> Receipt:
         if order.terms.part is None:

@@ -23,7 +23,7 @@ from cubelake.gateway.ingest.committing.units import (
 )
 from cubelake.gateway.ingest.copying import Copying, MayLeave
 from cubelake.gateway.ingest.deposits import Deposited, is_stand_in
-from cubelake.gateway.ingest.fields import Terms, UploadedField
+from cubelake.gateway.ingest.fields import Recorded, Terms, UploadedField
 from cubelake.gateway.ingest.placing.volumes import OpenVolume, Volumes
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.grib.messages.sections import only_field
@@ -190,7 +190,7 @@ class Upload:
         await asyncio.gather(*[task for task, _ in self._batches])
         return await self._numbered()
 
-    def finish(self, *, committed: bool, named: Collection[Address | None]) -> None:
+    def finish(self, *, committed: bool, named: Recorded) -> None:
         """Frees all but the `named` fields. A record that has failed may yet hold, so its stay."""
         abandon([*self._preparing, *(task for task, _ in self._batches)])
         for deposit in self._deposits:
@@ -198,7 +198,7 @@ class Upload:
         for volume in self._used:
             volume.retired |= not committed
         is_all_named = committed and all(
-            one.address in named for one in self._received if one.address
+            one.address in named.addresses for one in self._received if one.address
         )
         if appends := self._left_behind if is_all_named else self._appends:
             self._background.spawn(self._take_back(appends, named))
@@ -210,7 +210,7 @@ class Upload:
             volume.uploads -= 1
             volume.used = runtime().monotonic()
 
-    async def _take_back(self, appends: Appends, named: Collection[Address | None]) -> None:
+    async def _take_back(self, appends: Appends, named: Recorded) -> None:
         """Frees what it wrote, and no record has named.
 
         Kept aside, each repeat and each try that is refused would take room for days. The volumes
@@ -218,10 +218,11 @@ class Upload:
         """
 
         async def release(node: NodeLink, number: int, own: list[asyncio.Task[None]]) -> None:
-            await asyncio.wait(own)
+            await asyncio.wait([*own, *named.proposals])
             calls = [appends[task][1] for task in own if not (task.cancelled() or task.exception())]
-            if written := [at for call in calls for at in _addresses(call) if at not in named]:
-                slices = slices_at(written).tobytes()
+            written = (at for call in calls for at in _addresses(call))
+            if unnamed := [at for at in written if at not in named.addresses]:
+                slices = slices_at(unnamed).tobytes()
                 await node.control.ask(Release(number, slices, False), APPEND_WAIT)
 
         by_copy = defaultdict[tuple[NodeLink, int], list[asyncio.Task[None]]](list)

@@ -45,6 +45,7 @@ from cubelake.gateway.ingest.committing.steps import (
 )
 from cubelake.gateway.ingest.committing.twins import refuse_twins
 from cubelake.gateway.ingest.fields import (
+    Recorded,
     Sorting,
     Terms,
     UploadedField,
@@ -64,7 +65,7 @@ from cubelake.gateway.runs.mirror_expiry import MirrorExpiries
 from cubelake.gateway.runs.selecting import selections_of
 from cubelake.gateway.runs.spreading import Spreader
 from cubelake.membership.nodes import Nodes
-from cubelake.model.slices import VOLUME, Address
+from cubelake.model.slices import VOLUME
 from cubelake.protocol.api import Receipt
 from cubelake.runs.attempts import Senders
 from cubelake.runs.record import RunName
@@ -85,7 +86,7 @@ class Order:
     originals: dict[UploadedField, Original] = field(default_factory=dict)  # of a copy
     is_part: bool = False  # of steps that were found saved. It must never form one alone.
     may_wait: frozenset[UploadedField] = frozenset()  # of a part. No attempt saved their step here.
-    named: set[Address | None] = field(default_factory=set)  # by records that were proposed
+    named: Recorded = field(default_factory=Recorded)
     restored: set[Step] = field(default_factory=set)  # whose lost fields a part has put back
     # Given until the fields have their final names, which may be those of the fields they hide.
     find_owners: Callable[[list[UploadedField]], Awaitable[Owners]] | None = None
@@ -425,9 +426,7 @@ class Committer:
         news = [added.facts.run for added in record.facts if self._is_pressing(added)]
         given = {run: self._orders_given(run) for run, _ in decision.records_seen}
         if steps or record.lengthen or record.completes or record.facts or record.upload:
-            order.named |= (fresh := {one.address for one in sorting.new} - order.named)
-            if not await self._catalog.propose(record):
-                order.named -= fresh  # Unlike one that got no answer, it can never take effect.
+            if not await order.named.see_through(self._propose(record, sorting.new, order.named)):
                 return False
         elif not (await self._catalog.sync()).has_records(decision.records_seen):
             return False
@@ -450,6 +449,12 @@ class Committer:
                 {*receipt.unasked, *decision.others.holders.intersection(untold)}
             )
         return True
+
+    async def _propose(self, record: Commit, new: list[UploadedField], named: Recorded) -> int:
+        named.addresses |= (fresh := {one.address for one in new} - named.addresses)
+        if not (outcome := await self._catalog.propose(record)):
+            named.addresses -= fresh  # Unlike one that got no answer, it can never take effect.
+        return outcome
 
     async def _outlast(self, order: Order, decision: Decision, untold: list[str]) -> bool:
         """Returns whether the expiry of any old field is unknown: held, or at an absent site."""

@@ -164,7 +164,7 @@ class Parts:
             addresses = filter(None, (one.address for s in unstaged for one in self._waiting[s]))
             if not {address[VOLUME] for address in addresses} <= view.open_volumes:
                 raise Unavailable("the part could not be staged; send it again")
-            await self._stage({step: own[step] for step in unstaged})
+            await self._order.named.see_through(self._stage({step: own[step] for step in unstaged}))
             return
         await self._restore_waiting(own)
         view = self._catalog.view
@@ -203,7 +203,7 @@ class Parts:
 
     async def _stage(self, parts: dict[str, StagePart]) -> None:
         """A part that waits already only gets a later expiry, and keeps its first fields."""
-        view, named = self._catalog.view, self._order.named
+        view, named = self._catalog.view, self._order.named.addresses
         first = {step: _staged_like(view, part) for step, part in parts.items()}
         self._charge([part for step, part in parts.items() if not first[step]])
         fresh = {step: {one.address for one in self._waiting[step]} - named for step in parts}
