@@ -1,5 +1,6 @@
 """What a request costs, and what it says, while a site is in trouble. See scenes.py."""
 
+import asyncio
 import functools
 import re
 import shutil
@@ -9,6 +10,7 @@ import time
 import pytest
 
 import cubelake
+from cubelake.catalog.log.log_replicas import LogReplicas
 from cubelake.errors import BadRequest, Conflict, Incomplete
 from tests.lake import BOX, Simulation
 from tests.simulation.scenes import scene_in
@@ -363,3 +365,20 @@ def the_keys_that_a_refusal_names_make_its_request_whole(cluster, how):
     added = [dict(pair.split("=") for pair in one.split(",")) for one in advice]
     assert len(added) == 1 + (how != "alike")
     assert sum(len(orca.extract(request | one)) for one in added) == 2 * len(DAYS)
+
+
+@scene()
+def a_step_waits_for_another_sites_slow_catalog_only_as_long_as_that_takes(cluster):
+    kestrel, orca = start(cluster, ["kestrel", "orca"])
+    orca.ingest(RUN.steps([0]))
+    kestrel.ingest(RUN.steps([1]))
+    time.sleep(20)
+    save = LogReplicas.save_entry
+
+    async def save_late(log_replicas, *arguments):
+        await asyncio.sleep(1.2 * (log_replicas._nodes.site == "orca"))
+        await save(log_replicas, *arguments)
+
+    LogReplicas.save_entry, began = save_late, time.monotonic()
+    kestrel.ingest(RUN.steps([2]))
+    assert time.monotonic() - began < 3

@@ -1,18 +1,17 @@
 """Answers other sites' questions about this site's fields."""
 
 import asyncio
-import contextlib
 import math
 from collections.abc import Collection, Iterable, Sequence
 
 import numpy as np
+from cachetools import LRUCache
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import NoteInquiry, NoteWriter, Reach, Record
 from cubelake.catalog.runs.numbering import latest_step
 from cubelake.catalog.state.spans import HIDDEN, SUPERSEDED
 from cubelake.catalog.view import View
-from cubelake.errors import Unavailable
 from cubelake.gateway.federation.asking import Asker
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.runs.calls import (
@@ -37,14 +36,17 @@ from cubelake.runs import doubt
 from cubelake.runs.attempts import Senders, end_of, member_of
 from cubelake.runs.versions import Version
 from cubelake.runtime import runtime
+from cubelake.scheduling.tasks import note_seen
 from cubelake.transport.server import Handlers
 
 NOTE_WAIT = 1.0  # A site whose catalog takes no changes saves nothing, and must still answer.
+LATE_NOTES_KEPT = 1024
 
 
 class Answerer:
     def __init__(self, catalog: Replica, asker: Asker, reader: FieldReader, site: str) -> None:
         self._catalog, self._asker, self._reader, self._here = catalog, asker, reader, site
+        self._late_notes = LRUCache[str, asyncio.Task[int]](LATE_NOTES_KEPT)
         self.handlers: Handlers = {
             Survey: self._survey,
             Compare: self._compare,
@@ -71,14 +73,19 @@ class Answerer:
         return Surveyed(held, writers, taken, not is_noted)
 
     async def _note_inquiry(self, call: Survey) -> bool:
-        reaches = [Reach(span.run.name, span.first, span.last) for span in call.spans]
-        until = call.turn and runtime().wall_time() + call.turn
-        with contextlib.suppress(TimeoutError, Unavailable):
-            if call.saving:
-                async with asyncio.timeout(NOTE_WAIT):
-                    await self._catalog.propose(NoteInquiry(call.caller, reaches, until))
+        """The next try takes over a late note, or a slow catalog would never be in time."""
+        if not call.saving:
             return True
-        return False
+        if not (noting := self._late_notes.pop(call.ticket, None)):
+            reaches = [Reach(span.run.name, span.first, span.last) for span in call.spans]
+            until = call.turn and runtime().wall_time() + call.turn
+            note = NoteInquiry(call.caller, reaches, until)
+            noting = asyncio.create_task(self._catalog.propose(note))
+            noting.add_done_callback(note_seen)
+        await asyncio.wait([noting], timeout=NOTE_WAIT)
+        if not noting.done():
+            self._late_notes[call.ticket] = noting
+        return noting.done() and not noting.exception()
 
     async def _compare(self, call: Compare, body: memoryview) -> Compared:
         with self._catalog.pinned():

@@ -63,6 +63,7 @@ class Survey(Call[Surveyed]):
     saving: bool = False  # whether the caller is about to save those steps
     rehearsing: bool = False  # whether it asks for a dry run
     turn: float = 0.0  # seconds for which the site's own uploads of them should wait, if `saving`
+    ticket: str = ""  # the same in each try
 
 
 class Place(NamedTuple):

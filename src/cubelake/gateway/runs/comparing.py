@@ -143,7 +143,7 @@ class Comparer:
         turn: float = 0.0,
     ) -> Surveyed:
         """A stalled catalog may be committing these very keys, so it is given time to go on."""
-        call = Survey(self._here, spans, saving, rehearsing, turn)
+        call = Survey(self._here, spans, saving, rehearsing, turn, runtime().random_name(8))
         while (surveyed := await self._asker.ask(name, call)).is_unnoted:
             now = runtime().monotonic()
             if now > self._stalls.setdefault(name, now) + STALL_PATIENCE:
