@@ -6,7 +6,8 @@ from tests.simulation.scenes import failures_of
 
 
 @pytest.mark.parametrize(
-    "module", ["spreading_scenes", "disk_scenes", "drain_scenes", "flash_scenes"]
+    "module",
+    ["spreading_scenes", "disk_scenes", "drain_scenes", "flash_scenes", "waiting_stripe_scenes"],
 )
 def test_each_scene(module):
     failures = failures_of(f"tests.simulation.{module}")

@@ -1,10 +1,12 @@
-"""A stripe that leaves out expired fields is built, and then waits for older requests."""
+"""A stripe that leaves out expired fields waits for older requests, and may lose its disks."""
 
 import http.client
 import json
 import shutil
+import time
 
 from cubelake.client.read.assembly import assemble
+from tests.cluster.upkeep.test_expiry import expired_steps
 from tests.lake import Simulation, eventually, is_mended
 from tests.skipping import BRIEF, SkippingCluster
 
@@ -29,7 +31,8 @@ def test_a_stripe_whose_disks_were_replaced_meanwhile_replaces_no_sound_one(make
     connection.request("POST", "/v1/extract", body, {"Authorization": f"Bearer {cluster.token}"})
     response = connection.getresponse()
     cluster.expire_brief_steps()
-    eventually(lambda: all(shards(cluster, node) - sound for node in nodes))
+    eventually(lambda: expired_steps(lake) == 3)
+    time.sleep(3)  # long enough for its job to begin
     for node in nodes:
         cluster.stop(node)
         shutil.rmtree(cluster.data(node))

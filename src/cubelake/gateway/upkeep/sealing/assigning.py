@@ -57,11 +57,10 @@ class Round:
     ) -> None:
         """Adds a job to the backlog's, if it can start now. A family runs one small job at most."""
         volumes, jobs = sorted(n for unit in units for n in unit.volumes), self._backlog.jobs
-        # One that will wait for readers counts those that do, since each holds a second stripe.
+        # One that will wait for readers counts those that do, since each has been promised room.
         will_wait = any(unit.number in self._backlog.dead_since for unit in units)
-        are_busy = sum(will_wait or not job.is_built for job in jobs) >= JOBS_A_NODE * len(
-            self.health.disks
-        )
+        counted = sum(will_wait or not job.waits_for_readers for job in jobs)
+        are_busy = counted >= JOBS_A_NODE * len(self.health.disks)
         is_too_large = _bytes_of(units) >= self.refused_bytes
         waits = is_small and any(job.is_small and job.family == family for job in jobs)
         is_paced, pace = not (self.is_hurried or (self.is_full and will_wait)), self._backlog.pace
@@ -133,7 +132,7 @@ class Round:
         held, promised = self._held(units), room.promised_to(jobs)
         roomy = room.builders(self.health, scratch_bytes(size, by_copying=by_copying), promised)
         nodes = self._nodes.answering([disk for disk in roomy if disk in held] or roomy)
-        loads = Counter(job.builder for job in jobs if not job.is_built)
+        loads = Counter(job.builder for job in jobs if not job.waits_for_readers)
         idle = [disk for disk, node in nodes.items() if loads[node] < JOBS_A_NODE]
         if nodes and not idle:
             return None

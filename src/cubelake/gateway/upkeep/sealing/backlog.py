@@ -102,7 +102,7 @@ class Backlog:
         """A job reads that volume, or writes that stripe, or may be about to learn that it does."""
         volume = self._catalog.view.volumes.get(number)
         if volume and volume.stripe and not volume.stripe.shard_bytes:
-            return any(job.stripe in (0, number) for job in self.jobs)
+            return any(job.has_begun and job.stripe in (0, number) for job in self.jobs)
         return number in self.busy
 
     def is_building(self, stripe: int) -> bool:

@@ -2,7 +2,7 @@
 
 import logging
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -12,7 +12,6 @@ from cubelake.catalog.records import BeginStripe, Seal
 from cubelake.catalog.state.volume_rows import Volume
 from cubelake.errors import Unavailable
 from cubelake.gateway.locator import Locator
-from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.sealing.inspection import inspect
 from cubelake.gateway.upkeep.sealing.zoning import fit_aprons
 from cubelake.host.process import Pacer
@@ -40,8 +39,9 @@ class SealJob:
     cubes: bool = False
     by_copying: bool = False  # the layers of stripes of cubes
     has_failed: bool = False  # more than once, perhaps for a released field that is lost
+    waits_for_readers: bool = False  # and leaves its node to other jobs meanwhile
+    has_begun: bool = False  # It has asked the catalog for a stripe.
     stripe: int = 0  # once the catalog has numbered it
-    is_built: bool = False  # It may then wait for readers, and leaves its node to other jobs.
 
 
 def scratch_bytes(size: int, *, by_copying: bool) -> int:
@@ -49,19 +49,31 @@ def scratch_bytes(size: int, *, by_copying: bool) -> int:
     return size // 256 if by_copying else size
 
 
+async def fields_to_keep(catalog: Replica, job: SealJob) -> tuple[dict[int, bytes], bool]:
+    """The slices of each volume, and whether any expired or released fields are left out."""
+    slices, leaves_out, pacer = {}, False, Pacer()
+    for number in job.volumes:
+        if number in catalog.view.volumes:
+            kept, expired = catalog.view.contents(number)
+            leaves_out |= len(expired) > 0
+            may_shed = job.has_failed and catalog.view.count_released(number)
+            if may_shed and len(needed := catalog.view.needed_in(number)):
+                kept, leaves_out = needed, True
+            if len(kept):
+                slices[number] = kept.tobytes()
+        await pacer.rest()
+    return slices, leaves_out
+
+
 async def run(
-    catalog: Replica,
-    nodes: Nodes,
-    locator: Locator,
-    requests: RunningRequests,
-    job: SealJob,
+    catalog: Replica, nodes: Nodes, locator: Locator, job: SealJob, kept: dict[int, bytes]
 ) -> dict[int, tuple[str, ...]] | None:
     """Returns the disks of each volume's replaced copies, or None if nothing was sealed."""
-    members, has_expired = await _members(catalog, nodes, locator, job)
-    if not members:
-        return None
-    taken_at, layout = catalog.view.index, job.layout
+    members, layout = list(_members(catalog, nodes, locator, job, kept)), job.layout
+    if not members or not all(map(nodes.health().is_staying, layout.disks)):
+        return None  # The next look plans it anew.
     record = BeginStripe(list(layout.disks), layout.data_shards, job.family)
+    job.has_begun = True
     job.stripe = await catalog.propose(record)
     holders = nodes.answering(layout.disks)
     if len(holders) < len(layout.disks):
@@ -75,15 +87,11 @@ async def run(
     else:
         call.same_as = _stripe_of_just(members, catalog.view.volumes, locator, job.cubes)
     info = await job.builder.control.ask(call)
-    job.is_built, sealing = True, Seal.of(info)
+    sealing = Seal.of(info)
     place = job.stripe, info.mark, layout.disks, layout.data_shards
     if zones := await fit_aprons(nodes, locator, *place):
         sealing = replace(sealing, cuts=zones[0], ends=zones[1])
     elif layout.data_shards > 1:
-        await _require_shards(nodes, job, info.mark)
-    # An older request may still read what the stripe leaves out.
-    if has_expired and not requests.have_passed(taken_at, job.volumes):
-        await requests.outlast(taken_at, job.volumes)
         await _require_shards(nodes, job, info.mark)
     volumes = catalog.view.volumes
     replaced = {number: volumes[number].disks for number in info.volumes if number in volumes}
@@ -95,11 +103,11 @@ async def run(
 
 
 async def _require_shards(nodes: Nodes, job: SealJob, mark: int) -> None:
-    """Repair keeps what a stripe is to replace whole, but not the stripe itself while it waits."""
+    """Repair keeps what a stripe is to replace whole, but not the stripe itself until it is sealed."""
     reports = await inspect(nodes, job.stripe, job.layout.disks)
     for index, disk in enumerate(job.layout.disks):
         if disk not in reports or not reports[disk].is_sound(mark, index):
-            raise Unavailable(f"the shard on {disk} went while its stripe waited for readers")
+            raise Unavailable(f"the shard on {disk} went while its stripe was built")
 
 
 def _stripes_of(
@@ -131,22 +139,12 @@ def _stripe_of_just(
     return locator.holders_of([number], old.disks), old.stripe.mark
 
 
-async def _members(
-    catalog: Replica, nodes: Nodes, locator: Locator, job: SealJob
-) -> tuple[list[StripeMember], bool]:
-    """Those with live fields, and whether any has expired or released ones that are left out."""
-    members, has_expired, pacer = [], False, Pacer()
-    for number in job.volumes:
+def _members(
+    catalog: Replica, nodes: Nodes, locator: Locator, job: SealJob, kept: dict[int, bytes]
+) -> Iterator[StripeMember]:
+    for number, slices in kept.items():
         if volume := catalog.view.volumes.get(number):
-            kept, expired = catalog.view.contents(number)
-            has_expired |= len(expired) > 0
-            may_shed = job.has_failed and catalog.view.count_released(number)
-            if may_shed and len(needed := catalog.view.needed_in(number)):
-                kept, has_expired = needed, True
             copies = nodes.answering(volume.disks).values()
             origins = [Origin(node.source, number) for node in copies if node is not job.builder]
             origins += locator.sealed_origins(number, first=job.builder)
-            if len(kept):
-                members.append(StripeMember(number, kept.tobytes(), origins))
-        await pacer.rest()
-    return members, has_expired
+            yield StripeMember(number, slices, origins)

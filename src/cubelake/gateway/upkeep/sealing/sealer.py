@@ -5,6 +5,7 @@ Each look takes the volumes that analysts follow first, then stripes that are du
 job its nodes.
 """
 
+import asyncio
 import itertools
 import logging
 import math
@@ -19,7 +20,7 @@ from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.scheduler import Scheduler
 from cubelake.gateway.upkeep.sealing import job as jobs
 from cubelake.gateway.upkeep.sealing import plan
-from cubelake.gateway.upkeep.sealing.assigning import Round
+from cubelake.gateway.upkeep.sealing.assigning import JOBS_A_NODE, Round
 from cubelake.gateway.upkeep.sealing.backlog import ALONE_FROM
 from cubelake.gateway.upkeep.sealing.job import SealJob
 from cubelake.gateway.upkeep.sealing.merging import FAMILIES_A_LOOK, Merger
@@ -59,6 +60,7 @@ class Sealer:
         self._scheduler, self._backlog, self._strays = scheduler, scheduler.sealing, strays
         self._reviewer = Reviewer(self._backlog, nodes, locator, settings)
         self._merger = Merger(self._backlog, settings)
+        self._turns = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(JOBS_A_NODE))
         self._on_duty = False
         self._last_round: Round | None = None  # since it took over
         self._looked = -math.inf
@@ -207,9 +209,15 @@ class Sealer:
             site.assign(family, chosen, is_small=not small)
 
     async def _seal(self, job: SealJob) -> None:
-        parts = self._catalog, self._nodes, self._locator, self._requests
         try:
-            if (replaced := await jobs.run(*parts, job)) is not None:
+            kept, leaves_out = await jobs.fields_to_keep(self._catalog, job)
+            if kept and leaves_out:  # An older request may still read those fields.
+                job.waits_for_readers = True
+                await self._requests.outlast(self._catalog.view.index, job.volumes)
+                job.waits_for_readers = False
+            async with self._turns[job.builder_disk]:  # The waits of many may end together.
+                replaced = await jobs.run(self._catalog, self._nodes, self._locator, job, kept)
+            if replaced is not None:
                 self._note_sealed(job, replaced)
         except CubelakeError as error:
             if job.by_copying and NOT_WHOLE_LAYERS in str(error):
