@@ -103,7 +103,7 @@ async def run(
 
 
 async def _require_shards(nodes: Nodes, job: SealJob, mark: int) -> None:
-    """Repair keeps what a stripe is to replace whole, but not the stripe itself until it is sealed."""
+    """Repair keeps what a stripe is to replace whole, but not a stripe that is being built."""
     reports = await inspect(nodes, job.stripe, job.layout.disks)
     for index, disk in enumerate(job.layout.disks):
         if disk not in reports or not reports[disk].is_sound(mark, index):
