@@ -7,6 +7,7 @@ import random
 import shutil
 import socket
 import ssl
+import threading
 from subprocess import DEVNULL, PIPE
 
 import pytest
@@ -18,9 +19,9 @@ from cubelake.gateway.http.app import close_if_worn
 from cubelake.gateway.http.listening import listen
 from cubelake.local import LocalCluster
 from cubelake.local.ports import reserve_port
-from cubelake.security.sessions import Tls, TlsSocket
+from cubelake.security.sessions import Session, Tls, TlsSocket
 from cubelake.security.tls import TlsFiles
-from cubelake.transport import Call, Credentials, Peer, Server, connection
+from cubelake.transport import Call, Credentials, Peer, Reply, Server, connection, encrypted
 from cubelake.transport.encrypted import RECORD_BYTES, SLICE_BYTES, behind
 
 SIZES = [0, 1, RECORD_BYTES, RECORD_BYTES + 1, SLICE_BYTES - 1, SLICE_BYTES, 9, 20 << 20]
@@ -29,6 +30,12 @@ PARTS = [random.Random(size).randbytes(size) for size in SIZES]
 
 class Ping(Call[None]):
     pass
+
+
+class Echo(Call[None]):
+    """The reply is so many of PARTS, from the last backwards."""
+
+    count: int
 
 
 class Recorder(asyncio.Protocol):
@@ -217,6 +224,91 @@ def test_a_turn_reads_one_slice_and_a_paused_reader_gets_nothing(config):
                 await asyncio.sleep(0)
             await sending
             assert ours.received == PARTS[-1]
+
+    uvloop.run(scenario())
+
+
+@pytest.mark.parametrize("run", [uvloop.run, asyncio.run])
+@pytest.mark.parametrize("shift", [0.0, 0.1])
+def test_long_and_short_replies_share_a_connection_and_the_loop_sees_few_bytes(
+    config, monkeypatch, run, shift
+):
+    """With shifts of no length, the socket changes hands all the time."""
+    monkeypatch.setattr(encrypted, "SHIFT", shift)
+    gateway, port, on_threads = Credentials.of(config, "orca-gateway-1"), reserve_port(), []
+
+    def counting(move):
+        def counted(*arguments):
+            assert threading.current_thread() is not threading.main_thread()
+            on_threads.append((outcome := move(*arguments))[0])
+            return outcome
+
+        return counted
+
+    async def echo(call, body):
+        return Reply(None, PARTS[::-1][: call.count])
+
+    async def scenario():
+        with contextlib.closing(Server("a", gateway, {Echo: echo})) as server:
+            await server.start("127.0.0.1", port)
+            with contextlib.closing(Peer("a", "127.0.0.1", port, gateway)) as peer:
+                return await asyncio.gather(*(peer.call(Echo(count)) for count in counts))
+
+    for name in ("send", "receive"):
+        monkeypatch.setattr(Session, name, counting(getattr(Session, name)))
+    counts = [0, 1, 0, len(PARTS), 0, 3]
+    replies = run(scenario())
+    assert all(
+        reply.body == b"".join(PARTS[::-1][:count])
+        for reply, count in zip(replies, counts, strict=True)
+    )
+    moved = 2 * sum(len(reply.body) for reply in replies)
+    assert sum(on_threads) > (0.9 * moved if shift else 0)
+
+
+def test_a_reader_that_stalls_keeps_no_thread_and_is_seen_to_be_behind(config):
+    async def scenario():
+        async with connected(config) as (ours, theirs), asyncio.timeout(60):
+            ours.transport.writelines(PARTS * 2)
+            while not ours.transport.get_write_buffer_size() or ours.transport._is_sending:
+                await asyncio.sleep(0.01)
+            ours.transport.write(b"last")
+            ours.transport.close()
+            with theirs.makefile("rb") as stream:
+                assert await asyncio.to_thread(stream.read) == b"".join([*PARTS * 2, b"last"])
+
+    uvloop.run(scenario())
+
+
+@pytest.mark.parametrize("harm", ["cut", "changed"])
+def test_a_long_reply_that_is_harmed_on_its_way_fails_its_call(config, harm):
+    gateway, port = Credentials.of(config, "orca-gateway-1"), reserve_port()
+
+    async def echo(call, body):
+        return Reply(None, PARTS)
+
+    async def pass_on(reader, writer, sound):
+        with contextlib.closing(writer), contextlib.suppress(ConnectionError):
+            while piece := await reader.read(1 << 16):
+                if 0 <= sound < len(piece):
+                    if harm == "cut":
+                        return
+                    piece = piece[:sound] + bytes([piece[sound] ^ 1]) + piece[sound + 1 :]
+                sound -= len(piece)
+                writer.write(piece)
+                await writer.drain()
+
+    async def between(reader, writer):
+        far_reader, far_writer = await asyncio.open_connection("127.0.0.1", port)
+        await asyncio.gather(pass_on(reader, far_writer, -1), pass_on(far_reader, writer, 5 << 20))
+
+    async def scenario():
+        with contextlib.closing(Server("a", gateway, {Echo: echo})) as server:
+            await server.start("127.0.0.1", port)
+            with contextlib.closing(await asyncio.start_server(between, "127.0.0.1", 0)) as proxy:
+                peer = Peer("a", *proxy.sockets[0].getsockname(), gateway)
+                with pytest.raises(Unavailable, match="cannot be reached"):
+                    await peer.call(Echo(0))
 
     uvloop.run(scenario())
 

@@ -15,7 +15,6 @@ from cubelake.protocol.status import Losses
 from cubelake.runtime import runtime
 from cubelake.scheduling.hedging import HedgeBudget
 from cubelake.transport import Call, Credentials, Peer
-from cubelake.transport.slices import SharedSlices
 
 PARTNERS = 2
 # One lost packet stalls a connection for a round trip, so a long link gets several.
@@ -74,7 +73,6 @@ class GatewayLink(Link):
         credentials: Credentials,
         settings: Settings,
         greeting: Callable[[], Greet],
-        bulk_slices: SharedSlices | None = None,
     ) -> None:
         host, _, port = (route or f"{section.host}:{section.peer_port}").rpartition(":")
 
@@ -85,7 +83,7 @@ class GatewayLink(Link):
             self.small = peer(lines=DISTANT_LINES, distant=True, spread=True)
             wide = functools.partial(peer, distant=True, window=BATCH_WINDOW)
             self.first_batches = wide(lines=DISTANT_LINES)
-            self.bulk = wide(lines=BULK_LINES, slices=bulk_slices)
+            self.bulk = wide(lines=BULK_LINES)
         else:
             self.small = peer()
             self.first_batches = self.bulk = peer()
@@ -157,7 +155,6 @@ class Gateways:
         self.by_site: dict[str, list[GatewayLink]] = {}
         self.siblings: list[GatewayLink] = []
         self.hedges = HedgeBudget()
-        self._slices = SharedSlices()
         self._seniors: list[GatewayLink] = []
         self._credentials = credentials
         self._background = background
@@ -233,7 +230,6 @@ class Gateways:
             self._credentials,
             config.settings,
             self._greeting,
-            self._slices,
         )
 
         async def check() -> None:

@@ -102,8 +102,9 @@ class Link:
         """Why TLS was refused at the last heartbeat, if it was."""
         return self._pulse.peer.distrust
 
+    @property
     def certificate_end(self) -> float | None:
-        return self._pulse.peer.certificate_end()
+        return self._pulse.peer.certificate_end
 
     def is_late(self, patience: float = 0.0) -> bool:
         """Whether a heartbeat is overdue by that much, though it has not failed yet."""

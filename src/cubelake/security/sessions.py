@@ -7,6 +7,7 @@ which may predate the wide AES instructions. This uses the one in `cryptography`
 import contextlib
 import functools
 import ipaddress
+import math
 import socket
 import struct
 
@@ -21,6 +22,7 @@ from cubelake.protocol.messages import BULK_PROTOCOL
 from cubelake.security.tls import TlsFiles
 
 HANDSHAKE_BYTES = 1 << 16
+ANSWER_EVERY = 0.1  # seconds, or answers to a peer's changes of keys could pile up
 # AES-128 saves about a fifth where AES has no wide instructions.
 CIPHERS = b"TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256"
 CIPHERS_OF_TLS_1_2 = b"ECDHE+AESGCM:ECDHE+CHACHA20"
@@ -39,15 +41,28 @@ _FUNCTIONS = [
 
 
 class Session:
-    """One end of a connection, with no socket. Any failure is a ConnectionError."""
+    """One end of a connection, with no socket. Any failure is a ConnectionError.
+
+    One thread may encrypt or send while another decrypts or receives. All else needs it idle.
+    """
 
     def __init__(self, connection: SSL.Connection, host: str | None = None) -> None:
         self._connection, self._host = connection, host
         pointers = [*_FUNCTIONS, connection._ssl, connection._into_ssl, connection._from_ssl]
-        self.addresses = struct.pack("9P", *(int(_ffi.cast("uintptr_t", p)) for p in pointers))
+        packed = struct.pack("9P", *(int(_ffi.cast("uintptr_t", p)) for p in pointers))
+        self.addresses = _native.tls_session(packed)
+        # The records begin with any answers to the peer that the session has kept.
         self.encrypt = functools.partial(_native.tls_encrypt, self.addresses)
         # Gives the bytes put in the room, and whether the peer has ended. It keeps the rest.
         self.decrypt = functools.partial(_native.tls_decrypt, self.addresses)
+
+    def send(self, fd: int, parts: tuple[Buffer, ...], seconds: float) -> tuple[int, bytes]:
+        """For about so long at most. Gives the bytes used, and records that the socket refused."""
+        return _native.tls_send(self.addresses, fd, parts, seconds)
+
+    def receive(self, fd: int, room: memoryview, seconds: float) -> tuple[int, bool]:
+        """As `decrypt`, until the room is full or so many seconds have passed."""
+        return _native.tls_receive(self.addresses, fd, room, seconds)
 
     def shake_hands(self, received: Buffer = b"") -> bool:
         """Whether the handshake is done. Either way, send what is then `outgoing`."""
@@ -71,9 +86,7 @@ class Session:
         return certificate.not_valid_after_utc.timestamp() if certificate else None
 
     def outgoing(self) -> bytes:
-        """Mostly there is nothing, which pyOpenSSL would say with a costly exception."""
-        is_empty = _lib.BIO_get_mem_data(self._connection._from_ssl, _ffi.NULL) <= 0
-        return b"" if is_empty else self._connection.bio_read(HANDSHAKE_BYTES)
+        return self.encrypt(b"")
 
     def farewell(self) -> bytes:
         with contextlib.suppress(SSL.Error):
@@ -94,14 +107,19 @@ class TlsSocket:
                 raise ConnectionResetError
 
     def sendall(self, data: Buffer) -> None:
-        view = memoryview(data)
-        if _native.tls_send(self._session.addresses, self._socket.fileno(), view) < view.nbytes:
+        if self._session.send(self._socket.fileno(), (data,), math.inf)[1]:
             raise ConnectionResetError
 
     def recv_into(self, room: memoryview) -> int:
         """Fills it."""
-        if _native.tls_receive(self._session.addresses, self._socket.fileno(), room) < room.nbytes:
-            raise ConnectionResetError
+        rest = room
+        while rest:
+            count, ended = self._session.receive(self._socket.fileno(), rest, ANSWER_EVERY)
+            if ended:
+                raise ConnectionResetError
+            if answers := self._session.outgoing():
+                self._socket.sendall(answers)
+            rest = rest[count:]
         return len(room)
 
     def _advance_handshake(self, received: bytes) -> bool:

@@ -1,23 +1,31 @@
-"""TLS between a protocol and its socket, on the event loop.
+"""TLS between a protocol and its socket.
 
-It encrypts a slice at a time, when the socket can take it. So each byte is still in the
-processor's cache when it is sent, and what waits for a slow reader is not copied.
+The event loop encrypts and decrypts short messages itself, which is quicker than waking a thread.
+A long one goes to a thread, which needs no GIL. It hands the socket back after a short **shift**,
+so a slow peer keeps no thread, and progress shows. See journal/bytes-off-the-loop.md.
 """
 
 import asyncio
+import contextvars
+import os
 import threading  # noqa: TID251 (the simulator has no TLS)
 from collections import deque
 from collections.abc import Callable, Sequence
-from typing import Any, cast
+from typing import Any, TypeVar, cast
 from weakref import WeakKeyDictionary
 
 from cubelake.model.arrays import Buffer
+from cubelake.runtime import runtime
+from cubelake.runtime.workers import Workers
 from cubelake.security.sessions import Session, Tls
 from cubelake.transport.connection import is_worn
-from cubelake.transport.slices import SLICE_BYTES, Senders, SharedSlices
 
+T = TypeVar("T")
 RECORD_BYTES = 16 << 10
-PEER_WAIT = 30.0  # for the handshake, and for room for each slice that is left at the close
+SLICE_BYTES = 256 << 10  # the most that the loop reads or writes for a connection at a time
+SHIFT = 0.1  # seconds
+MOST_THREADS = 1024  # One starts only when none is idle.
+PEER_WAIT = 30.0  # for the handshake, and for room for more of what is left at the close
 ANSWER_BYTES = 64 << 10  # to a peer's changes of keys, of which a sound one makes a few
 Factory = Callable[[], asyncio.BaseProtocol]
 
@@ -31,11 +39,25 @@ class _Scratch(threading.local):
 
     def __init__(self) -> None:
         self.records = memoryview(bytearray(SLICE_BYTES))
+        self.first_record = self.records[: RECORD_BYTES + 64]
         self.plain = memoryview(bytearray(SLICE_BYTES + 2 * RECORD_BYTES))
 
 
+class _Descriptor:
+    """A socket's second, for threads, since the loop may close the first at any time."""
+
+    fd = -1
+
+    def __init__(self, transport: asyncio.Transport) -> None:
+        self.fd = os.dup(transport.get_extra_info("socket").fileno())
+
+    def __del__(self) -> None:
+        if self.fd >= 0:
+            os.close(self.fd)
+
+
 _scratch = _Scratch()
-_senders = WeakKeyDictionary[asyncio.AbstractEventLoop, Senders]()
+_workers = WeakKeyDictionary[asyncio.AbstractEventLoop, Workers]()
 
 
 def behind(tls: Tls | None, protocol: Factory, *, mutual: bool) -> Factory:
@@ -46,23 +68,22 @@ def behind(tls: Tls | None, protocol: Factory, *, mutual: bool) -> Factory:
 class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
     """The socket's protocol, and the transport of `protocol` once the handshake is done."""
 
-    def __init__(
-        self, session: Session, protocol: asyncio.BaseProtocol, shared: SharedSlices | None = None
-    ) -> None:
-        """It reads one slice in each turn of the event loop, or else its part of the `shared`."""
+    def __init__(self, session: Session, protocol: asyncio.BaseProtocol) -> None:
         self._session, self._protocol = session, protocol
         self._buffered = isinstance(protocol, asyncio.BufferedProtocol)
         self._records, self._plain = _scratch.records, _scratch.plain
         self._loop = asyncio.get_running_loop()
-        self._in_turn = shared.call_in_turn if shared else self._loop.call_soon
-        self._senders = _senders.setdefault(self._loop, Senders())
+        self._context = contextvars.copy_context()
         self._settled = asyncio.Event()  # The handshake is done, or has failed.
         self._refusal: str | None = None
         self._unsent: deque[memoryview] = deque()
         self._unsent_bytes, self._high_water = 0, SLICE_BYTES
         self._carried = 0  # bytes, both ways
         self._read_unanswered = self._answered = 0  # bytes
-        self._reading, self._send_due = True, False
+        self._refused = 0  # bytes, by the socket at the end of the last shift
+        self._spare: _Descriptor | None = None
+        self._reading = True
+        self._is_sending = self._is_receiving = False  # on a thread
         self._shaken = self._closing = self._socket_full = self._protocol_paused = False
 
     @property
@@ -91,7 +112,7 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
     def connection_lost(self, exc: Exception | None) -> None:
         self._timer.cancel()
         self._settled.set()
-        self._closing = True
+        self._closing, self._spare = True, None
         self._unsent.clear()
         protocol, self._protocol = self._protocol, asyncio.Protocol()  # leaves no cycle
         if self._shaken:
@@ -102,18 +123,19 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
 
     def buffer_updated(self, nbytes: int) -> None:
         self._carried += nbytes
-        if self._shaken:
-            self._deliver(self._records[:nbytes])
-            self._read_unanswered += nbytes
-            if self._read_unanswered >= SLICE_BYTES:
-                self._answer_key_changes()
-            self._senders.note_read(nbytes)
-        else:
-            self._shake_hands(self._records[:nbytes])
-        # The loop would read 8 MB from each socket in one turn, and a point needs a dozen turns.
-        if nbytes == SLICE_BYTES and not self._socket.is_closing():
+        if not self._shaken:
+            return self._shake_hands(self._records[:nbytes])
+        is_full, rest = nbytes == len(self._records), self._deliver(self._records[:nbytes])
+        self._read_unanswered += nbytes
+        if self._read_unanswered >= SLICE_BYTES:
+            self._answer_key_changes()
+        if rest:
+            self._receive_on_thread(rest)
+        elif is_full and not self._socket.is_closing():
+            # The loop would read 8 MB from each socket in a turn, and a point needs a dozen turns.
+            self._records = _scratch.records
             self._socket.pause_reading()
-            self._in_turn(self._read_on)
+            self._loop.call_soon(self._read_on)
 
     def eof_received(self) -> bool:
         self.close()
@@ -124,6 +146,8 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
 
     def resume_writing(self) -> None:
         self._socket_full = False
+        if not self._socket.is_closing():
+            self._socket.set_write_buffer_limits()
         if self._closing:
             self._limit_wait()
         self._send()
@@ -143,7 +167,7 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
 
     def get_write_buffer_size(self) -> int:
         """Only what the socket has refused, which shows that the reader is behind."""
-        return self._socket.get_write_buffer_size()
+        return self._socket.get_write_buffer_size() or self._refused
 
     def set_write_buffer_limits(self, high: int | None = None, low: int | None = None) -> None:
         self._high_water = SLICE_BYTES if high is None else high
@@ -181,7 +205,7 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
         self._timer = self._loop.call_later(PEER_WAIT, self.abort)
 
     def _read_on(self) -> None:
-        if self._reading and not self._socket.is_closing():
+        if self._reading and not (self._is_receiving or self._socket.is_closing()):
             self._socket.resume_reading()
 
     def _shake_hands(self, received: Buffer) -> None:
@@ -198,7 +222,8 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
             self._protocol.connection_made(self)
             self._deliver(b"")
 
-    def _deliver(self, records: Buffer) -> None:
+    def _deliver(self, records: Buffer) -> memoryview | None:
+        """Gives the room for the rest of a message, if that is worth a thread."""
         protocol: Any = self._protocol
         while not self._closing:
             room = protocol.get_buffer(-1) if self._buffered else self._plain
@@ -209,12 +234,35 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
                 protocol.data_received(bytes(room[:count]))
             if ended:
                 self.close()
-            if count < len(room):
-                return
+            elif self._buffered and len(room) - count > SLICE_BYTES:
+                return cast(memoryview, room[count:])
+            elif count < len(room):
+                break
             records = b""
+        return None
+
+    def _receive_on_thread(self, room: memoryview) -> None:
+        if not self.is_closing():
+            self._is_receiving = True
+            self._records = _scratch.first_record  # The next message is likely to be long too.
+            self._socket.pause_reading()
+            self._start_shift(self._session.receive, room, self._end_receiving)
+
+    def _end_receiving(self, outcome: tuple[int, bool] | None) -> None:
+        (count, ended), self._is_receiving = outcome or (0, True), False
+        self._carried += count
+        if count and not self._closing:
+            cast(asyncio.BufferedProtocol, self._protocol).buffer_updated(count)
+        if ended or self._closing:
+            return self.close()
+        self._deliver(b"")
+        self._answer_key_changes()
+        self._read_on()
 
     def _answer_key_changes(self) -> None:
         """The session keeps its answers until something is written, which may be never."""
+        if self._is_sending:
+            return
         self._read_unanswered, answers = 0, self._session.outgoing()
         self._answered += len(answers)
         if self._answered >= ANSWER_BYTES:
@@ -223,15 +271,11 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
             self._socket.write(answers)
 
     def _send(self) -> None:
-        """One slice a turn."""
         if self._socket.is_closing():
             return
-        if self._unsent and not (self._socket_full or self._send_due):
-            self._encrypt(self._next_slice())
-            if self._unsent:
-                self._send_due = True
-                self._senders.call_soon(self._send_on)
-        if self._closing and not self._unsent and not self._socket.is_closing():
+        if self._unsent and not (self._socket_full or self._is_sending):
+            self._send_some()
+        if self._closing and not (self._unsent or self._is_receiving or self._socket.is_closing()):
             self._socket.write(self._session.farewell())
             self._socket.close()
         elif self._protocol_paused and self._unsent_bytes <= self._high_water // 4:
@@ -241,9 +285,38 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
             self._protocol_paused = True
             self._protocol.pause_writing()
 
-    def _send_on(self) -> None:
-        self._send_due = False
+    def _send_some(self) -> None:
+        if self._unsent_bytes <= SLICE_BYTES:
+            plain = b"".join(self._unsent)
+            self._forget_sent(len(plain))
+            self._refused = 0
+            self._encrypt(plain)
+            return
+        if self._socket.get_write_buffer_size():  # That goes first. It resumes once it is empty.
+            self._socket.set_write_buffer_limits(0)
+        else:
+            self._is_sending = True
+            self._start_shift(self._session.send, tuple(self._unsent), self._end_sending)
+
+    def _end_sending(self, outcome: tuple[int, bytes] | None) -> None:
+        self._is_sending = False
+        if not outcome or self._socket.is_closing():
+            return self.abort()
+        count, refused = outcome
+        self._forget_sent(count)
+        self._carried += count
+        self._refused = len(refused) if self._unsent else 0
+        self._socket.write(refused + self._session.outgoing())
+        if self._closing:
+            self._limit_wait()
         self._send()
+
+    def _forget_sent(self, count: int) -> None:
+        self._unsent_bytes -= count
+        while count:
+            if len(part := self._unsent.popleft()) > count:
+                self._unsent.appendleft(part[count:])
+            count -= min(len(part), count)
 
     def _encrypt(self, plain: Buffer) -> None:
         self._carried += len(plain)
@@ -252,14 +325,21 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
         except ConnectionError:
             self.abort()
 
-    def _next_slice(self) -> Buffer:
-        parts, room = [], SLICE_BYTES
-        while self._unsent and room:
-            part = self._unsent.popleft()
-            if len(part) > room:
-                self._unsent.appendleft(part[room:])
-                part = part[:room]
-            parts.append(part)
-            room -= len(part)
-        self._unsent_bytes -= SLICE_BYTES - room
-        return parts[0] if len(parts) == 1 else b"".join(parts)
+    def _start_shift(
+        self, move: Callable[[int, Any, float], T], bytes_: object, end: Callable[[T | None], None]
+    ) -> None:
+        def then(outcome: T | None, error: BaseException | None) -> None:
+            try:
+                self._context.run(end, outcome)
+            except BaseException:
+                self.abort()
+                raise
+
+        if self._loop not in _workers:
+            _workers[self._loop] = runtime().workers(MOST_THREADS, "tls")
+        try:
+            self._spare = self._spare or _Descriptor(self._socket)
+            own = self._spare
+            _workers[self._loop].start(lambda: move(own.fd, bytes_, SHIFT), then)
+        except (OSError, RuntimeError):  # No descriptor or thread is to be had.
+            self.abort()

@@ -13,7 +13,6 @@ from cubelake.model.arrays import Buffer
 from cubelake.protocol.messages import MessageKind
 from cubelake.runtime import runtime
 from cubelake.scheduling.tasks import note_seen
-from cubelake.security.sessions import Session
 from cubelake.transport.bulk_channel import LEAST_BYTES, BulkChannel, Carriers, Destination
 from cubelake.transport.bundles import Bundle, Bundling, split_replies
 from cubelake.transport.call import (
@@ -26,7 +25,6 @@ from cubelake.transport.call import (
 )
 from cubelake.transport.connection import CONNECT_WAIT, Connection, Outcome, framed, is_worn
 from cubelake.transport.encrypted import Encrypted, HandshakeRefused
-from cubelake.transport.slices import SharedSlices
 from cubelake.transport.spreading import NAME_BYTES, PARTS, Gathering
 
 R = TypeVar("R")
@@ -218,12 +216,11 @@ class Peer(Callee):
         distant: bool = False,
         spread: bool = False,
         window: int = 0,
-        slices: SharedSlices | None = None,
     ) -> None:
         self.host, self.port = host, port
         self._credentials = credentials
         self._certified_as = certified_as or host
-        self._distant, self._spread, self._slices = distant, spread, slices
+        self._distant, self._spread = distant, spread
         self._lines = [Line() for _ in range(lines)]
         self._window = window
         self._destination = Destination(name, host, port, credentials, self._certified_as, distant)
@@ -232,7 +229,7 @@ class Peer(Callee):
         self._ids = itertools.count()
         self.refused = False  # the last dial found the machine up and nothing listening
         self.distrust: str | None = None  # why the last dial's TLS handshake was refused
-        self._session: Session | None = None  # of the last dial that succeeded
+        self.certificate_end: float | None = None  # of the peer's, when it was last reached
         super().__init__(name, b"")
 
     @property
@@ -363,10 +360,6 @@ class Peer(Callee):
                 self._dial(line)
         self._close_replaced()
 
-    def certificate_end(self) -> float | None:
-        """Of the one that the peer had loaded when it was last reached."""
-        return self._session.peer_end() if self._session else None
-
     def _to_spread_over(self, turn: int) -> list[Asking]:
         live = [own for line in self._lines if (own := line.connection) and own.transport]
         return (live * 2)[turn % len(live) :][:PARTS] if len(live) >= PARTS else []
@@ -379,7 +372,7 @@ class Peer(Callee):
     async def _connect(self, line: Line) -> Asking | None:
         tls, connection = self._credentials.tls, Asking()
         session = tls.calling(self._certified_as) if tls else None
-        secured = session and Encrypted(session, connection, self._slices)
+        secured = session and Encrypted(session, connection)
         try:
             async with asyncio.timeout(CONNECT_WAIT):
                 loop = asyncio.get_running_loop()
@@ -390,7 +383,8 @@ class Peer(Callee):
             self.refused = isinstance(error, ConnectionRefusedError)
             self.distrust = _distrust(error) if isinstance(error, HandshakeRefused) else None
             return None
-        self.refused, self.distrust, self._session = False, None, session
+        self.refused, self.distrust = False, None
+        self.certificate_end = session.peer_end() if session else None
         connection.send(MessageKind.GREETING, 0, self._credentials.greeting(self._destination.name))
         if self._distant:
             name = runtime().random.randbytes(NAME_BYTES)

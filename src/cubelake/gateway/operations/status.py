@@ -225,7 +225,7 @@ class Reporter:
         ends = [(end, holder) for holder, end in self._own_ends.items()]
         nodes = dict.fromkeys(disk.machine or disk for disk in self._nodes.all.values())
         for peers in nodes, self._gateways.siblings, self._supervisors:
-            ends += [(end, peer.name) for peer in peers if (end := peer.certificate_end())]
+            ends += [(end, peer.name) for peer in peers if (end := peer.certificate_end)]
         return min(ends) if ends else (None, None)
 
     async def _members(self) -> list[MemberStatus]:

@@ -1,152 +1,229 @@
-/* Moves many TLS records in one call: a whole body over a blocking socket, or a slice in memory.
- * It links to no OpenSSL: security/sessions.py gives the addresses of the functions to use. */
-#include "binding.h"
+/* Moves many TLS records in one call: a slice in memory, or a long body over a socket.
+ * It links to no OpenSSL. */
+#include "tls.h"
 
 #include <errno.h>
+#include <math.h>
+#include <poll.h>
 #include <sys/socket.h>
+#include <time.h>
 
 #define BATCH_BYTES (256 << 10) /* which stay in the processor's cache */
 #define RECORD_BYTES (16 << 10)
 #define RECORD_EXTRA 64         /* at least what encrypting adds to one */
 #define WANT_READ 2             /* SSL_ERROR_WANT_READ */
 
-typedef int Transfer(void *from_or_to, void *bytes, int count);
-
-typedef struct {
-    Transfer *ssl_read, *ssl_write, *bio_read, *bio_write;
-    int (*ssl_get_error)(void *ssl, int result);
-    void (*clear_errors)(void); /* after a failure, or the thread's next session is blamed */
-    void *ssl, *incoming, *outgoing; /* the last two are memory BIOs */
-} Tls;
-
-static const Tls *tls_at(const Py_buffer *addresses) {
-    return addresses->len == sizeof(Tls) ? addresses->buf : NULL;
-}
-
-typedef Py_ssize_t Pump(const Tls *tls, int fd, char *body, Py_ssize_t length, char *batch);
-
-/* Sends all that the session has ready. Returns whether it could. */
-static int send_records(const Tls *tls, int fd, char *batch) {
-    for (int left; (left = tls->bio_read(tls->outgoing, batch, 2 * BATCH_BYTES)) > 0;)
-        for (char *at = batch; left;) {
-            int sent = send(fd, at, left, 0);
-            if (sent < 0 && errno != EINTR) return 0;
-            if (sent > 0) at += sent, left -= sent;
-        }
+int session_in(PyObject *addresses, Tls **tls) {
+    if (!PyByteArray_Check(addresses) || PyByteArray_GET_SIZE(addresses) != sizeof(Tls))
+        return fail("not a TLS session") != NULL;
+    *tls = (Tls *)PyByteArray_AS_STRING(addresses);
     return 1;
 }
 
-static Py_ssize_t receive_body(const Tls *tls, int fd, char *body, Py_ssize_t length, char *batch) {
-    Py_ssize_t done = 0;
-    while (done < length) {
-        int count = tls->ssl_read(tls->ssl, body + done, Py_MIN(length - done, BATCH_BYTES));
-        if (count <= 0 && tls->ssl_get_error(tls->ssl, count) != WANT_READ) break;
-        /* Answers to the peer's changes of keys would otherwise pile up. */
-        if (!send_records(tls, fd, batch)) break;
-        if (count > 0) {
-            done += count;
-            continue;
+static PyObject *py_session(PyObject *module, PyObject *pointers) {
+    Tls tls = {.lock = PTHREAD_MUTEX_INITIALIZER};
+    if (!PyBytes_Check(pointers) || PyBytes_GET_SIZE(pointers) != offsetof(Tls, lock))
+        return fail("not the addresses of a TLS session");
+    memcpy(&tls, PyBytes_AS_STRING(pointers), offsetof(Tls, lock));
+    return PyByteArray_FromStringAndSize((char *)&tls, sizeof tls);
+}
+
+/* Bytes that are being used up, or room that is being filled. */
+typedef struct {
+    char *at;
+    Py_ssize_t left;
+} Cursor;
+
+static void advance(Cursor *cursor, Py_ssize_t count) { cursor->at += count, cursor->left -= count; }
+
+/* As far as the room allows. Each record is taken out before the next is made, while it is hot.
+ * The first may follow any number of answers to the peer. Returns false after a failure. */
+static bool encrypt_some(Tls *tls, Cursor *plain, Cursor *room) {
+    bool sound = true;
+    pthread_mutex_lock(&tls->lock);
+    do {
+        int count = Py_MIN(plain->left, RECORD_BYTES);
+        if (count && !(sound = tls->ssl_write(tls->ssl, plain->at, count) == count)) break;
+        advance(plain, count);
+        count = tls->bio_read(tls->outgoing, room->at, Py_MIN(room->left, INT_MAX));
+        advance(room, Py_MAX(count, 0));
+    } while (plain->left && room->left > Py_MIN(plain->left, RECORD_BYTES) + RECORD_EXTRA);
+    if (!sound) tls->clear_errors();
+    pthread_mutex_unlock(&tls->lock);
+    return sound;
+}
+
+/* The session keeps the records for which there is no room. Returns false once it has ended. */
+static bool decrypt_all(Tls *tls, Cursor records, Cursor *room) {
+    bool goes_on = true;
+    pthread_mutex_lock(&tls->lock);
+    while (goes_on && (room->left || records.left)) {
+        if (room->left) {
+            int count = tls->ssl_read(tls->ssl, room->at, Py_MIN(room->left, BATCH_BYTES));
+            if (count > 0) {
+                advance(room, count);
+                continue;
+            }
+            goes_on = tls->ssl_get_error(tls->ssl, count) == WANT_READ;
+            if (!goes_on || !records.left) break;
         }
-        while ((count = recv(fd, batch, BATCH_BYTES, 0)) < 0 && errno == EINTR) continue;
-        if (count <= 0 || tls->bio_write(tls->incoming, batch, count) != count) break;
+        int piece = Py_MIN(records.left, 2 * RECORD_BYTES);
+        goes_on = tls->bio_write(tls->incoming, records.at, piece) == piece;
+        advance(&records, piece);
     }
-    return done;
+    if (!goes_on) tls->clear_errors();
+    pthread_mutex_unlock(&tls->lock);
+    return goes_on;
 }
 
-static Py_ssize_t send_body(const Tls *tls, int fd, char *body, Py_ssize_t length, char *batch) {
-    Py_ssize_t done = 0;
-    while (done < length) {
-        int count = tls->ssl_write(tls->ssl, body + done, Py_MIN(length - done, BATCH_BYTES));
-        if (count <= 0 || !send_records(tls, fd, batch)) break;
-        done += count;
-    }
-    return done;
-}
-
-/* Returns the bytes that were moved, which are fewer than the body's after any failure. */
-static PyObject *run(Pump *pump, PyObject *args, const char *format) {
-    Py_buffer addresses, body;
-    int fd;
-    if (!PyArg_ParseTuple(args, format, &addresses, &fd, &body)) return NULL;
-    char *batch = malloc(2 * BATCH_BYTES);
-    Py_ssize_t done = 0;
-    Py_BEGIN_ALLOW_THREADS
-    const Tls *tls = tls_at(&addresses);
-    if (batch && tls) done = pump(tls, fd, body.buf, body.len, batch);
-    if (tls && done < body.len) tls->clear_errors();
-    Py_END_ALLOW_THREADS
-    free(batch);
-    RELEASE(&addresses, &body);
-    return PyLong_FromSsize_t(done);
-}
-
-static PyObject *py_receive(PyObject *module, PyObject *args) {
-    return run(receive_body, args, "y*iw*");
-}
-
-static PyObject *py_send(PyObject *module, PyObject *args) { return run(send_body, args, "y*iy*"); }
-
-/* Adds all that is ready to be sent, which may begin with any number of answers to the peer. */
-static void take_records(const Tls *tls, PyObject **records, Py_ssize_t *made) {
-    for (Py_ssize_t size; *records; _PyBytes_Resize(records, 2 * size)) {
-        size = PyBytes_GET_SIZE(*records);
-        char *room = PyBytes_AS_STRING(*records) + *made;
-        int taken = tls->bio_read(tls->outgoing, room, Py_MIN(size - *made, INT_MAX));
-        if (taken <= 0 || (*made += taken) < size) return;
-    }
-}
-
-/* Returns the records. Each is taken out before the next is made, while hot. */
 static PyObject *py_encrypt(PyObject *module, PyObject *args) {
-    Py_buffer addresses, plain;
-    if (!PyArg_ParseTuple(args, "y*y*", &addresses, &plain)) return NULL;
-    const Tls *tls = tls_at(&addresses);
-    Py_ssize_t size = plain.len + (plain.len / RECORD_BYTES + 1) * RECORD_EXTRA, done = 0, made = 0;
+    Tls *tls;
+    Py_buffer given;
+    if (!PyArg_ParseTuple(args, "O&y*", session_in, &tls, &given)) return NULL;
+    Cursor plain = {given.buf, given.len};
+    Py_ssize_t size = given.len + (given.len / RECORD_BYTES + 2) * RECORD_EXTRA, made = 0;
     PyObject *records = PyBytes_FromStringAndSize(NULL, size);
-    while (records && tls && done < plain.len) {
-        int count = Py_MIN(plain.len - done, RECORD_BYTES);
-        if (tls->ssl_write(tls->ssl, (char *)plain.buf + done, count) != count) break;
-        take_records(tls, &records, &made);
-        done += count;
+    while (records) {
+        Cursor room = {PyBytes_AS_STRING(records) + made, size - made};
+        if (!encrypt_some(tls, &plain, &room)) {
+            Py_CLEAR(records);
+            PyErr_SetNone(PyExc_ConnectionResetError);
+            break;
+        }
+        bool is_whole = room.left && !plain.left;
+        made = size - room.left;
+        _PyBytes_Resize(&records, size = is_whole ? made : 2 * size);
+        if (is_whole) break;
     }
-    if (tls && done < plain.len) tls->clear_errors();
-    if (records && done < plain.len) {
-        Py_CLEAR(records);
-        PyErr_SetNone(PyExc_ConnectionResetError);
-    }
-    if (records) _PyBytes_Resize(&records, made);
-    RELEASE(&addresses, &plain);
+    PyBuffer_Release(&given);
     return records;
 }
 
-/* The bytes put in the room, and whether the session has ended. It keeps the records left over. */
+/* The bytes put in the room, and whether the session has ended. */
 static PyObject *py_decrypt(PyObject *module, PyObject *args) {
-    Py_buffer addresses, records, room;
-    if (!PyArg_ParseTuple(args, "y*y*w*", &addresses, &records, &room)) return NULL;
-    const Tls *tls = tls_at(&addresses);
-    Py_ssize_t done = 0, fed = 0;
-    int ended = !tls;
-    while (!ended && (done < room.len || fed < records.len)) {
-        if (done < room.len) {
-            int wanted = Py_MIN(room.len - done, BATCH_BYTES);
-            int count = tls->ssl_read(tls->ssl, (char *)room.buf + done, wanted);
-            if (count > 0) {
-                done += count;
-                continue;
-            }
-            ended = tls->ssl_get_error(tls->ssl, count) != WANT_READ;
-            if (ended || fed == records.len) break;
-        }
-        int piece = Py_MIN(records.len - fed, 2 * RECORD_BYTES);
-        ended = tls->bio_write(tls->incoming, (char *)records.buf + fed, piece) != piece;
-        fed += piece;
+    Tls *tls;
+    Py_buffer records, given;
+    if (!PyArg_ParseTuple(args, "O&y*w*", session_in, &tls, &records, &given)) return NULL;
+    Cursor room = {given.buf, given.len};
+    bool goes_on = decrypt_all(tls, (Cursor){records.buf, records.len}, &room);
+    Py_ssize_t done = given.len - room.left;
+    RELEASE(&records, &given);
+    return Py_BuildValue("nN", done, PyBool_FromLong(!goes_on));
+}
+
+/* A thread's use of a socket, until a deadline. */
+typedef struct {
+    Tls *tls;
+    int fd;
+    double deadline;
+    char *batch;
+} Shift;
+
+static double now(void) {
+    struct timespec time;
+    clock_gettime(CLOCK_MONOTONIC, &time);
+    return time.tv_sec + 1e-9 * time.tv_nsec;
+}
+
+static bool begin_shift(Shift *shift, double seconds) {
+    shift->deadline = now() + seconds;
+    return (shift->batch = malloc(BATCH_BYTES)) || PyErr_NoMemory();
+}
+
+/* After a call that has failed: whether it is worth making again. */
+static bool is_ready_again(const Shift *shift, short events) {
+    if (errno != EAGAIN) return errno == EINTR;
+    int wait = ceil(1000 * fmin(shift->deadline - now(), 1000));
+    return wait > 0 && poll(&(struct pollfd){shift->fd, events}, 1, wait);
+}
+
+/* Returns whether the socket took them all. */
+static bool send_records(const Shift *shift, Cursor *records) {
+    while (records->left) {
+        ssize_t sent = send(shift->fd, records->at, records->left, 0);
+        if (sent < 0 && !is_ready_again(shift, POLLOUT)) return false;
+        advance(records, Py_MAX(sent, 0));
     }
-    if (tls && ended) tls->clear_errors();
-    RELEASE(&addresses, &records, &room);
-    return Py_BuildValue("nN", done, PyBool_FromLong(ended));
+    return true;
+}
+
+/* Leaves in `refused` the records that the socket did not take. Returns false if TLS has failed. */
+static bool send_parts(const Shift *shift, Cursor *part, const Cursor *end, Cursor *refused) {
+    for (Cursor room = {0}; part < end || !room.left;) {
+        room = (Cursor){shift->batch, BATCH_BYTES};
+        do {
+            if (!encrypt_some(shift->tls, part < end ? part : &(Cursor){""}, &room)) return false;
+            part += part < end && !part->left;
+        } while (part < end && room.left > RECORD_BYTES + RECORD_EXTRA);
+        *refused = (Cursor){shift->batch, BATCH_BYTES - room.left};
+        if (!send_records(shift, refused) || (room.left && now() > shift->deadline)) break;
+    }
+    return true;
+}
+
+/* Of a tuple of parts. Gives the bytes that were encrypted, and the records that are yet to be sent. */
+static PyObject *py_send(PyObject *module, PyObject *args) {
+    Shift shift = {0};
+    PyObject *given, *outcome = NULL;
+    double seconds;
+    if (!PyArg_ParseTuple(args, "O&iO!d", session_in, &shift.tls, &shift.fd, &PyTuple_Type, &given,
+                          &seconds))
+        return NULL;
+    Py_ssize_t count = PyTuple_GET_SIZE(given), held = 0, done = 0;
+    Py_buffer *buffers = PyMem_New(Py_buffer, count);
+    Cursor *parts = PyMem_New(Cursor, count), refused = {""};
+    if (!buffers || !parts) PyErr_NoMemory();
+    while (!PyErr_Occurred() && held < count)
+        if (!PyObject_GetBuffer(PyTuple_GET_ITEM(given, held), buffers + held, PyBUF_SIMPLE))
+            parts[held] = (Cursor){buffers[held].buf, buffers[held].len}, held++;
+    if (!PyErr_Occurred() && begin_shift(&shift, seconds)) {
+        bool sound;
+        Py_BEGIN_ALLOW_THREADS
+        sound = send_parts(&shift, parts, parts + count, &refused);
+        Py_END_ALLOW_THREADS
+        for (Py_ssize_t i = 0; i < count; i++) done += buffers[i].len - parts[i].left;
+        if (sound) outcome = Py_BuildValue("ny#", done, refused.at, refused.left);
+        else PyErr_SetNone(PyExc_ConnectionResetError);
+    }
+    while (held--) PyBuffer_Release(buffers + held);
+    PyMem_Free(buffers), PyMem_Free(parts), free(shift.batch);
+    return outcome;
+}
+
+/* Returns false once the session or the connection has ended. */
+static bool receive_into(const Shift *shift, Cursor *room) {
+    for (ssize_t count = 0; decrypt_all(shift->tls, (Cursor){shift->batch, count}, room);) {
+        if (!room->left || now() > shift->deadline) return true;
+        while ((count = recv(shift->fd, shift->batch, BATCH_BYTES, 0)) < 0)
+            if (!is_ready_again(shift, POLLIN)) return errno == EAGAIN;
+        if (!count) break;
+    }
+    return false;
+}
+
+/* As `decrypt`, with the records that the socket brings. */
+static PyObject *py_receive(PyObject *module, PyObject *args) {
+    Shift shift = {0};
+    Py_buffer given;
+    double seconds;
+    if (!PyArg_ParseTuple(args, "O&iw*d", session_in, &shift.tls, &shift.fd, &given, &seconds))
+        return NULL;
+    PyObject *outcome = NULL;
+    if (begin_shift(&shift, seconds)) {
+        Cursor room = {given.buf, given.len};
+        bool goes_on;
+        Py_BEGIN_ALLOW_THREADS
+        goes_on = receive_into(&shift, &room);
+        Py_END_ALLOW_THREADS
+        outcome = Py_BuildValue("nN", given.len - room.left, PyBool_FromLong(!goes_on));
+    }
+    free(shift.batch);
+    PyBuffer_Release(&given);
+    return outcome;
 }
 
 PyMethodDef tls_methods[] = {
+    {"tls_session", py_session, METH_O, NULL},
     {"tls_encrypt", py_encrypt, METH_VARARGS, NULL},
     {"tls_decrypt", py_decrypt, METH_VARARGS, NULL},
     {"tls_receive", py_receive, METH_VARARGS, NULL},
