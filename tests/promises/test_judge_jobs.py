@@ -159,3 +159,27 @@ def test_only_the_rival_that_stays_is_told_again_and_only_once(then, rule):
     ]
     life = JobFollow(run=0, entry="orca", after=None, events=events, final=True)
     assert rules(*SAVED, CUT, life) == ([rule] if rule else [])
+
+
+OUT_OF_TURN = "a step and its withdrawal are announced out of turn"
+
+
+@pytest.mark.parametrize(
+    ("attempt", "then", "rule"),
+    [
+        (3, "4 backfill lynx", None),
+        (2, "4 backfill lynx", OUT_OF_TURN),
+        (4, "4 backfill lynx", OUT_OF_TURN),
+        (3, "3 backfill lynx, 4 backfill lynx", OUT_OF_TURN),
+        (3, "4 withdrawn lynx, 5 backfill lynx", OUT_OF_TURN),
+        (3, "4 backfill lynx, 5 backfill lynx", OUT_OF_TURN),
+    ],
+)
+def test_one_withdrawal_stands_for_both_rivals_only_if_its_call_hid_both(attempt, then, rule):
+    heard = f"1 step orca, 2 backfill lynx, 3 withdrawn orca, {then}"
+    events = [
+        Told(30.0, int(sequence), kind, 0, site, False, f"replaced by attempt {attempt}", "")
+        for sequence, kind, site in map(str.split, heard.split(","))
+    ]
+    life = JobFollow(run=0, entry="orca", after=None, events=events, final=True)
+    assert rules(*SAVED, step(3, "lynx", 20), CUT, life) == ([rule] if rule else [])

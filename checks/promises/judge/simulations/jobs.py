@@ -3,6 +3,7 @@
 Two uploads that a fault kept from seeing each other are rivals, until the sweep restarts them.
 """
 
+import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import combinations, permutations
@@ -10,7 +11,7 @@ from itertools import combinations, permutations
 from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.gaps import Gap
 from checks.promises.judge.history import History
-from checks.promises.record import SECOND_RUN, Call, JobFollow, JobRead, JobStep, Key, digest
+from checks.promises.record import SECOND_RUN, Call, JobFollow, JobRead, JobStep, Key, Told, digest
 
 Steps = dict[tuple[int, int], list[JobStep]]  # by run and day
 
@@ -43,6 +44,7 @@ def _event_breaches(
     unheard = Counter((step.day, step.site) for step in steps)
     sequence, before = 0, None
     unhidden = set[tuple[int, str]]()  # announced, and not withdrawn since
+    ended = set[tuple[int, str]]()  # of those, the rivals that another's withdrawal stood for
     for event in (event for life in lives for event in life.events):
         last, before = before, (event.kind, event.day, event.sequence)
         is_rival = event.kind != "withdrawn" and (event.day, event.site) in rivalled
@@ -50,6 +52,7 @@ def _event_breaches(
             if (event.day, event.site) not in unhidden:
                 yield "a version is told again that is hidden, or was never announced"
             standing[event.day] = event.site  # The change that hides one tells the other again.
+            ended.discard((event.day, event.site))
             continue
         sequence += 1
         if event.sequence != sequence:
@@ -61,10 +64,12 @@ def _event_breaches(
             if (event.day, event.site) in rivalled - unhidden:
                 yield "a step and its withdrawal are announced out of turn"
             unhidden.discard((event.day, event.site))
+            ended |= unhidden & _hidden_by_its_call(event, steps)
             continue
-        if (event.day, event.site) in rivalled & unhidden:
+        if (event.day, event.site) in rivalled & (unhidden - ended):
             yield "a step and its withdrawal are announced out of turn"
         unhidden.add((event.day, event.site))
+        ended.discard((event.day, event.site))
         standing[event.day] = event.site
         unheard[event.day, event.site] -= 1
         if unheard[event.day, event.site] < 0:
@@ -73,6 +78,15 @@ def _event_breaches(
         winners = {s.site for s in steps if s.day == step.day and s.attempt >= step.attempt}
         if step.saved and standing.get(step.day) not in winners:
             yield "the highest attempt's step is never announced"
+
+
+def _hidden_by_its_call(withdrawal: Told, steps: list[JobStep]) -> set[tuple[int, str]]:
+    """One call's withdrawal is one event, however many lower attempts' versions it hides."""
+    named = re.search(r"by attempt (\d+)", withdrawal.reason or "")
+    begun = [step for step in steps if step.day == withdrawal.day and step.start < withdrawal.at]
+    if not (named and any(step.attempt == int(named[1]) for step in begun)):
+        return set()
+    return {(step.day, step.site) for step in begun if step.attempt < int(named[1])}
 
 
 def _judge_reads(history: History, steps: Steps) -> Iterator[Finding]:
