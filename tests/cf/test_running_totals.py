@@ -46,6 +46,24 @@ def test_a_running_total_is_refused_in_files_of_one_hour():
             list(reader.fields(data.isel(time=[hour])))
 
 
+def a_few_hours(values):
+    days = np.arange(1, len(values) + 1) / 24
+    data = dataset("tp", days, days, lat=np.arange(20.0), lon=np.arange(20.0), units="m")
+    data.tp.values, data.tp.attrs["GRIB_stepType"] = values, "accum"
+    return data
+
+
+@pytest.mark.parametrize("hours", [2, 3, 12])
+def test_a_few_steps_show_a_running_total_where_the_rain_has_stopped(hours):
+    dice = np.random.default_rng(hours)
+    rain = dice.exponential(0.001, (hours, 20, 20)) * (dice.random((hours, 20, 20)) < 0.2)
+    with pytest.raises(BadRequest, match="so it is a running total"):
+        read(a_few_hours(rain.cumsum(axis=0)), **KEYS)
+    dawn = np.maximum(0, np.arange(hours)[:, None, None] - np.ones((20, 20)).cumsum(axis=1) / 2)
+    for amounts in rain, dawn:
+        assert len(read(a_few_hours(amounts), **KEYS).fields) == hours
+
+
 @pytest.mark.parametrize("values", [SHOWERS, SUNSHINE, SHOWERS * 0, SHOWERS * 0 + 1])
 def test_each_hours_own_amounts_pass(values):
     assert len(read(hourly(values), **KEYS).fields) == 96

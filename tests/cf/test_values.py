@@ -241,6 +241,44 @@ def test_a_record_that_is_not_written_is_no_step(form, times, written, fill):
     assert len(read(path).fields) == 2 * times
 
 
+def half_written(days, cells, form="NETCDF4"):
+    """Two levels with a coast, of which the last time has only so many cells."""
+    path = saved(dataset("tas", days, days), format=form, unlimited_dims=["time"])
+    values = np.ma.masked_equal(np.tile([1, 1, 0, 1, 1, 1, 1, 1, 0], (len(days), 2)), 0)
+    values[-1, cells:] = np.ma.masked
+    with netCDF4.Dataset(path, "a") as file:
+        file.createDimension("depth", 2)
+        file.createVariable("depth", "f4", ("depth",))[:] = [5, 10]
+        ocean = file.createVariable("so", "f4", ("time", "depth", "lat", "lon"), fill_value=-9)
+        ocean[:] = values.reshape(-1, 2, 3, 3)
+    return path
+
+
+@pytest.mark.parametrize("form", ["NETCDF4", "NETCDF3_CLASSIC"])
+@pytest.mark.parametrize("cells", [1, 4, 9, 13, 16])
+def test_a_record_that_breaks_off_is_no_step(form, cells):
+    with pytest.raises(BadRequest, match="so breaks off within its last time"):
+        read(half_written(DAYS, cells, form))
+    assert len(read(half_written(DAYS, 17, form)).fields) == 3 * len(DAYS)
+
+
+@pytest.mark.parametrize("cells", [0, 4, 9])
+def test_a_file_of_one_record_is_compared_with_the_files_before_it(cells):
+    reader = Reader({"model": "toy"})
+    list(reader.fields(Path(half_written(DAYS[:1], 18))))
+    with pytest.raises(BadRequest, match="so breaks off"):
+        list(reader.fields(Path(half_written(DAYS[1:2], cells))))
+
+
+@pytest.mark.parametrize("cloudy", [[(2, 0), (2, 8)], [(1, 3), (2, 8)], [(2, 4)]])
+def test_cells_that_come_and_go_are_no_unfinished_record(cloudy):
+    data = dataset("sst", DAYS, DAYS)
+    data.sst.values = np.ones((3, 3, 3))
+    for day, cell in cloudy:
+        data.sst.values[day].flat[cell] = np.nan
+    assert len(read(saved(data, unlimited_dims=["time"])).fields) == 3
+
+
 def test_a_store_that_lacks_its_last_chunk_is_refused(tmp_path):
     encoding = {"v": {"chunks": (1, 3, 3)}}
     dataset("v", DAYS, DAYS).to_zarr(tmp_path, zarr_format=2, encoding=encoding)

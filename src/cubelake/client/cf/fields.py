@@ -50,6 +50,7 @@ class Reader:
         if self._range_choice not in (None, MASK, IGNORE):
             raise BadRequest(f"{RANGE_OPTION} is {MASK} or {IGNORE}, not {self._range_choice!r}")
         self._amounts: dict[object, Amounts] = {}  # by series, which may go on in the next file
+        self._records: dict[object, Records] = {}  # likewise, by variable
         self._as_given, self._stored_calendar = overrides, cache(stored_calendar)
         self._stored_runs = cache(stored_runs)
         parsed = Overrides.parse(overrides.items())
@@ -80,7 +81,7 @@ class Reader:
                 if times.is_constant:
                     calendar = self._calendars.get(simulation)
                     if not calendar and CALENDAR_KEY not in self._overrides:
-                        field = next(_fields_of(source, name, grid, times, keys, {}))
+                        field = next(_fields_of(source, name, grid, times, keys, {}, {}))
                         calendar = self._stored_calendar(grib.peek(field, self._as_given)[0])
                     times = times._replace(calendar=calendar or times.calendar)
                 elif CALENDAR_KEY not in self._overrides:  # which holds for constants too
@@ -91,7 +92,7 @@ class Reader:
                     own = grid.keys["uuidOfHGrid"], run
                     if own not in self.areas or _is_areas(source, name):
                         self.areas[own] = grid.columns[2]
-                yield from _fields_of(source, name, grid, times, keys, self._amounts)
+                yield from _fields_of(source, name, grid, times, keys, self._amounts, self._records)
                 if times.begins_empty:
                     why = "its period has no length"
                     self.skipped.append(f"the first time of {name} of {name_of(given)}: {why}")
@@ -196,6 +197,7 @@ def _fields_of(
     times: Times,
     keys: dict[str, str],
     amounts: dict[object, Amounts],
+    records: dict[object, Records],
 ) -> Iterator[bytes]:
     variable, placed = source.take(name), (*times.dimensions, *grid.dimensions)
     others = [str(axis) for axis in variable.dims if axis not in placed]
@@ -224,17 +226,20 @@ def _fields_of(
     may_run = method_over_time(times.cell_methods) == "sum" and not times.has_bounds
     has_code = not variable.encoding.keys().isdisjoint(["_FillValue", "missing_value"])
     can_grow = dated == 1 and source.can_grow(times.dimensions[0])
-    records, watched = Records(name, shape[0], has_code) if can_grow else None, set[Amounts]()
+    watched, growing = set[Amounts](), None
+    if can_grow:
+        growing = records.setdefault((name, *keys.items()), Records(name))
+        growing.begin(shape[0], has_code=has_code)
     for place, values in slabs(read, shape, chunks, dated + len(others)):
         if when := times.at(place[:dated], shape[:dated]):
             yield writer(*place[dated:]).field_at(_at_places(name, values, grid), when)
-            if records:
-                records.see(place[0], values)
+            if growing:
+                growing.see(place, values)
             if may_run and when.start is not None:
                 series = name, *keys.items(), place[dated:]
                 watched.add(own := amounts.setdefault(series, Amounts(name)))
                 own.see(when.start, values)
-    for watcher in filter(None, [records, *watched]):
+    for watcher in filter(None, [growing, *watched]):
         watcher.check()
 
 
