@@ -154,7 +154,7 @@ async def simulate(
         moment, placed = (shapes.START + step * shapes.DAY, 0), []
         for identity in identities:
             size = shapes.FIELD_BYTES
-            volume = await gateway.ingest.volumes.volume_for((name, None), identity, size)
+            volume = await gateway.ingest.volumes.volume_for((name, None, 0), identity, size)
             volume.uploads += 1
             await volume.until_open()
             address = volume.number, *volume.allot(identity, size)

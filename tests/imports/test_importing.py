@@ -130,6 +130,61 @@ def test_three_workers_that_are_killed_at_random_end_with_exactly_the_source(
         assert stored(lake, run) == fields(run, range(7))
 
 
+def test_three_workers_that_are_killed_inside_one_long_run_end_with_exactly_the_source(
+    shared_cluster, tmp_path
+):
+    run, dice = Simulation("k100", nside=2), random.Random(2)
+    for first in range(0, 600, 100):
+        by_variable(tmp_path, run, range(first, first + 100))
+    script = """if True:
+        import itertools, os, sys, time, cubelake
+        from cubelake.client.imports import run
+        from cubelake.client.net.exchange import Exchange
+        from cubelake.client.write import ingest
+        lake, source, worker, turn, pause = sys.argv[1:]
+        run.BATCH_FIELDS = ingest.BATCH_FIELDS = 20
+        turns, send = itertools.count(), Exchange._send
+        def send_or_die(*arguments):  # inside a body, or while the site commits it
+            send(*arguments)
+            if next(turns) == int(turn):
+                time.sleep(float(pause))
+                os.kill(os.getpid(), 9)
+        Exchange._send = send_or_die
+        report = cubelake.connect(lake).import_archive(source, "lynx", worker=(int(worker), 3))
+        sys.exit(not report.is_whole)
+    """
+
+    def run_workers(least, most):
+        moments = [(one, dice.randint(least, most), dice.uniform(0, 0.02)) for one in (1, 2, 3)]
+        command = [sys.executable, "-c", script, shared_cluster.folder, tmp_path]
+        workers = [subprocess.Popen([*command, *map(str, own)]) for own in moments]
+        return [one.wait() for one in workers]
+
+    assert run_workers(20, 100) == [-9] * 3
+    for _ in range(2):
+        assert set(run_workers(1, 100)) <= {0, -9}
+    assert run_workers(-1, -1) == [0] * 3
+    assert stored(shared_cluster.connect(), run) == fields(run, range(600))
+
+
+def test_the_halves_of_a_long_run_share_no_volume(make_cluster, tmp_path, monkeypatch):
+    """Or else their fields would alternate, and the catalog would keep an extent for each."""
+    run, lake = Simulation("i020", nside=2), make_cluster().connect()
+    monkeypatch.setattr("cubelake.client.imports.run.BATCH_FIELDS", 4)
+    assert lake.import_archive(by_variable(tmp_path, run, range(20))).is_whole
+    assert lake.status()["catalog"]["volumes"] == 2
+    run.check_readable(lake, range(20))
+
+
+def test_small_messages_are_listed_in_few_reads(tmp_path, monkeypatch):
+    run, reads = Simulation("i021", nside=2), []
+    (path := tmp_path / "all.grib").write_bytes(run.steps(range(500), PARAMS))
+    monkeypatch.setattr(listing, "read_at", lambda *own: reads.append(own) or spool.read_at(*own))
+    listing.skim_into(found := listing.Listing({}, None), SourceFile(path))
+    assert found.rows()["length"].sum() == path.stat().st_size and len(found.rows()) == 1000
+    assert len(reads) < 20
+
+
 def test_every_bad_file_is_named_and_stops_nothing_else(shared_cluster, imports, tmp_path):
     run, cut = Simulation("i005"), Simulation("i006")
     by_variable(tmp_path, run, range(8))

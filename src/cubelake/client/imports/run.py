@@ -12,6 +12,7 @@ import zlib
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from functools import partial
 from pathlib import Path, PurePosixPath
 
 import msgspec
@@ -28,7 +29,13 @@ from cubelake.client.progress import Progress
 from cubelake.client.read.listing import Keys
 from cubelake.client.resources.scratch import scratch_folder
 from cubelake.client.write.arrays import Arrays
-from cubelake.client.write.ingest import PARALLEL_STREAMS, batches, send_batch
+from cubelake.client.write.ingest import (
+    BATCH_BYTES,
+    BATCH_FIELDS,
+    PARALLEL_STREAMS,
+    batches,
+    send_batch,
+)
 from cubelake.client.write.options import WriteOptions
 from cubelake.client.write.sources import holds_arrays
 from cubelake.client.write.spool import FileRange, Spool
@@ -37,6 +44,7 @@ from cubelake.grib.messages.bundles import is_a_note
 from cubelake.model.field import key_text
 
 FILES_AT_ONCE = 16  # whose headers are read side by side, since each read may wait for a server
+LONG_RUN = 4  # batches
 OF_THE_DATA = (BadGrib, Conflict, TooLarge)  # Any other error would refuse the next step too.
 ZARR_MARKS = (".zgroup", "zarr.json")
 
@@ -171,10 +179,9 @@ class Importer:
             return self._rehearse(listing, new, options)
         sent = rows if self._compares_bytes else new
         self._advance(due=len(sent))
-        runs = np.split(sent, np.flatnonzero(np.diff(sent["run"])) + 1) if len(sent) else []
         with ThreadPoolExecutor(PARALLEL_STREAMS, "cubelake-import") as threads:
             try:
-                list(threads.map(lambda run: self._send_run(listing, run, options), runs))
+                list(threads.map(partial(self._send_share, listing, options), self._shares(sent)))
             except BaseException:
                 self._stopped.set()
                 raise
@@ -195,7 +202,23 @@ class Importer:
             self._send_steps(listing, batch, options)
             self._tried_bytes, self._tried_seconds = _size(batch), time.monotonic() - began
 
-    def _send_run(self, listing: Listing, rows: NDArray, options: WriteOptions) -> None:
+    def _shares(self, rows: NDArray) -> Iterator[tuple[int, NDArray]]:
+        """What is sent side by side, numbered within each run from 0, across the workers.
+
+        One upload keeps a gateway busy and leaves this process idle, so a long run goes to two.
+        """
+        runs = np.split(rows, np.flatnonzero(np.diff(rows["run"])) + 1) if len(rows) else []
+        for run in runs:
+            is_long = _size(run) > LONG_RUN * BATCH_BYTES or len(run) > LONG_RUN * BATCH_FIELDS
+            count = 2 if is_long and len(runs) < PARALLEL_STREAMS else 1
+            for at in range(count):
+                if len(own := share_of(run, at + 1, count)):
+                    yield self._worker - 1 + at * self._workers, own
+
+    def _send_share(
+        self, listing: Listing, options: WriteOptions, share: tuple[int, NDArray]
+    ) -> None:
+        options, rows = replace(options, share=share[0]), share[1]
         for batch in _batches_of(rows):
             if self._stopped.is_set():
                 return
@@ -213,8 +236,8 @@ class Importer:
                 self._send_steps(listing, half, options)
 
     def _send(self, listing: Listing, rows: NDArray, options: WriteOptions) -> None:
-        # Each worker's part of a run stays with one gateway.
-        affinity = zlib.crc32(list(listing.runs)[rows["run"][0]].encode()) + self._worker
+        # Each share of a run stays with one gateway.
+        affinity = zlib.crc32(list(listing.runs)[rows["run"][0]].encode()) + options.share
         receipt = send_batch(self._gateways, options, listing.ranges(rows), affinity)
         with self._lock:
             expiries = [self._report.expires, *(step.expires for step in receipt.steps)]

@@ -51,6 +51,7 @@ class WriteOptions:
     replace: bool = False
     dry_run: bool = False
     has_rescued: bool = False  # fields from a file that a rescue saved
+    share: int = 0  # which of the spans of time that are sent side by side
 
     def target(self, mode: Literal["files", "step"]) -> str:
         if (self.part is None) != (self.of is None):
@@ -66,6 +67,7 @@ class WriteOptions:
             set=[f"{key}={value}" for key, value in self.overrides.items()],
             part=self.part,
             of=self.of,
+            share=self.share or None,
             project=self.project,
             attempt=self.attempt,
             schedule=None if self.schedule is None else schedule_text(self.schedule),

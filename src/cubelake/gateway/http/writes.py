@@ -61,6 +61,7 @@ class IngestQuery(AtSite):
     expires: str | None = None
     part: int | None = None
     of: int | None = None
+    share: int = 0
     set: list[str] = []
     supersede: bool = False  # It is refused, with what to call instead.
     attempt: int | None = None
@@ -200,6 +201,7 @@ def _terms(request: web.Request, query: IngestQuery, writer: tokens.Identity) ->
         is_open,
         has_rescued=query.rescued,
         writer=writer,
+        share=query.share,
     )
 
 

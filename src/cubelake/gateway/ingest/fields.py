@@ -46,6 +46,7 @@ class Terms:
     has_rescued: bool = False  # whether it brings back fields that a rescue saved as files
     writer: Identity | None = None  # None for a copy
     mirror: MirrorBasis | None = None
+    share: int = 0  # Spans of time that are sent side by side get volumes of their own.
 
     @property
     def may_replace(self) -> bool:

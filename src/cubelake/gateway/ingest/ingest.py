@@ -186,7 +186,7 @@ class Ingest:
     async def permit(self, header: Buffer, size: int, terms: Terms) -> Permit:
         """Lets a writer send a field to the node that suits its header. It is named later."""
         named = await self._upload_threads.run(grib.describe, header, terms.overrides)
-        source = (terms.stream or named.stream, terms.part)
+        source = (terms.stream or named.stream, terms.part, terms.share)
         nodes = self.volumes.likely_nodes(source, named.variable.identity, size)
         runtime().random.shuffle(nodes)
         return await deposits.permit(nodes, size, self._nodes.write_hedges)

@@ -347,7 +347,7 @@ class Upload:
     async def _place(self, fields: list[tuple[Prepared, Received]]) -> dict[OpenVolume, list[Slot]]:
         places: defaultdict[OpenVolume, list[Slot]] = defaultdict(list)
         for one, received in fields:
-            source = (self._terms.stream or one.header.stream, self._terms.part)
+            source = (self._terms.stream or one.header.stream, self._terms.part, self._terms.share)
             volume = await self._volumes.volume_for(source, received.variable, received.size)
             volume.uploads += volume not in self._used
             self._used.add(volume)

@@ -18,6 +18,8 @@ from cubelake.model.arrays import Buffer
 Read = Callable[[int, int], bytes]  # at an offset, so many bytes
 _STORED_WINDOW = 8192  # holds the whole header of most messages
 _LISTING_WINDOW = 1024  # Small messages would otherwise be read whole, and then again.
+_SMALL_MESSAGE = 16 << 10  # A disk reads so much for the header anyway.
+_LONGEST_RUN = 1 << 20  # of small messages that are read at once
 _SECTION_HEAD, _TAIL = 16, 128
 
 
@@ -37,8 +39,8 @@ def sections_in(fd: int, at: int, length: int) -> Sections:
 
 
 def hollow_chunks(read_at: Read, start: int, length: int) -> Iterator[Buffer]:
-    """A part of a file, for a Splitter. As in `sections_in`, the values seem to be zeros."""
-    at, stop = start, start + length
+    """A part of a file, for a Splitter. The values of all but small messages seem to be zeros."""
+    at, stop, ahead = start, start + length, 0
     read = _Window(read_at, stop, _LISTING_WINDOW)
     while at < stop:
         head = read(at, _SECTION_HEAD)
@@ -52,8 +54,24 @@ def hollow_chunks(read_at: Read, start: int, length: int) -> Iterator[Buffer]:
                 head = read(at, 4 * len(head))
             if not 0 < size <= stop - at:
                 raise BadGrib("the message is cut short")
-            yield _hollow(read, at, size)
+            if size > _SMALL_MESSAGE:
+                ahead = 0
+                yield _hollow(read, at, size)
+            else:  # The more of them have followed each other, the more are expected.
+                ahead = min(4 * (ahead + size), _LONGEST_RUN)
+                size = _whole_messages(run := memoryview(read(at, ahead)))
+                yield run[:size]
         at += size
+
+
+def _whole_messages(run: memoryview) -> int:
+    """Returns the bytes of those that it begins with."""
+    at = 0
+    while run[at : at + 4] == b"GRIB" and (size := message_length(run[at:]) or 0) > 0:
+        if at + size > len(run):
+            break
+        at += size
+    return at
 
 
 class _Window:

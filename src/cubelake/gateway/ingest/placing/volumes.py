@@ -30,7 +30,7 @@ SPENT_PAUSE = 5.0
 PAUSE_GAPS = 4  # A writer has paused once it is this many of its usual gaps late.
 SLOW_STEPS, SLOW_AGE = 256, 12  # A slow writer's volume closes at so many, and times `seal_after`.
 
-Source = tuple[str, int | None]  # stream and part
+Source = tuple[str, int | None, int]  # stream, part and share
 
 
 @dataclass
