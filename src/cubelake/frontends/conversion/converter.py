@@ -65,7 +65,7 @@ class Converter:
     async def convert(
         self, subject: str, order: Order, started: Callable[[], object] = lambda: None
     ) -> Product:
-        """The caller must `discard` the product."""
+        """The caller must `discard` a product that is a file."""
         try:
             async with asyncio.timeout(self._deadline):
                 with contextlib.suppress(TooLarge):
@@ -90,6 +90,9 @@ class Converter:
     async def _run(self, subject: str, order: Order, large: bool) -> Product:
         workers = self._large_workers if large else self._small_workers
         most_bytes = self._large_bytes if large else min(SMALL_BYTES, self._large_bytes)
+        if order.format == "zarr":  # A file would take longer than the chunk's read.
+            folder = self._folder.parent
+            return await workers.run(Assignment(order, str(folder), most_bytes, request_id.get()))
         folder = self._folder / secrets.token_hex(8)
         try:
             folder.mkdir(mode=0o700, parents=True)

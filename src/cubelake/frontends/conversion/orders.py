@@ -65,3 +65,4 @@ class Product(msgspec.Struct):
     filled_in: list[str] = []
     derived: bool = False  # GRIB that was packed anew
     checksums: list[int] = []  # of each chunk of the file
+    content: bytes = b""  # of a store's key, which has no file

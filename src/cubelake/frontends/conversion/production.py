@@ -10,7 +10,7 @@ from cubelake.client.export.lazy_json import write_json
 from cubelake.client.lake import Lake
 from cubelake.client.read.download import Download
 from cubelake.client.result import Result
-from cubelake.errors import BadRequest, Missing, StorageFull
+from cubelake.errors import BadRequest, Missing, StorageFull, TooLarge
 from cubelake.frontends.conversion.orders import MEDIA, Assignment, Format, Order, Product
 from cubelake.frontends.covjson import polytope, standard
 from cubelake.frontends.polytope.regridding import changes_the_grid, write_regridded
@@ -25,7 +25,7 @@ BYTES_A_VALUE = 16  # roughly, in the text formats
 
 def produce(lake: Lake, assignment: Assignment) -> Product:
     if assignment.order.format == "zarr":
-        return _write_key(lake, assignment)
+        return _read_key(lake, assignment)
     query, form = _read(assignment.order)
     path = Path(assignment.folder, "answer" + MEDIA[form][1])
     try:
@@ -46,13 +46,13 @@ def produce(lake: Lake, assignment: Assignment) -> Product:
     return Product(str(path), form, path.stat().st_size, fields, result.missing, *moved, *named)
 
 
-def _write_key(lake: Lake, assignment: Assignment) -> Product:
+def _read_key(lake: Lake, assignment: Assignment) -> Product:
     from cubelake.frontends.zarr.reading import content_of  # Few workers need xarray.
 
-    order, path = assignment.order, Path(assignment.folder, "key")
-    return Product(
-        str(path), "zarr", path.write_bytes(content_of(lake, order.token, order.body)), 0, []
-    )
+    content = content_of(lake, assignment.order.token, assignment.order.body)
+    if len(content) > assignment.most_bytes:
+        raise TooLarge(f"the chunk passes {assignment.most_bytes:,} bytes: choose smaller ones")
+    return Product("", "zarr", len(content), 0, [], content=content)
 
 
 def _write_grib(lake: Lake, path: Path, most_bytes: int, query: Query) -> Product:

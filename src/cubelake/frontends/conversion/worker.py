@@ -50,7 +50,7 @@ def carry_out(assignment: Assignment) -> Product:
         resource.setrlimit(resource.RLIMIT_FSIZE, (most, usual[1]))
         try:
             product = produce(_lake.with_token(assignment.order.token), assignment)
-            product.checksums = checksums_of(Path(product.path))
+            product.checksums = checksums_of(Path(product.path)) if product.path else []
             return product
         finally:
             resource.setrlimit(resource.RLIMIT_FSIZE, usual)

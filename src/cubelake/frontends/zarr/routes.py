@@ -4,16 +4,13 @@ Some readers take any error status for a chunk of fill. Only a body that cannot 
 makes them all fail, so that is what a chunk gets if it cannot be read. See journal/zarr.md.
 """
 
-import asyncio
 import logging
-from pathlib import Path
 from urllib.parse import quote
 
 import msgspec
 from aiohttp import web
 
 from cubelake.errors import CubelakeError, NotFound
-from cubelake.frontends.conversion.chunks import checked_chunks
 from cubelake.frontends.conversion.converter import CONVERTER
 from cubelake.frontends.conversion.orders import Order
 from cubelake.frontends.delivery import caller
@@ -86,9 +83,4 @@ async def _content(request: web.Request, key: str) -> bytes:
 async def _from_worker(request: web.Request, subject: str, token: str, asked: KeyOrder) -> bytes:
     converter, order = request.app[CONVERTER], Order(token, "zarr", msgspec.json.encode(asked))
     with converter.admitting(subject, order):
-        product = await converter.convert(subject, order)
-        try:
-            with Path(product.path).open("rb") as file:
-                return await asyncio.to_thread(b"".join, checked_chunks(file, product.checksums))
-        finally:
-            converter.discard(product)
+        return (await converter.convert(subject, order)).content
