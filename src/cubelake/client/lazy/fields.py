@@ -124,10 +124,14 @@ class Fields(LazyArray):
 
     def values_at(self, times: Ints, keys: list[Ints], places: Ints) -> Floats:
         """[time, *keys, place]"""
-        out = _nans(len(times), keys, places)
+        out, shape = None, (len(times), *map(len, keys), len(places))
         for group in self._groups(keys, times):
-            self._fill(group, places, np.moveaxis(out, 0, -2))
-        return out
+            for own, values in zip(group, self._values_of(group, places), strict=True):
+                if values.size == math.prod(shape) and isinstance(own.rows, slice):
+                    return np.require(values, requirements=("C", "W")).reshape(shape)
+                out = _nans(shape) if out is None else out
+                np.moveaxis(out, 0, -2)[own.slot][own.rows] = values
+        return _nans(shape) if out is None else out
 
     def weighs_equally(self, times: Ints) -> bool:
         """Whether the lake's statistics over these times are the plain ones that xarray takes."""
@@ -203,13 +207,13 @@ class Fields(LazyArray):
                 if cut := cuts[id(timeline)]:
                     yield _Wanted(variable, tuple(map(dict.__getitem__, places, slot)), *cut)
 
-    def _fill(self, group: list[_Wanted], places: Ints, planes: Floats) -> None:
+    def _values_of(self, group: list[_Wanted], places: Ints) -> list[Floats]:
         keys = _request_for(group)
         for way in self._ground.ways(places):
             result = self._source.extract(keys, way.keys)
-            if (lacking := _copy(result, way, group, planes)) is None:
-                return
-        assert lacking
+            if len(found := list(_found_in(result, way, group))) == len(group):
+                return found
+        lacking = group[len(found)].variable
         reasons = "".join(f"\n  {missing}" for missing in result.missing[:20])
         raise Incomplete(
             f"fields of this view can no longer be read, of {key_text(lacking.key)}{reasons}",
@@ -217,10 +221,10 @@ class Fields(LazyArray):
         )
 
 
-def _nans(times: int, keys: list[Ints], places: Ints) -> Floats:
-    out = Budget(None).matrix(times * math.prod(map(len, keys)), len(places))
+def _nans(shape: tuple[int, ...]) -> Floats:
+    out = Budget(None).matrix(math.prod(shape[:-1]), shape[-1])
     out.fill(np.nan)
-    return out.reshape(times, *map(len, keys), len(places))
+    return out.reshape(shape)
 
 
 def _cut(timeline: Timeline, row_of: Ints, count: int) -> tuple[Moments, Ints | slice, bool] | None:
@@ -243,8 +247,8 @@ def _are_just(own: _Wanted, times: Times) -> bool:
     return has_all and not np.ptp(times.end - times.begin)
 
 
-def _copy(result: Result, way: Way, group: list[_Wanted], planes: Floats) -> Variable | None:
-    """Returns a variable that the result has too little of, if there is one."""
+def _found_in(result: Result, way: Way, group: list[_Wanted]) -> Iterator[Floats]:
+    """Each one's values. It stops at the first that the result has too little of."""
     got = {
         variable.identity: (series, rows)
         for series in result.series()
@@ -253,11 +257,10 @@ def _copy(result: Result, way: Way, group: list[_Wanted], planes: Floats) -> Var
     for own in group:
         series, held = got.get(own.variable.identity, (None, slice(0)))
         if series is None or (rows := _rows_of(own.moments, series.moments[held])) is None:
-            return own.variable
+            return
         if (values := way.pick(series)) is None:
-            return own.variable
-        planes[own.slot][own.rows] = values[held][rows]
-    return None
+            return
+        yield values[held][rows]
 
 
 def _rows_of(wanted: Moments, held: Moments) -> Ints | slice | None:

@@ -6,7 +6,9 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any, NamedTuple
 
+import msgspec
 import numpy as np
+import orjson
 from numpy.typing import NDArray
 from xarray.core.indexing import LazilyIndexedArray
 
@@ -241,7 +243,9 @@ class FeatureAxes(HorizontalAxes):
 
 
 def _points(cells: FoundCells) -> dict[str, Any]:
-    return {"feature": {"type": "position", "points": np.stack(cells[1:], axis=1).tolist()}}
+    """Encoded here, since a list for each of many points would cost more than their values."""
+    points = orjson.dumps(np.stack(cells[1:], axis=1), option=orjson.OPT_SERIALIZE_NUMPY)
+    return {"feature": {"type": "position", "points": msgspec.Raw(points)}}
 
 
 def _box_around(cells: FoundCells) -> dict[str, Any]:

@@ -134,16 +134,21 @@ class Extraction:
     def _series(self) -> list[Series]:
         series = merge(self._ledger.fragments(), self._path_through_fields())
         stored = [each for each in series if not each.interpolation]
-        if stored and self.request.keys() & {"grid", "interpolation"}:
+        if stored and self._mentions(b"grid", b"interpolation"):
             from cubelake.query import parse_request
 
             if parse_request(self.request).interpolation:  # An older gateway ignores it.
                 raise CubelakeError(f"{stored[0].sites[0]} must be upgraded before it interpolates")
         return series
 
+    def _mentions(self, *keys: bytes) -> bool:
+        """Whether the request may have such a key. Decoding one of many points takes long."""
+        text = self.query.lower()
+        return any(b'"%b"' % key in text for key in keys)
+
     def _path_through_fields(self) -> "Trajectory | None":
         """A trajectory whose cells differ by level or step. Only such a one has an inflation."""
-        if not {"inflation", "radius"} & set(map(str.lower, self.request.get("feature", ()))):
+        if not self._mentions(b"inflation", b"radius"):
             return None
         from cubelake.geometry import Trajectory
 

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -9,8 +10,9 @@ import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
+from cubelake.client.resources.threads import THREADS
 from cubelake.client.results.memory import Budget
-from cubelake.client.stores.export import BLOCK_VALUES, ROUNDING, Export
+from cubelake.client.stores.export import BLOCK_VALUES, BLOCKS_AT_ONCE, ROUNDING, Export
 from cubelake.client.stores.layout import CODEC, ZarrArray, ZarrLayout, time_and_place, whole_array
 from cubelake.errors import BadRequest
 
@@ -48,10 +50,8 @@ def write_anemoi(export: Export, view: xr.Dataset) -> None:
         own = view[name].variable.set_dims({one: view.sizes[one] for one in places})
         labels[f"{name}s"] = xr.Variable("cell", own.transpose(*places).values.ravel())
     labels["longitudes"] %= 360
-    values, tendencies = _statistics(export, data)
-    labels |= {name: xr.Variable("variable", own) for name, own in values.arrays().items()}
-    for name, own in tendencies.arrays().items() if len(dates) > 1 else ():
-        labels[f"statistics_tendencies_{frequency}_{name}"] = xr.Variable("variable", own)
+    for name, own in _statistics(export, data, frequency).items():
+        labels[name] = xr.Variable("variable", own)
     arrays = {name: whole_array(own) for name, own in labels.items()}
     for name, array in arrays.items():
         for place in array.places():
@@ -111,46 +111,54 @@ def _write_dates(export: Export, data: ZarrArray, columns: list[Column], dates: 
     size = math.prod(data.chunks)
     room = Budget(None).matrix(len(dates), -(-size // 2)).view(np.float32)  # A large one is a file.
     block = [row[:size].reshape(data.chunks) for row in room]
-    for at, column in enumerate(columns):
-        for date, values in zip(block, column.values[dates.start : dates.stop].values, strict=True):
+
+    def read(at: int) -> None:
+        layers = columns[at].values[dates.start : dates.stop].values
+        for date, values in zip(block, layers, strict=True):
             date[0, at] = values.reshape(data.chunks[2:])
-    for date, values in zip(dates, block, strict=True):
+
+    def write(date: int, values: NDArray) -> None:
         export.write(DATA, (date, 0, 0, 0), data.packed(values))
 
-
-class _Moments:
-    """Of each variable's values that are not NaN. Dates are joined as in Chan's algorithm."""
-
-    def __init__(self, variables: int) -> None:
-        self._count, self._mean, self._squares = np.zeros((3, variables))
-        self._least, self._most = np.full((2, variables), np.nan)
-
-    def add(self, rows: NDArray) -> None:
-        count = rows.shape[1] - np.isnan(rows).sum(axis=1)
-        mean = np.nansum(rows, axis=1) / count.clip(1)
-        total, shift = (self._count + count).clip(1), mean - self._mean
-        self._squares += np.nansum((rows - mean[:, None]) ** 2, axis=1)
-        self._squares += shift**2 * self._count * count / total
-        self._mean += shift * count / total
-        self._count += count
-        self._least = np.fmin(self._least, np.fmin.reduce(rows, axis=1))
-        self._most = np.fmax(self._most, np.fmax.reduce(rows, axis=1))
-
-    def arrays(self) -> dict[str, NDArray]:
-        count = np.where(self._count > 0, self._count, np.nan)
-        mean, deviation = self._mean + 0 * count, np.sqrt(self._squares / count)
-        return {"mean": mean, "stdev": deviation, "minimum": self._least, "maximum": self._most}
+    with ThreadPoolExecutor(THREADS, "cubelake-export") as threads:
+        list(threads.map(read, range(len(columns))))
+        list(threads.map(write, dates, block))
 
 
-def _statistics(export: Export, data: ZarrArray) -> tuple[_Moments, _Moments]:
+def _moments(values: NDArray) -> tuple[float, ...]:
+    """Of the values that are not NaN: their count, mean, squared deviations, least and most."""
+    if np.isnan(least := values.min()):
+        values = values[~np.isnan(values)]
+        return _moments(values) if len(values) else (0, 0, 0, np.nan, np.nan)
+    most, mean = values.max(), values.mean(dtype=np.float64)
+    deviations = np.subtract(values, mean, dtype=np.float64)
+    return len(values), mean, np.einsum("i,i", deviations, deviations), least, most
+
+
+def _pooled(moments: list[list[tuple[float, ...]]]) -> dict[str, NDArray]:
+    """Each variable's statistics, from its moments at each date."""
+    counts, means, squares, least, most = np.array(moments, np.float64).transpose(2, 0, 1)
+    count = np.where(counts.any(axis=0), counts.sum(axis=0), np.nan)
+    mean = (counts * means).sum(axis=0) / count
+    deviation = np.sqrt((squares + counts * (means - mean) ** 2).sum(axis=0) / count)
+    extremes = {"minimum": np.fmin.reduce(least), "maximum": np.fmax.reduce(most)}
+    return {"mean": mean, "stdev": deviation} | extremes
+
+
+def _statistics(export: Export, data: ZarrArray, frequency: str) -> dict[str, NDArray]:
     """Of the values as they were written, and of their changes from one date to the next."""
-    variables = data.chunks[1]
-    values, tendencies, before = _Moments(variables), _Moments(variables), None
-    for place in data.places():
-        content = CODEC.decode(export.file(DATA, place).read_bytes())
-        rows = np.frombuffer(content, data.dtype).reshape(variables, -1).astype(np.float64)
-        values.add(rows)
-        if before is not None:
-            tendencies.add(rows - before)
-        before = rows
-    return values, tendencies
+
+    def read(date: int) -> NDArray:
+        content = CODEC.decode(export.file(DATA, (date, 0, 0, 0)).read_bytes())
+        return np.frombuffer(content, data.dtype).reshape(data.chunks[1], -1)
+
+    def study(date: int) -> tuple[list, list]:
+        rows, change = read(date), partial(np.subtract, dtype=np.float64)
+        changes = map(change, rows, read(date - 1)) if date else ()
+        return list(map(_moments, rows)), list(map(_moments, changes))
+
+    with ThreadPoolExecutor(BLOCKS_AT_ONCE, "cubelake-export") as threads:
+        values, (_, *changes) = zip(*threads.map(study, range(data.counts[0])), strict=True)
+    tendencies = _pooled(changes) if changes else {}
+    named = {f"statistics_tendencies_{frequency}_{name}": own for name, own in tendencies.items()}
+    return _pooled(list(values)) | named

@@ -34,7 +34,7 @@ from cubelake.errors import BadRequest, Conflict
 BLOCK_VALUES = 1 << 24
 BLOCK_CELLS = 1 << 14  # A larger grid is cut into such tiles, so that a block has many steps.
 LONG_ENOUGH = 256  # steps. A block's two ends may each cut through cubes of 32.
-BLOCKS_AT_ONCE = 3
+BLOCKS_AT_ONCE = min(8, 1 + (os.cpu_count() or 1))  # Each takes up to 134 MB.
 NOTE = ".export.json"
 ROUNDING = "Values are rounded to the nearest float32, by up to 6e-8 of each."
 

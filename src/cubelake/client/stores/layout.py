@@ -79,7 +79,7 @@ class ZarrArray:
             values, inside = np.zeros(self.chunks, self.dtype), values
             values[tuple(map(slice, inside.shape))] = inside
         flat = np.ascontiguousarray(values, self.dtype).ravel()
-        return bytes(CODEC.encode(flat.view(np.uint32) if self.dtype.kind == "U" else flat))
+        return CODEC.encode(flat.view(np.uint32) if self.dtype.kind == "U" else flat)
 
 
 class ZarrLayout:
