@@ -23,6 +23,7 @@ import signal
 import subprocess
 import sys
 import time
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -46,6 +47,7 @@ ANALYSTS, GREEDY_BASINS = 300, 8
 WEIGHTS = {"point": 1, "small": 4, "full": 10}  # of the classes, by their calls to disks
 SURGE, SURGE_FROM, RECOVERY = 2.0, 1.0, 2.0  # times the capacity; seconds; seconds
 PERIOD, LEAST_QUOTA = 0.02, 0.00101  # seconds over which a share is counted, and that Linux allows
+WARM_UP = 4.0  # seconds
 PAUSED, DEAD = math.inf, -1.0
 SCENARIOS = {
     "slow": "one machine after another is 2 to 10 times slower",
@@ -143,29 +145,42 @@ class Site:
     def __init__(self, options: argparse.Namespace) -> None:
         self._options, folder = options, options.lake
         settings = _cubelake("bench", "settings", *ARCHIVE[:2]).split()
+        settings += "--setting", f"cached_share={0 if options.without_copies else 0.05}"
         _cubelake("up", folder, "--detach", *SHAPE, *settings)
         if not Path(folder, "bench").exists():
             _cubelake("bench", "load", folder, *ARCHIVE)
         self._target, self._oracles = Target(folder), read_oracles(Path(folder, "bench"))
         self.cluster = self._target.local_cluster("this benchmark")
 
+    def become_popular(self) -> None:
+        """By the same traffic as any other run's."""
+        self.run(math.inf, seconds=WARM_UP)
+        began = time.time()
+        with self._target.connect() as lake:
+            while (coverage := lake.status()["second_copies"])["waiting"]:
+                time.sleep(0.5)
+        took = WARM_UP + time.time() - began
+        print(f"After {took:.0f} s, {coverage['copied']} shards have a second copy.")
+
     def pids(self) -> dict[str, int]:
         names = self.cluster.names(role="node")
         return {name: pid for name in names if (pid := self.cluster.pid(name))}
 
-    def run(self, share: float, scenario: str = "", changes: Sequence[Change] = ()) -> Run:
+    def run(
+        self, share: float, scenario: str = "", changes: Sequence[Change] = (), seconds: float = 0
+    ) -> Run:
         """Once more, with a longer lead, if a generator was not ready in time."""
         try:
-            return self._run(share, scenario, changes)
+            return self._run(share, scenario, changes, seconds or self._options.seconds)
         except BadRequest:
             self._options.lead *= 2
-            return self._run(share, scenario, changes)
+            return self._run(share, scenario, changes, seconds or self._options.seconds)
 
-    def _run(self, share: float, scenario: str, changes: Sequence[Change]) -> Run:
+    def _run(self, share: float, scenario: str, changes: Sequence[Change], seconds: float) -> Run:
         if dead := set(self.cluster.names(role="node")) - self.pids().keys():
             self.cluster.start(*dead)
         options, pids = self._options, self.pids()
-        start, rate, seconds = time.time() + options.lead, options.rate, options.seconds
+        start, rate = time.time() + options.lead, options.rate
         side = SideLoad(greedy=GREEDY_BASINS * (scenario == "greedy"))
         with ThreadPoolExecutor() as generators:
             offers = [generators.submit(self._offer, rate, start, seconds, side)]
@@ -223,10 +238,15 @@ def judge(scenario: str, run: Run, control: Run, share: float, options: argparse
         "met" if is_met else "missed",
         flush=True,
     )
+    for cause, count in Counter(
+        f"{r.kind}: {r.cause}" for r in records if r.outcome != "ok"
+    ).items():
+        print(f"  {count} {cause}")
     return is_met
 
 
 def weather(site: Site, options: argparse.Namespace) -> bool:
+    site.become_popular()
     before = {name: cpu_seconds(pid) for name, pid in site.pids().items()}
     time.sleep(1)
     idle = min(cpu_seconds(pid) - before[name] for name, pid in site.pids().items())
@@ -257,6 +277,7 @@ def main() -> None:
     parser.add_argument("--share", type=float, help="of a core, in place of what the probe finds")
     parser.add_argument("--seconds", type=float, default=16, help="of each run")
     parser.add_argument("--lead", type=float, default=10, help="seconds for generators to start")
+    parser.add_argument("--without-copies", action="store_true", help="no second copies are kept")
     parser.add_argument("--seed", type=int, default=1)
     site = Site(options := parser.parse_args())
     try:

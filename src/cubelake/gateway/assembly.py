@@ -319,9 +319,10 @@ class Gateway:
         repeat(lambda: self._janitor.look_around(self.mirrors.keep_steps), beat)
         repeat(self._janitor.checkpoint, beat)
         repeat(self._janitor.finish_rescue, beat)
-        if settings.cache_rules(self.site_name):
-            repeat(self.reader.cached.refresh, beat)
-            repeat(self._janitor.trim_cached_copies, 10 * beat)
+        repeat(self.reader.cached.refresh, beat)
+        repeat(self.reader.demand.sum_up, beat)
+        repeat(self._janitor.trim_cached_copies, 10 * beat)
+        repeat(self._janitor.copy_popular_shards, beat)
         repeat(self._janitor.rebalance, 4 * beat)
         repeat(self._janitor.give_stripes_zones, 10 * beat, may_last=True)
         repeat(self._janitor.take_stock, settings.scrub_pause)
@@ -469,4 +470,6 @@ class Gateway:
             applied=(self.catalog.view.generation, self.catalog.view.index),
             losses=None if distant else self._janitor.losses,
             failures=self.background.failures.current(),
+            demand=[] if distant else self.reader.demand.recent,
+            coverage=None if distant else self._janitor.coverage,
         )

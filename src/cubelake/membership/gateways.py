@@ -11,7 +11,7 @@ from cubelake.config import GatewayConfig, LakeConfig, Settings
 from cubelake.host.process import Background
 from cubelake.membership.editions import Edition, Editions
 from cubelake.membership.link import Link, look_for_restarts
-from cubelake.protocol.status import Losses
+from cubelake.protocol.status import Coverage, Losses
 from cubelake.runtime import runtime
 from cubelake.scheduling.hedging import HedgeBudget
 from cubelake.transport import Call, Credentials, Peer
@@ -40,6 +40,10 @@ class Presence(msgspec.Struct):
     trouble: str | None = None  # why it cannot serve users
     expiry_limit: float | None = None  # the time by which its site lets fields expire
     knows_no_project: bool = False
+    demand: list[
+        tuple[str, list[int]]
+    ] = []  # analysts, and families of stripes that they just read
+    coverage: Coverage | None = None  # by second copies, if it is the janitor
     is_sure_of_no_project: bool = False  # None can have begun without its site's knowledge.
 
 

@@ -23,6 +23,7 @@ from cubelake.transport import Reply
 IDLE_REBUILD, QUEUES = 0.1, 3  # A rebuild takes so many seconds, and a wait in so many queues.
 STUCK = 2  # times that, from which the reads that a disk already has are hedged
 REST = 1.0  # seconds for which a disk keeps the wait of a read that was hedged
+A_READ = 0.002  # seconds that each read which a machine already has is taken to add, at least
 JUDGE_EVERY = 0.01  # seconds
 # Going round may add this share to the reads of stripes and copies, and so many reads a second.
 EXTRA_SHARE, EXTRA_RATE, MOST_SAVED = 1.0, 200, 2000
@@ -105,7 +106,10 @@ class Waits:
         elif read.analyst is not None:
             load = self._machines[read.stands_in_for or read.machine].load
             load.leave(read.analyst, served=answered is not None)
-        if answered is None:
+        if answered is None:  # It has waited at least so long, and is probably hedged.
+            recent, late = self._recent[read.machine], runtime().monotonic() - read.due
+            if not (read.is_bulk or read.may_gather) and late > recent.seconds():
+                recent.note(late)
             return
         for disk in read.disks if self._resting else ():
             self._resting.pop(disk, None)
@@ -121,6 +125,13 @@ class Waits:
     def recent(self, disk: NodeLink) -> float:
         """What small reads have lately waited, at it and at its machine."""
         return self._recent[disk].seconds() + self._recent[disk.section.name].seconds()
+
+    def expected(self, disk: NodeLink) -> float:
+        """About the seconds that a further read would wait there, to compare it with another."""
+        reads, recent = self._machines[disk.section.name].reads, self._recent
+        wait = max(recent[disk].seconds(), recent[disk.section.name].seconds())
+        oldest = next((read.due for read in reads if not read.is_bulk), math.inf)
+        return max(wait, runtime().monotonic() - oldest) + len(reads) * (A_READ + wait / 2)
 
     def verdict(self, *, bulk: bool = False) -> Verdict:
         now, known = runtime().monotonic(), self._verdicts.get(bulk)
@@ -171,6 +182,10 @@ class Waits:
         self._saved = min(self._saved + EXTRA_RATE * (now - self._saved_at), MOST_SAVED)
         self._saved_at = now
         return self._saved > 0
+
+    def is_worth_a_hedge(self, late: float) -> bool:
+        """To a second copy, which waits in one queue. On a site that is busy all over, none is."""
+        return late > self.verdict().limit - IDLE_REBUILD and self.can_afford()
 
     def account(self, needed: int, extra: int) -> None:
         """Reads of stripes or copies: those that any route would take, and those of going round."""

@@ -533,8 +533,47 @@ class FitApron(Call[Zones]):
 # Cached copies
 
 
+SECOND_COPIES = 1 << 62  # Numbers from here on are those of second copies of shards.
+_STRIPE_SHIFT, _INDEX_SHIFT = 30, 26
+
+
+def second_copy(stripe: int, index: int, mark: int) -> int:
+    """The number by which a disk keeps a copy of that shard, and by which slices ask for it.
+
+    It includes some of the mark, so that a stripe of another history has other numbers.
+    """
+    return (
+        SECOND_COPIES | stripe << _STRIPE_SHIFT | index << _INDEX_SHIFT | mark % (1 << _INDEX_SHIFT)
+    )
+
+
+def original_of(number: int) -> int:
+    """The stripe of a second copy. Any other number is a volume's own."""
+    return number - SECOND_COPIES >> _STRIPE_SHIFT if number >= SECOND_COPIES else number
+
+
+def cache_limit(share: float, disk_size: int, room: int) -> int:
+    """The bytes that a disk's cached copies may take. It would have `room` free without them."""
+    return min(int(share * disk_size), room // 2)
+
+
 class ListCached(Call[list[int]]):
-    pass
+    """Lists the volumes, and the second copies."""
+
+
+class CopyShard(Call[None]):
+    """Keep a second copy of a data shard, with its apron, until it is trimmed or displaced."""
+
+    stripe: int
+    index: int
+    mark: int
+    holders: Holders
+
+
+class CheckCopies(Call[None]):
+    """Second copies have not given these values. Open each one, and drop it if it is damaged."""
+
+    read: Read
 
 
 class ReadCached(Call[list[int]]):
@@ -547,7 +586,7 @@ class ReadCached(Call[list[int]]):
 
 
 class TrimCached(Call[None]):
-    wanted: dict[int, bytes]  # by volume, the only slices that stay
+    wanted: dict[int, bytes]  # by volume, the only slices that stay. A second copy goes whole.
 
 
 # Freeing space, and checking what is left

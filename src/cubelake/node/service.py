@@ -36,6 +36,7 @@ from cubelake.node.shards.layers import LayerDecoder
 from cubelake.node.shards.memory import SealingMemory
 from cubelake.node.shards.reading import drive, fetch_sealed
 from cubelake.node.shards.repairing import ShardRepairer
+from cubelake.node.shards.second_copies import SecondCopies
 from cubelake.node.shards.shared import SharedWork
 from cubelake.node.shards.store import ShardStore
 from cubelake.node.shards.sweeps import TRIM_EVERY, SweptShards
@@ -159,6 +160,7 @@ class DiskService:
         put_own = threaded(self._put_shard, None)
         self._builder = Builder(self.disk, self._peers, put_own, commons.sealing_memory, settings)
         self._shard_repairer = ShardRepairer(self.disk, self._aprons, self._peers, settings)
+        self._second_copies = SecondCopies(self.disk, self._peers, settings)
         self.upkeep = DiskUpkeep(
             self.disk,
             self.remover,
@@ -195,6 +197,8 @@ class DiskService:
             calls.ListCached: threaded(lambda *_: disk.cached.numbers(), None),
             calls.ReadCached: threaded(lambda call, _: disk.cached.read(call), self._bulk_readers),
             calls.TrimCached: self._trim_cached,
+            calls.CopyShard: lambda call, _: self._second_copies.make(call),
+            calls.CheckCopies: lambda call, _: asyncio.to_thread(self._second_copies.check, call),
             calls.BuildStripe: lambda call, _: self._builder.build(call),
             calls.PutShard: threaded(self._put_shard, None),
             calls.FinishShard: lambda call, head: self._shard_repairer.finish(call.info, head),
@@ -232,8 +236,8 @@ class DiskService:
         """Not before it is accepted, so that another lake's disk stays as it is."""
         await self.accepted.wait()
         self.context.enter()
-        has_rules = bool(self._settings.cache_rules(self._commons.site))
-        self.disk.cached.limit_to(self._settings.cached_share * has_rules)
+        self.disk.cached.limit_to(self._settings.cached_share)
+        self.background.spawn(self._second_copies.open_all())
         self.upkeep.start(self.background)
         self.background.repeat(self.probe_disk, PROBE_PAUSE)
         self.background.repeat(partial(load_followed, self.disk), LOAD_EVERY)

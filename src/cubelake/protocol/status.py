@@ -69,6 +69,14 @@ class Losses(msgspec.Struct):
     streams: list[str]  # that share a volume with those
 
 
+class Coverage(msgspec.Struct, frozen=True):
+    """Counts of data shards."""
+
+    popular: int = 0  # of popular series
+    copied: int = 0  # of those, with a second copy on a disk that is up
+    waiting: int = 0  # of the others, those that there is room to copy
+
+
 class SealProgress(msgspec.Struct):
     """Of an order to seal, which covers the volumes that existed when it was first given."""
 
@@ -131,6 +139,7 @@ class SiteStatus(msgspec.Struct):
     mirrors: list[Mirror] = []  # that the caller may know of
     longest_mirror_lag: float = 0.0  # of all
     maintenance: MaintenanceStatus = MaintenanceStatus()
+    second_copies: Coverage = Coverage()
 
     def tiers(self) -> dict[str, Space]:
         """The space of the disks that keep data for good, as "main", and that of any "flash"."""

@@ -19,6 +19,7 @@ from cubelake.placement.sealed import site_code
 from cubelake.protocol.maintenance import MaintenanceStatus
 from cubelake.protocol.status import (
     CatalogStatus,
+    Coverage,
     FailingJob,
     LinkStatus,
     Losses,
@@ -116,6 +117,7 @@ class Reporter:
             projects=_projects(view, None if manages else reader.projects),
             intake=view.intake(now),
             maintenance=_maintenance(view),
+            second_copies=next((one.coverage for one in janitors if one.coverage), Coverage()),
             full_at=self._full_at(now),
             live_bytes=live,
             unsealed_bytes=min(unsealed, live),

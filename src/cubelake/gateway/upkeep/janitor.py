@@ -21,6 +21,7 @@ from cubelake.gateway.upkeep.catalog.checkpointing import Checkpointer
 from cubelake.gateway.upkeep.catalog.drains import note_removals
 from cubelake.gateway.upkeep.catalog.overdue import look_for_overdue_steps
 from cubelake.gateway.upkeep.crowding import CrowdingSearch
+from cubelake.gateway.upkeep.popularity import Popularity
 from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.reclaim import Reclaimer
 from cubelake.gateway.upkeep.repair import Repairer
@@ -28,6 +29,7 @@ from cubelake.gateway.upkeep.scheduler import Scheduler
 from cubelake.gateway.upkeep.sealing import balance
 from cubelake.gateway.upkeep.sealing.sealer import Sealer
 from cubelake.gateway.upkeep.sealing.zoning import Zoning
+from cubelake.gateway.upkeep.second_copies import ShardCopier
 from cubelake.gateway.upkeep.standings import Standings
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.host.process import Background, Pacer
@@ -36,7 +38,7 @@ from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.placement import SiteHealth
 from cubelake.placement.health import WAITED_FOR
-from cubelake.protocol.status import Losses, SealProgress
+from cubelake.protocol.status import Coverage, Losses, SealProgress
 from cubelake.runtime import runtime
 
 SHORT_A_LOOK = 200
@@ -61,6 +63,10 @@ class Janitor:
         self.scheduler = scheduler = Scheduler(catalog, len(section.disks()), background)
         self._requests = requests
         self._caching = Caching(catalog, nodes, reader.cached, settings.cache_rules(nodes.site))
+        self._popularity, self._demand = Popularity(), reader.demand
+        self._copier = ShardCopier(
+            catalog, nodes, locator, reader.cached, settings.cached_share, background
+        )
         strays = Strays(catalog, nodes, locator, requests, scheduler, self._caching)
         self.sealer = Sealer(
             catalog, nodes, gateways, locator, requests, settings, scheduler, strays
@@ -156,6 +162,20 @@ class Janitor:
             await self._caching.trim()
         else:
             self._caching.stand_down()
+
+    async def copy_popular_shards(self) -> None:
+        """Every gateway learns what is popular, so that the next janitor knows it too."""
+        told = (link.presence for link in self._gateways.siblings if link.up)
+        for demand in self._demand.recent, *(one.demand for one in told if one):
+            self._popularity.learn(demand)
+        if self._view:
+            await self._copier.look(self._popularity)
+        else:
+            self._copier.stand_down()
+
+    @property
+    def coverage(self) -> Coverage | None:
+        return self._copier.coverage
 
     async def give_stripes_zones(self) -> None:
         if self._view:

@@ -6,7 +6,7 @@ from cubelake import kernel, sealed
 from cubelake.kernel.sheets import Cutting
 from cubelake.model.ranges import as_ranges
 from cubelake.model.slices import COUNT, ROW, VOLUME, table_of
-from cubelake.node.calls import Read, Tile, Tiles
+from cubelake.node.calls import SECOND_COPIES, Read, Tile, Tiles
 from cubelake.node.shards.file import Shard
 from cubelake.node.shards.gathering import Gatherer
 from cubelake.node.shards.reading import Steps, fetching
@@ -21,7 +21,7 @@ def stand_in(
     reply: Reply[Tiles] = Reply(Tiles([]), [])
     tables, shards = [table_of(slices) for _, slices in parts], dict[int, Shard]()
     for (disk, _), table in zip(parts, tables, strict=True):
-        numbers = dict.fromkeys(table[:, VOLUME].tolist())
+        numbers = dict.fromkeys(n for n in table[:, VOLUME].tolist() if n < SECOND_COPIES)
         shards |= {n: shard for n in numbers if (shard := disk.opened_shards.get(n))}
     slices, forms = np.concatenate(tables), {n: shard.sealed for n, shard in shards.items()}
     how = Cutting(skipped_shards=call.skipped_shards())

@@ -25,6 +25,19 @@ log = logging.getLogger(__name__)
 APRON = -1  # stands for it among a shard's damaged blocks
 
 
+async def fetch_apron(group: StripeGroup, info: ShardInfo, size: int) -> bytes:
+    """Empty if those bytes are lost. A chunk of a small stripe may lie in many shards."""
+    parts = []
+    for index, start in enumerate(range(0, size, info.length), info.index + 1):
+        blocks = np.arange(-(-min(size - start, info.length) // file.BLOCK))
+        if not (got := await group.get(index, file.block_ranges(info, blocks))).is_whole:
+            if group.unreached:
+                raise Unavailable(f"too few shards of stripe {info.stripe} answer")
+            return b""
+        parts.append(got.data)
+    return b"".join(parts)[:size]
+
+
 class Aprons:
     def __init__(
         self, disk: Disk, peers: Peers, spawn: Callable[[Coroutine[None, None, None]], object]
@@ -45,23 +58,11 @@ class Aprons:
         size = zones.aprons[info.index] if info.index < len(zones.aprons) else 0
         present = await asyncio.to_thread(shard.reread_apron)
         if present is None or len(present) != size:
-            apron = await self._fetch(call, info, size)
+            group = StripeGroup(self._peers, call.holders, info, verify=True, upkeep=True)
+            apron = await fetch_apron(group, info, size)
             with contextlib.suppress(StorageFull):
                 await asyncio.to_thread(self._write, shard, apron)
         return zones.starts, zones.ends
-
-    async def _fetch(self, call: FitApron, info: ShardInfo, size: int) -> bytes:
-        """Empty if those bytes are lost. A chunk of a small stripe may lie in many shards."""
-        group = StripeGroup(self._peers, call.holders, info, verify=True, upkeep=True)
-        parts = []
-        for index, start in enumerate(range(0, size, info.length), info.index + 1):
-            blocks = np.arange(-(-min(size - start, info.length) // file.BLOCK))
-            if not (got := await group.get(index, file.block_ranges(info, blocks))).is_whole:
-                if group.unreached:
-                    raise Unavailable(f"too few shards of stripe {call.stripe} answer")
-                return b""
-            parts.append(got.data)
-        return b"".join(parts)[:size]
 
     def check(self, stripe: int) -> None:
         """Rereads it, on a thread. Repair hears of one that is wrong."""

@@ -32,13 +32,15 @@ SYNC_COST = 8 << 20  # bytes that a hard disk moves in the time of one
 class ShardStore:
     """Thread-safe. `disk.damage` has a shard's damaged blocks, or none if its header is damaged."""
 
-    def __init__(self, disk: Disk, swept: Sequence[SweptShards] = ()) -> None:
+    def __init__(
+        self, disk: Disk, swept: Sequence[SweptShards] = (), drafts: str = "drafts"
+    ) -> None:
         """`swept` has one for each flash disk that the node has at any time."""
-        self._disk, self._swept = disk, swept
+        self._disk, self._swept, self._drafts_name = disk, swept, drafts
 
     @property
     def _drafts(self) -> Path:
-        return self._disk.root / "drafts"
+        return self._disk.root / self._drafts_name
 
     def get(self, stripe: int) -> Shard | None:
         return self.open_all([stripe]).get(stripe)
@@ -152,7 +154,7 @@ class ShardStore:
             write_at(fd, file.header_of(info, head), 0)
             sync_data(fd)
             try:
-                draft = Shard(self._draft_path(info), info.stripe)
+                draft = Shard(self.draft_path(info), info.stripe)
                 draft.head()
             except (DamagedShard, sealed.BadHead):
                 raise Unavailable("a shard was damaged as it was written") from None
@@ -164,7 +166,7 @@ class ShardStore:
         if (present := self.get(info.stripe)) and present.info != info:
             raise Conflict(f"the node has another shard of stripe {info.stripe}")
         with writing():
-            self._disk.attach_shard(info.stripe, self._draft_path(info), damaged)
+            self._disk.attach_shard(info.stripe, self.draft_path(info), damaged)
             sync_folder(self._disk.folder)
         self._disk.counters["shard_written_bytes"] += info.length
         self.get(info.stripe)
@@ -220,11 +222,11 @@ class ShardStore:
 
     @contextlib.contextmanager
     def _draft(self, info: ShardInfo) -> Iterator[int]:
-        path = self._draft_path(info)
+        path = self.draft_path(info)
         with writing():
             self._drafts.mkdir(exist_ok=True)
             with io.FileIO(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+") as own:
                 yield own.fileno()
 
-    def _draft_path(self, info: ShardInfo) -> Path:
+    def draft_path(self, info: ShardInfo) -> Path:
         return self._drafts / f"{info.stripe}.{info.index}"

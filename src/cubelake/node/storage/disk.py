@@ -93,7 +93,7 @@ class Disk:
         self.aside_bytes = 0
         self.counters: Counter[str] = Counter()
         self.followed = FollowedFields(field_memory or FieldMemory(0), self.counters)
-        self.cached = CachedCopies(self.root, self.counters)
+        self.cached = CachedCopies(self.root, self.counters, self._serve_second_copy)
         self.damage: dict[int, set[int]] = {}  # address keys by volume
         self.finished: set[int] = set()  # volumes that a late writer must not add to
         self.whole: set[int] = set()  # closed volumes in which a Fill left nothing lacking
@@ -194,6 +194,12 @@ class Disk:
                 self._open_shards.put(stripe, shard, shard.sealed.memory)
                 self.largest_job.note(stripe, shard.info.sealing_bytes)
                 self.largest_in_parts.note(stripe, shard.info.room_in_parts)
+
+    def _serve_second_copy(self, number: int, shard: Shard | None) -> None:
+        self.close_shard(number)
+        if shard:
+            with self._lock:
+                self._open_shards.put(number, shard, shard.sealed.memory)
 
     def close_shard(self, stripe: int) -> None:
         with self._lock:

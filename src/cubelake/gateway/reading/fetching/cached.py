@@ -1,4 +1,4 @@
-"""Reads whole fields from cached copies, where any disk has one.
+"""Knows each disk's cached copies, and reads whole fields from them.
 
 A copy is asked for the digest that the field's stripe has. So it gives the same bytes or none,
 however stale this gateway's list of copies is.
@@ -11,11 +11,12 @@ import numpy as np
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.errors import Unavailable
+from cubelake.gateway.reading.fetching.second_copies import SecondCopies
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Ints
 from cubelake.model.slices import VOLUME, Address, FieldList, expand, gather, rows_of, spans_of
-from cubelake.node.calls import ListCached, ReadCached, Tile, Tiles, digest_volumes
+from cubelake.node.calls import SECOND_COPIES, ListCached, ReadCached, Tile, Tiles, digest_volumes
 from cubelake.scheduling.tasks import all_of, answers_from
 from cubelake.transport import Reply
 
@@ -31,22 +32,30 @@ class Digests(Protocol):
 class Listing(NamedTuple):
     holdings: int  # the digest of the volumes, as in the disk's vitals
     volumes: frozenset[int]
+    shards: frozenset[int]  # the numbers of its second copies
 
 
 class CachedReads:
     def __init__(self, catalog: Replica, nodes: Nodes, stored: Digests) -> None:
         self._catalog, self._nodes, self._stored = catalog, nodes, stored
         self.by_disk: dict[str, Listing] = {}
+        self.has_fields, self.shards = False, SecondCopies()
 
     async def refresh(self) -> None:
         """Asks each disk whose heartbeat shows that its list has changed."""
         nodes = self._nodes.answering(self._nodes.by_disk)
         told = {disk: n.vitals.cached for disk, n in nodes.items() if n.vitals and n.vitals.cached}
-        known = self.by_disk = {disk: own for disk, own in self.by_disk.items() if disk in told}
+        known = self.by_disk
+        for disk in sorted(known.keys() - told.keys()):
+            self.shards.note(disk, known.pop(disk).shards, frozenset())
         stale = [disk for disk in told if disk not in known or known[disk].holdings != told[disk]]
         lists = await answers_from(stale, lambda d: nodes[d].control.ask(ListCached(), LIST_WAIT))
         for disk, numbers in lists.items():
-            known[disk] = Listing(digest_volumes(numbers), frozenset(numbers))
+            shards = frozenset(number for number in numbers if number >= SECOND_COPIES)
+            self.shards.note(disk, known[disk].shards if disk in known else frozenset(), shards)
+            known[disk] = Listing(digest_volumes(numbers), frozenset(numbers) - shards, shards)
+        self.has_fields = any(own.volumes for own in known.values())
+        self.shards.end_doubts()
 
     async def read(self, slices: Ints, analyst: str) -> tuple[list[Reply[Tiles]], Ints]:
         """Returns what the copies gave, and the slices that are left."""

@@ -12,16 +12,18 @@ from cubelake.errors import PeerBug, Unavailable
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.metrics import Metrics
 from cubelake.gateway.reading.fetching.routing import route, share_among_copies
+from cubelake.gateway.reading.fetching.second_copies import SecondCopies, in_originals
 from cubelake.gateway.reading.fetching.sending import FIRST_LOOK, Asked, Sender, Sent
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
+from cubelake.membership.waits import STUCK
 from cubelake.model.arrays import Ints
 from cubelake.model.slices import POSITION, ROW, SLOT_POSITIONS, VOLUME, table_of
-from cubelake.node.calls import Read, Tiles
+from cubelake.node.calls import SECOND_COPIES, CheckCopies, Read, Tiles
 from cubelake.query.completeness.gaps import LOST, UNREACHABLE
 from cubelake.runtime import runtime
 from cubelake.scheduling.hedging import Attempt, Hedging, first_of
-from cubelake.scheduling.tasks import all_of, until_all_end
+from cubelake.scheduling.tasks import all_of, note_seen, until_all_end
 from cubelake.transport import Reply
 
 NEVER = 86400.0  # seconds
@@ -47,6 +49,11 @@ class Fetched(msgspec.Struct):
 NOBODY = Asked()
 
 
+def _slices_of(sent: Sent) -> Ints:
+    slices = in_originals(np.concatenate([*sent.parts.values()]))
+    return slices[slices[:, ROW].argsort(kind="stable")]
+
+
 class Fanout:
     """`cost` is about the seconds that one field takes a healthy node through its byte index."""
 
@@ -59,11 +66,13 @@ class Fanout:
         call: Read,
         cost: float,
         bulk: bool = False,
+        copies: SecondCopies | None = None,
     ) -> None:
         self._catalog, self._nodes, self._locator = catalog, nodes, locator
         self._metrics, self._waits = metrics, nodes.waits
         self._call, self._cost, self._is_bulk = call, cost, bulk or call.is_bulk
         self._sender = Sender(catalog, nodes, locator, call, cost, bulk)
+        self._copies = copies if call.screened and self._sender.is_plain else None
 
     async def read(self, slices: Ints, asked: Asked = NOBODY) -> Fetched:
         fetched = Fetched()
@@ -108,7 +117,8 @@ class Fanout:
     def _assign(self, slices: Ints, asked: Asked) -> dict[NodeLink, Ints]:
         nodes, located, call = self._nodes, self._locator.locate(slices), self._call
         slow = self._waits.verdict(bulk=self._is_bulk).waits
-        routes = route(nodes, located, call, self._cost, asked.tried, self._sender.pace.ratio, slow)
+        pace, copies = self._sender.pace.ratio, self._copies.disks if self._copies else {}
+        routes = route(nodes, located, call, self._cost, asked.tried, pace, slow, copies)
         if call.ranges and nodes.usual_disk.must_seek:
             return share_among_copies(nodes, located, routes, asked.tried, slow)
         return routes
@@ -174,8 +184,7 @@ class Fanout:
         asked = sent.before._replace(tried=sent.before.tried.union(avoided))
 
         async def elsewhere() -> Fetched:
-            slices = np.concatenate([*sent.parts.values()])
-            fetched = await self.read(slices[slices[:, ROW].argsort(kind="stable")], asked)
+            fetched = await self.read(_slices_of(sent), asked)
             short.append(fetched)  # With gaps, it counts only if the first node fails.
             return fetched.insist()
 
@@ -192,6 +201,10 @@ class Fanout:
         waits = self._waits
         await until_all_end([sent.reply], sent.began + sent.first_look - runtime().monotonic())
         while not sent.reply.done():
+            if self._is_quicker_elsewhere(sent):
+                waits.rest(sent.parts, bulk=sent.pending.is_bulk)
+                waits.account(0, len(sent.volumes))
+                return list(sent.parts)
             waits.inquire(next(iter(sent.parts)))
             stuck = waits.stuck(sent.pending)
             # A helper that the node was told to avoid, and has called, cannot be done without.
@@ -205,6 +218,19 @@ class Fanout:
             await until_all_end([sent.reply], waits.look_every())
         return []
 
+    def _is_quicker_elsewhere(self, sent: Sent) -> bool:
+        """Whether other disks have all its bytes, and would wait much less than it already has."""
+        late = runtime().monotonic() - sent.pending.due
+        if not (self._copies and self._copies.disks and self._waits.is_worth_a_hedge(late)):
+            return False
+        asked = sent.before._replace(tried=sent.before.tried.union(sent.parts))
+        with contextlib.suppress(Unavailable):
+            return all(
+                STUCK * self._waits.expected(node) < late and not self._sender.stands_in(node, own)
+                for node, own in self._assign(_slices_of(sent), asked).items()
+            )
+        return False
+
     def _has_spare(self, sent: Sent) -> bool:
         """Otherwise a hedge would only wait for a slow disk too, and hold up another."""
         avoided, volumes = self._sender.avoided(), self._catalog.view.volumes
@@ -215,17 +241,17 @@ class Fanout:
                 return True
         return False
 
-    def _waits_for_a_node(self, tiles: Tiles) -> bool:
+    def _waits_for_a_node(self, lacking: Ints, short: list[int]) -> bool:
         """Whether all that is lacking needs a shard whose node is down.
 
         Another node would only gather the same shards again, and so delay the refusal.
         """
         volumes = self._catalog.view.volumes
         return all(
-            number in tiles.short
+            number in short
             and number in volumes
             and not all(node.up for node in self._nodes.holding(volumes[number].disks))
-            for number in set(table_of(tiles.lacking)[:, VOLUME].tolist())
+            for number in set(lacking[:, VOLUME].tolist())
         )
 
     async def _completed(self, sent: Sent) -> Fetched:
@@ -235,10 +261,25 @@ class Fanout:
         if tiles.left:
             reads = [self._sender.go_on(sent, leftover) for leftover in tiles.left]
             fetched += await self._gather(reads)
-        if tiles.lacking:
+        if not tiles.lacking:
+            return fetched
+        slices = table_of(tiles.lacking)
+        if (are_copies := slices[:, VOLUME] >= SECOND_COPIES).any():
+            fetched += await self._without_copies(nodes, slices[are_copies], sent.before)
+        if len(slices := slices[~are_copies]):
             tried, lacking = sent.before
-            if self._waits_for_a_node(tiles):
+            if self._waits_for_a_node(slices, tiles.short):
                 tried = frozenset(self._nodes.all.values())
             asked = Asked(tried.union(nodes), lacking if tiles.unsure else lacking.union(nodes))
-            fetched += await self.read(table_of(tiles.lacking), asked)
+            fetched += await self.read(slices, asked)
         return fetched
+
+    async def _without_copies(self, nodes: list[NodeLink], slices: Ints, asked: Asked) -> Fetched:
+        """Second copies have failed. That says nothing of the disks' other bytes, or of a loss."""
+        if copies := self._copies:
+            copies.doubt(slices[:, VOLUME].tolist())
+        self._copies = None
+        for node in nodes:
+            call = CheckCopies(msgspec.structs.replace(self._call, slices=slices.tobytes()))
+            node.control.begin(call).add_done_callback(note_seen)
+        return await self.read(in_originals(slices), asked)

@@ -10,6 +10,7 @@ from cubelake.errors import Overloaded
 from cubelake.gateway.locator import Located, Locator
 from cubelake.gateway.metrics import Metrics
 from cubelake.gateway.reading.fetching.cached import CachedReads
+from cubelake.gateway.reading.fetching.demand import Demand
 from cubelake.gateway.reading.fetching.fanout import Fanout, Fetched
 from cubelake.gateway.reading.fetching.routing import likely_readers
 from cubelake.gateway.reading.fetching.spanning import calls_across, read_across
@@ -28,11 +29,12 @@ class FieldReader:
     def __init__(self, catalog: Replica, nodes: Nodes, locator: Locator, metrics: Metrics) -> None:
         self._catalog, self._nodes, self._locator = catalog, nodes, locator
         self._metrics = metrics
-        self.cached = CachedReads(catalog, nodes, self)
+        self.cached, self.demand = CachedReads(catalog, nodes, self), Demand(locator)
 
     def admit(self, ticket: Ticket, reads: Iterable[tuple[Read, Ints, float]]) -> None:
         """Refuses a request only if it needs a machine that has no room for it."""
         on_reaching_machines.get()()
+        self.demand.note(reads := list(reads))
         if not (full := self._nodes.waits.full_machines(ticket)):
             return
         for call, slices, cost in reads:
@@ -51,11 +53,11 @@ class FieldReader:
         if call.want == "values" and not self._catalog.view.predates_format_5:
             call = replace(call, screened=True)
         site = self._catalog, self._nodes, self._locator, self._metrics
-        return Fanout(*site, call, cost, bulk)
+        return Fanout(*site, call, cost, bulk, self.cached.shards)
 
     async def read(self, call: Read, slices: Ints, cost: float, *, bulk: bool) -> Fetched:
         fanout_of = functools.partial(self.fanout, cost=cost, bulk=bulk)
-        if call.want != "messages" or not self.cached.by_disk:
+        if call.want != "messages" or not self.cached.has_fields:
             return await read_across(self._locator, slices, call, fanout_of)
         replies, left = await self.cached.read(slices, call.analyst)
         fetched = Fetched(replies)

@@ -1,11 +1,11 @@
 """Which copy of each volume a read goes to: as few nodes as will do, and idle ones first.
 
-A sealed volume is read from its stripe, at the node whose shard has the cells. Hard disks seek to
-each unsealed field, so there all its copies share the work. If a shard's node is away, another
-of the stripe rebuilds its bytes, which costs a read of each data shard.
+A sealed volume is read from its stripe, at the node whose shard has the cells, or at a second copy
+of that shard if that is less busy. If neither can be asked, another node of the stripe rebuilds the
+bytes, which costs a read of each data shard. Hard disks seek to each unsealed field, so there all
+its copies share the work.
 """
 
-import bisect
 import heapq
 from collections import defaultdict
 from collections.abc import Container, Iterable, Iterator, Mapping
@@ -18,13 +18,14 @@ import xxhash
 from cubelake.catalog.state.volume_rows import Volume
 from cubelake.errors import Unavailable
 from cubelake.gateway.locator import Located
+from cubelake.gateway.reading.fetching.places import Places, by_owner
+from cubelake.gateway.reading.fetching.second_copies import renumbered
 from cubelake.kernel.slices import deal
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Ints
 from cubelake.model.slices import ROW, VOLUME, expand, gather
 from cubelake.node.calls import Read
-from cubelake.sealed.head import WHOLE_GRID
 
 PORTION = 0.05  # seconds of work that a node gets before other copies share it
 CALL = 0.02  # as Fanout estimates. With this much in flight, a node is half as attractive.
@@ -53,13 +54,23 @@ def route(
     tried: frozenset[NodeLink],
     pace: float = 1.0,
     slow: Container[NodeLink] = (),
+    copies: Mapping[int, str] = {},
 ) -> dict[NodeLink, Ints]:
-    """The slices for each node, in their order.
+    """The slices for each node, in their order. Those for a second copy bear its number.
 
     `cost` is the estimate for one field, and `pace` what reads really take beside theirs.
+    `copies` has the disk of each second copy that may be asked.
     """
-    portion = PORTION / min(pace, 1.0)
-    owned, held, to_rebuild = _bundles(nodes, located, call, cost, tried, slow, portion)
+    portion, slices = PORTION / min(pace, 1.0), located.slices
+    sealed_cost = cost * (SEALED_COST if call.ranges and not call.reduce else 1)
+    places = Places(nodes, located, call, tried, slow, copies)
+    owned, fields = {}, located.fields.__getitem__
+    for node, own in places.at.items():
+        numbers = [*map(places.renumbered.get, own, own)] if places.renumbered else own
+        owned[node] = Bundle(sealed_cost * sum(map(fields, own)), numbers)
+    held, to_rebuild = _bundles(nodes, located, call, places, (cost, sealed_cost), portion)
+    if places.renumbered:
+        slices = renumbered(slices, places.renumbered)
     seed = xxhash.xxh32_intdigest(call.ranges)
     if held:
         for node, bundle in owned.items():
@@ -73,36 +84,30 @@ def route(
     for node, bundle in _stand_ins(nodes, to_rebuild, seed, portion) if to_rebuild else ():
         shares[node] = shares.get(node, []) + bundle.volumes
     if len(shares) == 1:
-        return dict.fromkeys(shares, located.slices)
-    return dict(zip(shares, deal(located.slices, list(shares.values())), strict=True))
+        return dict.fromkeys(shares, slices)
+    return dict(zip(shares, deal(slices, list(shares.values())), strict=True))
 
 
 def likely_readers(nodes: Nodes, located: Located, call: Read) -> Ints:
     """For each slice, a number that is the same for those in shards of one machine."""
-    on_grid, numbers = _place_of(call.ranges, call.grid_cells), dict[str | None, int]()
-    disks = (_owner(volume, on_grid, call) if volume else None for volume in located.volumes)
-    machines = (node.section.name if (node := nodes.by_disk.get(d or "")) else None for d in disks)
-    return np.array([numbers.setdefault(one, len(numbers)) for one in machines])[located.which]
+    numbers, of_volumes = dict[str | None, int](), dict[int, int]()
+    for (disk, _), own in by_owner(
+        zip(located.numbers, located.volumes, strict=True), call
+    ).items():
+        machine = node.section.name if (node := nodes.by_disk.get(disk or "")) else None
+        of_volumes |= dict.fromkeys(own, numbers.setdefault(machine, len(numbers)))
+    return np.array([*map(of_volumes.get, located.numbers)])[located.which]
 
 
 def rebuilt(
     volumes: Mapping[int, Volume], disk: str | None, numbers: Iterable[int], call: Read
 ) -> Iterator[tuple[int, str, int]]:
     """The stripes among these for which that disk stands in, with their owners and helpers."""
-    on_grid = _place_of(call.ranges, call.grid_cells)
-    for number in numbers:
-        if (volume := volumes.get(number)) and volume.stripe:
-            owner = _owner(volume, on_grid, call)
-            if owner is not None and owner != disk:
-                yield number, owner, volume.stripe.data_shards - 1
-
-
-def _owner(volume: Volume, on_grid: int | None, call: Read) -> str | None:
-    """The disk whose shard has the call's cells, if there is just one."""
-    if on_grid is None or not (volume.stripe and (cuts := volume.stripe.cuts)):
-        return None
-    shard = min(call.shards[0], len(cuts)) if call.shards else bisect.bisect_right(cuts, on_grid)
-    return volume.disks[shard]
+    known = {number: volumes[number] for number in numbers if number in volumes}
+    for (owner, _), own in by_owner(known.items(), call).items():
+        for number in own if owner != disk else ():
+            if owner and (stripe := known[number].stripe):
+                yield number, owner, stripe.data_shards - 1
 
 
 def share_among_copies(
@@ -139,66 +144,41 @@ def share_among_copies(
     return {node: slices[slices[:, ROW].argsort(kind="stable")] for node, slices in joined.items()}
 
 
-def _place_of(cells: bytes, grid_cells: int) -> int | None:
-    """Of the middle range, on the scale of a stripe's cuts."""
-    if not (cells and grid_cells):
-        return None
-    ranges = memoryview(cells).cast("q")
-    middle = len(ranges) // 4 * 2
-    return int((ranges[middle] + ranges[middle + 1] - 1) // 2 * WHOLE_GRID // grid_cells)
-
-
 def _bundles(
     nodes: Nodes,
     located: Located,
     call: Read,
-    field_cost: float,
-    tried: frozenset[NodeLink],
-    slow: Container[NodeLink],
+    places: Places,
+    costs: tuple[float, float],
     portion: float,
-) -> tuple[dict[NodeLink, Bundle], Offers[NodeLink], dict[Bundle, list[NodeLink]]]:
-    """For each sound disk, the stripes whose shard it has, and what else it could serve.
+) -> tuple[Offers[NodeLink], dict[Bundle, list[NodeLink]]]:
+    """What each disk could serve of the volumes that have no one place. `costs` are those of a
+    field of a copy, and of a stripe.
 
     Last come the rebuilds that one machine can make for all its disks, with the disks that may.
     """
-    by_machine = not (call.reduce or nodes.usual_disk.must_seek)
     to_rebuild: dict[Bundle, list[NodeLink]] = {}
-    on_grid = _place_of(call.ranges, call.grid_cells)
-    sealed_cost = field_cost * (SEALED_COST if call.ranges and not call.reduce else 1)
-    by_disk, may_rebuild = nodes.by_disk, bool(slow) and nodes.waits.can_afford()
     filling: dict[tuple[str, ...], Bundle] = {}
-    owned: defaultdict[NodeLink, Bundle] = defaultdict(Bundle)
     held: Offers[NodeLink] = defaultdict(list)
-    for (number, fields), volume in zip(located.fields.items(), located.volumes, strict=True):
-        holders, stripe, owner = volume.disks if volume else (), volume and volume.stripe, None
-        cost = fields * (sealed_cost if stripe else field_cost)
-        is_rebuilt = False
-        if volume and stripe and (disk := _owner(volume, on_grid, call)) is not None:
-            owner = by_disk.get(disk)
-            is_slow = (
-                may_rebuild
-                and owner in slow
-                and stripe.data_shards
-                <= sum(node not in slow for node in nodes.answering(holders).values())
-            )
-            if not (owner and (owner in owned or owner.up)) or is_slow or owner in tried:
-                owner, cost, is_rebuilt = None, cost * stripe.data_shards, True
-        if owner:
-            bundle = owned[owner]
-        elif holders in filling and filling[holders].cost + cost <= portion:
+    for number in sorted(places.others):
+        volume, is_rebuilt = places.volumes[number], number in places.to_rebuild
+        holders, stripe = volume.disks if volume else (), volume and volume.stripe
+        cost = located.fields[number] * costs[bool(stripe)]
+        cost *= stripe.data_shards if stripe and is_rebuilt else 1
+        if holders in filling and filling[holders].cost + cost <= portion:
             bundle = filling[holders]
         else:
             bundle = filling[holders] = Bundle()
-            usable = _usable(nodes, number, holders, tried)
-            usable = [node for node in usable if node not in slow] or usable
-            if is_rebuilt and by_machine:
+            usable = _usable(nodes, number, holders, places.tried)
+            usable = [node for node in usable if node not in places.slow] or usable
+            if is_rebuilt and not (call.reduce or nodes.usual_disk.must_seek):
                 to_rebuild[bundle] = usable
             else:
                 for node in usable:
                     held[node].append(bundle)
         bundle.cost += cost
         bundle.volumes.append(number)
-    return owned, held, to_rebuild
+    return held, to_rebuild
 
 
 def _usable(

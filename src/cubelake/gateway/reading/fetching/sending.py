@@ -72,15 +72,15 @@ class Sender:
         self._waits, self._call, self._cost = nodes.waits, call, cost
         self.pace = nodes.read_paces["reduce" if call.reduce else call.want, bulk]
         self._bulk, self._is_bulk = bulk, bulk or call.is_bulk
-        self._is_plain = call.want == "values" and not call.reduce and not _is_large(call.ranges)
+        self.is_plain = call.want == "values" and not call.reduce and not _is_large(call.ranges)
 
     def send_all(self, groups: dict[NodeLink, Ints], asked: Asked) -> list[Sent]:
         """One call to each machine, and one more to any whose disks stand in for others."""
         may_rebuild, sent = bool(self.avoided() or asked.tried), []
         machines: dict[tuple[str, bool], dict[NodeLink, Ints]] = {}
         for node, slices in groups.items():
-            stands_in = may_rebuild and self._rebuilds(node, count_fields(slices))[0] > 0
-            if not self._is_plain or (stands_in and self._nodes.usual_disk.must_seek):
+            stands_in = may_rebuild and self.stands_in(node, slices)
+            if not self.is_plain or (stands_in and self._nodes.usual_disk.must_seek):
                 sent.append(self._to_disk(node, slices, asked))
             else:
                 machines.setdefault((node.section.name, stands_in), {})[node] = slices
@@ -141,6 +141,9 @@ class Sender:
         pending = Pending(node.section.name, parts, due, is_bulk, may_gather=True)
         pending.stands_in_for = self.machine_needed(node, slices) if helped else None
         return self._note_sent(parts, costs, asked, list(fields), alone - waited, pending, reply)
+
+    def stands_in(self, node: NodeLink, slices: Ints) -> bool:
+        return self._rebuilds(node, count_fields(slices))[0] > 0
 
     def machine_needed(self, node: NodeLink, slices: Ints) -> str:
         """The disk's own, unless it stands in. So rebuilds are refused before the reads that they

@@ -1,0 +1,96 @@
+"""Makes and checks a disk's second copies of other disks' shards. See journal/second-copies.md.
+
+Each is a whole shard's file, so a read cuts it and checks its chunks like any other.
+"""
+
+import asyncio
+
+import numpy as np
+from msgspec.structs import replace
+
+from cubelake import sealed
+from cubelake.config import Settings
+from cubelake.errors import StorageFull, Unavailable
+from cubelake.kernel.sheets import Cutting
+from cubelake.model.arrays import Buffer
+from cubelake.model.ranges import as_ranges
+from cubelake.model.slices import VOLUME, table_of
+from cubelake.node.calls import SECOND_COPIES, CheckCopies, CopyShard, ShardInfo, second_copy
+from cubelake.node.shards import file
+from cubelake.node.shards.aprons import fetch_apron
+from cubelake.node.shards.gathering import Peers, StripeGroup
+from cubelake.node.shards.store import ShardStore
+from cubelake.node.storage.disk import Disk, writing
+from cubelake.runtime import runtime
+from cubelake.scheduling.rate import Rate
+from cubelake.sealed.read.fetching import FAILURES
+from cubelake.sealed.zones import zones_of
+
+DRAFTS = "cached-drafts"
+
+
+class SecondCopies:
+    def __init__(self, disk: Disk, peers: Peers, settings: Settings) -> None:
+        self._disk, self._peers, self._drafts = disk, peers, ShardStore(disk, drafts=DRAFTS)
+        self._rate, self._one_at_a_time = Rate(settings.repair_rate), asyncio.Lock()
+
+    async def open_all(self) -> None:
+        """After a start, and in half of a thread's time."""
+        async with self._one_at_a_time:
+            await asyncio.to_thread(self._drafts.discard_drafts)
+        for number in sorted(self._disk.cached.numbers(), reverse=True):
+            if number >= SECOND_COPIES and self._disk.has_room_for_heads:
+                began = runtime().monotonic()
+                await asyncio.to_thread(self._disk.cached.open_shard, number)
+                await asyncio.sleep(runtime().monotonic() - began)
+
+    async def make(self, call: CopyShard) -> None:
+        number = second_copy(call.stripe, call.index, call.mark)
+        async with self._one_at_a_time:
+            if number not in self._disk.cached.numbers():
+                try:
+                    await self._make(call, number)
+                finally:
+                    await asyncio.to_thread(self._drafts.discard_drafts)
+
+    async def _make(self, call: CopyShard, number: int) -> None:
+        info, head = await self._peers.fetch_head(call.holders, call.mark)
+        info = replace(info, index=call.index)
+        if 2 * info.length > self._disk.spare() - self._disk.cached.bytes:
+            raise StorageFull("the node's disk is too full for a second copy")
+        group = StripeGroup(self._peers, call.holders, info, verify=True, upkeep=True)
+        body_at = len(file.header_of(info, head))
+        for blocks in file.in_batches(np.arange(file.count_blocks(info))):
+            await self._rate.wait_for(size := min(info.length, len(blocks) * file.BLOCK))
+            await self._peers.readers.pace_repair(size)
+            if not (got := await group.get(info.index, file.block_ranges(info, blocks))).is_whole:
+                raise Unavailable(f"a shard of stripe {call.stripe} cannot be read whole")
+            await asyncio.to_thread(self._put, info, body_at, int(blocks[0]), got.data)
+            self._disk.counters["cached_copied_bytes"] += len(got.data)
+        zones = await asyncio.to_thread(zones_of, head, info.length, info.data_shards)
+        apron = await fetch_apron(group, info, [*zones.aprons, 0][info.index])
+        await asyncio.to_thread(self._finish, number, info, head, apron)
+
+    def _put(self, info: ShardInfo, body_at: int, first: int, data: Buffer) -> None:
+        self._drafts.put(info, body_at, first, data, file.checksums(info, first, data))
+
+    def _finish(self, number: int, info: ShardInfo, head: bytes, apron: bytes) -> None:
+        draft = self._drafts.sync_draft(info, head)
+        with writing():
+            draft.write_apron(apron)
+            self._disk.cached.take_shard(number, self._drafts.draft_path(info))
+        self._disk.measure_spare()
+
+    def check(self, call: CheckCopies) -> None:
+        """A sound copy too leaves values, if they need another shard or a whole field."""
+        slices, cached = table_of(call.read.slices), self._disk.cached
+        ranges, how = (
+            as_ranges(call.read.ranges),
+            Cutting(skipped_shards=call.read.skipped_shards()),
+        )
+        for number in np.unique(slices[:, VOLUME]).tolist():
+            if shard := cached.open_shard(number):
+                own = slices[slices[:, VOLUME] == number]
+                wanted = next(sealed.values({number: shard.sealed}, own, ranges, how), None)
+                if wanted is not None and wanted[:, FAILURES].any():
+                    cached.drop_damaged_shard(number)
