@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 import cubelake
-from cubelake.errors import Incomplete, StorageFull
+from cubelake.errors import Incomplete
 from cubelake.gateway.upkeep.popularity import POPULAR_FROM
 from cubelake.node.shards.second_copies import DRAFTS, SecondCopies
 from tests.lake import Simulation, decode
@@ -260,18 +260,18 @@ def the_less_popular_gives_way_and_nothing_is_made_twice(cluster):
 
 
 @scene()
-def they_take_no_room_from_ingest(cluster):
-    site = Site(cluster, capacity=(capacity := 3_000_000), cached_share=0.5)
+def they_count_as_free_and_leave_a_disk_that_fills(cluster):
+    site = Site(cluster)
     site.make_popular()
     assert site.coverage() == covered()
-    with pytest.raises(StorageFull):
-        for first in range(32, 6400, 32):
-            site.save(range(first, first + 32))
-            for node in site.lake.status()["nodes"]:
-                assert node["used_bytes"] + node["counters"].get("cached_bytes", 0) < capacity
-    coverage = site.coverage()
-    assert coverage["copied"] < coverage["popular"] / 2
-    site.read_all(days=range(first))
+    keeper = next(n for n in cluster.names(role="node") if files(cluster, n, kind="second"))
+    (node,) = (node for node in site.lake.status()["nodes"] if node["name"] == keeper)
+    stored = sum(p.stat().st_blocks * 512 for p in cluster.data(keeper).rglob("*.shard"))
+    assert node["used_bytes"] == stored and node["counters"]["cached_bytes"]
+    cluster.processes.disk(cluster.data(keeper)).room = 0
+    time.sleep(10)
+    assert not files(cluster, keeper, kind="second") and site.coverage() == covered()
+    site.read_all()
 
 
 @scene()

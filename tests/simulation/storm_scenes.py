@@ -25,12 +25,14 @@ RUNS = [Simulation(f"{number:04}", nside=16) for number in range(1, 7)]
 DAYS, NODES, ANALYSTS = range(32), 13, 300
 # Seconds of a node, to send each. A rebuilt read then costs 13 plain ones, and real ones 10 to 15.
 A_REPLY, A_CALL, A_BYTE = 10e-3, 3e-3, 1e-7
-CAPACITY = 170  # points a second, at which the busiest node has no time left
+CAPACITY = 215  # points a second, at which the busiest node has no time left
 
 
 class Storm:
-    def __init__(self, cluster):
+    def __init__(self, cluster, *, copies=False):
+        """With `copies`, the runs have been popular for a while."""
         settings = {"seal_after": 600, "heartbeat": 1.0, "silence": 5.0}
+        settings |= {} if copies else {"cached_share": 0}
         cluster.configure(sites=["orca"], gateways=2, nodes=NODES, settings=settings)
         cluster.start(*cluster.names())
         admin = cluster.connect()
@@ -41,7 +43,11 @@ class Storm:
         tokens = (admin.issue_token(f"analyst-{n}", "read")["token"] for n in range(ANALYSTS))
         self._analysts = list(map(admin.with_token, tokens))
         self._fields = [np.array([decode(run.field(day)) for day in DAYS]) for run in RUNS]
-        self._rng = random.Random(1)
+        self._cluster, self._rng = cluster, random.Random(1)
+        if copies:
+            waits_of(self.offer(10, 2))
+            time.sleep(8)
+            assert admin.status()["second_copies"]["copied"] == 9 * len(RUNS)
         self.slowness, self.worked = dict.fromkeys(cluster.names(role="node"), 1), Counter()
         send = Connection.send
 
@@ -54,6 +60,13 @@ class Storm:
             send(connection, kind, call_id, head, body, *more, **named)
 
         Connection.send = charged
+
+    def strike_the_busiest(self, how):
+        ((busiest, _),) = self.worked.most_common(1)
+        if how == "slow":
+            self.slowness[busiest] = 10
+        else:
+            (self._cluster.kill if how == "dead" else self._cluster.pause)(busiest)
 
     def offer(self, rate, seconds):
         """`rate` may be a function of time. Gives when each point was sent, and its wait if any."""
@@ -93,12 +106,16 @@ def a_healthy_site_at_70_percent_refuses_nothing(cluster):
 def a_site_at_40_percent_refuses_nothing_while_its_busiest_machine_is(cluster, how):
     storm = Storm(cluster)
     waits_of(storm.offer(0.4 * CAPACITY, 2))
-    ((busiest, _),) = storm.worked.most_common(1)
-    if how == "slow":
-        storm.slowness[busiest] = 10
-    else:
-        (cluster.kill if how == "dead" else cluster.pause)(busiest)
+    storm.strike_the_busiest(how)
     assert max(waits_of(storm.offer(0.4 * CAPACITY, 8))) < 2
+
+
+@scene("dead", "paused", "slow")
+def with_second_copies_a_site_at_70_percent_at_most_doubles_its_p99_while_one_is(cluster, how):
+    storm = Storm(cluster, copies=True)
+    healthy = np.percentile(waits_of(storm.offer(0.7 * CAPACITY, 3)), 99)
+    storm.strike_the_busiest(how)
+    assert np.percentile(waits_of(storm.offer(0.7 * CAPACITY, 6)), 99) <= 2 * healthy
 
 
 @scene()

@@ -128,10 +128,11 @@ class Waits:
 
     def expected(self, disk: NodeLink) -> float:
         """About the seconds that a further read would wait there, to compare it with another."""
-        reads, recent = self._machines[disk.section.name].reads, self._recent
-        wait = max(recent[disk].seconds(), recent[disk.section.name].seconds())
-        oldest = next((read.due for read in reads if not read.is_bulk), math.inf)
-        return max(wait, runtime().monotonic() - oldest) + len(reads) * (A_READ + wait / 2)
+        machine, now = self._machines[name := disk.section.name], runtime().monotonic()
+        wait = max(self._recent[disk].seconds(), self._recent[name].seconds())
+        since = next((read.due for read in machine.reads if not read.is_bulk), now)
+        since = since if machine.asked is None else min(since, machine.asked)
+        return max(wait, now - since) + len(machine.reads) * (A_READ + wait / 2)
 
     def verdict(self, *, bulk: bool = False) -> Verdict:
         now, known = runtime().monotonic(), self._verdicts.get(bulk)
@@ -143,7 +144,7 @@ class Waits:
         """Seconds between looks at a late read. A busy site needs fewer."""
         return min(self.verdict().limit / QUEUES, REST / 2)
 
-    def inquire(self, disk: NodeLink, *, is_helper: bool = False) -> None:
+    def inquire(self, disk: NodeLink, *, at_once: bool = False) -> None:
         """A read is late there. That counts against the disk only once its node has been asked
         whether it is waiting for another, and against the node until it has answered.
         """
@@ -154,7 +155,7 @@ class Waits:
         since = now - self.verdict().limit / 2  # Asking is work too. A busy site is spared it.
         if machine.asked is not None or machine.heard > since:
             return
-        if is_helper or any(read.is_bulk or read.due < since for read in machine.reads):
+        if at_once or any(read.is_bulk or read.due < since for read in machine.reads):
             machine.asked = now
             answer = disk.reads.begin(ListWaits())
             answer.add_done_callback(functools.partial(self._hear, disk.section.name, now))
@@ -204,7 +205,7 @@ class Waits:
         for one in machine.awaited:
             one.late -= machine.heard - asked  # A slow node is slow to notice replies, too.
             if one.late > self.verdict().limit / 2 and (helper := named.get(one.helper)):
-                self.inquire(helper, is_helper=True)
+                self.inquire(helper, at_once=True)
 
     def _judge(self, now: float, bulk: bool) -> Verdict:
         """A machine is as slow as its second slowest disk, so one ill disk condemns no others."""

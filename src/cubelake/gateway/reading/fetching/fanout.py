@@ -202,6 +202,7 @@ class Fanout:
         await until_all_end([sent.reply], sent.began + sent.first_look - runtime().monotonic())
         while not sent.reply.done():
             if self._is_quicker_elsewhere(sent):
+                waits.inquire(next(iter(sent.parts)), at_once=True)  # No read need find that out.
                 waits.rest(sent.parts, bulk=sent.pending.is_bulk)
                 waits.account(0, len(sent.volumes))
                 return list(sent.parts)
