@@ -11,7 +11,7 @@ import pytest
 import cubelake
 from cubelake.errors import Incomplete
 from cubelake.gateway.upkeep.popularity import POPULAR_FROM
-from cubelake.node.shards.second_copies import DRAFTS, SecondCopies
+from cubelake.node.second_copies import DRAFTS, SecondCopies
 from tests.lake import Simulation, decode
 from tests.simulation.cache_scenes import files, total
 from tests.simulation.scenes import scene_in

@@ -570,12 +570,6 @@ class CopyShard(Call[None]):
     holders: Holders
 
 
-class CheckCopies(Call[None]):
-    """Second copies have not given these values. Open each one, and drop it if it is damaged."""
-
-    read: Read
-
-
 class ReadCached(Call[list[int]]):
     """Replies with each message's length in the body, or 0 unless it has just that digest."""
 

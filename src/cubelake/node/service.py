@@ -28,6 +28,7 @@ from cubelake.node.journal import CHECKPOINT, ENTRY, Journal
 from cubelake.node.reads.counting import CpuCounter
 from cubelake.node.reads.machine import MachineReads
 from cubelake.node.reads.serving import DiskReads, Pools
+from cubelake.node.second_copies import SecondCopies
 from cubelake.node.shards.aprons import Aprons
 from cubelake.node.shards.awaiting import Awaiting
 from cubelake.node.shards.building import Builder
@@ -36,7 +37,6 @@ from cubelake.node.shards.layers import LayerDecoder
 from cubelake.node.shards.memory import SealingMemory
 from cubelake.node.shards.reading import drive, fetch_sealed
 from cubelake.node.shards.repairing import ShardRepairer
-from cubelake.node.shards.second_copies import SecondCopies
 from cubelake.node.shards.shared import SharedWork
 from cubelake.node.shards.store import ShardStore
 from cubelake.node.shards.sweeps import TRIM_EVERY, SweptShards
@@ -160,7 +160,7 @@ class DiskService:
         put_own = threaded(self._put_shard, None)
         self._builder = Builder(self.disk, self._peers, put_own, commons.sealing_memory, settings)
         self._shard_repairer = ShardRepairer(self.disk, self._aprons, self._peers, settings)
-        self._second_copies = SecondCopies(self.disk, self._peers, settings)
+        self._second_copies = SecondCopies(self.reads, self.context, self._peers, settings)
         self.upkeep = DiskUpkeep(
             self.disk,
             self.remover,
@@ -198,7 +198,6 @@ class DiskService:
             calls.ReadCached: threaded(lambda call, _: disk.cached.read(call), self._bulk_readers),
             calls.TrimCached: self._trim_cached,
             calls.CopyShard: lambda call, _: self._second_copies.make(call),
-            calls.CheckCopies: lambda call, _: asyncio.to_thread(self._second_copies.check, call),
             calls.BuildStripe: lambda call, _: self._builder.build(call),
             calls.PutShard: threaded(self._put_shard, None),
             calls.FinishShard: lambda call, head: self._shard_repairer.finish(call.info, head),
@@ -228,7 +227,7 @@ class DiskService:
         handlers = {kind: self.context.around(handler) for kind, handler in handlers.items()}
         return handlers | {
             calls.ListWaits: self._peers.awaiting.tell,
-            calls.Read: self.reads.handle,
+            calls.Read: self._second_copies.read,
             **self._commons.reads.handlers(),
         }
 

@@ -19,11 +19,11 @@ from cubelake.membership.nodes import Nodes
 from cubelake.membership.waits import STUCK
 from cubelake.model.arrays import Ints
 from cubelake.model.slices import POSITION, ROW, SLOT_POSITIONS, VOLUME, table_of
-from cubelake.node.calls import SECOND_COPIES, CheckCopies, Read, Tiles
+from cubelake.node.calls import SECOND_COPIES, Read, Tiles
 from cubelake.query.completeness.gaps import LOST, UNREACHABLE
 from cubelake.runtime import runtime
 from cubelake.scheduling.hedging import Attempt, Hedging, first_of
-from cubelake.scheduling.tasks import all_of, note_seen, until_all_end
+from cubelake.scheduling.tasks import all_of, until_all_end
 from cubelake.transport import Reply
 
 NEVER = 86400.0  # seconds
@@ -266,7 +266,7 @@ class Fanout:
             return fetched
         slices = table_of(tiles.lacking)
         if (are_copies := slices[:, VOLUME] >= SECOND_COPIES).any():
-            fetched += await self._without_copies(nodes, slices[are_copies], sent.before)
+            fetched += await self._without_copies(slices[are_copies], sent.before)
         if len(slices := slices[~are_copies]):
             tried, lacking = sent.before
             if self._waits_for_a_node(slices, tiles.short):
@@ -275,12 +275,9 @@ class Fanout:
             fetched += await self.read(slices, asked)
         return fetched
 
-    async def _without_copies(self, nodes: list[NodeLink], slices: Ints, asked: Asked) -> Fetched:
+    async def _without_copies(self, slices: Ints, asked: Asked) -> Fetched:
         """Second copies have failed. That says nothing of the disks' other bytes, or of a loss."""
         if copies := self._copies:
             copies.doubt(slices[:, VOLUME].tolist())
         self._copies = None
-        for node in nodes:
-            call = CheckCopies(msgspec.structs.replace(self._call, slices=slices.tobytes()))
-            node.control.begin(call).add_done_callback(note_seen)
         return await self.read(in_originals(slices), asked)

@@ -1,4 +1,4 @@
-"""Makes and checks a disk's second copies of other disks' shards. See journal/second-copies.md.
+"""Makes, reads and checks a disk's second copies of shards. See journal/second-copies.md.
 
 Each is a whole shard's file, so a read cuts it and checks its chunks like any other.
 """
@@ -8,30 +8,36 @@ import asyncio
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake import sealed
 from cubelake.config import Settings
 from cubelake.errors import StorageFull, Unavailable
+from cubelake.kernel import sheets
 from cubelake.kernel.sheets import Cutting
 from cubelake.model.arrays import Buffer
 from cubelake.model.ranges import as_ranges
-from cubelake.model.slices import VOLUME, table_of
-from cubelake.node.calls import SECOND_COPIES, CheckCopies, CopyShard, ShardInfo, second_copy
+from cubelake.model.slices import VOLUME, WIDTH, table_of
+from cubelake.node.calls import SECOND_COPIES, CopyShard, Read, ShardInfo, Tiles, second_copy
+from cubelake.node.reads.serving import DiskReads
 from cubelake.node.shards import file
 from cubelake.node.shards.aprons import fetch_apron
 from cubelake.node.shards.gathering import Peers, StripeGroup
 from cubelake.node.shards.store import ShardStore
-from cubelake.node.storage.disk import Disk, writing
+from cubelake.node.storage.disk import writing
+from cubelake.node.storage.sharing import DiskContext
 from cubelake.runtime import runtime
 from cubelake.scheduling.rate import Rate
-from cubelake.sealed.read.fetching import FAILURES
+from cubelake.sealed.read.fetching import FAILURES, NO_PATCHES
 from cubelake.sealed.zones import zones_of
+from cubelake.transport import Reply
 
 DRAFTS = "cached-drafts"
 
 
 class SecondCopies:
-    def __init__(self, disk: Disk, peers: Peers, settings: Settings) -> None:
-        self._disk, self._peers, self._drafts = disk, peers, ShardStore(disk, drafts=DRAFTS)
+    def __init__(
+        self, reads: DiskReads, context: DiskContext, peers: Peers, settings: Settings
+    ) -> None:
+        self._reads, self._context, self._disk, self._peers = reads, context, reads.disk, peers
+        self._drafts = ShardStore(reads.disk, drafts=DRAFTS)
         self._rate, self._one_at_a_time = Rate(settings.repair_rate), asyncio.Lock()
 
     async def open_all(self) -> None:
@@ -81,16 +87,28 @@ class SecondCopies:
             self._disk.cached.take_shard(number, self._drafts.draft_path(info))
         self._disk.measure_spare()
 
-    def check(self, call: CheckCopies) -> None:
+    async def read(self, call: Read, body: memoryview) -> Reply[Tiles]:
+        """Any Read. A second copy gives what it holds whole and sound, and asks no other disk."""
+        if not (numbers := _copies_among(call.slices)):
+            return await self._reads.handle(call, body)
+        self._context.enter(call)
+        for number in numbers - self._disk.opened_shards.keys():
+            await asyncio.to_thread(self._disk.cached.open_shard, number)
+        ticket = call.resumes or self._reads.keep(self._reads.cut_alone(call, call.slices, 0.0))
+        reply: Reply[Tiles] = await self._reads.handle(replace(call, resumes=ticket), body)
+        for number in sorted(_copies_among(reply.value.lacking)):
+            await asyncio.to_thread(self._check, number, call)
+        return reply
+
+    def _check(self, number: int, call: Read) -> None:
         """A sound copy too leaves values, if they need another shard or a whole field."""
-        slices, cached = table_of(call.read.slices), self._disk.cached
-        ranges, how = (
-            as_ranges(call.read.ranges),
-            Cutting(skipped_shards=call.read.skipped_shards()),
-        )
-        for number in np.unique(slices[:, VOLUME]).tolist():
-            if shard := cached.open_shard(number):
-                own = slices[slices[:, VOLUME] == number]
-                wanted = next(sealed.values({number: shard.sealed}, own, ranges, how), None)
-                if wanted is not None and wanted[:, FAILURES].any():
-                    cached.drop_damaged_shard(number)
+        if shard := self._disk.cached.open_shard(number):
+            slices, how = table_of(call.slices), Cutting(skipped_shards=call.skipped_shards())
+            own, ranges = slices[slices[:, VOLUME] == number], as_ranges(call.ranges)
+            wanted = sheets.cut_tile({number: shard.sealed}, own, NO_PATCHES, ranges, how).wanted
+            if wanted[:, FAILURES].any():
+                self._disk.cached.drop_damaged_shard(number)
+
+
+def _copies_among(slices: bytes) -> set[int]:
+    return {n for n in memoryview(slices).cast("q")[VOLUME::WIDTH] if n >= SECOND_COPIES}
