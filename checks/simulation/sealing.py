@@ -21,7 +21,7 @@ def vary_sealing(cubes_from: float) -> Counter[str]:
     run: Callable[..., Any] = jobs.run
 
     async def run_and_count(catalog: Replica, *rest: Any) -> Any:
-        way = _way(catalog, rest[-1])
+        way = _way(catalog, next(one for one in rest if isinstance(one, jobs.SealJob)))
         replaced = await run(catalog, *rest)
         made.update([way] if replaced is not None else [])
         return replaced
