@@ -1,12 +1,13 @@
 """`grid` and `interpolation`: natively, against CDO and SciPy, and through earthkit."""
 
+import math
+
 import numpy as np
 import pandas as pd
 import pytest
 from scipy.interpolate import RegularGridInterpolator
 
 from cubelake import BadRequest, TooLarge, grib
-from cubelake.client.results.reduced import ReducedAssembly
 from cubelake.frontends.polytope import regridding
 from cubelake.protocol.api import Query
 from tests import gribs
@@ -88,22 +89,12 @@ def test_statistics_through_time_come_before_interpolation(lake):
 
 
 @pytest.mark.parametrize("where", [{"feature": AT_POINTS}, {"grid": "30/30"}])
-def test_a_reader_of_frames_that_asks_for_no_maps_interpolates_its_own_statistics(
-    lake, monkeypatch, where
-):
+def test_the_nodes_interpolate_to_the_same_bits_as_a_client(lake, where):
     asked = request("healpix", interpolation="linear", reduce="overall-mean") | where
-    kinds, begin = [], ReducedAssembly.__init__
-
-    def noting(assembly, basis, *rest):
-        kinds.append(basis.reduction.is_mapped)
-        begin(assembly, basis, *rest)
-
-    monkeypatch.setattr(ReducedAssembly, "__init__", noting)
-    [by_sites] = lake.extract(asked).series()
-    monkeypatch.setattr("cubelake.client.net.exchange.MAPS_HEADER", "Unknown")
-    [by_client] = lake.extract(asked).series()
-    assert kinds == [True, False]
-    assert by_client.values.tobytes() == by_sites.values.tobytes()
+    by_nodes, [by_client] = lake.extract(asked), lake.extract(asked | {"reduce": None}).series()
+    assert by_nodes.basis.reduction.is_mapped
+    means = [math.fsum(own) / len(own) for own in by_client.values.T]
+    assert by_nodes.series()[0].values[0].tolist() == means
 
 
 @pytest.mark.parametrize(

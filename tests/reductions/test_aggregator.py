@@ -84,6 +84,9 @@ def by_group(name, values, starts):
         ("max", "mean", "min", "sum", "std", "count", "fraction"),
         ("spell", "spells", "spell_steps", "sum"),
         ("p90", "std"),
+        ("p05", "p90"),
+        ("p10",),
+        ("p50", "p99"),
     ],
 )
 @pytest.mark.parametrize("width", [1, 40])

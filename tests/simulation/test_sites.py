@@ -16,6 +16,7 @@ from tests.simulation.scenes import failures_of
         "twin_scenes",
         "correction_scenes",
         "lasting_scenes",
+        "statistic_scenes",
     ],
 )
 def test_each_scene(module):

@@ -1,6 +1,7 @@
 """Applies the weights of interpolation, in the way that suits the quantity."""
 
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 
@@ -10,9 +11,10 @@ from cubelake.model.meaning import Quantity
 from cubelake.protocol.answer import Blend
 
 _NO_DIRECTION = 1e-9  # the length of a sum of unit vectors that cancel
+BLENDED_AT_ONCE = 1 << 15  # values, which stay in the cache
 
 
-@dataclass(frozen=True, slots=True, eq=False)
+@dataclass(frozen=True, eq=False)
 class Blender:
     """A place is missing where its nearest cell is. Other missing cells pass their weight on."""
 
@@ -38,6 +40,18 @@ class Blender:
 
     def __call__(self, values: Floats) -> Floats:
         """From [time, column] to [time, place]."""
+        out = np.empty((len(values), len(self.nearest)))
+        step = 1 + BLENDED_AT_ONCE // max(1, len(self.nearest))
+        for first in range(0, len(values), step):
+            out[first : first + step] = self._blend(values[first : first + step])
+        return out
+
+    @cached_property
+    def _by_corner(self) -> list[tuple[Ints, Floats]]:
+        columns = self.corners.T.astype(np.int64, "C")
+        return list(zip(columns, self.weights.T.copy(), strict=True))
+
+    def _blend(self, values: Floats) -> Floats:
         nearest = values.take(self.nearest, axis=1)
         nearest[:, self.nearest < 0] = np.nan
         if self.method == "nearest":
@@ -55,10 +69,16 @@ class Blender:
 
     def _linear(self, values: Floats, nearest: Floats) -> Floats:
         """By differences from the nearest cell, so that equal cells give their very value."""
-        total, weight = np.zeros((2, *nearest.shape))
-        for columns, weights in zip(self.corners.T, self.weights.T, strict=True):
-            part = values.take(columns, axis=1) - nearest
-            present = ~np.isnan(part)
-            np.add(total, part * weights, total, where=present)
-            np.add(weight, weights, weight, where=present)
-        return nearest + np.divide(total, weight, total, where=weight > 0)
+        total, is_whole = np.zeros(nearest.shape), np.isfinite(values).all()
+        weight = np.zeros(nearest.shape[1:] if is_whole else nearest.shape)
+        for columns, weights in self._by_corner:
+            part = values.take(columns, axis=1)
+            part -= nearest
+            if not is_whole:
+                absent = np.isnan(part)
+                part, weights = np.where(absent, 0, part), np.where(absent, 0, weights)
+            part *= weights
+            total += part
+            weight += weights
+        total /= np.where(weight > 0, weight, 1)
+        return nearest + total

@@ -1,5 +1,7 @@
 """The cells that a read takes from a grid: ascending, disjoint rows of [start, stop)."""
 
+import math
+
 import numpy as np
 
 from cubelake.model.arrays import Buffer, Ints, aranges
@@ -23,6 +25,11 @@ def count_cells(ranges: Ints) -> int:
 
 def cells_in(ranges: Ints) -> Ints:
     return aranges(ranges[:, START], sizes_of(ranges))
+
+
+def band_near(wanted: float, cells: int) -> int:
+    """How many of these cells to read together. Cubes may span rows, so it is never very few."""
+    return min(cells, math.ceil(max(wanted, 12 * math.sqrt(cells)) / 256) * 256)
 
 
 def ranges_between(ranges: Ints, start: int, stop: int) -> Ints:

@@ -86,6 +86,7 @@ class Reach(msgspec.Struct, array_like=True):
     shares: bytes = b""  # float64 share of each region that is on the grid, unless all are 1
     grid: GridSpec | None = None  # from which the client can list a region's cells
     grid_file: tuple[int, str] | None = None  # the step and the digest of the version that was used
+    is_sealed: bool = False  # most of the fields
 
 
 class SiteResult(msgspec.Struct, tag="share"):
@@ -119,12 +120,13 @@ class PackedResult(SiteResult, tag="share"):
         return SiteResult(site, decode(bytes(series)), *rest)
 
 
-class Values(msgspec.Struct, tag="values"):
+class Values(msgspec.Struct, tag="values", omit_defaults=True):
     """The body is a tile, whose rows belong at `spans` of one grid's matrix."""
 
     site: str
     grid: str
     spans: bytes  # int64 (first row, count) pairs
+    columns: tuple[int, int] | None = None  # [start, stop), if it has only a band of them
 
 
 class Partials(msgspec.Struct, tag="partials"):
@@ -134,6 +136,7 @@ class Partials(msgspec.Struct, tag="partials"):
     heads: list[PartialHead]
     fields: int  # that went into them
     ground: JobGround | None = None  # if some states are yet to be reduced over an area
+    means: bytes = b""  # if some are yet to become anomalies
 
 
 class Messages(msgspec.Struct, tag="messages"):
@@ -164,6 +167,7 @@ class Basis(msgspec.Struct, tag="basis", omit_defaults=True):
     last_known: list[LastKnownVariable] = msgspec.field(default_factory=list, name="sightings")
     lacking: bool = False  # some key that was asked for is not delivered
     twins: dict[str, str] = {}  # grids that differ from others only by rounding, and those others
+    bands: int = 0  # of cells, in which the sites take an anomaly. With none, the client does.
 
 
 class End(msgspec.Struct, tag="end"):

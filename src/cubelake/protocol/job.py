@@ -5,6 +5,7 @@
 
 import msgspec
 
+from cubelake.model.meaning import Quantity
 from cubelake.model.reduction import Stage
 
 
@@ -22,6 +23,13 @@ class JobGround(msgspec.Struct, array_like=True):
     segments: bytes  # of model.regions.SEGMENT
 
 
+class JobBlend(msgspec.Struct, array_like=True):
+    nearest: bytes  # int64
+    corners: bytes
+    weights: bytes  # float64
+    quantity: Quantity
+
+
 class Job(msgspec.Struct):
     steps: list[JobStep]
     direction: bool
@@ -31,6 +39,8 @@ class Job(msgspec.Struct):
     # Read block sums for the inside of the regions. Fields without any are left out, and a second
     # tile lists their rows, since they are far more work than the gateway has allowed for.
     by_blocks: bool = False
+    means: bytes = b""  # from `wire.pack_means`
+    blend: JobBlend | None = None
 
 
 class PartialHead(msgspec.Struct, array_like=True):

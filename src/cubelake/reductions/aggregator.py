@@ -31,6 +31,7 @@ DATE = "date"  # its day, where thresholds are a base period's
 RESULT = "result"  # the row that it counts in, where a group is a whole series; -1 for none
 CENTRED = "centred"  # years from the middle of its group, for a trend
 FOLLOWS = "follows"  # 0 after a gap in time, which ends a spell
+MEAN = "mean"  # the number of the baseline's mean that an anomaly takes from it
 SIGNS = "signs"  # its factor in a difference
 ENDS = "ends"  # when the stretch ends that a difference covers, to name it in a refusal
 GRAIN = "grain"  # a power of ten, to which a difference is rounded if its packing allows; or NaN
@@ -80,7 +81,8 @@ class Aggregator:
         self.stage, self.direction = stages[-1], direction
         asked = self.stage.statistics
         # Percentiles need all their inputs at once, so these wait as they are.
-        self.keeps_inputs = not _INGREDIENTS.keys() >= set(asked) or bool(self.stage.percentiles)
+        needs_all = not {*_INGREDIENTS, "anomaly"} >= set(asked)
+        self.keeps_inputs = needs_all or bool(self.stage.percentiles)
         self.needs_order = not SPELLS.isdisjoint(asked)  # only adjacent states can merge
         recipes = _INGREDIENTS | _UNEVEN_INGREDIENTS if self.stage.uneven else _INGREDIENTS
         self.ingredients = {each for name in asked for each in recipes.get(name, ())}
@@ -96,6 +98,20 @@ class Aggregator:
     def usual_terms(self) -> int:
         """About how many numbers a state has for each column."""
         return sum(_TERMS.get(name, 2) for name in self.ingredients)
+
+    def tails(self, inputs: Ints) -> tuple[Ints, Ints]:
+        """How many of the least and of the greatest values decide a group of so many inputs."""
+        quantiles = [quantile_of(name) for name in self.stage.statistics]
+        least, greatest = np.zeros((2, len(inputs)), np.int64)
+        for quantile in quantiles:
+            if quantile is None or self.stage.uneven:
+                return inputs, inputs
+            below = ((inputs - 1) * quantile).astype(np.int64)
+            if quantile < 0.5:
+                least = np.maximum(least, below + 2)
+            else:
+                greatest = np.maximum(greatest, inputs - below)
+        return least, greatest
 
     def fold(self, rows: States, starts: Ints, factors: Factors, more: Limits = ()) -> States:
         """A state for the rows from each of `starts` up to the next. NaN spreads."""
@@ -129,19 +145,21 @@ class Aggregator:
         found = [self._statistic(name, states, counts) for name in self.stage.statistics]
         return self._rows(found, states.get(COVER))
 
-    def compute(self, rows: States, starts: Ints, factors: Factors) -> States:
-        """Rows of results, from all the inputs of each group."""
+    def compute(
+        self, rows: States, starts: Ints, factors: Factors, inputs: Ints | None = None
+    ) -> States:
+        """Rows of results, from all the inputs of each group, or from its `tails` of `inputs`."""
         values = rows[VALUES][0]
         limits = [
             (how, self._daily(values, starts, factors, q)) for how, q in self.stage.percentiles
         ]
         if RESULT in factors:
-            starts = changes(factors[RESULT].astype(np.int64))
+            starts, inputs = changes(factors[RESULT].astype(np.int64)), None
         states, counts = self.fold(rows, starts, factors, limits), lengths_from(starts, len(values))
         found = [
             self._statistic(name, states, counts)
             if name in _INGREDIENTS
-            else self._of_all_inputs(name, values, starts, counts, factors)
+            else self._of_all_inputs(name, values, starts, counts, factors, inputs)
             for name in self.stage.statistics
         ]
         if self.stage.rising:
@@ -203,13 +221,19 @@ class Aggregator:
         return rows if cover is None else rows | {COVER: cover}
 
     def _of_all_inputs(
-        self, name: str, values: Floats, starts: Ints, counts: Ints, factors: Factors
+        self,
+        name: str,
+        values: Floats,
+        starts: Ints,
+        counts: Ints,
+        factors: Factors,
+        inputs: Ints | None,
     ) -> Floats:
         if (quantile := quantile_of(name)) is None:
             return _of_pairs(name, values, starts, counts, factors)
         out = np.empty((len(starts), *values.shape[1:]))
         for which, block in equal_groups(values, starts, counts):
-            out[which] = np.quantile(block, quantile, axis=1)
+            out[which] = _quantile(block, quantile, (counts if inputs is None else inputs)[which])
             if self.stage.uneven:
                 weights = factors[WEIGHTS][starts[which, None] + np.arange(block.shape[1])]
                 applies = (weights != 1).any(axis=1)[:, None, None] & self._are_means
@@ -319,6 +343,24 @@ def _deviation(weight: Floats, sums: Floats, squares: Floats) -> Floats:
     return np.sqrt(rounded(list(fewest_terms(np.stack(terms))))) / weight
 
 
+def _quantile(block: Floats, quantile: float, inputs: Ints) -> Floats:
+    """NumPy's, of [group, input, ...]. Of so many inputs, the middle ones may be left out."""
+    place, held = (inputs - 1) * quantile, block.shape[1]
+    below = place.astype(np.int64)
+    share, ordered = (place - below)[:, None, None], in_order(block)
+    below, groups = below - (inputs - held) * (quantile >= 0.5), np.arange(len(block))
+    low, high = (ordered[groups, ..., at] for at in (below, np.minimum(below + 1, held - 1)))
+    found = np.where(share >= 0.5, high - (high - low) * (1 - share), low + (high - low) * share)
+    return np.where(np.isnan(ordered[..., -1]), np.nan, found)
+
+
+def in_order(block: Floats) -> Floats:
+    """From [group, input, ...] to [group, ..., rank]. NaN comes last."""
+    ordered = np.moveaxis(block, 1, -1).copy()
+    ordered.sort()
+    return ordered
+
+
 def _weighted_quantile(block: Floats, weights: Floats, quantile: float) -> Floats:
     """Of [group, input, ...], as xarray weighs it. With equal weights it is NumPy's quantile.
 
@@ -417,7 +459,7 @@ def _sums(terms: Floats, starts: Ints, *, squares: bool = False) -> Floats:
 
 def _of_pairs(name: str, values: Floats, starts: Ints, counts: Ints, factors: Factors) -> Floats:
     combine: Callable[[Floats, Floats], Floats] = _speed
-    if name != "wind_speed":  # a difference or an anomaly
+    if name != "wind_speed":
         values, combine = values * factors[SIGNS][:, None, None], np.add
     first, last = values[starts], values[starts + counts - 1]
     found = np.where((counts == 1)[:, None, None], first, combine(first, last))

@@ -7,25 +7,29 @@ from typing import NamedTuple
 
 import numpy as np
 
+from cubelake.geometry.blending import Blender
 from cubelake.kernel.sums import Entries
-from cubelake.model.arrays import Flags, Floats, Ints, changes, lengths_from
+from cubelake.model.arrays import Flags, Floats, Ints, changes, lengths_from, ramps
 from cubelake.model.reduction import Stage
 from cubelake.model.regions import Segments
 from cubelake.reductions.aggregator import (
     COVER,
+    MEAN,
     RESULT,
     SLACK,
     VALUES,
     Aggregator,
     Factors,
     States,
+    in_order,
     joined,
     total_weight,
 )
 from cubelake.reductions.area import entries_of, fold_cells
+from cubelake.reductions.exact import canonical
 
 RUN_STEPS = 256  # Sealed fields are read for about this many steps at a time.
-DEEP_RUN_STEPS = 1024  # Where no area joins the cells, a deep stripe's chunks are read whole.
+SHEET_STEPS = 1024  # A deep stripe's chunks have so many, and are best read whole.
 COPIED_VALUES = 1 << 20  # at once, where a value is copied for each group that holds it
 DONE = "done"  # of an input that waits: 1 if the window that it begins has been finished
 
@@ -36,7 +40,7 @@ Columns = tuple[int, int]  # [start, stop) of the cells that are read, or of the
 class GroupedStage:
     """A stage, and which of its inputs form groups. Inputs and groups are numbered from 0.
 
-    It may be a window on the whole. A stage over an area makes a group of each input's cells.
+    It may be a window on the whole. An area or an anomaly has no `starts`: each input is a group.
     A running window begins at each of `starts` but the last, and overlaps the next.
     With the factor RESULT, a group gives several rows, and no step can follow it.
     """
@@ -49,7 +53,7 @@ class GroupedStage:
 
     def groups_of(self, inputs: Ints) -> Ints:
         """Of ascending inputs. Of several windows, it is the last."""
-        if self.stage.over == "area" or not len(inputs):
+        if not (len(self.starts) and len(inputs)):
             return inputs
         first, stop = self.starts.searchsorted(inputs[[0, -1]], "right").tolist()
         if stop - first >= len(inputs):
@@ -95,6 +99,8 @@ class Program:
     earlier: tuple[Stage, ...]  # those that its inputs have been through
     direction: bool
     ground: Ground | None = None
+    means: "Partial | None" = None  # of an anomaly's baseline, for the inputs that are at hand
+    blender: Blender | None = None  # makes its columns from the cells that it is fed
 
 
 class Partial(NamedTuple):
@@ -112,6 +118,9 @@ class Partial(NamedTuple):
         states = {name: own[:, which] for name, own in self.states.items()}
         return Partial(self.level, self.columns, self.firsts[which], self.counts[which], states)
 
+    def moved(self, by: int) -> "Partial":
+        return self._replace(columns=(self.columns[0] + by, self.columns[1] + by))
+
     def narrowed(self, start: int, stop: int) -> "Partial":
         """An ingredient that is the same in all columns has only one."""
         part = slice(start - self.columns[0], stop - self.columns[0])
@@ -123,7 +132,8 @@ class Cascade:
     """Inputs may come in any order, and cut in any way by rows and by columns, but only once."""
 
     def __init__(self, program: Program) -> None:
-        self._steps, self.ground = program.steps, program.ground
+        self._steps, self._blender = program.steps, program.blender
+        self.ground, self.means = program.ground, program.means
         stages = (*program.earlier, *(step.stage for step in program.steps))
         self._aggregators = [
             Aggregator(stages[: len(program.earlier) + level + 1], program.direction)
@@ -141,10 +151,11 @@ class Cascade:
             for own in self._aggregators[:1]
         )
 
-    def feed(self, inputs: Ints, columns: Columns, rows: States, level: int = 0) -> None:
+    def feed(self, inputs: Ints, columns: Columns, rows: States) -> None:
         """`rows` may be overwritten once this returns."""
+        columns, rows = self._blended(columns, rows)
         with np.errstate(all="ignore"):
-            partial = self._folded(Partial(level, columns, inputs, np.ones_like(inputs), rows))
+            partial = self._folded(Partial(0, columns, inputs, np.ones_like(inputs), rows))
         given = rows[VALUES]
         kept = {
             name: own.copy() if np.may_share_memory(own, given) else own
@@ -156,6 +167,7 @@ class Cascade:
         """As `feed`, where a row may be several inputs. `takes` has each ascending one's row."""
         if self._steps[0].stage.window:
             owed = self._steps[0].windows_holding(inputs)
+            columns, rows = self._blended(columns, rows)
             return self.add(self._slid(Partial(0, columns, inputs, owed, rows), takes))
         most = max(1, COPIED_VALUES // (columns[1] - columns[0]))
         for part in (slice(first, first + most) for first in range(0, len(inputs), most)):
@@ -183,7 +195,35 @@ class Cascade:
         """The results, and all that waits for inputs from elsewhere."""
         self.settle()
         held, self._waiting = self._waiting, [[] for _ in self._waiting]
-        return [_in_order(alike) for waiting in held for alike in _by_columns(waiting)]
+        return [self._thinned(_in_order(alike)) for own in held for alike in _by_columns(own)]
+
+    def _blended(self, columns: Columns, rows: States) -> tuple[Columns, States]:
+        if not self._blender:
+            return columns, rows
+        values = self._blender(rows[VALUES][0, :, 0])
+        return (0, values.shape[1]), {VALUES: values[None, :, None]}
+
+    def _thinned(self, held: Partial) -> Partial:
+        """Without the inputs that cannot decide a percentile. Their counts go to one that stays."""
+        if held.level == len(self._steps) or held.states.keys() != {VALUES}:
+            return held
+        step, values = self._steps[held.level], held.states[VALUES][0]
+        groups = step.groups_of(held.firsts) - step.first_group
+        starts = changes(groups)
+        sizes = lengths_from(starts, len(groups))
+        least, greatest = self._aggregators[held.level].tails(np.diff(step.starts)[groups[starts]])
+        if (sizes <= (most := least + greatest)).all():
+            return held
+        kept = ramps(sizes) < most.repeat(sizes)
+        thin = held.take(kept)
+        for at in np.flatnonzero(sizes > most).tolist():
+            rows, first = slice(starts[at], starts[at] + sizes[at]), kept[: starts[at]].sum()
+            [ordered] = in_order(values[None, rows])
+            tails = ordered[..., np.r_[: least[at], sizes[at] - greatest[at] : sizes[at]]]
+            tails[np.isnan(ordered[..., -1])] = np.nan
+            thin.states[VALUES][0, first : first + most[at]] = np.moveaxis(tails, -1, 0)
+            thin.counts[first] += held.counts[rows][most[at] :].sum()
+        return thin
 
     def _folded(self, rows: Partial) -> Partial:
         if rows.level == len(self._steps):
@@ -192,6 +232,8 @@ class Cascade:
         if step.stage.window:
             rows = _in_order([rows])
             return self._slid(rows._replace(counts=step.windows_holding(rows.firsts)))
+        if step.stage.baseline:
+            return self._folded(self._less_means(rows))
         if aggregator.keeps_inputs:
             return rows
         if step.stage.over == "area":
@@ -201,6 +243,18 @@ class Cascade:
         states = aggregator.fold(rows.states, starts, step.factors_of(rows.firsts))
         counts = lengths_from(starts, len(rows.firsts))
         return Partial(rows.level, rows.columns, rows.firsts[starts], counts, states)
+
+    def _less_means(self, rows: Partial) -> Partial:
+        assert self.means
+        means, numbers = self.means.narrowed(*rows.columns), self._steps[rows.level].factors_of
+        which = means.firsts.searchsorted(numbers(rows.firsts)[MEAN].astype(np.int64))
+        states = {name: own.take(which, axis=1) for name, own in means.states.items()}
+        np.subtract(rows.states[VALUES], states[VALUES], out=states[VALUES])
+        if COVER in rows.states:
+            states[COVER] = np.minimum(rows.states[COVER], states.get(COVER, 1))
+        if rows.level + 1 == len(self._steps):
+            canonical(states[VALUES])
+        return rows._replace(level=rows.level + 1, states=states)
 
     def _slid(self, held: Partial, takes: Ints | None = None) -> Partial:
         """Passes on the results of the whole windows. Returns the inputs that others still need.
@@ -260,8 +314,8 @@ class Cascade:
         if step.stage.window:
             return self.add(self._slid(_in_order(waiting)))
         if aggregator.keeps_inputs:
-            firsts = np.sort(np.concatenate([each.firsts for each in waiting]))
-            if not self._are_whole(step, firsts, np.ones_like(firsts)).any():
+            bare = _in_order([each._replace(states={}) for each in waiting])
+            if not self._are_whole(step, bare.firsts, bare.counts).any():
                 self._waiting[level] += waiting  # Joining them each time would be quadratic.
                 return
         held = _in_order(waiting)
@@ -292,7 +346,8 @@ class Cascade:
         if aggregator.keeps_inputs:
             groups, starts = np.unique(groups, return_index=True)
             factors = step.factors_of(whole.firsts)
-            rows = aggregator.compute(whole.states, starts, factors)
+            inputs = np.add.reduceat(whole.counts, starts)
+            rows = aggregator.compute(whole.states, starts, factors, inputs)
             if RESULT in factors:
                 results = factors[RESULT].astype(np.int64)
                 groups = results[changes(results)]
@@ -311,6 +366,22 @@ class Cascade:
         return Partial(whole.level + 1, whole.columns, groups, np.ones_like(groups), rows)
 
 
+def side_by_side(parts: list[Partial], order: Ints | None = None) -> Partial:
+    """Of the same inputs, and of adjoining columns. `order` has the place that each goes to."""
+    start, stop = min(part.columns[0] for part in parts), max(part.columns[1] for part in parts)
+    states = {}
+    for name in dict.fromkeys(name for part in parts for name in part.states):
+        having = [part for part in parts if name in part.states]
+        shape = np.max([part.states[name].shape[:3] for part in having], axis=0)
+        states[name] = np.full((*shape, stop - start), float(name == COVER))
+        for part in having:
+            own, places = part.states[name], slice(part.columns[0] - start, part.columns[1] - start)
+            states[name][: len(own), ..., places if order is None else order[places]] = own
+    if DONE in states:
+        states[DONE] = parts[0].states[DONE]
+    return parts[0]._replace(columns=(start, stop), states=states)
+
+
 def _in_order(partials: list[Partial]) -> Partial:
     """As one, sorted by input."""
     one, *others = partials = sorted(partials, key=lambda each: each.firsts[0])
@@ -318,7 +389,7 @@ def _in_order(partials: list[Partial]) -> Partial:
         one = one._replace(
             firsts=np.concatenate([each.firsts for each in partials]),
             counts=np.concatenate([each.counts for each in partials]),
-            states=joined([each.states for each in partials]),
+            states=one.states and joined([each.states for each in partials]),
         )
     firsts = one.firsts
     return one.take(firsts.argsort(kind="stable")) if (firsts[1:] < firsts[:-1]).any() else one

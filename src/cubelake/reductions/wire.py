@@ -3,31 +3,56 @@
 from collections.abc import Iterable, Iterator
 from math import prod
 
+import msgspec
 import numpy as np
 
-from cubelake.model.arrays import Buffer, Ints
+from cubelake.geometry.blending import Blender
+from cubelake.model.arrays import Buffer, Ints, distinct
 from cubelake.model.moments import Moments
 from cubelake.model.regions import SEGMENT
-from cubelake.protocol.job import Job, JobGround, JobStep, PartialHead
-from cubelake.reductions.aggregator import COVER
+from cubelake.protocol.job import Job, JobBlend, JobGround, JobStep, PartialHead
+from cubelake.reductions.aggregator import COVER, MEAN
 from cubelake.reductions.area import within
 from cubelake.reductions.cascade import Cascade, Columns, Ground, GroupedStage, Partial, Program
+
+_decode_means = msgspec.msgpack.Decoder(tuple[list[PartialHead], bytes]).decode
 
 
 def job_for(program: Program, rows: Ints, inputs: Ints, columns: Columns) -> Job:
     """Only what is needed for these columns of these rows, which are these first inputs."""
-    steps, ends = [], np.array([inputs.min(), inputs.max()])
-    for step in program.steps:
-        (first, last), ends = ends.tolist(), step.groups_of(ends)
-        ends = ends - [
-            min(ends[0], max(step.stage.window - 1, 0)),
-            0,
-        ]  # Earlier windows hold it too.
+    steps = []
+    for step, (first, last), groups in _reached(program, inputs):
         factors = {name: own[first : last + 1].tobytes() for name, own in step.factors.items()}
-        starts = step.starts[ends[0] : ends[1] + 2].tobytes()
-        steps.append(JobStep(step.stage, starts, factors, int(ends[0]), first))
+        starts = step.starts[groups[0] : groups[1] + 2].tobytes()
+        steps.append(JobStep(step.stage, starts, factors, groups[0], first))
     ground = pack_ground(program.ground, columns) if program.ground else None
-    return Job(steps, program.direction, ground, _pack(rows, inputs), columns[0])
+    job = Job(steps, program.direction, ground, _pack(rows, inputs), columns[0])
+    if means := program.means:
+        is_of_places = program.blender or program.steps[0].stage.makes_boxes
+        job.means = means_for(program, inputs, means.columns if is_of_places else columns)
+    if own := program.blender:
+        job.blend = JobBlend(
+            own.nearest.tobytes(), own.corners.tobytes(), own.weights.tobytes(), own.quantity
+        )
+    return job
+
+
+def means_for(program: Program, inputs: Ints, columns: Columns) -> bytes:
+    """Those that an anomaly may take from what these first inputs go into."""
+    assert program.means
+    step, (first, last), _ = next(own for own in _reached(program, inputs) if own[0].stage.baseline)
+    numbers = distinct(step.factors[MEAN][first : last + 1].astype(np.int64))
+    return pack_means(program.means.narrowed(*columns).take(numbers))
+
+
+def _reached(program: Program, inputs: Ints) -> Iterator[tuple[GroupedStage, list[int], list[int]]]:
+    """Each step, with the first and last of its inputs and of its groups that these lead to."""
+    ends = [int(inputs.min()), int(inputs.max())]
+    for step in program.steps:
+        first, last = step.groups_of(np.array(ends)).tolist()
+        groups = [max(0, first - max(step.stage.window - 1, 0)), last]  # Earlier windows hold it.
+        yield step, ends, groups
+        ends = groups
 
 
 def cascade_for(job: Job) -> Cascade:
@@ -42,7 +67,21 @@ def cascade_for(job: Job) -> Cascade:
         for step in job.steps
     )
     ground = unpack_ground(job.ground) if job.ground else None
-    return Cascade(Program(steps, (), job.direction, ground))
+    blender = None
+    if own := job.blend:
+        nearest, corners = (np.frombuffer(each, "<i8") for each in (own.nearest, own.corners))
+        weights = np.frombuffer(own.weights).reshape(len(nearest), -1)
+        blender = Blender(nearest, corners.reshape(weights.shape), weights, own.quantity)
+    return Cascade(Program(steps, (), job.direction, ground, unpack_means(job.means), blender))
+
+
+def pack_means(means: Partial) -> bytes:
+    heads, body = encode([means])
+    return msgspec.msgpack.encode((heads, b"".join(body)))
+
+
+def unpack_means(packed: bytes) -> Partial | None:
+    return next(decode(*_decode_means(packed))) if packed else None
 
 
 def pack_ground(ground: Ground, columns: Columns) -> JobGround:

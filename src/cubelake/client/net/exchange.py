@@ -14,7 +14,6 @@ from cubelake.model.arrays import Buffer
 from cubelake.protocol.formats import FORMAT, FORMAT_HEADER
 from cubelake.protocol.tiles import (
     CALENDARS_HEADER,
-    MAPS_HEADER,
     NEWEST_TILES,
     STRAYS_HEADER,
     TILES_HEADER,
@@ -66,7 +65,7 @@ class Exchange:
         http = self._connection.http
         http.putrequest(method, endpoint.prefix + target)
         reads = {FORMAT_HEADER: str(FORMAT), TILES_HEADER: str(NEWEST_TILES)}
-        reads |= dict.fromkeys((STRAYS_HEADER, CALENDARS_HEADER, MAPS_HEADER), "1")
+        reads |= dict.fromkeys((STRAYS_HEADER, CALENDARS_HEADER), "1")
         for name, value in {**headers, **reads}.items():
             http.putheader(name, value)
         if body is None:

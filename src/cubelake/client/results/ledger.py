@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
+from itertools import pairwise
 
 import msgspec
 import numpy as np
@@ -50,8 +51,8 @@ class _Account:
     site_result: SiteResult
     matrices: dict[str, NDArray] = field(default_factory=dict)
     places: dict[str, _Places] = field(default_factory=dict)
-    spans: dict[str, list[bytes]] = field(default_factory=dict)
-    rows_received: int = 0
+    spans: dict[tuple[str, int, int], list[bytes]] = field(default_factory=dict)  # by grid and band
+    rows_received: float = 0
 
 
 class Ledger:
@@ -78,18 +79,20 @@ class Ledger:
         account = self._accounts.get(frame.site)
         if account is None or frame.grid not in account.matrices:
             raise CubelakeError(f"{frame.site} sent rows of {frame.grid} that it never announced")
-        account.spans.setdefault(frame.grid, []).append(frame.spans)
+        start, stop = getattr(frame, "columns", None) or (0, account.matrices[frame.grid].shape[1])
+        account.spans.setdefault((frame.grid, start, stop), []).append(frame.spans)
         places, spans = account.places.get(frame.grid), table_of(frame.spans, 2)
         return account.matrices[frame.grid], places.of_spans(spans) if places else spans
 
     def progress(self, frame: Values | Messages) -> tuple[int, int]:
         """Count a frame in, and return the fields received and announced so far."""
-        self._accounts[frame.site].rows_received += int(
-            np.frombuffer(frame.spans, "<i8")[1::2].sum()
-        )
+        own, share = self._accounts[frame.site], 1.0
+        if isinstance(frame, Values) and frame.columns:
+            share = (frame.columns[1] - frame.columns[0]) / own.matrices[frame.grid].shape[1]
+        own.rows_received += share * int(np.frombuffer(frame.spans, "<i8")[1::2].sum())
         accounts = self._accounts.values()
         total = sum(sum(account.site_result.rows.values()) for account in accounts)
-        return min(total, sum(account.rows_received for account in accounts)), total
+        return min(total, round(sum(account.rows_received for account in accounts))), total
 
     def close(self, end: End, *, expect_rows: bool = True) -> None:
         if unheard := set(end.sites) - set(self._accounts):
@@ -183,8 +186,8 @@ class Ledger:
         arrived = {}
         for site, account in self._accounts.items():
             for grid, count in account.site_result.rows.items():
-                arrived[site, grid] = np.zeros(count, bool)
-                arrived[site, grid][rows_of(_spans(account, grid).tobytes())] = True
+                rows = (rows_of(spans.tobytes()) for spans in _spans(account, grid))
+                arrived[site, grid] = np.all([np.isin(np.arange(count), own) for own in rows], 0)
         for own in self._deliveries():
             if not arrived[own.site_result.site, own.grid][own.rows].all():
                 raise Unavailable(f"the answer lacks fields that {own.site_result.site} announced")
@@ -204,18 +207,22 @@ def _series_order(site_results: list[SiteResult], grid: str) -> dict[str, Ints]:
     return places
 
 
-def _spans(account: _Account, grid: str) -> Ints:
-    return np.frombuffer(b"".join(account.spans.get(grid, [])), "<i8").reshape(-1, 2)
+def _spans(account: _Account, grid: str) -> list[Ints]:
+    """For each band of its columns. A band that nothing came for has none."""
+    edges = {0, account.matrices[grid].shape[1]}
+    edges.update(edge for own, *band in account.spans if own == grid for edge in band)
+    bands = list(pairwise(sorted(edges))) or [(0, 0)]
+    return [table_of(b"".join(account.spans.get((grid, *band), [])), 2) for band in bands]
 
 
 def _is_covered(account: _Account) -> bool:
     """The usual case, at a cost that follows the spans: they tile each matrix exactly."""
     for grid, count in account.site_result.rows.items():
-        starts, lengths = _spans(account, grid).T
-        order = starts.argsort()
-        first, length = starts[order], lengths[order]
-        if [*first.tolist(), count] != [0, *(first + length).tolist()]:
-            return False
+        for starts, lengths in (spans.T for spans in _spans(account, grid)):
+            order = starts.argsort()
+            first, length = starts[order], lengths[order]
+            if [*first.tolist(), count] != [0, *(first + length).tolist()]:
+                return False
     return True
 
 

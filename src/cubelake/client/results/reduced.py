@@ -63,6 +63,12 @@ class _Results:
             found[track] = _Rows(self.values[:, rows], cover)
         return found
 
+    def as_means(self) -> Partial:
+        states = {VALUES: self.values.swapaxes(0, 1)[None]}
+        states |= {} if self._cover is None else {COVER: self._cover[None, :, None]}
+        _, rows, width = self.values.shape
+        return Partial(0, (0, width), np.arange(rows), np.ones(rows, np.int64), states)
+
     def _write(self, done: Partial) -> None:
         columns = slice(*done.columns)
         self.values[:, done.firsts, columns] = done.states[VALUES][0].swapaxes(0, 1)
@@ -131,6 +137,7 @@ class ReducedAssembly:
         if frame.ground:
             grid = self._plan.distributed[frame.flow].grid
             results.cascade.ground = self._grounds[grid] = wire.unpack_ground(frame.ground)
+        results.cascade.means = wire.unpack_means(frame.means)
         for partial in wire.decode(frame.heads, body):
             results.cascade.add(partial)
         results.settle()
@@ -145,7 +152,8 @@ class ReducedAssembly:
                 self._check_inputs(interpolated=True)
             self._interpolate(rows)
         for flow in self._plan.local:
-            rows |= self._spread_out(flow, self._run(flow, [rows.pop(t) for t in flow.inputs]))
+            results = self._run(flow, [rows.pop(track) for track in flow.inputs])
+            rows |= self._spread_out(flow, results.by_track())
         if interpolates_last:
             self._interpolate(rows)
         regions: dict[str, Region] = {}
@@ -225,9 +233,8 @@ class ReducedAssembly:
             out[start : start + step] = blender(flat[start : start + step])
         return out.reshape(*values.shape[:2], -1)
 
-    def _run(self, flow: Flow, inputs: list[_Rows]) -> dict[InputSeries, _Rows]:
-        if flow.baseline:
-            inputs = [*inputs, *self._run(flow.baseline, inputs).values()]
+    def _run(self, flow: Flow, inputs: list[_Rows]) -> _Results:
+        means = self._run(flow.baseline, inputs).as_means() if flow.baseline else None
         (count, _, width), rows = inputs[0].values.shape, sum(o.values.shape[1] for o in inputs)
         values = inputs[0].values
         if inputs[1:]:
@@ -244,6 +251,7 @@ class ReducedAssembly:
             )
         ground = self._grounds[flow.grid] if flow.over_area else None
         results = _Results(flow, len(ground.areas) if ground else width, self._budget, ground)
+        results.cascade.means = means
         for first, stop in pairwise([*range(0, width, band_of(flow, width)), width]):
             step = 1 + CHUNK_VALUES // (count * (stop - first))
             for start in range(0, len(flow.leaves), step):
@@ -252,7 +260,7 @@ class ReducedAssembly:
                 states |= {} if cover is None else {COVER: cover[None, leaves, None, first:stop]}
                 results.cascade.feed(start + np.arange(len(leaves)), (first, stop), states)
                 results.settle()
-        return results.by_track()
+        return results
 
     def _labelled(self, track: InputSeries, rows: _Rows, region: Region | None) -> list[Series]:
         reduction, order, share = self.basis.reduction, np.arange(len(track.times)), None

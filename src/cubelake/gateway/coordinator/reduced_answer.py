@@ -2,6 +2,7 @@
 
 If the verdict changes while they do, since a site or a field was lost, all start another round.
 Where the same keys were asked before, the sites start on a guess at it while they are judged.
+A round may take two passes: see reductions/planning/passes.py.
 """
 
 import contextlib
@@ -24,6 +25,7 @@ from cubelake.model.reduction import Mask, Reduction
 from cubelake.protocol.answer import (
     Basis,
     End,
+    Partials,
     SiteResult,
     frame_head,
 )
@@ -32,10 +34,13 @@ from cubelake.protocol.snapshot import is_unheard
 from cubelake.query.completeness.gaps import UNREACHABLE
 from cubelake.query.completeness.runs import untold
 from cubelake.query.limits import MAX_UNFINISHED, check_limit
+from cubelake.reductions import wire
+from cubelake.reductions.cascade import Cascade, side_by_side
 from cubelake.reductions.planning.dates import for_days_wanted
-from cubelake.reductions.planning.flows import has_running_values
+from cubelake.reductions.planning.flows import anomaly_at_sites, has_running_values
 from cubelake.reductions.planning.kept import pack_basis, plan_from, planning_size
-from cubelake.reductions.planning.portions import work_of
+from cubelake.reductions.planning.passes import may_take_two_passes, passes_of, with_cheaper_passes
+from cubelake.reductions.planning.portions import Work, flows_of
 from cubelake.reductions.planning.shortfalls import incomplete_results, uncovered_regions
 from cubelake.reductions.planning.twins import twin_grids
 from cubelake.scheduling.tasks import all_of
@@ -49,7 +54,9 @@ class _Round:
     basis: Basis
     packed_basis: bytes
     missing: list[Missing]
-    batches: dict[str, int]  # by site
+    batches: list[
+        tuple[dict[str, int], ...]
+    ]  # for each band: of its means and its results, by site
     answer_bytes: dict[str, int]
 
 
@@ -71,7 +78,7 @@ class ReducedAnswer(Answer):
     async def open(self) -> None:
         request = self._order.request
         assert request.reduce
-        if request.reduce.blended and self._order.reads_maps:
+        if request.reduce.blended:
             self._order = replace(self._order, request=_blending(request, at_sites=True))
         for _ in range(0 if request.as_of else RESTARTS):
             try:
@@ -134,7 +141,7 @@ class ReducedAnswer(Answer):
         request = self._order.request
         assert request.reduce
         results = self._judge.last_whole(request, self._order.projects)
-        if not results or _mask_of(request.reduce):
+        if not results or _mask_of(request.reduce) or anomaly_at_sites(request.reduce) is not None:
             return None
         packed = await self._threads.run(lambda: pack_basis(_basis(request, results, WHOLE)))
         return Guess(ReductionInputs(packed), dict.fromkeys(self._names, FIRST_WINDOW))
@@ -153,7 +160,8 @@ class ReducedAnswer(Answer):
         basis = _basis(request, evidence.site_results, ruling)
         settled, self._settled = self._settled, True
         packed = await self._threads.run(_checked_and_packed, request, basis, settled)
-        if self._place and not (settled or ruling.missing or _mask_of(basis.reduction)):
+        is_certain = not (ruling.missing or _mask_of(basis.reduction) or may_take_two_passes(basis))
+        if self._place and is_certain and not settled:
             for stream in self._sites.in_order().values():
                 stream.start_early(ReductionInputs(packed))
         size = planning_size(basis.reduction, basis.site_results)
@@ -164,19 +172,38 @@ class ReducedAnswer(Answer):
     async def _relay_streams(self, outlet: Outlet) -> None:
         for _ in range(ROUNDS):
             await self._settle()
-            before, streams = (self._ruled_on, self._breaks.total()), self._sites.in_order()
-            await self._read_masks()
-            inputs = ReductionInputs(self._round.packed_basis, dict(self._masks))
-            with contextlib.suppress(ValueError):  # It is too large to keep.
-                self._admission.guesses[self._key] = Guess(inputs, self._round.batches)
-            for name, stream in streams.items():
-                stream.announce(outlet)
-                stream.start_round(inputs, self._round.batches[name])
-            outlet.write([frame_head(self._round.basis)])
-            await all_of([self._draw_stream(stream, outlet) for stream in streams.values()])
-            if (self._evidence(), self._breaks.total()) == before:
+            if await self._relay_round(outlet):
                 return
         raise Unavailable("sites or fields kept being lost during the reduction")
+
+    async def _relay_round(self, outlet: Outlet) -> bool:
+        """Returns whether the verdict has held."""
+        before, streams = (self._ruled_on, self._breaks.total()), self._sites.in_order()
+        await self._read_masks()
+        own = self._round
+
+        async def draw(inputs: ReductionInputs, batches: dict[str, int], into: Outlet) -> bool:
+            for name, stream in streams.items():
+                stream.start_round(inputs, batches[name])
+            await all_of([self._draw_stream(stream, into) for stream in streams.values()])
+            return (self._evidence(), self._breaks.total()) == before
+
+        first = ReductionInputs(own.packed_basis, dict(self._masks))
+        with contextlib.suppress(ValueError):  # It is too large to keep.
+            self._admission.guesses[self._key] = Guess(first, own.batches[0][not own.basis.bands])
+        for stream in streams.values():
+            stream.announce(outlet)
+        outlet.write([frame_head(own.basis)])
+        for band, (of_means, of_results) in enumerate(own.batches):
+            inputs = msgspec.structs.replace(first, band=band)
+            if own.basis.bands:
+                if not await draw(inputs, of_means, sums := Collector()):
+                    return False
+                means = await self._threads.run(_merged_means, own.packed_basis, sums)
+                inputs = msgspec.structs.replace(inputs, means=means)
+            if not await draw(inputs, of_results, outlet):
+                return False
+        return True
 
     async def _read_masks(self) -> None:
         basis = self._round.basis
@@ -311,12 +338,30 @@ def _sites_can_blend(basis: Basis) -> bool:
 
 
 def _plan_round(request: query.Request, basis: Basis, packed: bytes) -> _Round:
+    if (basis := with_cheaper_passes(basis)).bands:
+        packed = pack_basis(basis)
     plan = plan_from(packed)
     names = getattr(request.feature, "regions", None)
     missing = [*incomplete_results(plan), *uncovered_regions(plan, basis, names)]
-    work = {result.site: work_of(plan, result) for result in basis.site_results}
-    unfinished = sum(own.unfinished_bytes for own in work.values())
+    passes = passes_of(plan, basis)
+    results = [one.of_results for one in passes]
+    unfinished = sum(work.unfinished_bytes for own in results for work in own.values())
     check_limit(unfinished, MAX_UNFINISHED, "bytes of partial results to bring together from sites")
-    batches = {site: len(own.batches) for site, own in work.items()}
-    answer_bytes = {site: own.answer_bytes for site, own in work.items()}
+    answer_bytes = {site: sum(own[site].answer_bytes for own in results) for site in results[0]}
+    batches = [tuple(map(_batch_counts, one)) for one in passes]
     return _Round(basis, packed, missing, batches, answer_bytes)
+
+
+def _batch_counts(work: dict[str, Work]) -> dict[str, int]:
+    return {site: len(own.batches) for site, own in work.items()}
+
+
+def _merged_means(packed_basis: bytes, sums: Collector) -> dict[int, bytes]:
+    """By flow, from all the sites' partial results."""
+    flows, cascades = flows_of(plan_from(packed_basis), of_means=True), dict[int, Cascade]()
+    for frame, body in sums.frames():
+        assert isinstance(frame, Partials)
+        cascade = cascades.setdefault(frame.flow, Cascade(flows[frame.flow].program))
+        for partial in wire.decode(frame.heads, body):
+            cascade.add(partial)
+    return {flow: wire.pack_means(side_by_side(own.drain())) for flow, own in cascades.items()}

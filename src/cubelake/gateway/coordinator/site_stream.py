@@ -81,7 +81,6 @@ class SiteOrder:
     reread: Reread | None = None
     nearer: Nearer | None = None
     may_fill_in: bool = False  # Its client shows which keys were, while a site is silent.
-    reads_maps: bool = False  # Its client reads statistics that the sites have interpolated.
     keeping: Keeping | None = None
 
     @property
@@ -229,6 +228,7 @@ class SiteStream:
         if self._ahead.sent or inputs != self._inputs:
             self._ahead.restart()
         self._inputs, self._count = inputs, batches
+        self._counted(0, [*(inputs.means or {}).values()] * batches)
 
     def announce(self, outlet: Outlet) -> None:
         """Sends the SiteResult ahead of `relay`."""

@@ -38,7 +38,6 @@ from cubelake.protocol.tiles import (
     CHAINED_HEADER,
     FILLED_IN_HEADER,
     FIRST_TILES,
-    MAPS_HEADER,
     NEWEST_TILES,
     STRAYS_HEADER,
     TILES_HEADER,
@@ -147,11 +146,8 @@ async def _read_order(request: web.Request, reader: Identity, want: Want) -> Sit
     whole = want == "keys" and read_query(request, KeysQuery).whole
     terms = parsed, want, reader.subject, partial, reader.sees, _newest_tiles(request)
     may_fill_in = FILLED_IN_HEADER in request.headers
-    reads_maps = MAPS_HEADER in request.headers or TILES_HEADER not in request.headers
     keeping = _keeping(request, reader.subject)
-    return SiteOrder(
-        *terms, whole=whole, may_fill_in=may_fill_in, reads_maps=reads_maps, keeping=keeping
-    )
+    return SiteOrder(*terms, whole=whole, may_fill_in=may_fill_in, keeping=keeping)
 
 
 def _keeping(request: web.Request, subject: str) -> Keeping | None:

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Callable
+from itertools import pairwise
 from typing import TypeVar
 
 import msgspec
@@ -36,12 +37,13 @@ from cubelake.geometry.selection import grids
 from cubelake.geometry.targets import Interpolation
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.field import GridSpec
-from cubelake.model.ranges import as_ranges, count_cells
+from cubelake.model.ranges import as_ranges, band_near, count_cells, ranges_between
 from cubelake.model.reduction import UNCOVERED, Reduction, Stage
 from cubelake.model.slices import COUNT, ROW, VOLUME
 from cubelake.node.calls import Read
 from cubelake.protocol.answer import Cells, Reach, SiteResult
 from cubelake.protocol.api import SiteCost
+from cubelake.protocol.tiles import BANDED_TILES
 from cubelake.query.completeness.gaps import Gap
 from cubelake.reductions.aggregator import seconds_a_value
 from cubelake.reductions.blocks import may_use_blocks, split_segments
@@ -55,6 +57,7 @@ BATCH_BYTES = 2 << 20
 MOST_GROWTH = 2  # of a batch of values, which saves calls and round trips
 # Sealed messages are gathered from every piece of their grid, at one price for many neighbours.
 SEALED_BATCH_BYTES = 8 << 20
+BAND_ROWS = 256  # that a batch has of sealed fields, so that it shares few cubes with others
 # About the seconds that a node takes, through its byte index.
 A_FIELD, A_RANGE, A_CELL, A_MESSAGE_BYTE = 4e-6, 1e-6, 1e-8, 2e-9
 A_HEADER = 3e-5
@@ -62,7 +65,7 @@ A_HEADER = 3e-5
 A_SEALED_FIELD, A_SEALED_RANGE, A_SEALED_CELL, A_REGION = 1e-7, 3e-8, 5e-10, 2e-8
 A_SUMMED_VALUE = 4.5e-9  # on an outline or in a block
 BLOCK_BYTES = 4  # that are read for each stored block sum
-A_BLEND = 2e-8  # of a gateway, for each value that it interpolates
+A_BLEND = 1e-8  # for each value that it interpolates
 
 
 class GridRead(msgspec.Struct, frozen=True):
@@ -78,6 +81,17 @@ class GridRead(msgspec.Struct, frozen=True):
     batch_bytes: int = 0  # if more than usual
     by_stripe: ByStripe | None = None  # the order in which its rows are sent, if not the plan's
     places: Boxes | Blends | None = None  # of a map that is made here
+    band: int = 0  # the cells of one batch, if it has not all
+
+    def bands(self) -> list[tuple[int, int] | None]:
+        return (
+            [*pairwise([*range(0, self.values, self.band), self.values])] if self.band else [None]
+        )
+
+    def of_columns(self, start: int, stop: int) -> "GridRead":
+        ranges = ranges_between(as_ranges(self.call.ranges), start, stop).tobytes()
+        seconds = self.seconds * (stop - start) / self.values
+        return replace(self, call=replace(self.call, ranges=ranges), seconds=seconds)
 
     @property
     def expected(self) -> "GridRead":
@@ -95,6 +109,7 @@ class RowRange(msgspec.Struct, frozen=True):
     grid: str
     start: int
     stop: int
+    columns: tuple[int, int] | None = None
 
 
 class Batches(msgspec.Struct, frozen=True):
@@ -238,7 +253,7 @@ class Batcher:
             is_coarser = not reduction.at_sites or cells.count < read.values
             seconds = read.expected.seconds
             site_result.reach[grid.name] = Reach(
-                cells.count, seconds, cells.count * is_coarser, grid_file=used
+                cells.count, seconds, cells.count * is_coarser, b"", None, used, sealed > 0.5
             )
             return read
         selected = await self._select(grid, coordinates, plan, call)
@@ -249,12 +264,15 @@ class Batcher:
         read.call.grid_cells = grid.size
         if reduction:
             read = _reduced(read, reduction, sealed)
-            site_result.reach[grid.name] = Reach(read.values, read.seconds, grid=grid)
+            reach = Reach(read.values, read.seconds, grid=grid, is_sealed=sealed > 0.5)
+            site_result.reach[grid.name] = reach
         elif (size := site_result.rows[grid.name] * read.sent_bytes) > BATCH_BYTES:
             located = Located(self._catalog.view, slices := plan.slices[grid.name])
             is_short = size <= FIRST_WINDOW * MOST_GROWTH * BATCH_BYTES
             readers = self._reader.likely_readers(located, read.call) if is_short else None
             read = replace(read, by_stripe=ByStripe(slices, located.slices, readers))
+            if call.newest_tiles >= BANDED_TILES and read.sent_bytes * BAND_ROWS > BATCH_BYTES:
+                read = _in_bands(read, slices, _sealed_share(self._catalog.view, slices))
         return read
 
     async def _select(
@@ -306,6 +324,15 @@ def _values(ranges: Ints) -> GridRead:
     return GridRead(Read("values", b"", ranges.tobytes()), seconds, size, cells)
 
 
+def _in_bands(read: GridRead, slices: Ints, sealed: float) -> GridRead:
+    """A batch of a few whole rows would read the cubes of all their neighbours too."""
+    rows = min(BAND_ROWS, int(slices[:, COUNT].sum()))
+    band = band_near(read.values * BATCH_BYTES / rows / read.sent_bytes, read.values)
+    if sealed <= 0.5 or 2 * band > read.values:
+        return read
+    return replace(read, band=band, batch_bytes=min(2 * band * rows, SEALED_BATCH_BYTES))
+
+
 def _sealed_share(view: View, slices: Ints) -> float:
     return float(np.average(view.are_sealed(slices[:, VOLUME]), weights=slices[:, COUNT]))
 
@@ -330,7 +357,8 @@ def _reach_of(read: GridRead, grid: GridSpec, file: tuple[int, str] | None) -> R
     regions = read.regions
     assert regions
     shares = regions.shares.tobytes() if (regions.shares < 1).any() else b""
-    return Reach(read.values, read.expected.seconds, len(regions.areas), shares, grid, file)
+    seconds, count = read.expected.seconds, len(regions.areas)
+    return Reach(read.values, seconds, count, shares, grid, file, read.sealed > 0.5)
 
 
 def _try_redrawing(feature: geometry.Polygons) -> None:
@@ -394,8 +422,10 @@ def _fill_batches(grids: list[tuple[str, int, GridRead]]) -> list[list[RowRange]
     """
     batches: list[list[RowRange]] = []
     room, left = 0, sum(rows * read.sent_bytes for _, rows, read in grids if read.values)
-    for name, rows, read in grids:
-        start, row_bytes = 0, read.sent_bytes
+    bands = [(*grid, columns) for grid in grids for columns in grid[2].bands()]
+    for name, rows, read, columns in bands:
+        start, row_bytes = 0, 2 * (columns[1] - columns[0]) if columns else read.sent_bytes
+        room = 0 if columns else room
         while start < rows:
             if room < row_bytes:
                 share = left // max(1, FIRST_WINDOW - len(batches))
@@ -406,6 +436,6 @@ def _fill_batches(grids: list[tuple[str, int, GridRead]]) -> list[list[RowRange]
             room -= (stop - start) * row_bytes
             if stop < rows and read.by_stripe:
                 stop = read.by_stripe.near_edge(start, stop)
-            batches[-1].append(RowRange(name, start, stop))
+            batches[-1].append(RowRange(name, start, stop, columns))
             start, left = stop, left - (stop - start) * row_bytes
     return batches

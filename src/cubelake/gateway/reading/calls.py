@@ -184,6 +184,8 @@ class ReductionInputs(msgspec.Struct, array_like=True):
 
     basis: bytes  # from `pack_basis`
     masks: dict[str, bytes] = {}  # by grid, as from `masks.pack_ranges`
+    band: int = 0  # of the basis's bands
+    means: dict[int, bytes] | None = None  # by flow. With bands, None asks for these means.
 
 
 class Guess(msgspec.Struct):

@@ -2,18 +2,18 @@
 
 import io
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.reduction import Mask
-from cubelake.protocol.answer import PREFIX, Messages, decode_header
+from cubelake.protocol.answer import PREFIX, Frame, Messages, decode_header
 from cubelake.reductions.aggregator import hits
 
 
 class Collector:
-    """An outlet that keeps the frames of a download."""
+    """An outlet that keeps its frames."""
 
     full, idle_for = False, 0.0
 
@@ -29,13 +29,14 @@ class Collector:
     def write(self, frames: Sequence[Buffer]) -> None:
         self._held.writelines(frames)
 
-    def last_message(self) -> bytes:
-        message = b""
+    def frames(self) -> Iterator[tuple[Frame, bytes]]:
         self._held.seek(0)
         while prefix := self._held.read(PREFIX.size):
             head, body = map(self._held.read, PREFIX.unpack(prefix))
-            message = body if isinstance(decode_header(head), Messages) else message
-        return message
+            yield decode_header(head), body
+
+    def last_message(self) -> bytes:
+        return [b"", *(body for frame, body in self.frames() if isinstance(frame, Messages))][-1]
 
 
 def pack_ranges(message: bytes, mask: Mask) -> bytes:

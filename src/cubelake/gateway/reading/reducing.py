@@ -10,19 +10,16 @@ from itertools import pairwise, takewhile
 import msgspec
 import numpy as np
 
-from cubelake import kernel
 from cubelake.config import Settings, SiteConfig
 from cubelake.errors import Unavailable
 from cubelake.gateway.reading.batches import Batch, Batches, GridRead, check_work
 from cubelake.gateway.reading.calls import OpenResult, ReductionInputs
 from cubelake.gateway.reading.fetching.fanout import Fetched
 from cubelake.gateway.reading.fetching.reader import FieldReader
-from cubelake.gateway.reading.fetching.spanning import tiles_of
 from cubelake.gateway.reading.fetching.valueless import read_round_valueless
+from cubelake.gateway.reading.maps import Blends, Boxes, RegionBands, ground_of
 from cubelake.gateway.reading.masks import unpack_ranges
 from cubelake.gateway.reading.planning.plan import Plan
-from cubelake.geometry.blending import Blender
-from cubelake.geometry.regions.selection import in_columns, only_within
 from cubelake.kernel.layers import LAYER_ROWS
 from cubelake.model.arrays import Buffer, Ints, changes, distinct
 from cubelake.model.field import Variable
@@ -32,10 +29,18 @@ from cubelake.node.calls import Read
 from cubelake.protocol.answer import Partials, frame_head
 from cubelake.protocol.job import PartialHead
 from cubelake.reductions import wire
-from cubelake.reductions.aggregator import VALUES, seconds_a_value
-from cubelake.reductions.cascade import DEEP_RUN_STEPS, RUN_STEPS, Cascade, Columns, Ground, Program
+from cubelake.reductions.aggregator import seconds_a_value
+from cubelake.reductions.cascade import (
+    SHEET_STEPS,
+    Cascade,
+    Columns,
+    Partial,
+    Program,
+    side_by_side,
+)
+from cubelake.reductions.planning.flows import Flow
 from cubelake.reductions.planning.kept import is_among, plan_from, planning_size
-from cubelake.reductions.planning.portions import Portion, work_of
+from cubelake.reductions.planning.portions import Portion, flows_of, run_of, work_of
 from cubelake.scheduling.compute_pool import Workshop
 from cubelake.scheduling.fair_queue import FairQueue
 from cubelake.scheduling.tasks import all_of, note_seen
@@ -49,7 +54,8 @@ MOST_PORTIONS_AT_ONCE = 12  # of any other batch. See journal/indices.md.
 MOST_SEALED_CELLS = 1 << 19
 MOST_SEGMENTS = 40_000  # of regions, in one call. They take 1 MB, which the event loop encodes.
 MOST_BOX_SEGMENTS = 250_000  # More, since narrow bands would read too many cubes twice.
-MOST_BLENDED_CELLS = 1 << 17  # of a band. A layer of their values takes 32 MB.
+MOST_BLENDED_CELLS = 1 << 16  # of a band. A layer of their values takes 16 MB.
+MANY_REGIONS = 64  # With fewer, the sums that wait for other cells are little beside the values.
 MOST_REGION_STEPS = 1 << 20  # in one stretch of a portion. Each has a few unfinished sums.
 MOST_INPUTS = 1 << 18  # of one call. Each takes about 50 bytes, here and at its node.
 MOST_UNSETTLED = 1 << 20  # numbers
@@ -64,7 +70,7 @@ class _Flow:
     columns: int
     variable: Variable  # one of its series', which are all interpolated alike
     reads: GridRead
-    blender: Blender | None = None
+    bands: RegionBands | None = None
 
     @property
     def widest(self) -> int:
@@ -72,10 +78,9 @@ class _Flow:
         segments = len(self.program.ground.segments) if self.program.ground else 0
         return max(1, self.columns * MOST_SEGMENTS // max(segments, MOST_SEGMENTS))
 
-    def band(self, start: int, stop: int) -> "_Flow":
-        """For these places of a map, whose columns it counts from 0."""
-        assert self.reads.places
-        ranges, ground, blender = self.reads.places.band(start, stop, self.variable)
+    def band(self, places: Boxes | Blends, start: int, stop: int) -> "_Flow":
+        """For these of the places, whose columns it counts from 0."""
+        ranges, ground, blender = places.band(start, stop, self.variable)
         cells = count_cells(ranges)
 
         def scaled(way: GridRead) -> GridRead:
@@ -83,8 +88,28 @@ class _Flow:
             seconds = way.seconds * cells / self.columns
             return msgspec.structs.replace(way, seconds=seconds, by_blocks=summed)
 
-        program = replace(self.program, ground=ground)
-        return _Flow(self.grid, program, ranges, cells, self.variable, scaled(self.reads), blender)
+        means = self.program.means and self.program.means.narrowed(start, stop).moved(-start)
+        program = replace(self.program, ground=ground, means=means, blender=blender)
+        return _Flow(self.grid, program, ranges, cells, self.variable, scaled(self.reads))
+
+    def most_columns(self, way: GridRead) -> int:
+        """Of one call, by its segments and its cubes."""
+        cells = MOST_SEALED_CELLS * self.reads.values // max(1, way.values)
+        return min(self.widest, cells) if self.reads.sealed > 0.5 else self.widest
+
+    def fits_one_call(self, way: GridRead, rows: int) -> bool:
+        """Whether it has many regions, and a call can take all their cells for enough steps."""
+        regions = len(self.program.ground.areas) if self.program.ground else 0
+        seconds = way.seconds * min(rows, SHEET_STEPS // 4)
+        is_narrow = self.columns <= self.most_columns(way) and seconds <= PORTION_SECONDS
+        return regions >= MANY_REGIONS and is_narrow
+
+    def run(self, rows: Ints) -> int:
+        """The inputs that one call should take."""
+        if self.reads.sealed <= 0.5:
+            return 1
+        steps = 2 * SHEET_STEPS + 8 * sum(own.stage.window for own in self.program.steps)
+        return max(steps, run_of(rows)) if len(rows) > steps else len(rows)
 
     def a_value(self, way: GridRead) -> float:
         """The seconds for one column of one input, which further windows may take too."""
@@ -148,43 +173,63 @@ class Reducer:
     def _work(self, inputs: ReductionInputs) -> _Work:
         if not is_among(self._plan.site_result, inputs.basis):
             raise Unavailable("the reduction was planned for other fields")
-        plan, flows = plan_from(inputs.basis), {}
-        for number, flow in enumerate(plan.distributed):
-            if read := self._reads.get(flow.grid):
-                ranges, program = as_ranges(read.call.ranges), flow.program
-                if read.regions and not read.places:
-                    segments = read.regions.segments
-                    if flow.grid in inputs.masks:
-                        kept = only_within(segments, unpack_ranges(inputs.masks[flow.grid]))
-                        # All sites read the same columns, whatever the mask leaves of them.
-                        segments = in_columns(np.concatenate([kept, segments]))[1][: len(kept)]
-                    else:
-                        segments = in_columns(segments)[1]
-                    program = replace(
-                        program, ground=Ground(read.values, read.regions.areas, segments)
-                    )
-                variable = flow.inputs[0].variable
-                flows[number] = _Flow(flow.grid, program, ranges, read.values, variable, read)
-        return _Work(flows, work_of(plan, self._plan.site_result).batches)
+        plan, site_result = plan_from(inputs.basis), self._plan.site_result
+        of_means = bool(plan.bands) and inputs.means is None
+        batches = work_of(plan, site_result, inputs.band, of_means=of_means).batches
+        flows, first = flows_of(plan, of_means=of_means), dict[int, _Flow]()
+        for portion in (one for batch in batches for one in batch if one.flow not in first):
+            first[portion.flow] = self._flow(flows[portion.flow], portion, inputs, of_means)
+        return _Work(first, batches)
+
+    def _flow(self, flow: Flow, first: Portion, inputs: ReductionInputs, of_means: bool) -> _Flow:
+        read, means = self._reads[flow.grid], (inputs.means or {}).get(first.flow, b"")
+        program = replace(flow.program, means=wire.unpack_means(means))
+        ranges, variable = as_ranges(read.call.ranges), flow.inputs[0].variable
+        own = _Flow(flow.grid, program, ranges, read.values, variable, read)
+        if read.places or not (regions := read.regions) or of_means:
+            return own
+        mask = unpack_ranges(inputs.masks[flow.grid]) if flow.grid in inputs.masks else None
+        ground = ground_of(regions.segments, regions.areas, mask)[1]
+        own = replace(own, program=replace(program, ground=ground))
+        sends_cells = flow.holdings[self._site_name].unfinished[0] or not flow.over_area
+        is_zonal = any(step.stage.zonal for step in program.steps)  # Rows share their cubes.
+        if len(regions.areas) < MANY_REGIONS or sends_cells or flow.baseline or is_zonal:
+            return own
+        way = read.by_blocks or read
+        steps = min(len(first.rows), SHEET_STEPS) if read.sealed > 0.5 else 1
+        cells = min(own.most_columns(way), PORTION_SECONDS / own.a_value(way) / steps)
+        if cells >= own.columns:
+            return own
+        cells *= (regions.segments["stop"] - regions.segments["start"]).sum() / own.columns
+        return replace(own, bands=RegionBands.of(regions, mask, cells, MOST_SEGMENTS))
 
     async def _reduce(
         self, flow: _Flow, portion: Portion, at_once: asyncio.Semaphore, batch: Batch
     ) -> None:
-        if not flow.reads.places:
-            merger = await self._merged(flow, portion, at_once, batch)
-            batch.frames += await self._threads.run(merger.frames, portion)
-            return
         bands_at_once = asyncio.Semaphore(PORTIONS_AT_ONCE)
 
-        async def reduce_band(columns: Columns) -> None:
+        async def reduce_band(places: Boxes | Blends, start: int, stop: int) -> list[Partial]:
             async with bands_at_once:
-                own = await self._threads.run(flow.band, *columns)
+                own = await self._threads.run(flow.band, places, start, stop)
                 cells = portion._replace(columns=(0, own.columns))
                 merger = await self._merged(own, cells, at_once, batch)
-                places = portion._replace(columns=columns)
-                batch.frames += await self._threads.run(merger.frames, places, columns[0])
+                return await self._threads.run(merger.drain, start)
 
-        await all_of([reduce_band(columns) for columns in _bands(flow.reads, *portion.columns)])
+        async def send(partials: list[Partial], columns: Columns = portion.columns) -> None:
+            part = portion._replace(columns=columns)
+            batch.frames += await self._threads.run(_frames, flow.program, part, partials)
+
+        async def send_band(places: Boxes | Blends, columns: Columns) -> None:
+            await send(await reduce_band(places, *columns), columns)
+
+        if places := flow.reads.places:
+            await all_of([send_band(places, own) for own in _bands(flow.reads, *portion.columns)])
+        elif bands := flow.bands:
+            parts = await all_of([reduce_band(bands.boxes, *own) for own in pairwise(bands.edges)])
+            await send(await self._threads.run(_as_regions, parts, bands.order))
+        else:
+            merger = await self._merged(flow, portion, at_once, batch)
+            await send(await self._threads.run(merger.drain))
 
     async def _merged(
         self, flow: _Flow, portion: Portion, at_once: asyncio.Semaphore, batch: Batch
@@ -198,13 +243,10 @@ class Reducer:
             if read.places:  # A place needs all its cells in one call.
                 rows = int(PORTION_SECONDS / way.seconds)
                 return _by_layers(part, self._plan.slices[flow.grid], rows, read.sealed > 0)
-            part = part._replace(band=min(part.band, flow.widest))
-            if read.sealed > 0.5:
-                widest = MOST_SEALED_CELLS * read.values // max(1, way.values)
-                part = part._replace(band=min(part.band, widest))
-            steps = RUN_STEPS if flow.program.ground else DEEP_RUN_STEPS
-            run = 2 * steps + 8 * sum(own.stage.window for own in flow.program.steps)
-            pace = flow.a_value(way), most, run if read.sealed > 0.5 else 1
+            part = part._replace(band=min(part.band, flow.most_columns(way)))
+            pace = flow.a_value(way), most, flow.run(part.rows)
+            if flow.fits_one_call(way, len(part.rows)):
+                pace = flow.a_value(way), PORTION_SECONDS, 1
             return (own for one in _stretches(part, flow.program) for own in _smaller(one, *pace))
 
         async def reduce_portion(part: Portion, way: GridRead) -> Portion | None:
@@ -220,9 +262,6 @@ class Reducer:
                         fanout.read, slices, is_partial=self._call.is_partial
                     )
                 batch.note(fetched, flow.grid, self._call, self._site_name)
-                if flow.blender:
-                    await merger.blend(fetched, part, flow.blender)
-                    return None
                 await merger.add(fetched)
             return self._without_sums(part, fetched)
 
@@ -247,10 +286,8 @@ class Reducer:
         return part._replace(inputs=part.inputs[left], rows=part.rows[left])
 
     def _read_of(self, flow: _Flow, part: Portion, *, by_blocks: bool) -> tuple[Read, Ints]:
-        job = None
-        if not flow.blender:
-            job = wire.job_for(flow.program, part.rows, part.inputs, part.columns)
-            job.by_blocks = by_blocks
+        job = wire.job_for(flow.program, part.rows, part.inputs, part.columns)
+        job.by_blocks = by_blocks
         ranges = ranges_between(flow.ranges, *part.columns).tobytes()
         call = msgspec.structs.replace(self._reads[flow.grid].call, ranges=ranges, reduce=job)
         return call, picked(self._plan.slices[flow.grid], distinct(part.rows))
@@ -317,8 +354,7 @@ class _Merger:
     """Takes the nodes' replies for one portion, on one thread at a time."""
 
     def __init__(self, threads: Threads, program: Program) -> None:
-        self._threads = threads
-        self._program, self._cascade = program, Cascade(program)
+        self._threads, self._cascade = threads, Cascade(program)
         self._merging = asyncio.Lock()
 
     async def add(self, fetched: Fetched) -> None:
@@ -329,27 +365,26 @@ class _Merger:
             if self._cascade.unsettled > MOST_UNSETTLED:
                 await self._threads.run(self._cascade.settle)
 
-    async def blend(self, fetched: Fetched, part: Portion, blender: Blender) -> None:
-        async with self._merging:
-            await self._threads.run(self._blend, fetched, part, blender)
+    def drain(self, first_column: int = 0) -> list[Partial]:
+        return [own.moved(first_column) for own in self._cascade.drain()]
 
-    def _blend(self, fetched: Fetched, part: Portion, blender: Blender) -> None:
-        for body, spans in (own for reply in fetched.replies for own in tiles_of(reply)):
-            rows, values = rows_of(spans), blender(kernel.values_of(body))
-            uses, order = np.isin(part.rows, rows), rows.argsort()
-            values = values[order[rows[order].searchsorted(part.rows[uses])]]
-            states = {VALUES: values[None, :, None]}
-            self._cascade.feed(part.inputs[uses], (0, values.shape[1]), states)
-        if self._cascade.unsettled > MOST_UNSETTLED:
-            self._cascade.settle()
 
-    def frames(self, portion: Portion, first_column: int = 0) -> list[Buffer]:
-        heads, body = wire.encode(self._cascade.drain())
-        for head in heads:
-            head.columns = head.columns[0] + first_column, head.columns[1] + first_column
-        frame = Partials(portion.flow, heads, len(portion.rows) * (portion.columns[0] == 0))
-        steps, ground = self._program.steps, self._program.ground
-        done = steps[: min((head.level for head in heads), default=len(steps))]
-        if ground and all(step.stage.over != "area" for step in done):
-            frame.ground = wire.pack_ground(ground, (0, ground.columns))
-        return [frame_head(frame, sum(map(len, body))), *body]
+def _as_regions(bands: list[list[Partial]], order: Ints) -> list[Partial]:
+    """The bands differ only if one lacks a field, and the entry gateway then starts anew."""
+    inputs = [[(own.level, own.firsts.tobytes(), own.counts.tobytes()) for own in b] for b in bands]
+    if any(own != inputs[0] for own in inputs):
+        return []
+    return [side_by_side(list(alike), order) for alike in zip(*bands, strict=True)]
+
+
+def _frames(program: Program, portion: Portion, partials: list[Partial]) -> list[Buffer]:
+    """With what the client needs for the steps that are left."""
+    heads, body = wire.encode(partials)
+    frame = Partials(portion.flow, heads, len(portion.rows) * (portion.columns[0] == 0))
+    steps = program.steps
+    done = steps[: min((head.level for head in heads), default=len(steps))]
+    if (ground := program.ground) and all(step.stage.over != "area" for step in done):
+        frame.ground = wire.pack_ground(ground, (0, ground.columns))
+    if any(step.stage.baseline for step in steps[len(done) :]):
+        frame.means = wire.means_for(program, portion.inputs, portion.columns)
+    return [frame_head(frame, sum(map(len, body))), *body]

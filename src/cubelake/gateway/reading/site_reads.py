@@ -419,6 +419,7 @@ class SiteReads:
 
     async def _read_rows(self, snapshot: Snapshot, part: RowRange, batch: Batch) -> None:
         read, slices = snapshot.batches.reads[part.grid], snapshot.plan.slices[part.grid]
+        read = read.of_columns(*part.columns) if part.columns else read
         take = read.by_stripe.slices if read.by_stripe else partial(cut, slices)
         call = msgspec.structs.replace(read.call, newest_tiles=snapshot.call.newest_tiles)
         bulk = len(snapshot.batches.row_ranges) > 1
@@ -432,7 +433,9 @@ class SiteReads:
             at = 0
             for tile in reply.value.tiles:
                 place = (self._site_name, part.grid, tile.spans)
-                frame = Messages(*place, tile.lengths) if tile.lengths else Values(*place)
+                frame = (
+                    Messages(*place, tile.lengths) if tile.lengths else Values(*place, part.columns)
+                )
                 body: Buffer = reply.body[at : at + tile.length]
                 if read.call.want == "values":
                     body = kernel.readable_tile(body, snapshot.call.newest_tiles)

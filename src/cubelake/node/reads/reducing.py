@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 
 from cubelake import kernel
+from cubelake.kernel.layers import LAYER_ROWS
 from cubelake.model.arrays import Floats, Ints, aranges
 from cubelake.model.ranges import as_ranges, count_cells, ranges_between
 from cubelake.model.regions import in_cells
@@ -30,7 +31,7 @@ from cubelake.node.storage.disk import Disk
 from cubelake.reductions import wire
 from cubelake.reductions.aggregator import SLACK, VALUES, States
 from cubelake.reductions.blocks import split_segments
-from cubelake.reductions.cascade import DEEP_RUN_STEPS, RUN_STEPS, Cascade, Partial
+from cubelake.reductions.cascade import RUN_STEPS, SHEET_STEPS, Cascade, Partial
 from cubelake.transport import Reply
 
 CHUNK_VALUES = 1 << 20  # decoded at once
@@ -128,10 +129,9 @@ class Reducing:
         most = max(1, CHUNK_VALUES // len(cascade.ground.areas)) if cascade.ground else len(rows)
         # Sealed fields are read in runs of steps, so they are cut by cells before rows. Others
         # are not, since some packings can only be decoded whole.
-        steps, room = RUN_STEPS if self._call.holders else 1, CHUNK_VALUES
-        if self._call.holders and not cascade.ground:
-            steps, room = DEEP_RUN_STEPS, 2 * CHUNK_VALUES
+        steps, room = (SHEET_STEPS, 2 * CHUNK_VALUES) if self._call.holders else (1, CHUNK_VALUES)
         band = min(cells, max(1, room // max(1, min(len(rows), most, steps))))
+        band = cells if self._job.blend else band  # A place needs all its corners.
         for chunk in _chunks(slices, rows, min(most, max(1, room // band))):
             for start, stop in pairwise([*range(0, cells, band), cells]):
                 part = ranges_between(ranges, start, stop).tobytes()
@@ -176,12 +176,12 @@ def _places(among: Ints, rows: Ints) -> Ints | slice:
 
 
 def _chunks(slices: Ints, rows: Ints, most: int) -> Iterator[Ints]:
-    """The slices of at most so many rows at a time, cut between runs of steps."""
+    """The slices of at most so many rows at a time, cut between sheets, runs or layers."""
     if len(rows) <= most:
         yield from [picked(slices, rows)] if len(rows) else []
         return
     fields = expand(picked(slices, rows))
-    run = fields.position // RUN_STEPS
+    run = fields.position // next((n for n in (SHEET_STEPS, RUN_STEPS) if n <= most), LAYER_ROWS)
     edges = np.flatnonzero(np.diff(run) | np.diff(fields.volume) | np.diff(fields.column)) + 1
     edges, start = np.concatenate([[0], edges, [len(rows)]]), 0
     while start < len(rows):

@@ -32,9 +32,9 @@ from cubelake.protocol.answer import Basis
 from cubelake.reductions.aggregator import (
     ENDS,
     GRAIN,
+    MEAN,
     RESULT,
     SECONDS,
-    SIGNS,
     WEIGHTS,
     Factors,
     are_means,
@@ -59,6 +59,7 @@ from cubelake.reductions.planning.wholeness import Range
 # A stage's result, with `takes` that count through all the tracks before the stage.
 Made = tuple[InputSeries, Grouping]
 NO_STARTS = np.zeros(0, np.int64)
+MEANS = Stage("time", ("mean",))
 
 
 class SiteInputs(NamedTuple):
@@ -79,7 +80,7 @@ class Flow:
     leaves: Ints  # the row that each input of the first step is
     program: Program
     outputs: list[InputSeries]
-    baseline: "Flow | None" = None  # of an anomaly: its results count as further rows of `inputs`
+    baseline: "Flow | None" = None  # gives an anomaly its means, from the same inputs
     holdings: dict[str, SiteInputs] = field(default_factory=dict)  # by site, for `portions`
 
     @property
@@ -97,6 +98,7 @@ class ReductionPlan:
     local: list[Flow]  # what needs all their results in one place, in the order to be run
     results: dict[InputSeries, tuple[Stage, ...]]  # with the stages that make each
     is_mapped: bool  # as Reduction's
+    bands: int  # as Basis's
 
 
 class _Level(NamedTuple):
@@ -125,6 +127,18 @@ def _phase_starts(reduction: Reduction, *, several_grids: bool) -> list[int]:
     ]
 
 
+def anomaly_at_sites(reduction: Reduction) -> int | None:
+    """The stage of an anomaly of cells or places, if the stages after it may leave less to send."""
+    if reduction.blended and not reduction.at_sites:
+        return None
+    for at, stage in enumerate(reduction.stages[:-1]):
+        if stage.baseline:
+            return at
+        if stage.percentiles or stage is reduction.area:
+            break
+    return None
+
+
 def make_plan(basis: Basis) -> ReductionPlan:
     reduction = basis.reduction
     stored = stored_tracks(basis, over_time=reduction.first_period is not None)
@@ -137,6 +151,7 @@ def make_plan(basis: Basis) -> ReductionPlan:
         [flow for plan in plans for flow in plan.local],
         {track: stages for plan in plans for track, stages in plan.results.items()},
         reduction.is_mapped,
+        basis.bands,
     )
 
 
@@ -152,6 +167,8 @@ def _plan_for(basis: Basis, tracks: list[InputSeries], every: list[InputSeries])
     is_over_time = any(stage.over == "time" for stage in reduction.stages)
     has_twins = is_over_time and (basis.points or twins_at) and twin_series(basis, tracks)
     cuts = sorted({*cuts, twins_at}) if has_twins else cuts
+    if basis.bands and cuts and cuts[0] == anomaly_at_sites(reduction) and not has_twins:
+        del cuts[0]
     phases: list[list[Flow]] = []
     for start, stop in zip([0, *cuts], [*cuts, len(reduction.stages)], strict=True):
         earlier, stages = reduction.stages[:start], reduction.stages[start:stop]
@@ -169,7 +186,7 @@ def _plan_for(basis: Basis, tracks: list[InputSeries], every: list[InputSeries])
         tracks = [track for flow in phases[-1] for track in flow.outputs]
     local = [flow for phase in phases[1:] for flow in phase]
     results = dict.fromkeys(tracks, reduction.stages)
-    return ReductionPlan(phases[0], local, results, reduction.is_mapped)
+    return ReductionPlan(phases[0], local, results, reduction.is_mapped, basis.bands)
 
 
 def has_running_values(basis: Basis) -> bool:
@@ -252,15 +269,17 @@ class _Planner:
             if stage is None or not tracks:
                 break
             if stage.baseline:
-                baseline = self._baseline(tracks, earlier, at)
+                means = self._baseline(tracks, at)
+                leaves, steps = _numbered([*levels, _level(MEANS, means)])
+                outputs = [track for track, _ in means]
+                baseline = Flow(inputs, leaves, Program(steps, earlier, direction), outputs)
             made = self._anomalies(tracks, at) if stage.baseline else self._group(tracks, at)
             kept = made
             if any(own.whole_only for own in self._reduction.stages[: at + 1]):
                 kept = [self._only_whole(*each) for each in made]
             level = _by_series(stage, made, kept) if stage.percentiles else _level(stage, kept)
             advance(self._as_found(level, at, bool(rising) and not is_signed), kept)
-        rows = len(levels[-1].sizes) if levels else sum(len(track.times) for track in tracks)
-        leaves, steps = _numbered(levels, rows)
+        leaves, steps = _numbered(levels) if levels else (np.arange(_firsts(tracks)[-1]), ())
         return Flow(inputs, leaves, Program(steps, earlier, direction), tracks, baseline)
 
     def merged(self, parts: list[InputSeries], earlier: tuple[Stage, ...]) -> Flow:
@@ -269,7 +288,7 @@ class _Planner:
         grouping = grouping._replace(times=replace(grouping.times, changes_grid=False))
         sites = frozenset().union(*(part.sites for part in parts))
         track = replace(regrouped(parts[0], grouping), sites=sites)
-        leaves, steps = _numbered([_level(DIFFERENCE, [(track, grouping)])], len(grouping.sizes))
+        leaves, steps = _numbered([_level(DIFFERENCE, [(track, grouping)])])
         program = Program(steps, earlier, track.meaning.quantity == "direction")
         return Flow(parts, leaves, program, [track])
 
@@ -404,21 +423,17 @@ class _Planner:
             made.append((replace(regrouped(own[0], grouping, variable), sites=sites), grouping))
         return made
 
-    def _baseline(self, tracks: list[InputSeries], earlier: tuple[Stage, ...], at: int) -> Flow:
+    def _baseline(self, tracks: list[InputSeries], at: int) -> list[Made]:
         for track in {track.times: track for track in tracks}.values():
             refuse_overlaps(track, track.times)
-        made = _each(
+        return _each(
             tracks,
             lambda track: _made(track, self._weighed(track, self._baselines(track.times, at)[0])),
         )
-        level = _level(Stage("time", ("mean",)), made)
-        leaves, steps = _numbered([level], len(level.sizes))
-        return Flow(tracks, leaves, Program(steps, earlier, False), [track for track, _ in made])
 
     def _anomalies(self, tracks: list[InputSeries], at: int) -> list[Made]:
-        made, firsts = [], _firsts(tracks)
-        first_mean = firsts[-1]
-        for track, first in zip(tracks, firsts, strict=False):
+        made, first_mean = [], 0
+        for track, first in zip(tracks, _firsts(tracks), strict=False):
             means, which = self._baselines(track.times, at)
             times, count = track.times, len(track.times)
             if not (means.times.whole.all() and not self._basis.lacking):
@@ -426,9 +441,8 @@ class _Planner:
                 is_short = not means.times.whole.all()
                 cause = periods.OTHER_GRID if times.changes_grid else periods.SHORT_BASELINE
                 times = replace(times, whole=whole, cause=cause if is_short else times.cause)
-            takes = np.stack([first + np.arange(count), first_mean + which], axis=1).ravel()
-            signs = {SIGNS: np.tile([1.0, -1.0], count)}
-            grouping = Grouping(times, takes, np.full(count, 2), signs)
+            factors = {MEAN: (first_mean + which).astype(np.float64)}
+            grouping = Grouping(times, first + np.arange(count), np.ones(count, np.int64), factors)
             made.append((regrouped(track, grouping), grouping))
             first_mean += len(means.sizes)
         return made
@@ -532,18 +546,20 @@ def _by_series(stage: Stage, made: list[Made], kept: list[Made]) -> _Level:
     return level._replace(sizes=sizes, factors=level.factors | {RESULT: results})
 
 
-def _numbered(levels: list[_Level], results: int) -> tuple[Ints, tuple[GroupedStage, ...]]:
+def _numbered(levels: list[_Level]) -> tuple[Ints, tuple[GroupedStage, ...]]:
     """From the last stage back, each group's inputs are given the next numbers.
 
     A row that two groups need gets two numbers, so the groups form a forest. Only windows
     share inputs, within a stretch of them.
     """
-    order, edges, steps = np.arange(results), np.arange(results), []
+    order = edges = np.arange(len(levels[-1].sizes))
+    steps = []
     for stage, takes, sizes, factors in reversed(levels):
-        if len(takes) == len(sizes) and stage.over in ("area", "fields"):
+        if len(takes) == len(sizes) and (stage.baseline or stage.over in ("area", "fields")):
+            if stage.over != "fields":
+                factors = {name: own[order] for name, own in factors.items()}
+                steps.append(GroupedStage(stage, NO_STARTS, factors))
             order = takes[order]
-            if stage.over == "area":
-                steps.append(GroupedStage(stage, NO_STARTS))
             continue
         if any(level.stage.window for level in levels):
             windows.check_inputs(int(sizes[order].sum()) * (stage.window or 1))

@@ -1,5 +1,6 @@
 """Divides a site's part of a plan into batches, so that a result is rarely in two of them."""
 
+import math
 from itertools import pairwise
 from typing import NamedTuple, cast
 
@@ -7,10 +8,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cubelake.model.arrays import Floats, Ints, changes
-from cubelake.protocol.answer import SiteResult
+from cubelake.model.ranges import band_near
+from cubelake.protocol.answer import Reach, SiteResult
 from cubelake.query.limits import MAX_KEPT_VALUES, check_limit
 from cubelake.reductions.aggregator import RESULT, Aggregator
-from cubelake.reductions.cascade import Columns
+from cubelake.reductions.cascade import RUN_STEPS, Columns
 from cubelake.reductions.planning.flows import Flow, ReductionPlan, SiteInputs
 
 BATCH_BYTES = 2 << 20  # of results
@@ -18,8 +20,7 @@ BATCH_SECONDS = 4.0  # of nodes' work
 LARGEST_GROUP = 8  # batches of work. A result that takes more is sent in parts
 MOST_HELD = 1 << 23  # values that wait for the rest of their groups
 BAND = 1 << 17  # cells that are reduced over time together
-# A map's batches are larger, since each reads the cubes along its edges in space and time again.
-MAP_BATCH_BYTES, MAP_BAND = 16 << 20, 1 << 14
+MOST_GROWTH = 8  # of a batch's bytes, so that it shares few cubes with others
 
 
 class Portion(NamedTuple):
@@ -42,44 +43,83 @@ class Work(NamedTuple):
     unfinished_bytes: int  # of those, which wait in the client for other sites'
 
 
-def work_of(plan: ReductionPlan, site_result: SiteResult) -> Work:
+def work_of(
+    plan: ReductionPlan, site_result: SiteResult, band: int = 0, *, of_means: bool = False
+) -> Work:
+    """For one of the plan's bands. With `of_means`, it is what gives anomalies their means."""
     batches: list[list[Portion]] = []
     room, answer_bytes, unfinished_bytes = 0.0, 0, 0
-    for number, flow in enumerate(plan.distributed):
+    for number, flow in flows_of(plan, of_means=of_means).items():
         if site_result.site not in flow.holdings:
-            flow.holdings[site_result.site] = _held_at(flow, site_result.site)
+            flow.holdings[site_result.site] = _held_at(flow, site_result.site, plan)
         inputs, rows, between, numbers, unfinished = flow.holdings[site_result.site]
         if not len(inputs):
             continue
-        reach, over_area = site_result.reach[flow.grid], flow.over_area and not plan.is_mapped
+        reach = site_result.reach[flow.grid]
+        first, end = columns_in(plan, reach, band)
+        if not (width := end - first):
+            continue
+        over_area, regions = flow.over_area and not plan.is_mapped, reach.regions
         if over_area:
-            _check_kept_values(flow, reach.regions)
-        band = band_of(flow, reach.columns)
-        band, most = (
-            (min(band, MAP_BAND), MAP_BATCH_BYTES) if plan.is_mapped else (band, BATCH_BYTES)
-        )
-        edges = [*range(0, reach.columns, reach.columns if over_area else band), reach.columns]
-        load = 8.0 * reach.columns * numbers[0]  # Windows make it large, so it changes in place.
+            _check_kept_values(flow, regions)
+        regions = width if plan.is_mapped else regions
+        load = 8.0 * width * numbers[0]  # Windows make it large, so it changes in place.
         if flow.over_area:
-            load += 8.0 * reach.regions * numbers[1]
-        answer_bytes += int(load.sum())
-        unfinished_bytes += 8 * int(reach.columns * unfinished[0] + reach.regions * unfinished[1])
+            load += 8.0 * regions * numbers[1]
+        answer_bytes += (sent := int(load.sum()))
+        unfinished_bytes += 8 * int(width * unfinished[0] + regions * unfinished[1])
+        held, work = band_of(flow, width), reach.seconds * width / reach.columns / BATCH_SECONDS
+        most, wide = max(BATCH_BYTES, means_bytes(flow, width)), width if over_area else held
+        if reach.is_sealed and max(sent / most, work * len(rows)) > 1:
+            run = run_of(rows)
+            batches_a_run = max(sent / len(rows) / most, work) * run
+            wide = wide if over_area else min(wide, band_near(width / batches_a_run, reach.columns))
+            most *= np.clip(sent * run / len(rows) * wide / width / most, 1, MOST_GROWTH) * 1.01
         load /= most
-        np.maximum(load, reach.seconds / BATCH_SECONDS, out=load)
-        load *= edges[1]
-        load /= edges[-1]
+        np.maximum(load, work, out=load)
+        load *= min(wide, width) / width
         for start, stop in pairwise(_cuts(load, between)):
-            for columns in pairwise(edges):
+            for columns in pairwise([*range(first, end, wide), end]):
                 if room < (size := load[start:stop].sum()):
                     batches.append([])
                     room = 1.0
                 room -= size
                 own = inputs[start:stop], rows[start:stop]
-                batches[-1].append(Portion(number, *own, columns, band))
+                batches[-1].append(Portion(number, *own, columns, held))
     return Work(batches, answer_bytes, unfinished_bytes)
 
 
-def _held_at(flow: Flow, site: str) -> SiteInputs:
+def flows_of(plan: ReductionPlan, *, of_means: bool) -> dict[int, Flow]:
+    flows = (flow.baseline if of_means else flow for flow in plan.distributed)
+    return {number: flow for number, flow in enumerate(flows) if flow}
+
+
+def columns_in(plan: ReductionPlan, reach: Reach, band: int) -> Columns:
+    count = max(1, plan.bands)
+    return reach.columns * band // count, reach.columns * (band + 1) // count
+
+
+def means_bytes(flow: Flow, columns: int) -> int:
+    """Of those that its anomaly takes."""
+    if not (means := flow.baseline):
+        return 0
+    stages = *means.program.earlier, *(step.stage for step in means.program.steps)
+    branches = math.prod(len(stage.statistics) for stage in stages)
+    return 8 * columns * branches * sum(len(track.times) for track in means.outputs)
+
+
+def run_of(rows: Ints) -> int:
+    """How many inputs in a row must be read together, so that few of their cubes are read twice.
+
+    It is all of them for the days of the year, and grows with the members of an ensemble.
+    """
+    runs, places = (rows - rows.min()) // RUN_STEPS, np.arange(len(rows))
+    first, last = np.zeros((2, runs.max() + 1), np.int64)
+    first[runs[::-1]], last[runs] = places[::-1], places + 1
+    return min(len(rows), 4 * int(np.median((last - first)[last > 0])))
+
+
+def _held_at(flow: Flow, site: str, plan: ReductionPlan) -> SiteInputs:
     parts = [part for track in flow.inputs for part in track.parts]
     rows = np.concatenate([part.rows for part in parts])
     here = np.repeat(
@@ -87,7 +127,7 @@ def _held_at(flow: Flow, site: str) -> SiteInputs:
     )
     is_here = here[flow.leaves]
     inputs = np.flatnonzero(is_here)
-    sent = _numbers_sent(flow, inputs)
+    sent = _numbers_sent(flow, inputs, has_all_cells=plan.bands < 2 or plan.is_mapped)
     inputs = _narrow(inputs)
     return SiteInputs(inputs, _narrow(rows)[flow.leaves][is_here], *sent)
 
@@ -121,7 +161,9 @@ def band_of(flow: Flow, columns: int) -> int:
     return band
 
 
-def _numbers_sent(flow: Flow, inputs: Ints) -> tuple[Ints, NDArray[np.int32], Ints]:
+def _numbers_sent(
+    flow: Flow, inputs: Ints, *, has_all_cells: bool
+) -> tuple[Ints, NDArray[np.int32], Ints]:
     sent, results, between = np.zeros((2, len(inputs)), np.int32), inputs, None
     finished, columns, branches = inputs, sent[0], 1
     places, may_cut = _narrow(np.arange(len(inputs))), np.ones(len(inputs), bool)
@@ -131,19 +173,24 @@ def _numbers_sent(flow: Flow, inputs: Ints) -> tuple[Ints, NDArray[np.int32], In
         may_cut = may_cut[opens]
         if step.stage.over == "area":
             columns = sent[1]
+            if not has_all_cells:
+                columns[places] += branches * Aggregator((step.stage,), False).usual_terms
+                finished, places = finished[:0], places[:0]
         elif step.stage.window:
             may_cut[1:] &= np.diff(step.starts[results]) >= step.stage.window
             at, windows = step.windows_among(finished)
             waits = step.windows_finished(at, len(finished)) < step.windows_holding(finished)
             columns[places[waits]] += branches
             finished, places = windows, places[at]
-        elif len(finished):
+        elif len(finished) and not step.stage.baseline:
             groups = step.groups_of(finished)
             first = changes(groups)
             groups, held = groups[first], np.diff(first, append=len(groups))
-            whole = held == step.starts[groups + 1] - step.starts[groups]
+            whole = held == (due := step.starts[groups + 1] - step.starts[groups])
             aggregator = Aggregator((step.stage,), False)
-            numbers = held if aggregator.keeps_inputs else aggregator.usual_terms
+            numbers: Ints | int = aggregator.usual_terms
+            if aggregator.keeps_inputs:
+                numbers = np.minimum(held, sum(aggregator.tails(due)))
             columns[places[first]] += branches * numbers * ~whole
             opens = first[whole]
             if RESULT in step.factors:
