@@ -1,5 +1,7 @@
 """Property tests that try the same examples in every run."""
 
+import os
+
 from hypothesis import HealthCheck, settings
 from hypothesis.internal.conjecture import providers
 
@@ -7,6 +9,7 @@ from hypothesis.internal.conjecture import providers
 # which tests a worker happened to run before, and no setting turns it off.
 assert callable(providers._get_local_constants)
 providers._get_local_constants = providers.Constants
+ROUNDS = int(os.environ.get("CUBELAKE_FUZZ_ROUNDS", "25"))  # of the tests that damage what C reads
 
 
 def seeded(examples, unchecked=(HealthCheck.too_slow,)):

@@ -8,6 +8,7 @@ from cubelake.kernel import sheets
 from cubelake.model.slices import COUNT, rows_of, table_of
 from cubelake.node.calls import Read
 from tests.kernel.fields import decoded
+from tests.properties import ROUNDS
 from tests.sealed.test_exact import days
 from tests.sealed.volumes import Site
 
@@ -35,8 +36,8 @@ def tiles_of(site, addresses, shards):
 @pytest.mark.parametrize("shards", [(0, 1, 2, 3), (1, 3), (2,), (0, 2, 5)])
 def test_any_choice_of_shards_makes_the_whole(site, shards):
     addresses = [(c, at) for c in (2, 0, 1) for at in range(7 * c, 300, c + 1)]
-    tile, spans = kernel.join_tiles(tiles_of(site, addresses, shards))
-    rows = rows_of(spans).tolist()
+    pieces, spans = kernel.join_tiles(tiles_of(site, addresses, shards))
+    tile, rows = b"".join(pieces), rows_of(spans).tolist()
     assert sorted(rows) == list(range(len(addresses)))
     found = dict(zip(rows, decoded(tile, len(rows), int(np.diff(RANGES).sum())), strict=True))
     assert site.wrong_values(addresses, RANGES, found) == []
@@ -75,3 +76,24 @@ def test_one_call_gives_what_a_read_would(site, steps):
     ((spans, [tile], _),) = served.parts
     assert (bytes(cut.tile), cut.spans) == (bytes(tile), spans)
     assert [own[:3] for own in cut.disks] == [(b"", len(steps), served.read_bytes)]
+
+
+def test_a_join_copies_few_bytes(site):
+    tiles = tiles_of(site, list(site.fields), (0, 1, 2, 3))
+    pieces, _ = kernel.join_tiles(tiles)
+    borrowed = [one for one in pieces if isinstance(one, memoryview)]
+    assert all(any(one.obj is tile for tile, _ in tiles) for one in borrowed)
+    assert sum(map(len, borrowed)) > 0.9 * sum(map(len, pieces))
+
+
+def test_damaged_tiles_are_refused_or_joined_from_their_own_bytes(site):
+    """Run it under the address sanitizer too: see docs/kernel.md."""
+    rng, sound = np.random.default_rng(0), tiles_of(site, list(site.fields)[::9], (0, 1, 2, 3))
+    for _ in range(ROUNDS * 20):
+        tiles = [[bytearray(tile), bytearray(spans)] for tile, spans in sound]
+        for _ in range(rng.integers(1, 4)):
+            harmed = tiles[rng.integers(len(tiles))][int(rng.random() < 0.2)]
+            at = rng.integers(min(len(harmed), rng.choice([16, 600, 1 << 30])) + 1)
+            harmed[at : at + rng.choice([1, 1, 1, 99])] = [rng.choice([0, 255, rng.integers(256)])]
+        if joined := kernel.join_tiles([(bytes(tile), bytes(spans)) for tile, spans in tiles]):
+            assert sum(map(len, joined[0])) <= sum(len(tile) for tile, _ in tiles)

@@ -42,7 +42,8 @@ class Zoned(Site):
             cut = self.cut(addresses, [start, stop], call.skipped_shards() * (len(shards) > 1))
             tiles += [(bytes(cut.tile), cut.spans)] * bool(cut.spans)
         if len(shards) > 1 and stop - start > 1:
-            tiles = filter(None, [kernel.join_tiles(tiles)])
+            joined = kernel.join_tiles(tiles)
+            tiles = [(b"".join(joined[0]), joined[1])] if joined else []
         found = {}
         for tile, spans in tiles:
             rows = rows_of(spans).tolist()

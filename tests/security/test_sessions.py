@@ -1,7 +1,6 @@
 """It uses private parts of pyOpenSSL, so a new release could undo any of this."""
 
 import contextlib
-import os
 import random
 import socket
 from concurrent.futures import ThreadPoolExecutor
@@ -12,9 +11,9 @@ import pytest
 from cubelake.local import LocalCluster
 from cubelake.security.sessions import TlsSocket
 from cubelake.transport import Credentials
+from tests.properties import ROUNDS
 
 BODY = bytes(range(256)) * 80  # two records
-ROUNDS = int(os.environ.get("CUBELAKE_FUZZ_ROUNDS", "25"))
 
 
 @contextlib.contextmanager

@@ -1,5 +1,6 @@
 """Tiles: rows of values as they travel from a node to a client."""
 
+import struct
 from collections.abc import Sequence
 
 import numpy as np
@@ -58,11 +59,11 @@ def compact_tile(tile: Buffer, newest: int) -> Buffer:
     return min(tile, _native.series_tile(tile), key=len)
 
 
-def readable_tile(tile: Buffer, newest: int) -> Buffer:
+def readable_tile(pieces: Sequence[Buffer], newest: int) -> Sequence[Buffer]:
     """The same values for a client that may be too old for rows of float32."""
-    return (
-        float_tile(values_of(tile)) if newest < _KNOWS_FLOATS and tile[0] & _WITH_FLOATS else tile
-    )
+    if newest < _KNOWS_FLOATS and pieces[0][0] & _WITH_FLOATS:
+        return [float_tile(values_of(buffers.joined(pieces)))]
+    return pieces
 
 
 def doubles_of(words: Buffer) -> bytes:
@@ -75,11 +76,18 @@ def has_strips(tile: Buffer) -> bool:
     return tile[0] & ~_WITH_FLOATS == _STRIPS
 
 
-def join_tiles(tiles: Sequence[tuple[Buffer, bytes]]) -> tuple[Buffer, bytes] | None:
-    """One tile and its spans, from those that each have some strips. None if they make no whole."""
-    room = buffers.take(sum(len(tile) for tile, _ in tiles))
-    length, spans = _native.join_tiles(tuple(tiles), room)
-    return (room[:length], spans) if length else None
+def join_tiles(tiles: Sequence[tuple[Buffer, bytes]]) -> tuple[list[Buffer], bytes] | None:
+    """One tile and its spans, from those that each have some strips. None if they make no whole.
+
+    The tile is in pieces, of which the long ones are not copied.
+    """
+    if not (joined := _native.join_tiles(tuple(tiles))):
+        return None
+    (copied, excerpts, spans), pieces, at = joined, list[Buffer](), 0
+    for after, tile, start, stop in struct.iter_unpack("4N", excerpts):
+        pieces += [copied[at:after], memoryview(tiles[tile][0])[start:stop]]
+        at = after
+    return [*pieces, copied[at:]], spans
 
 
 def side_by_side(tiles: Sequence[Buffer]) -> Buffer:

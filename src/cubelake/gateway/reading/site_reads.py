@@ -42,6 +42,7 @@ from cubelake.gateway.reading.calls import (
 )
 from cubelake.gateway.reading.copies import copied_in
 from cubelake.gateway.reading.fetching.reader import FieldReader
+from cubelake.gateway.reading.fetching.spanning import pieces_of
 from cubelake.gateway.reading.fetching.valueless import read_round_valueless
 from cubelake.gateway.reading.kept_snapshots import NEXT_TRY, KeptSnapshots, noted_for
 from cubelake.gateway.reading.packing import pack
@@ -52,7 +53,6 @@ from cubelake.gateway.reading.reducing import Reducer, reducing_turns
 from cubelake.gateway.timing import Stopwatch
 from cubelake.geometry import needs_coordinates
 from cubelake.host.process import request_id
-from cubelake.model.arrays import Buffer
 from cubelake.model.moments import Moments
 from cubelake.model.slices import cut
 from cubelake.protocol.answer import Cells, Messages, Values, frame_head
@@ -430,17 +430,14 @@ class SiteReads:
         )
         batch.note(fetched, part.grid, snapshot.call, self._site_name)
         for reply in fetched.replies:
-            at = 0
-            for tile in reply.value.tiles:
+            for tile, body in pieces_of(reply):
                 place = (self._site_name, part.grid, tile.spans)
                 frame = (
                     Messages(*place, tile.lengths) if tile.lengths else Values(*place, part.columns)
                 )
-                body: Buffer = reply.body[at : at + tile.length]
                 if read.call.want == "values":
                     body = kernel.readable_tile(body, snapshot.call.newest_tiles)
-                batch.frames += [frame_head(frame, len(body)), body]
-                at += tile.length
+                batch.frames += [frame_head(frame, sum(map(len, body))), *body]
 
     async def _first_applied(self, call: FirstApplied, body: memoryview) -> str:
         view = await self._catalog.current()

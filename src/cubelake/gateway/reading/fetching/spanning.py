@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from cubelake import kernel
 from cubelake.gateway.locator import Located, Locator
 from cubelake.gateway.reading.fetching.fanout import Fanout, Fetched
+from cubelake.host import buffers
 from cubelake.kernel.slices import deal
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.slices import table_of
@@ -80,7 +81,7 @@ def _joined(parts: list[Fetched], rows: int) -> Fetched | None:
     """None unless they have each of so many rows just once."""
     replies = [reply for part in parts for reply in part.replies]
     tiles = [tile for reply in replies for tile in tiles_of(reply)]
-    whole = [tile for tile in tiles if not kernel.has_strips(tile[0])]
+    whole = [([tile], own) for tile, own in tiles if not kernel.has_strips(tile)]
     if len(whole) < len(tiles):
         if not (joined := kernel.join_tiles([one for one in tiles if kernel.has_strips(one[0])])):
             return None
@@ -89,13 +90,19 @@ def _joined(parts: list[Fetched], rows: int) -> Fetched | None:
     firsts, ends = np.sort(spans[:, 0]), np.sort(spans.sum(axis=1))
     if spans[:, 1].sum() != rows or (firsts[1:] < ends[:-1]).any():
         return None
-    found = [Reply(Tiles([Tile(own, len(tile))]), [tile]) for tile, own in whole]
+    found = [Reply(Tiles([Tile(own, sum(map(len, tile)))]), tile) for tile, own in whole]
     found[0].value.read_bytes = sum([reply.value.read_bytes for reply in replies])
     return Fetched(found)
 
 
-def tiles_of(reply: Reply[Tiles]) -> Iterator[tuple[Buffer, bytes]]:
+def pieces_of(reply: Reply[Tiles]) -> Iterator[tuple[Tile, Sequence[Buffer]]]:
+    """A joined tile has a reply to itself, whose buffers are its pieces."""
     at = 0
     for tile in reply.value.tiles:
-        yield reply.body[at : at + tile.length], tile.spans
+        is_alone = len(reply.value.tiles) == 1
+        yield tile, reply.buffers if is_alone else [reply.body[at : at + tile.length]]
         at += tile.length
+
+
+def tiles_of(reply: Reply[Tiles]) -> Iterator[tuple[Buffer, bytes]]:
+    return ((buffers.joined(pieces), tile.spans) for tile, pieces in pieces_of(reply))

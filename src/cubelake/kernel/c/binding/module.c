@@ -174,12 +174,13 @@ static PyObject *py_series_tile(PyObject *module, PyObject *args) {
     return tile;
 }
 
-/* Of a tuple of pairs: a tile, and its spans. Gives the joined tile's length and spans. */
+static PyObject *bytes_of(Growing array) { return PyBytes_FromStringAndSize(array.at, array.length); }
+
+/* Of a tuple of pairs: a tile, and its spans. Gives a Joined as bytes, or None. */
 static PyObject *py_join_tiles(PyObject *module, PyObject *args) {
     PyObject *pairs, *outcome = NULL;
-    Py_buffer joined;
-    if (!PyArg_ParseTuple(args, "O!w*", &PyTuple_Type, &pairs, &joined)) return NULL;
-    size_t count = PyTuple_GET_SIZE(pairs), held = 0, length;
+    if (!PyArg_ParseTuple(args, "O!", &PyTuple_Type, &pairs)) return NULL;
+    size_t count = PyTuple_GET_SIZE(pairs), held = 0;
     Py_buffer *buffers = PyMem_New(Py_buffer, 2 * count);
     PlacedTile *tiles = PyMem_New(PlacedTile, count);
     if (!buffers || !tiles) PyErr_NoMemory();
@@ -187,13 +188,14 @@ static PyObject *py_join_tiles(PyObject *module, PyObject *args) {
         if (PyArg_ParseTuple(PyTuple_GET_ITEM(pairs, held), "y*y*", own, own + 1))
             tiles[held++] = (PlacedTile){own->buf, own->len, own[1].buf, own[1].len / sizeof(Span)};
     if (!PyErr_Occurred()) {
-        Growing spans = {0};
-        length = join_tiles(tiles, count, &spans, joined.buf);
-        outcome = Py_BuildValue("ny#", length, spans.at ? spans.at : "", spans.length);
-        free(spans.at);
+        Joined joined = {0};
+        bool is_whole = join_tiles(tiles, count, &joined);
+        outcome = !is_whole ? Py_NewRef(Py_None)
+                            : Py_BuildValue("NNN", bytes_of(joined.copied),
+                                            bytes_of(joined.excerpts), bytes_of(joined.spans));
+        free(joined.copied.at), free(joined.excerpts.at), free(joined.spans.at);
     }
     while (held--) RELEASE(buffers + 2 * held, buffers + 2 * held + 1);
-    PyBuffer_Release(&joined);
     PyMem_Free(buffers), PyMem_Free(tiles);
     return outcome;
 }

@@ -94,8 +94,17 @@ typedef struct {
     size_t span_count;
 } PlacedTile;
 
-/* `joined` has room for all the tiles. Returns its length, or 0 unless they make a whole. */
-size_t join_tiles(const PlacedTile *tiles, size_t count, Growing *spans, uint8_t *joined);
+/* Bytes of a joined tile that stay where they are. They follow so many of the copied ones. */
+typedef struct {
+    size_t after, tile, start, stop;
+} Excerpt;
+
+typedef struct {
+    Growing copied, excerpts, spans;
+} Joined;
+
+/* Returns false unless the tiles make a whole. */
+bool join_tiles(const PlacedTile *tiles, size_t count, Joined *joined);
 
 void strips_init(void);
 

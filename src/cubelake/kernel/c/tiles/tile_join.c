@@ -1,7 +1,10 @@
 /* Joining tiles of strips that have the same rows, and each only some of the strips. */
 #include "tile_input.h"
 
+#define LEAST_EXCERPT (16 << 10) /* Fewer bytes are quicker to copy than to send apart. */
+
 typedef struct {
+    const PlacedTile *tile;
     int64_t first_row; /* of the answer */
     uint32_t rows;
     const uint8_t *start, *strips;
@@ -28,7 +31,7 @@ static Span take_span(TilePart *part) {
 
 static bool list_parts(const PlacedTile *tile, size_t head, size_t strips, Growing *parts) {
     Input input = {tile->bytes + head, tile->bytes + tile->length - STRIPS_PADDING};
-    TilePart part = {.span = tile->spans};
+    TilePart part = {tile, .span = tile->spans};
     int64_t left = 0;
     for (size_t i = 0; i < tile->span_count; i++) left += tile->spans[i].count;
     while (left) {
@@ -43,48 +46,69 @@ static bool list_parts(const PlacedTile *tile, size_t head, size_t strips, Growi
         part.strips = input.at, left -= part.rows;
         for (size_t i = 0; i < strips; i++)
             if (!skip(&input, length_of(&part, i))) return false;
-        part.first_row = take_span(&(TilePart){0, 1, .span = part.span, part.done}).first;
+        part.first_row = take_span(&(TilePart){.rows = 1, .span = part.span, part.done}).first;
         if (!push(parts, &part, sizeof part)) return false;
         while (part.rows) take_span(&part);
     }
     return input.at == input.end;
 }
 
-/* NULL unless the parts have the same rows, and exactly one of them has each strip. */
-static uint8_t *join_parts(TilePart *parts, size_t count, size_t strips, Growing *spans,
-                           uint8_t *to) {
-    uint8_t *lengths = to + sizeof(uint32_t);
-    to = append(to, parts->start, parts->strips - parts->start);
-    for (size_t strip = 0; strip < strips; strip++) {
-        size_t having = 0;
-        for (TilePart *part = parts; part < parts + count; part++) {
-            uint32_t length = length_of(part, strip);
-            if (!length) continue;
-            memcpy(lengths + strip * sizeof length, &length, sizeof length);
-            to = append(to, part->strips, length), part->strips += length, having++;
+/* The one part that has the strip, or NULL. */
+static TilePart *owner_of(TilePart *parts, size_t count, size_t strip) {
+    TilePart *owner = NULL;
+    for (TilePart *part = parts; part < parts + count; part++)
+        if (length_of(part, strip)) {
+            if (owner) return NULL;
+            owner = part;
         }
-        if (having != 1) return NULL;
+    return owner;
+}
+
+static bool add_strips(const PlacedTile *tiles, TilePart *part, size_t length, Joined *joined) {
+    size_t start = part->strips - part->tile->bytes;
+    Excerpt excerpt = {joined->copied.length, part->tile - tiles, start, start + length};
+    part->strips += length;
+    return length < LEAST_EXCERPT ? push(&joined->copied, part->tile->bytes + start, length)
+                                  : push(&joined->excerpts, &excerpt, sizeof excerpt);
+}
+
+/* False unless the parts have the same rows, and exactly one of them has each strip. */
+static bool join_parts(const PlacedTile *tiles, TilePart *parts, size_t count, size_t strips,
+                       Joined *joined) {
+    Growing *spans = &joined->spans;
+    size_t lengths = joined->copied.length + sizeof(uint32_t);
+    if (!push(&joined->copied, parts->start, parts->strips - parts->start)) return false;
+    for (size_t strip = 0; strip < strips;) {
+        TilePart *owner = owner_of(parts, count, strip);
+        size_t run = 0;
+        if (!owner) return false;
+        do {
+            uint32_t length = length_of(owner, strip);
+            append((uint8_t *)joined->copied.at + lengths + strip * sizeof length, &length, 4);
+            run += length;
+        } while (++strip < strips && owner_of(parts, count, strip) == owner);
+        if (!add_strips(tiles, owner, run, joined)) return false;
     }
     for (size_t i = 1; i < count; i++)
-        if (parts[i].rows != parts->rows) return NULL;
+        if (parts[i].rows != parts->rows) return false;
     while (parts->rows) {
         Span span = take_span(parts), *next = room_in(spans, sizeof span);
         for (size_t i = 1; i < count; i++) {
             Span other = take_span(parts + i);
-            if (other.first != span.first || other.count != span.count) return NULL;
+            if (other.first != span.first || other.count != span.count) return false;
         }
-        if (!next) return NULL;
+        if (!next) return false;
         if (spans->length && next[-1].first + next[-1].count == span.first)
             next[-1].count += span.count;
         else
             *next = span, spans->length += sizeof span;
     }
-    return to;
+    return true;
 }
 
-size_t join_tiles(const PlacedTile *tiles, size_t count, Growing *spans, uint8_t *joined) {
+bool join_tiles(const PlacedTile *tiles, size_t count, Joined *joined) {
     const size_t fixed = sizeof(TileHeader) + sizeof(uint32_t);
-    if (!count || tiles->length < fixed) return 0;
+    if (!count || tiles->length < fixed) return false;
     size_t strips = load_little(tiles->bytes + sizeof(TileHeader), 4), head = fixed + strips;
     Growing list = {0};
     bool valid = true;
@@ -93,16 +117,17 @@ size_t join_tiles(const PlacedTile *tiles, size_t count, Growing *spans, uint8_t
                 (*tile->bytes & ~WITH_FLOATS) == TILE_STRIPS && list_parts(tile, head, strips, &list);
     TilePart *parts = list.at, *end = parts + COUNT_OF(list, TilePart);
     if (parts) qsort(parts, end - parts, sizeof *parts, compare_parts);
-    uint8_t *to = valid ? append(joined, tiles->bytes, head) : NULL;
+    valid = valid && push(&joined->copied, tiles->bytes, head);
     uint32_t rows = 0;
-    for (TilePart *first = parts, *stop; to && first < end; first = stop) {
+    for (TilePart *first = parts, *stop; valid && first < end; first = stop) {
         for (stop = first; stop < end && stop->first_row == first->first_row;) stop++;
         rows += first->rows;
-        to = join_parts(first, stop - first, strips, spans, to);
+        valid = join_parts(tiles, first, stop - first, strips, joined);
     }
     free(list.at);
-    if (!to) return 0;
-    for (size_t i = 0; i < count; i++) *joined |= *tiles[i].bytes;
-    memcpy(joined + offsetof(TileHeader, rows), &rows, sizeof rows);
-    return (uint8_t *)memset(to, 0, STRIPS_PADDING) + STRIPS_PADDING - joined;
+    if (!valid) return false;
+    uint8_t *header = joined->copied.at;
+    for (size_t i = 0; i < count; i++) *header |= *tiles[i].bytes;
+    memcpy(header + offsetof(TileHeader, rows), &rows, sizeof rows);
+    return push(&joined->copied, (uint8_t[STRIPS_PADDING]){0}, STRIPS_PADDING);
 }
