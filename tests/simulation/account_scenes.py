@@ -9,6 +9,7 @@ import pytest
 
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.coordinator import site_streams
+from cubelake.gateway.coordinator.rivals import Rivals
 from cubelake.gateway.ingest.committing.commit import Committer
 from cubelake.gateway.maintenance import account_digests, closing
 from cubelake.gateway.runs.learning import Learner
@@ -283,3 +284,37 @@ def a_request_outlasts_the_account_that_it_must_read_again(cluster):
     has_returned.append(True)
     reading.join()
     assert set(got) == {RUN.field(0), RUN.field(0, OTHER)}
+
+
+@scene()
+def a_request_outlasts_the_account_whose_fields_it_compares(cluster):
+    kestrel, orca, lynx = start(cluster)
+    for other in "orca", "lynx":
+        cluster.links.cut("kestrel", other)
+    kestrel.ingest(RUN.steps([0]))
+    orca.ingest(RUN.steps([0, 1, 2]))
+    for other in "orca", "lynx":
+        cluster.links.heal("kestrel", other)
+    time.sleep(10)
+    kestrel.maintenance("kestrel")
+    for _ in range(30):
+        orca.withdraw(RUN.request([2]), "wrong")
+        orca.reinstate(RUN.request([2]))
+    digests, asked, has_returned, got = Rivals._digests, [], [], []
+
+    async def once_it_has_returned(self, sites, calls):
+        asked.append(sites)
+        while not has_returned:
+            await asyncio.sleep(0.05)
+        return await digests(self, sites, calls)
+
+    Rivals._digests = once_it_has_returned
+    reading = threading.Thread(target=lambda: got.extend(served(lynx, 0)))
+    reading.start()
+    time.sleep(1)
+    cluster.kill(*cluster.names("kestrel"))
+    cluster.start(*cluster.names("kestrel"))
+    kestrel.maintenance("kestrel", end=True)
+    has_returned.append(True)
+    reading.join()
+    assert asked and set(got) == {RUN.field(0), RUN.field(0, OTHER)}

@@ -115,7 +115,9 @@ class Rivals:
         async def digests(name: str, call: Digests) -> list[bytes | None]:
             try:
                 return await self._routes.ask(name, call, expected=1.0)
-            except Unavailable:
+            except (Unavailable, Conflict) as error:
+                if self._is_fixed and isinstance(error, Conflict):
+                    raise  # Otherwise the mark is of an account that has ended since.
                 self._sites.withdraw(name, may_be_higher=True)
                 return []
 
