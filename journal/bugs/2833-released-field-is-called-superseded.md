@@ -1,6 +1,6 @@
 # 2833. A released field is called superseded
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model checking a record of clients' requests against the promises.
 
@@ -8,8 +8,8 @@
 
 **Cause.** A release ranks below every other reason, since another site may have hidden the field since. So the reason of the site's own older version wins too.
 
-**Fix.** None has been tried. A site would have to order the reasons of its own versions by their entries.
+**Fix.** A site gives a superseded field the reason of the version that it released later. The rank among sites is as it was.
 
-**Cost.** None.
+**Cost.** One pass over the steps of a run that has both a release and a side stream.
 
-**Tests.** `test_a_released_field_is_not_listed_by_the_reason_of_an_older_version` in `tests/cluster/simulations/test_release.py` is expected to fail.
+**Tests.** `test_a_released_field_is_not_listed_by_the_reason_of_an_older_version` in `tests/cluster/simulations/test_release.py`.

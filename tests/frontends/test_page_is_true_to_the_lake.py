@@ -9,7 +9,7 @@ import pytest
 from playwright.sync_api import expect
 
 from tests import gribs
-from tests.as_a_user import day, grib, open_bug
+from tests.as_a_user import day, grib
 from tests.calendars.runs import drawn, fields
 from tests.frontends.browser import (
     browser,  # noqa: F401
@@ -240,7 +240,6 @@ def test_a_reinstated_end_is_no_growth_to_a_page_that_never_saw_it(page, lake):
     assert "growing" not in card(page, "p013").inner_text()
 
 
-@open_bug(1950)
 def test_the_listing_tells_how_far_a_forecast_had_come_before_a_withdrawal(lake):
     lake.ingest([grib(day(n), 0, s, cls="od", expver="p050") for n in (0, 1) for s in (0, 6, 12)])
     lake.withdraw({"expver": "p050", "date": day(1), "step": 12}, "a slip")

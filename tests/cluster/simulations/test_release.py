@@ -8,7 +8,6 @@ import pytest
 
 from cubelake.client.net.connection import Timeouts
 from cubelake.errors import BadRequest, Conflict, Forbidden, Incomplete, NotFound, Unavailable
-from tests.as_a_user import open_bug
 from tests.cluster.failures.test_loss import delete, flip_a_byte
 from tests.cluster.failures.test_lost_copies import lose, missing_at_lynx
 from tests.lake import COPIES, Simulation, eventually, volume_files
@@ -196,7 +195,6 @@ def test_rivals_are_chosen_by_site_and_never_released_for_each_other(cluster, la
     assert lake.release(stray.request([0], ["msl"]), "lynx").fields == 1
 
 
-@open_bug(2833)
 def test_a_released_field_is_not_listed_by_the_reason_of_an_older_version(lake):
     lake.ingest(Simulation("r900", seed=1).steps([0]), attempt=1)
     lake.ingest((run := Simulation("r900")).steps([0]), attempt=2)

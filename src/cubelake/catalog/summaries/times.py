@@ -25,6 +25,7 @@ class TimeExtent(msgspec.Struct, frozen=True, array_like=True):
     last_expiry: float
     breaks: tuple[tuple[Moment, Moment], ...] = ()  # the steps around those that are hidden
     moments: bytes = b""  # all of them, packed. Without these they are evenly spaced.
+    furthest: tuple[Moment, ...] = ()  # the last step of an operational run, even if it is hidden
 
 
 def pack_members(numbers: Ints) -> bytes:
@@ -58,7 +59,10 @@ def extents_of(stream: Stream, by_run: bool) -> list[TimeExtent]:
             ends = float(expiries[steps].min()), float(expiries[steps].max())
             breaks = _breaks(moments, steps) if stream.hidings else ()
             own = moments[steps]
-            extents.append(TimeExtent(members, _corners(own), len(own), *ends, breaks, own.pack()))
+            end = np.searchsorted(moments.base, own.base[-1], "right")
+            furthest = tuple(moments[end - 1 : end].pairs()) if by_run and stream.hidings else ()
+            told = *ends, breaks, own.pack(), furthest
+            extents.append(TimeExtent(members, _corners(own), len(own), *told))
     return extents
 
 

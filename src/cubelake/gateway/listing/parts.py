@@ -87,6 +87,7 @@ class GroupSteps:
     breaks: list[tuple[int, int]]  # the valid times around hidden steps
     sequence: int = 0  # of the stream's last change
     packed: builtins.bytes = b""  # as TimeExtent.moments
+    furthest: tuple[int, ...] = ()  # as in TimeExtent, by valid time
 
     def moments(self) -> Moments:
         if self.packed:
@@ -122,6 +123,7 @@ def parts_of(site: str, summary: StreamSummary) -> list[GroupSteps]:
                     list(zip(around[::2], around[1::2], strict=True)),
                     stream.sequence,
                     extent.moments,
+                    tuple(_valid_times(group.dating, extent.furthest)),
                 )
             )
     return parts

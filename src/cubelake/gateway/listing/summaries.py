@@ -69,6 +69,7 @@ def summarize(
     first, last = min(part.first for part in parts), max(part.last for part in parts)
     calendar = key_for(calendar_at(last)).get(CALENDAR_KEY, "")
     saved = [own.last_saved for own in groups if not (own.by_run or own.schedule.empty)]
+    saved += [time for part in parts for time in part.furthest]
     return Simulation(
         name=parts[0].simulation,
         keys={name: "/".join(own) for name, own in values.items()} | parts[0].run,

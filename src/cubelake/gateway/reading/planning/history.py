@@ -20,6 +20,7 @@ from cubelake.catalog.state.stream import EXPIRED, Stream
 from cubelake.catalog.view import View
 from cubelake.errors import Missing, Unavailable
 from cubelake.gateway.reading.calls import ClosedRun, Orders, ResultHistory, RunHistory
+from cubelake.model.arrays import Ints
 from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.model.moments import Moment, Moments, time_key
 from cubelake.model.run_names import simulation_keys, simulation_name
@@ -187,6 +188,7 @@ class Historian:
         covered = [covers for stream in streams for covers in stream.in_code_arrays(variable)]
         if (kind := (id(streams), *covered)) not in self._copies:
             self._copies[kind] = [_hidden_as_expired(stream, variable) for stream in streams]
+            _follow_releases(self._copies[kind])
         return self._copies[kind]
 
     def note_gone(self, place: int, variable: Variable, stream: Stream, gone: bytes) -> None:
@@ -273,6 +275,29 @@ def _hidden_as_expired(stream: Stream, variable: int) -> Stream:
     shown.expiries = np.where(hidden, EXPIRED, stream.expiry_array()).tobytes()
     shown.hiding_codes = ((None, codes.astype("<i4").tobytes()),)
     return shown
+
+
+def _follow_releases(copies: list[Stream]) -> None:
+    """A superseded field takes the reason of its successor, if that was released here."""
+    for later in (one for one in copies if any(own.kind == "released" for own in one.hidings)):
+        for older in copies:
+            if older is later or older.source != later.source or not older.hiding_codes:
+                continue
+            theirs = later.steps_at(older.moments(np.arange(older.first_kept, older.last + 1)))
+            own = older.steps_at(later.moments(theirs))
+            codes = older.codes_at(None, np.arange(older.last + 2))
+            new = later.codes_at(None, theirs)
+            since = _entries(older, "superseded")[codes[own] // KINDS]
+            is_later = (since > 0) & (_entries(later, "released")[new // KINDS] > since)
+            if is_later.any():
+                codes[own[is_later]] = new[is_later] + len(older.hidings) * KINDS
+                older.name, older.hidings = older.name + later.name, older.hidings + later.hidings
+                older.hiding_codes = ((None, codes.astype("<i4").tobytes()),)
+
+
+def _entries(stream: Stream, kind: str) -> Ints:
+    """Of its hidings, by their numbers. It is 0 for those of another kind."""
+    return np.array([0, *(one.entry * (one.kind == kind) for one in stream.hidings)])
 
 
 def _listed_as_mixed(found: dict[Mixed, list[Moments]]) -> list[Missing]:
