@@ -10,6 +10,7 @@ import pytest
 
 import cubelake
 from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.log.siblings import Siblings
 from cubelake.catalog.stores.sqlite import SqliteStore
 from cubelake.gateway.coordinator.agreement import Agreement
 from cubelake.gateway.coordinator.answer import Answer
@@ -85,13 +86,13 @@ def with_slow_rounds(cluster):
         for lake, url in zip(lakes[site], urls, strict=True):
             lake._gateways.adopt({site: [url]})
     time.sleep(6)
-    current = Replica.current
+    catch_up = Siblings.catch_up
 
-    async def slowly(catalog):
+    async def slowly(siblings):
         await asyncio.sleep(ROUND if request_id.get() else 0)
-        return await current(catalog)
+        return await catch_up(siblings)
 
-    Replica.current = slowly
+    Siblings.catch_up = lambda siblings: asyncio.ensure_future(slowly(siblings))
     return lakes
 
 
@@ -123,6 +124,22 @@ def what_was_read_early_gives_way_to_an_acknowledged_step(cluster, how):
     for day in range(8):
         lakes[how][day % 2].ingest(RUN.steps([day]))
         RUN.check(lakes["kestrel"][0].extract(everything), range(day + 1))
+
+
+@scene()
+def what_was_read_early_is_kept_if_the_new_steps_are_not_asked_for(cluster):
+    (entry, other), reads, read = with_slow_rounds(cluster)["kestrel"], [], FieldReader.read
+    entry.ingest(RUN.steps(DAYS))
+
+    async def counted(reader, *arguments, **options):
+        reads.append(request_id.get())
+        return await read(reader, *arguments, **options)
+
+    FieldReader.read = counted
+    for day in range(len(DAYS), len(DAYS) + 4):
+        other.ingest(RUN.steps([day]))
+        RUN.check(result := point(entry), DAYS)
+        assert reads.count(result.request_id) == 1
 
 
 @scene("answer", "refusal", "cost")
@@ -163,7 +180,7 @@ def a_token_that_only_the_old_catalog_refuses_is_let_in(cluster):
     lake.ingest(RUN.steps(DAYS))
 
     def refuse_until_caught_up(access, token):
-        if not arrival.get().is_caught_up:
+        if not arrival.get().caught_up:
             raise cubelake.Unauthorized("revoked")
         return identify(access, token)
 

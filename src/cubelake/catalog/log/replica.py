@@ -10,7 +10,6 @@ import contextlib
 import logging
 import math
 import zlib
-from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from typing import NoReturn, Protocol
 
@@ -25,6 +24,7 @@ from cubelake.catalog.log.creating import CreationOrder
 from cubelake.catalog.log.fencing import Tenure
 from cubelake.catalog.log.lockout import Lockout
 from cubelake.catalog.log.log_replicas import LogReplicas
+from cubelake.catalog.log.pins import Pin
 from cubelake.catalog.log.rebuilding import rebuild_store, replay, snapshot
 from cubelake.catalog.log.recovery_quorum import ReplicaStanding
 from cubelake.catalog.log.waiting import Waiter, WaitingLine, answer_all, still_waiting
@@ -61,7 +61,7 @@ MOVED_ON = "the catalog moved on before the change was settled"
 class Shortcut(Protocol):
     """A way to bring reads up to date without asking the store. See siblings.py."""
 
-    async def catch_up(self) -> View: ...
+    def catch_up(self) -> asyncio.Future[View]: ...
 
     def note_applied(self, generation: int, index: int, entry: bytes) -> None: ...
 
@@ -124,7 +124,7 @@ class Replica:
         self._unplaced = WaitingLine[Batch, bool]()
         self._loaded_at = 0  # the index of the checkpoint that the state began as
         self._loading = asyncio.Lock()
-        self._pins: Counter[int] = Counter()
+        self._pins: set[Pin] = set()
 
     async def preload(self) -> None:
         """Loads the store's checkpoint early, if that is quick. It is not yet trusted."""
@@ -154,10 +154,11 @@ class Replica:
         fresh = self.ready and runtime().monotonic() - self._current_at < FRESH_FOR
         return self.state.index if fresh and not self._doubt_if_restarted() else 0
 
-    @property
-    def is_worth_reading_early(self) -> bool:
-        """Whether `current` must wait for others, and will probably find little news."""
-        return bool(self.shortcut and not self.shortcut.is_alone() and self.fresh_index)
+    def catch_up_meanwhile(self) -> asyncio.Future[View] | None:
+        """Begins `current`, if that must wait for others and will probably find little news."""
+        if self.shortcut and not self.shortcut.is_alone() and self.fresh_index:
+            return self.shortcut.catch_up()
+        return None
 
     def require_ready(self) -> None:
         if not self.ready:
@@ -194,8 +195,12 @@ class Replica:
             await self.shortcut.catch_up()
         elif not self._is_current():
             await self.sync()
-        self._current_at = max(self._current_at, began)
+        self.note_current(began)
         return self.view
+
+    def note_current(self, at: float) -> None:
+        """It has every change that was acknowledged by then."""
+        self._current_at = max(self._current_at, at)
 
     async def until_visible(self) -> None:
         """Waits until `current` at every gateway of the site includes what is applied here."""
@@ -228,20 +233,12 @@ class Replica:
         await self.until_visible()
         return outcome
 
-    @contextlib.contextmanager
-    def pinned(self) -> Iterator[None]:
-        """Keeps the bytes of whatever a sync inside this block finds readable."""
-        index = max(self.state.index, self.committed_elsewhere)
-        self._pins[index] += 1
-        try:
-            yield
-        finally:
-            self._pins[index] -= 1
-            if not self._pins[index]:
-                del self._pins[index]
+    def pinned(self) -> Pin:
+        """Until it is closed, it keeps the bytes of whatever a later sync finds readable."""
+        return Pin(self._pins, max(self.state.index, self.committed_elsewhere))
 
     def oldest_pin(self) -> int | None:
-        return min(self._pins, default=None)
+        return min((pin.index for pin in self._pins), default=None)
 
     async def checkpoint(self) -> int:
         """Lets the store and the nodes forget the entries so far. Returns the bytes it took."""

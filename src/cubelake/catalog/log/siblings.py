@@ -9,16 +9,17 @@ in the list that the time has passed, so that it need not wait again after a res
 
 import asyncio
 from collections import deque
+from functools import partial
+
+import msgspec
 
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import ListGateways
+from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
-from cubelake.errors import Unavailable
 from cubelake.membership.gateways import GatewayLink, Gateways
 from cubelake.runtime import runtime
-from cubelake.scheduling.hedging import Hedging, first_of
-from cubelake.scheduling.tasks import abandon
 from cubelake.transport import Call, Reply
 from cubelake.transport.admission import Prompt
 from cubelake.transport.server import Handlers
@@ -26,7 +27,7 @@ from cubelake.transport.server import Handlers
 STORE_READ_WITHIN = 3.0  # seconds, or the list is not relied on
 STORE_READ_EVERY = 1.0  # The rest of that time is enough for etcd to elect a leader.
 HELD_BACK = 4.0  # longer, for clocks that run at different rates
-STORE_AFTER = Hedging(0.02)  # a sibling that is paused or busy costs a read this much
+STORE_AFTER = 0.02  # seconds. A sibling that is paused or busy costs a read this much
 RECENT_ENTRIES, RECENT_ENTRY_BYTES = 128, 64 << 10  # kept to answer AskNews
 
 
@@ -37,11 +38,24 @@ class AskNews(Call[list[bytes] | None]):
     mark: Mark
 
 
+Readers = dict[asyncio.Future[View], asyncio.TimerHandle]  # each with its turn to the store
+
+
+class _Round(msgspec.Struct):
+    """One question to each listed sibling, for the readers who came before it was sent."""
+
+    readers: Readers
+    state: State
+    mark: Mark
+    began: float
+    replies: list[asyncio.Future[Reply[list[bytes] | None]]]  # that are yet to be looked at
+
+
 class Siblings:
     def __init__(self, catalog: Replica, gateways: Gateways) -> None:
         self._catalog, self._gateways = catalog, gateways
-        self._asking = asyncio.Lock()
-        self._begun = self._finished = 0  # rounds
+        self._round: _Round | None = None
+        self._readers: Readers = {}  # who wait for the next
         self._listed_config: int | None = None  # the fingerprint of the last one
         self._listed_by, self._listed_at = 0, 0.0  # the entry that added this gateway, and when
         self._recent: deque[tuple[int, int, bytes]] = deque(maxlen=RECENT_ENTRIES)
@@ -86,52 +100,76 @@ class Siblings:
     def is_alone(self) -> bool:
         return len(self._catalog.state.tables.gateways) == 1
 
-    async def catch_up(self) -> View:
-        """As `Replica.sync`."""
-        catalog = self._catalog
-        self.hold_for()  # A new listing is timed from when it is seen.
-        if self._to_ask() is None:
-            return await catalog.sync()
-        return await first_of([self._from_siblings, catalog.sync], STORE_AFTER)
+    def catch_up(self) -> asyncio.Future[View]:
+        """As `Replica.sync`, but it is under way at once, and usually needs no task."""
+        loop = asyncio.get_running_loop()
+        reader: asyncio.Future[View] = loop.create_future()
+        self._readers[reader] = loop.call_later(STORE_AFTER, self._ask_store, reader)
+        if not self._round:
+            self._begin_round()
+        return reader
 
-    def _to_ask(self) -> list[GatewayLink] | None:
+    def _to_ask(self, now: float) -> list[GatewayLink] | None:
         """The other listed gateways. None if the list may be old, or one of them is down."""
-        catalog = self._catalog
-        listed, age = catalog.state.tables.gateways, runtime().monotonic() - catalog.store_read_at
+        catalog, listed = self._catalog, self._catalog.state.tables.gateways
         links = [link for link in self._gateways.siblings if link.up and link.identity in listed]
-        whole = len(links) + 1 == len(listed) and self._gateways.identity in listed
-        return links if whole and catalog.ready and age < STORE_READ_WITHIN else None
+        is_whole = len(links) + 1 == len(listed) and self._gateways.identity in listed
+        is_recent = now - catalog.store_read_at < STORE_READ_WITHIN
+        return links if is_whole and is_recent and catalog.ready else None
 
-    async def _from_siblings(self) -> View:
-        """One round serves everyone who asked before it began."""
-        catalog, earlier = self._catalog, self._begun
-        async with self._asking:
-            if self._finished <= earlier:
-                self._begun = own = self._begun + 1
-                if (links := self._to_ask()) is None:
-                    raise Unavailable("the list of gateways cannot be relied on")
-                await self._ask(links)
-                logged = catalog.log_replicas.highest() - 1  # The last may not be committed yet.
-                if max(logged, catalog.committed_elsewhere) > catalog.state.index:
-                    raise Unavailable("others have heard of later entries")
-                self._finished = own
-        return catalog.view
+    def _begin_round(self) -> None:
+        state, now = self._catalog.state, runtime().monotonic()
+        self._round = own = _Round(self._readers, state, state.mark(), now, [])
+        self._readers = {}
+        self.hold_for()  # A new listing is timed from when it is seen.
+        if (links := self._to_ask(now)) is None:
+            return self._end_round(is_vouched_for=False)
+        call = AskNews(state.generation, own.mark)
+        for link in links:
+            own.replies.append(reply := link.control.begin(call))
+            reply.add_done_callback(self._hear)
+        if not links:
+            self._end_round(is_vouched_for=True)
 
-    async def _ask(self, siblings: list[GatewayLink]) -> None:
-        """All at once, and without a task for each."""
-        catalog, state = self._catalog, self._catalog.state
-        call = AskNews(state.generation, state.mark())
-        replies = [sibling.control.begin(call) for sibling in siblings]
+    def _hear(self, reply: asyncio.Future[Reply[list[bytes] | None]]) -> None:
+        catalog, own, is_sound = self._catalog, self._round, False
+        news = None if reply.cancelled() or reply.exception() else reply.result().value
+        if not (own and reply in own.replies):
+            return
+        own.replies.remove(reply)
         try:
-            for sibling, reply in zip(siblings, replies, strict=True):
-                news = (await reply).value
-                if news is None or state is not catalog.state or not catalog.ready:
-                    raise Unavailable(f"{sibling.name} cannot vouch for the catalog")
+            if news is not None and own.state is catalog.state and catalog.ready:
                 if news:
-                    catalog.apply_committed(call.mark.entry + 1, news)
-        except BaseException:
-            abandon(replies)
-            raise
+                    catalog.apply_committed(own.mark.entry + 1, news)
+                is_sound = True
+        finally:
+            if not (is_sound and own.replies):
+                self._end_round(is_vouched_for=is_sound)
+
+    def _end_round(self, *, is_vouched_for: bool) -> None:
+        catalog, own, self._round = self._catalog, self._round, None
+        assert own
+        for reply in own.replies:
+            reply.cancel()
+        logged = catalog.log_replicas.highest() - 1  # The last may not be committed yet.
+        is_vouched_for &= max(logged, catalog.committed_elsewhere) <= catalog.state.index
+        if is_vouched_for:
+            catalog.note_current(own.began)
+        for reader, turn in own.readers.items():
+            turn.cancel()
+            if not is_vouched_for:
+                self._ask_store(reader)
+            elif not reader.done():
+                reader.set_result(catalog.view)
+        if self._readers:
+            self._begin_round()
+
+    def _ask_store(self, reader: asyncio.Future[View]) -> None:
+        """A round may still answer it first."""
+        if not reader.done():
+            syncing = asyncio.create_task(self._catalog.sync())
+            syncing.add_done_callback(partial(_pass_on, reader))
+            reader.add_done_callback(lambda _: (syncing.cancel(), self._readers.pop(reader, None)))
 
     def _tell(self, call: AskNews) -> Reply[list[bytes] | None]:
         return Reply(self.news_after(call.generation, call.mark))
@@ -146,3 +184,14 @@ class Siblings:
             return []
         later = [e for own, at, e in self._recent if at > after and own == state.generation]
         return later if len(later) == state.index - after else None
+
+
+def _pass_on(reader: asyncio.Future[View], syncing: asyncio.Task[View]) -> None:
+    error = None if syncing.cancelled() else syncing.exception()
+    if syncing.cancelled() or reader.done():
+        reader.cancel()
+    elif error:
+        reader.set_exception(error)
+        reader.exception()  # Its request may have ended for another reason.
+    else:
+        reader.set_result(syncing.result())

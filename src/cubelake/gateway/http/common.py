@@ -1,6 +1,7 @@
 """What every route does: know the caller, read JSON, write JSON."""
 
 import asyncio
+import contextlib
 from contextvars import ContextVar
 from typing import TypeVar
 from urllib.parse import unquote
@@ -18,7 +19,6 @@ from cubelake.gateway.timing import lap
 from cubelake.protocol.moves import MOVE_PATH
 from cubelake.protocol.resume import RESUME_PATH
 from cubelake.scheduling.compute_pool import analyst
-from cubelake.scheduling.tasks import abandon
 from cubelake.security import tokens
 from cubelake.security.tokens import Identity, Role
 from cubelake.transport.encrypted import Encrypted
@@ -31,6 +31,7 @@ MOST_JSON_MARKS = 3_500_000  # a vertex has three
 MOST_JSON_MEMBERS = 1_000_000  # a station in GeoJSON has six or more
 MOST_ORDER_BYTES = 64 << 10  # of any body but a request for data
 BODY_WAIT = 60.0
+NO_LIMIT = contextlib.nullcontext()
 LOGGED_CHARACTERS = 300
 NO_TOKEN = "send a token, as `Authorization: Bearer TOKEN`"
 # An operator needs these most when a gateway cannot catch up, so they wait only briefly for that.
@@ -64,47 +65,42 @@ async def catch_up_first(request: web.Request, handler: Handler) -> web.StreamRe
     gateway, is_read = request.app[GATEWAY], request.raw_path in READS
     arrival.set(arrived := Arrival(gateway.catalog, gateway.judge.known) if is_read else None)
     try:
-        if arrived and gateway.catalog.is_worth_reading_early:
-            arrived.go_ahead_of(_catch_up(request))
-            return await _handle_ahead(request, handler, arrived)
         try:
-            await _catch_up(request)
+            await _catch_up(gateway, request.path, arrived)
         except (Unavailable, TimeoutError) as error:
             _behind.set(str(error) or "the site's catalog does not answer")
-        lap("freshness")
+        if not (arrived and arrived.round):
+            lap("freshness")
+        return await handler(request)
+    except CubelakeError:
+        if not (arrived and arrived.round):
+            raise
+        if _caller.get():  # A refusal tells of the data too, so it waits as an answer does.
+            await vouch(request)
+            raise
+        await arrived.until_caught_up()  # The token was refused, but the round may readmit it.
         return await handler(request)
     finally:
         if arrived:
             arrived.close()
-            abandon([arrived.round] if arrived.round else [])
 
 
-async def _catch_up(request: web.Request) -> None:
-    gateway = request.app[GATEWAY]
-    if request.path in FOR_REPAIRS:
+async def _catch_up(gateway: Gateway, path: str, arrived: Arrival | None) -> None:
+    catalog = gateway.catalog
+    if path in FOR_REPAIRS:
         async with asyncio.timeout(REPAIRS_WAIT):
             await gateway.access.catch_up()
         return
     gateway.isolation.require_over()  # Its client should go elsewhere, and not wait.
+    if arrived and catalog.view.maintenance.stage == "over":
+        arrived.round = catalog.catch_up_meanwhile()
+    if arrived and arrived.round:
+        return
     await gateway.access.catch_up()
-    if not request.path.startswith("/v1/admin/"):
+    if not path.startswith("/v1/admin/"):
         await gateway.closer.require_serving()
-    if arrived := arrival.get():
-        arrived.note_caught_up()
-
-
-async def _handle_ahead(
-    request: web.Request, handler: Handler, arrived: Arrival
-) -> web.StreamResponse:
-    """A refusal tells of the data too, so it waits for the round as an answer does."""
-    try:
-        return await handler(request)
-    except CubelakeError:
-        if _caller.get():
-            await vouch(request)
-            raise
-    await arrived.until_caught_up()  # The token was refused, but the round may readmit it.
-    return await handler(request)
+    if arrived:
+        arrived.caught_up = catalog.view
 
 
 async def vouch(request: web.Request) -> None:
@@ -112,6 +108,7 @@ async def vouch(request: web.Request) -> None:
     if (arrived := arrival.get()) and arrived.round:
         await arrived.until_caught_up()
         await confirm(request)
+        await request.app[GATEWAY].closer.require_serving()
 
 
 def welcome(request: web.Request) -> None:
@@ -157,10 +154,11 @@ def authorize(request: web.Request, role: Role) -> Identity:
 async def read_bytes(request: web.Request, most_bytes: int) -> bytearray:
     body, declared = bytearray(), request.content_length or 0
     members = marks = 0
+    content = request.content
     try:
-        async with asyncio.timeout(BODY_WAIT):
-            while max(declared, len(body)) <= most_bytes and not request.content.at_eof():
-                body += (chunk := await request.content.readany())
+        async with NO_LIMIT if content.is_eof() else asyncio.timeout(BODY_WAIT):
+            while max(declared, len(body)) <= most_bytes and not content.at_eof():
+                body += (chunk := await content.readany())
                 members += chunk.count(b":")
                 marks += len(chunk) - len(chunk.translate(None, b",:[{\\"))
     except (TimeoutError, web.RequestPayloadError):

@@ -1,7 +1,6 @@
 """The catalog of a site in maintenance, as this gateway reads and changes it on its behalf."""
 
 import asyncio
-import contextlib
 import itertools
 import math
 from collections.abc import Callable
@@ -9,6 +8,7 @@ from typing import cast
 
 from cubelake.catalog import records as r
 from cubelake.catalog.accounts import OpenAccount
+from cubelake.catalog.log.pins import Pin
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
@@ -90,8 +90,8 @@ class AbsentCatalog:
         while self._own.view.sites_in_maintenance.get(self._site) == self._period:
             await self._own.changed.wait()
 
-    def pinned(self) -> contextlib.AbstractContextManager[None]:
-        return contextlib.nullcontext()
+    def pinned(self) -> Pin:
+        return Pin(set(), 0)
 
     async def propose(self, record: r.Record) -> int:
         """Keeps the change for the site's return."""

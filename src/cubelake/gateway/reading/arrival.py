@@ -5,8 +5,6 @@ The request may go ahead meanwhile, but nothing is judged or sent until the roun
 """
 
 import asyncio
-import contextlib
-from collections.abc import Coroutine
 from contextvars import ContextVar
 
 from cubelake.catalog.eras import Mark
@@ -20,39 +18,27 @@ class Arrival:
 
     def __init__(self, catalog: Replica, known: dict[str, Mark]) -> None:
         self.known = dict(known)  # of each site's log. See coordinator/moves.py.
-        self.round: asyncio.Task[None] | None = None  # if the request has gone ahead of it
-        self._catalog = catalog
-        self._view: View | None = None
-        self._is_spent = False
-        self._pin = contextlib.ExitStack()
-        self._pin.enter_context(catalog.pinned())
-
-    def go_ahead_of(self, round: Coroutine[None, None, None]) -> None:
-        self.round = asyncio.create_task(round)
-
-    def note_caught_up(self) -> None:
-        self._view = self._catalog.view
-
-    @property
-    def is_caught_up(self) -> bool:
-        return self._view is not None and not self._is_spent
+        self.round: asyncio.Future[View] | None = None  # if the request has gone ahead of it
+        self.caught_up: View | None = None  # if it has waited for the round
+        self.is_spent = False
+        self._catalog, self._pin = catalog, catalog.pinned()
 
     async def until_caught_up(self) -> None:
         """Raises Unavailable if the round that the request went ahead of has failed."""
         if self.round:
             if not self.round.done():
                 await until_all_end([self.round], None)
-            self.round.result()
+            self.caught_up = self.round.result()
 
     async def take(self) -> View | None:
         """Serves once. None if the gateway has since had cause to doubt its catalog."""
         await self.until_caught_up()
-        view = None if self._is_spent else self._view
-        self._is_spent = True
+        view = None if self.is_spent else self.caught_up
+        self.is_spent = True
         return view if view is self._catalog.view and self._catalog.fresh_index else None
 
     def close(self) -> None:
-        self._is_spent = True
+        self.is_spent = True
         self._pin.close()
 
 

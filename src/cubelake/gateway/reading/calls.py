@@ -146,7 +146,7 @@ class OpenResult(Call[Opened], tag="OpenShare"):
     @property
     def size(self) -> Size | None:
         """Of the work that the entry gateway has made room for. An older one does not say."""
-        return next((size for size in ALLOWANCE if size in self.tolerated), None)
+        return next(filter(self.tolerated.__contains__, ALLOWANCE), None)
 
 
 class HoldResult(Call[None], tag="HoldShare"):

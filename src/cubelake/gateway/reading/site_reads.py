@@ -6,16 +6,15 @@ pinned while the asking gateway holds it, and is read only as fast as that asks.
 
 import asyncio
 import bisect
-import contextlib
 import math
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass, field
 from functools import partial
 
 import msgspec
 
 from cubelake import kernel
 from cubelake.catalog.eras import Mark
+from cubelake.catalog.log.pins import Pin
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.view import View
 from cubelake.config import Settings, SiteConfig
@@ -74,15 +73,14 @@ LEAST_BUSY_RATE = 40e6  # bytes a second. A slower batch is waiting for a disk, 
 LONG_ANSWER = 32  # batches. Up to here, a shorter answer gets a larger share of the turns
 
 
-@dataclass
-class Snapshot:
+class Snapshot(msgspec.Struct):
     plan: Plan
     call: OpenResult
     batches: Batches
-    deadline: float
+    deadline: float = math.inf
     entry: int = 0  # the catalog's last when it was planned
     holds: int = 0
-    pin: contextlib.ExitStack = field(default_factory=contextlib.ExitStack)
+    pin: Pin | None = None  # while it is held
     lapse: asyncio.TimerHandle | None = None
     reducer: Reducer | None = None
     is_sent: bool = False  # It went back whole, and is held only in case it is read again.
@@ -93,14 +91,17 @@ class Snapshot:
             self.batches.held_cells.clear()
 
 
-@dataclass(slots=True)
-class Early:
-    """What is done while the round runs. It counts only if the snapshot has the same plan."""
+class Opening(msgspec.Struct):
+    """An OpenResult that is being answered."""
 
-    plan: Plan
-    batches: Batches
-    watch: Stopwatch = field(default_factory=Stopwatch)  # of its reading
+    call: OpenResult
+    watch: Stopwatch
+    pin: Pin
+    has_taken_over: bool = False  # a kept snapshot, which is left for the next try if this fails
+    # What is done while the round runs. It counts only if the snapshot has the same plan.
+    early: Snapshot | None = None
     reading: asyncio.Task[Batch] | None = None
+    reading_watch: Stopwatch | None = None
 
 
 class SiteReads:
@@ -141,156 +142,155 @@ class SiteReads:
     async def _open(self, call: OpenResult, body: memoryview) -> Reply[Opened]:
         request_id.set(call.request_id)
         analyst.set(call.analyst)
-        reply = await self._take_snapshot(call, watch := Stopwatch())
-        reply.value.timings = watch.stop()
-        return reply
-
-    async def _take_snapshot(self, call: OpenResult, watch: Stopwatch) -> Reply[Opened]:
-        admitted_by = Ticket.of(call.request_id, call.waited)._replace(is_large=call.may_be_large)
+        watch = Stopwatch()
         if call.size not in (None, "small"):  # Its lists are matched on the loop.
             await self._turnstile.enter(call.analyst)
             watch.lap("planning")
-        with contextlib.ExitStack() as pin:
-            pin.enter_context(self._catalog.pinned())
-            pin.callback(self._kept.end, call.ticket, call.keeping)
-            if call.reread and call.reread.kept_as:
-                await self._take_over(call.reread.kept_as, call, pin)
-            as_of = (call.request.as_of or {}).get(self._site_name)
-            early = None
-            if as_of or not self._may_begin_early(call):
-                view = await self._view_for(as_of, call.reread)
-            else:
-                pin.callback(abandon, [viewing := asyncio.create_task(self._view(None))])
-                early = await self._begin_early(call, admitted_by, pin)
-                watch.lap("planning")
-                view = await viewing
-            if as_of and not call.reread and (kept_as := noted_for(view, call.keeping)):
-                await self._take_over(kept_as, call, pin)
-                view.is_kept = kept_as in view.kept_snapshots
-            accounts = await self.accounts() if self.accounts and self._catalog.view.rivals else {}
-            watch.lap("freshness")
-            view = view.narrowed(call.projects, view.as_of)
-            mark, stamp, entry = view.mark(), view.last_stamp, view.index
-            if early and self.plans.still_holds(early.plan, view, call.request):
-                plan = early.plan
-            else:
-                abandon([early.reading] if early and early.reading else [])
-                early = None
-                plan = await self.plans.plan(view, call.request, listing=call.want == "keys")
-            history = history_of(view, mark, call.request, plan.site_result, plan.past, accounts)
-            history.stamp = stamp
-            history.kept = list(view.kept_snapshots)
-            history.restarted = [
-                RunHistory(run, view.facts_applied(run, mark.entry), b"")
-                for run in view.restarted_runs(call.request)
-                if view.as_of is None and run.name not in plan.past.names
-            ]
-            history.orders = call.reread.orders if call.reread else history.orders
-            if not (as_of or call.reread):
-                history.earlier = _earlier(view, noted_for(view, call.keeping), history)
-            copied: dict[int, CopiedSeries] = {}
-            if call.nearer:
-                placed = await self._placed_by_files(view, plan) if call.request.feature else []
-                copied, plan.slices = copied_in(view, plan, call.nearer, placed)
-            if early:
-                batches = early.batches
-            elif call.want != "keys" and not call.names_only:
-                batches = await self._batcher.divide(plan, call, view.as_of)
-            else:  # A lazy view places its cells by these.
-                batches = Batches()
-                for name in plan.site_result.rows:
-                    plan.site_result.cells[name] = Cells(0, b"", b"", b"", grid=view.grids[name])
-            deadline = runtime().monotonic() + self._settings.request_deadline
-            snapshot, cost = Snapshot(plan, call, batches, deadline, entry), batches.cost
-            opened = partial(Opened, pack(plan.site_result), cost, history=history, copied=copied)
-            count = len(batches.row_ranges)
-            if call.request.reduce and batches.reads:
-                # What to read is known only once the entry gateway has judged all results.
-                snapshot.reducer, count = self._new_reducer(plan, call, batches), 1
-            watch.lap("planning")
-            if call.want == "cost":
-                return Reply(opened(0, 0, batches.gaps))
-            if not count:
-                return await self._whole(snapshot, pin, Reply(opened(0, 0, batches.gaps)))
-            if not early:
-                self._admit(admitted_by, plan, batches)
-            if batches.fit_one_reply:
-                batch = await self._finish_early(early, watch) if early else None
-                batch = batch or await self._read(snapshot, 0, watch)
-                gaps = batches.gaps + batch.gaps
-                reply = Reply(opened(0, batch.read_bytes, gaps), batch.frames)
-                return await self._whole(snapshot, pin, reply)
+        opening, may_resume = Opening(call, watch, self._catalog.pinned()), False
+        try:
+            reply = await self._take_snapshot(opening)
+        except BaseException:
+            may_resume = opening.has_taken_over
+            raise
+        finally:
+            if opening.reading:
+                abandon([opening.reading])
+            if call.ticket not in self._held:
+                self._kept.end(call.ticket, call.keeping, may_resume=may_resume)
+                opening.pin.close()
+        reply.value.timings = watch.stop()
+        return reply
+
+    async def _take_snapshot(self, opening: Opening) -> Reply[Opened]:
+        call, watch, request = opening.call, opening.watch, opening.call.request
+        as_of = request.as_of.get(self._site_name) if request.as_of else None
+        view = await self._current_view(opening, as_of)
+        accounts = await self.accounts() if self.accounts and self._catalog.view.rivals else {}
+        watch.lap("freshness")
+        view, early = view.narrowed(call.projects, view.as_of), opening.early
+        mark, stamp, entry = view.mark(), view.last_stamp, view.index
+        if early and self.plans.still_holds(early.plan, view, request):
+            plan = early.plan
+        else:
+            plan = await self.plans.plan(view, request, listing=call.want == "keys")
+            if early and plan.reads_the_same_as(early.plan):  # Its news is of other dates.
+                plan.take_cells_of(early.plan)
+            elif early:
+                abandon([opening.reading] if opening.reading else [])
+                early = opening.early = opening.reading = None
+        history = history_of(view, mark, request, plan.site_result, plan.past, accounts)
+        history.stamp, history.kept = stamp, list(view.kept_snapshots)
+        for run in view.restarted_runs(request) if view.as_of is None else ():
+            if run.name not in plan.past.names:
+                history.restarted.append(RunHistory(run, view.facts_applied(run, mark.entry), b""))
+        if call.reread:
+            history.orders = call.reread.orders
+        elif history.kept and not as_of:
+            history.earlier = _earlier(view, noted_for(view, call.keeping), history)
+        copied: dict[int, CopiedSeries] = {}
+        if call.nearer:
+            placed = await self._placed_by_files(view, plan) if request.feature else []
+            copied, plan.slices = copied_in(view, plan, call.nearer, placed)
+        if early:
+            batches = early.batches
+        elif call.want != "keys" and not call.names_only:
+            batches = await self._batcher.divide(plan, call, view.as_of)
+        else:  # A lazy view places its cells by these.
+            batches = Batches()
+            for name in plan.site_result.rows:
+                plan.site_result.cells[name] = Cells(0, b"", b"", b"", grid=view.grids[name])
+        deadline = runtime().monotonic() + self._settings.request_deadline
+        snapshot, count = Snapshot(plan, call, batches, deadline, entry), len(batches.row_ranges)
+        opened = Opened(pack(plan.site_result), batches.cost, 0, 0, batches.gaps, history)
+        opened.copied = copied
+        if request.reduce and batches.reads:
+            # What to read is known only once the entry gateway has judged all results.
+            snapshot.reducer, count = self._new_reducer(plan, call, batches), 1
+        watch.lap("planning")
+        if call.want == "cost":
+            return Reply(opened)
+        if count and not early:
+            self._admit(snapshot)
+        if count and not batches.fit_one_reply:
             if self._is_expiring(snapshot, history):
                 await self._kept.keep(call.ticket, entry)
-            self._await_hold(snapshot, pin, HOLD_WAIT)
-        held = {grid: encoded.digest for grid, encoded in batches.held_cells.items()}
-        name = self._kept.name_of(call.ticket)
-        terms = count, 0, batches.gaps
-        return Reply(opened(*terms, held_cells=held, kept_as=name, is_noted=bool(name)))
+            self._await_hold(snapshot, opening.pin, HOLD_WAIT)
+            opened.batches, opened.kept_as = count, self._kept.name_of(call.ticket)
+            opened.held_cells = {grid: own.digest for grid, own in batches.held_cells.items()}
+            opened.is_noted = bool(opened.kept_as)
+            return Reply(opened)
+        batch = await self._only_batch(opening, snapshot) if count else Batch()
+        opened.read_bytes, opened.gaps = batch.read_bytes, batches.gaps + batch.gaps
+        # With all its frames, it is held only if it may be read again, and expire.
+        may_be_read_again = call.keeping and (call.keeping.is_chained or call.keeping.has_company)
+        if may_be_read_again and self._is_expiring(snapshot, history):
+            if call.keeping and call.keeping.is_chained:
+                await self._kept.keep(call.ticket, entry)
+            name, snapshot.is_sent = self._kept.name_of(call.ticket), True
+            opened.kept_as, opened.is_noted = name or call.ticket, bool(name)
+            self._await_hold(snapshot, opening.pin, NEXT_TRY)
+        return Reply(opened, batch.frames)
 
-    def _admit(self, ticket: Ticket, plan: Plan, batches: Batches) -> None:
-        reads = batches.reads.items()
-        self._reader.admit(ticket, ((own.call, plan.slices[g], own.seconds) for g, own in reads))
+    async def _current_view(self, opening: Opening, as_of: str | None) -> View:
+        """Plans and reads meanwhile, if it can."""
+        call, catalog, arrived = opening.call, self._catalog, arrival.get()
+        if call.reread and call.reread.kept_as:
+            await self._take_over(call.reread.kept_as, opening)
+        if as_of or not _follows_from_the_plan(call):
+            view = await self._view_for(as_of, call.reread)
+            if as_of and not call.reread and (kept_as := noted_for(view, call.keeping)):
+                await self._take_over(kept_as, opening)
+                view.is_kept = kept_as in view.kept_snapshots
+            return view
+        if arrived and not arrived.is_spent:
+            if arrived.round and not arrived.round.done():
+                await self._begin_early(opening)
+        elif round := catalog.catch_up_meanwhile():
+            await self._begin_early(opening)
+            if await round is catalog.view:
+                return catalog.view
+        return await self._view(None)
 
-    def _may_begin_early(self, call: OpenResult) -> bool:
-        """Only where the values follow from the plan alone, and a round is yet to be waited for."""
-        if call.want != "values" or call.size != "small" or call.request.reduce:
-            return False
-        if call.reread or call.nearer or call.names_only or UNREACHABLE in call.tolerated:
-            return False
-        arrived = arrival.get()
-        return not (arrived and arrived.is_caught_up) and self._catalog.is_worth_reading_early
+    def _admit(self, snapshot: Snapshot) -> None:
+        call, slices, reads = snapshot.call, snapshot.plan.slices, snapshot.batches.reads.items()
+        ticket = Ticket.of(call.request_id, call.waited, is_large=call.may_be_large)
+        self._reader.admit(ticket, ((own.call, slices[grid], own.seconds) for grid, own in reads))
 
-    async def _begin_early(
-        self, call: OpenResult, ticket: Ticket, pin: contextlib.ExitStack
-    ) -> Early | None:
-        """Plans by the catalog as it stands. None if only the snapshot can decide."""
+    async def _begin_early(self, opening: Opening) -> None:
+        """Plans by the catalog as it stands, unless only the snapshot can decide."""
+        call = opening.call
         view = self._catalog.view.narrowed(call.projects)
         try:
             plan = await self.plans.plan(view, call.request)
-            if any(needs_coordinates(view.grids[name]) for name in plan.slices):
-                return None  # A plan may hold though its grid file has been replaced.
-            early = Early(plan, await self._batcher.divide(plan, call, None))
+            if any(map(needs_coordinates, map(view.grids.__getitem__, plan.slices))):
+                return  # A plan may hold though its grid file has been replaced.
+            early = opening.early = Snapshot(
+                plan, call, await self._batcher.divide(plan, call, None)
+            )
         except Outgrown:
             raise
         except (BadRequest, TooLarge):
-            return None
+            return
+        finally:
+            opening.watch.lap("planning")
         if early.batches.row_ranges:
-            self._admit(ticket, plan, early.batches)
+            self._admit(early)
         if early.batches.fit_one_reply:
-            early.reading = asyncio.create_task(
-                self._read(Snapshot(plan, call, early.batches, math.inf), 0, early.watch)
-            )
-            pin.callback(abandon, [early.reading])
-        return early
+            watch = opening.reading_watch = Stopwatch()
+            opening.reading = asyncio.get_running_loop().create_task(self._read(early, 0, watch))
 
-    async def _finish_early(self, early: Early, watch: Stopwatch) -> Batch | None:
-        """None if it has gaps, since it may have looked for copies that had been sealed."""
-        assert early.reading
-        batch = await early.reading
-        watch.take_in(early.watch)
-        return None if batch.gaps else batch
+    async def _only_batch(self, opening: Opening, snapshot: Snapshot) -> Batch:
+        """An early one with gaps may have looked for copies that had been sealed."""
+        if opening.reading and opening.reading_watch:
+            batch, opening.reading = await opening.reading, None
+            opening.watch.take_in(opening.reading_watch)
+            if not batch.gaps:
+                return batch
+        return await self._read(snapshot, 0, opening.watch)
 
-    async def _take_over(self, name: str, call: OpenResult, pin: contextlib.ExitStack) -> None:
-        """If this try fails, the snapshot is left for the next."""
-        await self._kept.take_over(name, call.ticket)
-        end = partial(self._kept.end, call.ticket, call.keeping)
-        pin.push(lambda failed, *_: end(may_resume=bool(failed)))
-
-    async def _whole(
-        self, snapshot: Snapshot, pin: contextlib.ExitStack, reply: Reply[Opened]
-    ) -> Reply[Opened]:
-        """A result that has all its frames is held only if it may be read again, and expire."""
-        ticket, keeping, opened = snapshot.call.ticket, snapshot.call.keeping, reply.value
-        if not (keeping and (keeping.is_chained or keeping.has_company)):
-            return reply
-        if self._is_expiring(snapshot, opened.history):
-            if keeping.is_chained:
-                await self._kept.keep(ticket, snapshot.entry)
-            name = self._kept.name_of(ticket)
-            opened.kept_as, opened.is_noted, snapshot.is_sent = name or ticket, bool(name), True
-            self._await_hold(snapshot, pin, NEXT_TRY)
-        return reply
+    async def _take_over(self, name: str, opening: Opening) -> None:
+        await self._kept.take_over(name, opening.call.ticket)
+        opening.has_taken_over = True
 
     def _is_expiring(self, snapshot: Snapshot, history: ResultHistory) -> bool:
         """What a snapshot has already lost cannot be kept."""
@@ -299,8 +299,8 @@ class SiteReads:
         may_expire = self._kept.may_expire(snapshot.plan, snapshot.entry, snapshot.deadline)
         return may_expire and not history.lapsed
 
-    def _await_hold(self, snapshot: Snapshot, pin: contextlib.ExitStack, wait: float) -> None:
-        ticket, snapshot.pin = snapshot.call.ticket, pin.pop_all()
+    def _await_hold(self, snapshot: Snapshot, pin: Pin, wait: float) -> None:
+        ticket, snapshot.pin = snapshot.call.ticket, pin
         snapshot.lapse = asyncio.get_running_loop().call_later(wait, self._drop, ticket)
         self._held[ticket] = snapshot
         self._opened.set()
@@ -362,6 +362,7 @@ class SiteReads:
     def _drop(self, ticket: str, *, may_resume: bool = False) -> None:
         if snapshot := self._held.pop(ticket, None):
             self._kept.end(ticket, snapshot.call.keeping, may_resume=may_resume)
+            assert snapshot.pin
             snapshot.pin.close()
             snapshot.reducer = None  # A cancelled call may keep the snapshot until a collection.
 
@@ -413,7 +414,10 @@ class SiteReads:
         batches, batch = snapshot.batches.row_ranges, Batch()
         row_ranges = batches[number] if number < len(batches) else []
         watch.watch_nodes()
-        await all_of([self._read_rows(snapshot, one, batch) for one in row_ranges])
+        if len(row_ranges) == 1:
+            await self._read_rows(snapshot, row_ranges[0], batch)
+        else:
+            await all_of([self._read_rows(snapshot, one, batch) for one in row_ranges])
         watch.lap("reading")
         return batch
 
@@ -458,6 +462,13 @@ class SiteReads:
             addresses = [saved.address if saved else None for saved in found]
             digests = iter(await self._reader.digests([a for a in addresses if a]))
         return [next(digests) if address else b"" for address in addresses]
+
+
+def _follows_from_the_plan(call: OpenResult) -> bool:
+    """Whether nothing else decides what it reads, so that it may begin before its snapshot."""
+    if call.want != "values" or "small" not in call.tolerated or call.request.reduce:
+        return False
+    return not (call.reread or call.nearer or call.names_only or UNREACHABLE in call.tolerated)
 
 
 def _earlier(view: View, kept_as: str, history: ResultHistory) -> Reread | None:

@@ -42,6 +42,19 @@ class Plan:
         """The catalog's streams behind one of `sources`, in the order of their times."""
         return self.links.get(source) or [source]
 
+    def reads_the_same_as(self, other: "Plan") -> bool:
+        """Whether it has the same fields in the same rows, of the same variables."""
+        own, theirs = self.site_result, other.site_result
+        if (own.series, own.rows, [*self.slices]) != (theirs.series, theirs.rows, [*other.slices]):
+            return False
+        is_of_one_catalog = self.basis and other.basis and self.basis[0] is other.basis[0]
+        pairs = self.slices.values(), other.slices.values()
+        return bool(is_of_one_catalog) and all(map(np.array_equal, *pairs))
+
+    def take_cells_of(self, other: "Plan") -> None:
+        own, theirs = self.site_result, other.site_result
+        own.cells, own.off_grid = theirs.cells, theirs.off_grid
+
 
 class Planner:
     """Copies the streams that it needs when it is made, so later entries do not show.
