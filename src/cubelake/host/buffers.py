@@ -11,13 +11,15 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 
+from cubelake.host.huge_pages import use_huge_pages
+
 PAGE = mmap.PAGESIZE
 GRAIN = 8 << 20  # smaller buffers are left to malloc, which recycles them itself
 FEW_BYTES = 128 << 10  # are quicker to clear than NumPy is to call, when caches are cold
 MOST_IDLE_BYTES = 512 << 20
 KEPT_FOR = 5.0
 KEPT_BY_MALLOC = 128 << 20
-TRIM_EVERY = 60.0
+STARTED_AFTER, TRIM_EVERY = 10.0, 60.0
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8
 
 
@@ -36,7 +38,9 @@ def keep_freed_memory() -> None:
 
 def _trim_heap(trim: Callable[[ctypes.c_size_t], int]) -> None:
     """By itself glibc gives back only the heap's end, so a peak would be kept for good."""
+    time.sleep(STARTED_AFTER)
     while True:
+        use_huge_pages()
         time.sleep(TRIM_EVERY)
         trim(ctypes.c_size_t(0))
 
