@@ -123,6 +123,22 @@ def test_new_dates_new_steps_and_changes_elsewhere_leave_a_selection_prepared():
     assert kept.judge.outcomes == {"new": 1, "kept": 6}
 
 
+def test_dates_that_differ_only_beyond_a_sites_steps_share_its_plan():
+    site, kept = ChangingSite("orca", Random(1), SHARE), Plans("orca", 10**6)
+    site.ingest(SHARE)
+
+    def plan_from(day, more=""):
+        text = f"{SELECTIONS[0]}, date={date(day)}/to/{date(3 * SHARE)}{more}"
+        return asyncio.run(kept.plan(site.view, parse_request(text)))
+
+    first, second = plan_from(0), plan_from(1)
+    assert second.slices is first.slices
+    assert second.past.bounds != first.past.bounds
+    whole = first.site_result.rows
+    assert plan_from(1, "/by/2").site_result.rows != whole
+    assert plan_from(SHARE + 1).site_result.rows != whole
+
+
 def test_selections_that_never_repeat_take_no_more_than_their_bound(monkeypatch):
     bound, site = 200_000, ChangingSite("orca", Random(1), 0)
     site.ingest(SHARE)

@@ -208,10 +208,10 @@ class Request(msgspec.Struct, omit_defaults=True):
                 return False
         reached = {"date": (beat.first // DAY, beat.last // DAY), "step": (beat.lead, beat.lead)}
         reached["time"] = (0, DAY - 1) if beat.stride % DAY else (beat.first % DAY,) * 2
-        return all(
-            axis.every or (name in reached and axis.holds_all(*reached[name]))
-            for name, axis in self.axes.items()
-        )
+        for name, axis in self.axes.items():
+            if not ((name in reached and axis.holds_all(*reached[name])) or axis.every):
+                return False
+        return True
 
     def base_bounds(self) -> tuple[int, int]:
         """In its own calendar, it asks for no base before the first or after the second."""

@@ -1,7 +1,7 @@
 """What a request asks of one key."""
 
 from collections.abc import Container
-from itertools import chain
+from operator import itemgetter
 
 import msgspec
 import numpy as np
@@ -15,6 +15,7 @@ from cubelake.query.parse.spelling import DAY, axis_text, parse_number
 from cubelake.scheduling.effort import charge
 
 ALL = "all"
+_LAST = itemgetter(1)
 
 
 class KeyValues(msgspec.Struct, frozen=True, array_like=True, dict=True):
@@ -93,7 +94,7 @@ class Axis(msgspec.Struct, frozen=True, array_like=True, dict=True):
     @cached_property
     def bounds(self) -> tuple[int, int]:
         pieces = self.progressions + self.spans
-        return min(piece[0] for piece in pieces), max(piece[1] for piece in pieces)
+        return min(pieces)[0], max(map(_LAST, pieces))
 
     def contains(self, values: Ints) -> Flags:
         if self.every:
@@ -122,8 +123,10 @@ class Axis(msgspec.Struct, frozen=True, array_like=True, dict=True):
 
     def holds_all(self, first: int, last: int) -> bool:
         """Whether one of its ranges has every value from `first` to `last`."""
-        dense = ((low, high) for low, high, by in self.progressions if by == 1 or low == high)
-        return any(low <= first and last <= high for low, high in chain(self.spans, dense))
+        for low, high, *stride in self.spans + self.progressions:
+            if low <= first and last <= high and (stride in ([], [1]) or low == high):
+                return True
+        return False
 
     def text(self, name: str) -> str:
         pieces = [

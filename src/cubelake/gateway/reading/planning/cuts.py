@@ -4,7 +4,6 @@ Variables with the same steps share the work on their moments, however their vol
 """
 
 import struct
-from typing import NamedTuple
 
 import numpy as np
 
@@ -31,22 +30,11 @@ from cubelake.query import Request
 STEPS = struct.Struct("<3q")  # the first, their count and their spacing
 
 
-class Cut(NamedTuple):
-    extents: bytes  # whose spacing is that of their positions
-    rows: int
-    live: bytes  # packed moments
-    gone: bytes
-
-
-class Choice(NamedTuple):
-    """Which of some steps are asked for and live."""
-
-    taken: Ints | None  # None for all
-    live: bytes
-    gone: bytes
-
-
-NOTHING = Cut(b"", 0, b"", b"")
+# Extents, whose spacing is that of their positions, their rows, and the live and gone moments.
+Cut = tuple[bytes, int, bytes, bytes]
+# Which of some steps are asked for and live, or None for all. Then the live and gone moments.
+Choice = tuple[Ints | None, bytes, bytes]
+NOTHING: Cut = b"", 0, b"", b""
 
 
 def check_size(fields: int, most: int) -> None:
@@ -69,6 +57,7 @@ class Cutter:
         self._request, self._timing, self._ends = request, group.timing, ends
         self._most_fields = most_fields
         self._windows: dict[str, tuple[int, int]] = {}  # of steps, by stream
+        self._beats: dict[tuple[str, int, int], Beat | None] = {}  # by stream and steps
         self._cuts: dict[tuple[str, int], Cut] = {}  # by stream and track
         self._steps: dict[bytes, bytes] = {}  # by pattern of extents
         self._choices: dict[tuple[str, bytes], Choice] = {}  # by stream and steps
@@ -76,13 +65,31 @@ class Cutter:
 
     def cut(self, stream: Stream, track: int) -> Cut:
         if not (cut := self._cuts.get((stream.name, track))):
-            if not (window := self._windows.get(stream.name)):
-                window = stream.first_from(self._ends[0]), stream.first_from(self._ends[1])
-                self._windows[stream.name] = window
+            window = self._windows.get(stream.name) or self._window_of(stream)
             extents = within(stream.tracks[track], *window)
             cut = self._take(stream, extents) if extents else NOTHING
             self._cuts[stream.name, track] = cut
         return cut
+
+    def plain_windows(self) -> dict[str, tuple[int, int]] | None:
+        """Each stream's range of steps, if the request surely asks for all the steps in those."""
+        for stream in self.streams:
+            start, stop = self._window_of(stream)
+            if start < stop and not self._asked_beat(stream, start, stop - 1):
+                return None
+        return self._windows.copy()
+
+    def _window_of(self, stream: Stream) -> tuple[int, int]:
+        window = stream.first_from(self._ends[0]), stream.first_from(self._ends[1])
+        return self._windows.setdefault(stream.name, window)
+
+    def _asked_beat(self, stream: Stream, first: int, last: int) -> Beat | None:
+        """The beat of these steps, if they make one and all are asked for."""
+        if (key := (stream.name, first, last)) not in self._beats:
+            beat = stream.beat(first, last)
+            is_asked = beat and self._request.takes_all(self._timing, beat)
+            self._beats[key] = beat if is_asked else None
+        return self._beats[key]
 
     def _take(self, stream: Stream, extents: bytes) -> Cut:
         numbers = memoryview(extents).cast("q")
@@ -98,7 +105,7 @@ class Cutter:
         elif not is_dense:
             (table := table_of(extents).copy())[:, SPACING] = 1
             extents = table.tobytes()
-        return Cut(extents, rows, live, gone)
+        return extents, rows, live, gone
 
     def _steps_of(self, extents: bytes) -> bytes:
         """Rows of STEPS, and only one if they are evenly spaced."""
@@ -114,20 +121,19 @@ class Cutter:
     def _choose(self, stream: Stream, steps: bytes) -> Choice:
         start, count, gap = STEPS.unpack_from(steps)
         is_plain = gap == 1 and len(steps) == STEPS.size and start >= self._group.live_from(stream)
-        beat = stream.beat(start, start + count - 1) if is_plain else None
-        if beat and self._request.takes_all(self._timing, beat):  # the usual case
-            return Choice(None, beat.pack(), b"")
+        if is_plain and (beat := self._asked_beat(stream, start, start + count - 1)):  # as usual
+            return None, beat.pack(), b""
         if is_plain and count == stream.last > 1 and (timeline := self._whole_forecast(stream)):
-            return Choice(None, timeline, b"")
+            return None, timeline, b""
         first, counts, spacing = table_of(steps, IN_VOLUME).T
         sequences = first.repeat(counts) + ramps(counts) * spacing.repeat(counts)
         moments = stream.moments(sequences)
         asked, live = self._request.mask(self._timing, moments), stream.are_live(sequences)
         if asked is None and live.all():
-            return Choice(None, moments.pack(), b"")
+            return None, moments.pack(), b""
         taken = np.flatnonzero(live if asked is None else live & asked)
         gone = moments[~live if asked is None else asked & ~live]
-        return Choice(taken, moments[taken].pack(), gone.pack())
+        return taken, moments[taken].pack(), gone.pack()
 
     def _whole_forecast(self, stream: Stream) -> bytes:
         """The moments of one start's evenly spaced steps, if all are asked for. Else empty."""

@@ -4,9 +4,10 @@ import copy
 import functools
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass, field
-from itertools import islice
+from itertools import chain, islice
+from operator import attrgetter, methodcaller
 
+import msgspec
 import numpy as np
 from msgspec.structs import replace
 
@@ -39,20 +40,20 @@ from cubelake.runs.scopes import Scope, scopes_of
 
 MOST_LISTED = 100  # steps of a rival, and expired series of a snapshot
 SINCE_THE_SNAPSHOT = "since the snapshot"
+_HIDINGS, _LEFTOVERS = attrgetter("hidings"), attrgetter("leftovers")
 Mixed = tuple[int, tuple[str, ...], tuple[tuple[str, str], ...]]  # a higher attempt, axes and keys
 
 
-@dataclass(slots=True)
-class PlannedHistory:
+class PlannedHistory(msgspec.Struct):
     """As much of a result's history as follows from its plan."""
 
-    names: list[str] = field(default_factory=list)  # the default names that the request reaches
-    bounds: dict[str, tuple[int, int]] = field(default_factory=dict)  # of the bases asked of each
-    gone: list[Gone] = field(default_factory=list)
-    lapsed: list[Missing] = field(default_factory=list)
-    lapsed_at: dict[int, bytes] = field(default_factory=dict)
+    names: list[str] = []  # the default names that the request reaches
+    bounds: dict[str, tuple[int, int]] = {}  # of the bases asked of each
+    gone: list[Gone] = []
+    lapsed: list[Missing] = []
+    lapsed_at: dict[int, bytes] = {}
     last_gone: int = 0
-    mixed: list[Missing] = field(default_factory=list)
+    mixed: list[Missing] = []
 
 
 def history_of(
@@ -65,15 +66,15 @@ def history_of(
 ) -> ResultHistory:
     """`mark` is where the view stood when the result was planned. `accounts` are by site."""
     history = ResultHistory(str(mark), past.gone, last_gone=past.last_gone, mixed=past.mixed)
-    history.closed = [
-        ClosedRun(ClosedRun.code_of(record_for(run.name, project)), run.base, is_stand_in(project))
-        for project, run in view.closed_runs(request)
-    ]
+    for project, closed in view.closed_runs(request):
+        code = ClosedRun.code_of(record_for(closed.name, project))
+        history.closed.append(ClosedRun(code, closed.base, is_stand_in(project)))
     for name in past.names:
         run = RunName(name, view.project_by_keys(name) or "")
-        history.orders[record_for(*run)] = view.orders_applied(record_for(*run), mark.entry)
-        facts_applied, claims = view.facts_applied(run, mark.entry), view.record(run).claims
-        if facts_applied or run.project:
+        recorded_as = record_for(*run)
+        history.orders[recorded_as] = view.orders_applied(recorded_as, mark.entry)
+        if (facts_applied := view.facts_applied(run, mark.entry)) or run.project:
+            claims = view.record(run).claims
             latest = attempts.latest_restarts(
                 attempts.claims_in(claims), facts_applied, past.bounds[name]
             )
@@ -173,8 +174,9 @@ class Historian:
     """Lets the planner treat hidden fields as expired, and notes why each is really gone."""
 
     def __init__(self, as_of: int | None, streams: list[Stream], past: PlannedHistory) -> None:
-        self.is_needed = as_of is not None or any(stream.hidings for stream in streams)
-        self.has_leftovers = any(one.holds_at(as_of) for own in streams for one in own.leftovers)
+        self.is_needed = as_of is not None or any(map(_HIDINGS, streams))
+        leftovers = chain.from_iterable(map(_LEFTOVERS, streams))
+        self.has_leftovers = any(map(methodcaller("holds_at", as_of), leftovers))
         self._past = past
         self._as_of = as_of
         self._lapsed: dict[tuple[str, bytes], bytes] = {}  # what the snapshot had of `_splits`
@@ -219,7 +221,8 @@ class Historian:
         self._past.last_gone = max(self._past.last_gone, entry)
 
     def finish(self) -> None:
-        self._past.mixed += _listed_as_mixed(self._mixed)
+        if self._mixed:
+            self._past.mixed += _listed_as_mixed(self._mixed)
         if self._gone.keys() - {("expired", "")}:
             self._past.gone = list(self._gone.values())
 

@@ -4,8 +4,10 @@ import copy
 import math
 from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from itertools import chain
+from operator import attrgetter
 
+import msgspec
 import numpy as np
 
 from cubelake.catalog.view import View
@@ -25,18 +27,18 @@ from cubelake.protocol.answer import SeriesRows, SiteResult
 from cubelake.query import Request
 
 WORK_A_TURN, A_SERIES = 200_000, 2000  # in fields
+_STREAMS = attrgetter("streams")
 
 
-@dataclass(slots=True)
-class Plan:
+class Plan(msgspec.Struct):
     site_result: SiteResult
     slices: dict[str, Ints]  # by grid, in row order
-    past: PlannedHistory = field(default_factory=PlannedHistory)
+    past: PlannedHistory = msgspec.field(default_factory=PlannedHistory)
     undated: str | None = None  # the key `undated` of one of its fields
     # For each series, its variable's number, and its stream's name unless it has no step asked for.
-    sources: list[tuple[int, str]] = field(default_factory=list)
-    links: dict[str, list[str]] = field(default_factory=dict)  # of the streams that are chains
-    basis: tuple[View, object, Prepared] | None = None  # the catalog, the reader and the selection
+    sources: list[tuple[int, str]] = []
+    links: dict[str, list[str]] = {}  # of the streams that are chains
+    basis: tuple[View, int, object, Prepared] | None = None  # the catalog then, and the reader
 
     def streams_in(self, source: str) -> list[str]:
         """The catalog's streams behind one of `sources`, in the order of their times."""
@@ -79,6 +81,14 @@ class Planner:
         self._links: dict[str, list[str]] = {}
         self._cutters = {group: self._cutter_for(group) for group in prepared.groups}
         self._past.names = sorted(self._past.bounds)
+
+    def steps_taken(self) -> object:
+        """If it is not None, other dates with the same give the same plan, but for `past_of`."""
+        windows = list(map(Cutter.plain_windows, self._cutters.values()))
+        return None if None in windows else (windows, self._links)
+
+    def past_of(self, plan: Plan) -> PlannedHistory:
+        return msgspec.structs.replace(plan.past, bounds=self._past.bounds)
 
     def plan(self) -> Plan:
         for _ in self._work(plan := Plan(SiteResult(self._site), {}, self._past)):
@@ -138,7 +148,7 @@ class Planner:
 
     def _add_series(self, plan: Plan, takers: dict[str, list[Taker]]) -> Iterator[None]:
         series, rows = plan.site_result.series, plan.site_result.rows
-        near = [stream for cutter in self._cutters.values() for stream in cutter.streams]
+        near = [*chain.from_iterable(map(_STREAMS, self._cutters.values()))]
         historian = Historian(self._view.as_of, near, self._past)
         timelines, fields, work = dict(self._prepared.timelines), 0, 0
         for number, group, variable, cadence, rest in self._prepared.variables:

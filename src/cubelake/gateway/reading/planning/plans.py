@@ -1,12 +1,11 @@
 """Keeps selections prepared, since analysts ask for the same keys at other places and dates.
 
 Each part lasts until what it rests on changes. The variables last until the site gains or forgets
-one, what is told of their runs until one of their streams changes, and a plan until other dates are
+one, what is told of their runs until one of their streams changes, and a plan until other steps are
 asked for. See journal/prepared-selections.md.
 """
 
 from collections import Counter
-from dataclasses import dataclass
 
 import msgspec
 from cachetools import LRUCache
@@ -26,10 +25,10 @@ LEAST_BYTES, SERIES_BYTES, VARIABLE_BYTES, STREAM_BYTES = 8192, 600, 100, 400
 KEY_GROWS = 32  # from its encoded bytes to its objects
 
 
-@dataclass(slots=True)
-class _Kept:
+class _Kept(msgspec.Struct):
     prepared: Prepared
     times: bytes  # of the latest request
+    steps: object  # that those take, as `Planner.steps_taken` has them
     plan: Plan  # for those
     size: int
 
@@ -51,18 +50,24 @@ class Plans:
             self._view = view.whole
             self._kept.clear()
         keys, times = request.keys_only(), request.packed_times
-        reader = _reader_of(view)
+        index, reader = view.index, _reader_of(view)
         kept = self._kept.get(key := msgspec.msgpack.encode((keys, listing, reader)))
         prepared = self._prepare(view, keys, kept.prepared if kept else None, listing=listing)
-        if kept and kept.prepared is prepared and kept.times == times:
-            plan = kept.plan
+        if kept and kept.prepared is not prepared:
+            kept = None
+        if kept and kept.times == times:
+            plan, past = kept.plan, kept.plan.past
         else:
             planner = Planner(view, self._site, request, self._most_fields, prepared=prepared)
-            plan = await planner.plan_in_turns()
-            plan.site_result.series = keep_packed(plan.site_result.series)
-            size = _size_of(plan, prepared) + KEY_GROWS * len(key) + len(times)
-            if view.whole is self._view and size < KEPT_BYTES // 2:
-                self._kept[key] = _Kept(prepared, times, plan, size)
+            steps = planner.steps_taken()
+            if kept and steps and steps == kept.steps:  # Its dates differ beyond this site's.
+                plan, past = kept.plan, planner.past_of(kept.plan)
+            else:
+                plan = await planner.plan_in_turns()
+                plan.site_result.series, past = keep_packed(plan.site_result.series), plan.past
+                size = _size_of(plan, prepared) + KEY_GROWS * len(key) + len(times)
+                if view.whole is self._view and size < KEPT_BYTES // 2:
+                    self._kept[key] = _Kept(prepared, times, steps, plan, size)
         if plan.undated and request.feature is not None:
             raise BadRequest(
                 f"fields such as undated={plan.undated} have a date or a step that cannot be"
@@ -70,13 +75,15 @@ class Plans:
                 " them out"
             )
         result = msgspec.structs.replace(plan.site_result, cells={}, off_grid={}, reach={})
-        basis = view.whole, reader, prepared
-        return Plan(result, plan.slices, plan.past, None, plan.sources, plan.links, basis)
+        basis = view.whole, index, reader, prepared
+        return Plan(result, plan.slices, past, None, plan.sources, plan.links, basis)
 
     def still_holds(self, plan: Plan, view: View, request: Request) -> bool:
-        """Whether planning the same request again would give the same, as for a kept plan."""
+        """Whether planning the same request for the same reader again would give the same."""
         assert plan.basis
-        whole, reader, prepared = plan.basis
+        whole, index, reader, prepared = plan.basis
+        if whole is view.whole and index == view.index:
+            return True
         refuse_passing_over(view, request)
         is_for_view = whole is view.whole and reader == _reader_of(view)
         return is_for_view and prepared.selection.is_current(view) and prepared.is_current(view)
