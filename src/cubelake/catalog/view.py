@@ -57,6 +57,11 @@ class View(ProjectView):
         return self._tables.revoked
 
     @property
+    def revoked_at(self) -> int:
+        """It changes whenever `revoked` does."""
+        return self._state.revoked_at
+
+    @property
     def issued_tokens(self) -> list[tokens.Identity]:
         return list(self._tables.tokens.values())
 

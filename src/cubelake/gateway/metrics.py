@@ -33,7 +33,8 @@ class Metrics:
         counter = functools.partial(Counter, namespace="cubelake", registry=registry)
         gauge = functools.partial(Gauge, namespace="cubelake", registry=registry)
         histogram = functools.partial(Histogram, namespace="cubelake", registry=registry)
-        self.running = gauge("requests_running", "Requests being answered")
+        self.running = 0
+        gauge("requests_running", "Requests being answered").set_function(lambda: self.running)
         self._requests = counter("requests", "Requests ended", ["route", "status", "outcome"])
         self._received = counter("received_bytes", "Bytes of request bodies", ["route"])
         self._sent = counter("sent_bytes", "Bytes of responses", ["route"])

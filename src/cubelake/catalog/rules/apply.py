@@ -141,6 +141,7 @@ def apply(state: State, record: r.AnyRecord) -> int:
         case r.Revoke():
             for name, when in record.tokens.items():
                 tables.revoked[name] = max(tables.revoked.get(name, 0.0), when)
+            state.revoked_at = state.index
         case r.NoteToken():
             known = (*tables.tokens.values(), record.token)
             admins = (one for one in known if one.role == "admin")

@@ -53,6 +53,7 @@ class State:
         self.generation, self.index = generation, index
         self.tables = tables = checkpoints.unpack(packed) if packed else Tables()
         self.older_rules: Mapping[object, Callable[..., Any]] = {}  # see revisions.py
+        self.revoked_at = 0  # the index of the last entry that revoked or readmitted
         self.appended = 0  # the index of the last entry that added steps
         self.shrunk: dict[int, int] = {}  # by volume, the last entry that freed fields; in order
         streams = tables.streams.values()

@@ -40,6 +40,7 @@ log = logging.getLogger(__name__)
 @web.middleware
 async def answer_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
     try:
+        _refuse_other_clients(request)
         return await handler(request)
     except CubelakeError as error:
         return refusal(error)
@@ -58,8 +59,7 @@ async def answer_errors(request: web.Request, handler: Handler) -> web.StreamRes
         return refusal(CubelakeError(f"the gateway failed; its log has request {request_id.get()}"))
 
 
-@web.middleware
-async def refuse_other_clients(request: web.Request, handler: Handler) -> web.StreamResponse:
+def _refuse_other_clients(request: web.Request) -> None:
     """An earlier release's client names no format, and is known by having no User-Agent either."""
     headers = request.headers
     is_earlier = TILES_HEADER in headers and hdrs.USER_AGENT not in headers
@@ -69,26 +69,21 @@ async def refuse_other_clients(request: web.Request, handler: Handler) -> web.St
             " another: upgrade it with pip to the lake's release, and the same program will work."
             " A program that reads frames itself must send a User-Agent"
         )
-    return await handler(request)
 
 
-async def ask_for_bbr(request: web.Request, response: web.StreamResponse) -> None:
-    """An analyst may be as far away as another site."""
-    LongLink.under(request.transport)
-
-
-async def close_if_worn(request: web.Request, response: web.StreamResponse) -> None:
-    """The client's next request then comes over a new connection, with new TLS keys."""
-    if isinstance(request.transport, Encrypted) and request.transport.is_worn:
+async def before_headers(request: web.Request, response: web.StreamResponse) -> None:
+    add_id_and_timings(response)
+    LongLink.under(transport := request.transport)  # An analyst may be as far as another site.
+    if isinstance(transport, Encrypted) and transport.is_worn:  # Its successor has new TLS keys.
         response.force_close()
         response.headers["Connection"] = "close"
 
 
 def make_app(gateway: Gateway) -> web.Application:
-    middlewares = [observe, answer_errors, refuse_other_clients, catch_up_first]
+    middlewares = [observe, answer_errors, catch_up_first]
     app = web.Application(middlewares=middlewares, client_max_size=MOST_JSON_BYTES)
     app[GATEWAY], app[ANONYMOUS] = gateway, AnonymousConnections()
-    app.on_response_prepare.extend([add_id_and_timings, ask_for_bbr, close_if_worn])
+    app.on_response_prepare.append(before_headers)
     for module in (reads, simulations, writes, copies, mirrors, usage, events, operations):
         app.add_routes(module.routes)
     return app

@@ -29,7 +29,7 @@ async def observe(request: web.Request, handler: Handler) -> web.StreamResponse:
     noted: dict[str, object] = {}
     facts.set(noted)
     status = HUNG_UP
-    metrics.running.inc()
+    metrics.running += 1
     try:
         response = await handler(request)
         status = response.status
@@ -49,11 +49,11 @@ async def observe(request: web.Request, handler: Handler) -> web.StreamResponse:
             request.transport.abort()
         return web.Response(status=HUNG_UP)
     finally:
-        metrics.running.dec()
+        metrics.running -= 1
         _record(request, status, watch.stop().seconds, noted)
 
 
-async def add_id_and_timings(request: web.Request, response: web.StreamResponse) -> None:
+def add_id_and_timings(response: web.StreamResponse) -> None:
     """The phases are those that have ended before the body begins."""
     response.headers["X-Request-Id"] = request_id.get()
     if not (watch := stopwatch.get(None)):  # aiohttp has refused it before any middleware.

@@ -22,6 +22,7 @@ from cubelake.gateway.federation.routes import Routes
 from cubelake.host.process import Background
 from cubelake.membership.gateways import GatewayLink, Gateways
 from cubelake.membership.nodes import Nodes
+from cubelake.runtime import runtime
 from cubelake.scheduling.tasks import answers_from
 from cubelake.security import tokens
 from cubelake.security.claims import (
@@ -38,6 +39,7 @@ from cubelake.transport.server import Handlers
 LAST_FOLDER_TOKEN = "folder-token"  # The revocations hold the highest revoked serial by this name.
 UNKNOWN_ISSUER = "?"  # in place of the id of the admin who issued a token before format 5
 GATEWAY_WAIT = 3.0
+VOTE_HOLDS_FOR, FAR_FROM_EXPIRY = 1.0, 60.0  # seconds. Nearer to it, each request takes a vote.
 INSIDE, OUTSIDE = "inside:", "outside:"
 
 
@@ -53,6 +55,9 @@ def revocation_name(scope: str | None, token_id: str | None, subject: str | None
     """With a site as its scope, a revocation touches only tokens that are confined to that site."""
     name = f"subject:{subject}" if token_id is None else f"id:{token_id}"
     return name if scope is None else f"site:{scope}/{name}"
+
+
+OF_OPERATOR = revocation_name(None, None, FOLDER_SUBJECT)
 
 
 def has_unknown_issuer(identity: Identity) -> bool:
@@ -112,6 +117,9 @@ class Access:
         self.signed_in: dict[str, Identity] = {}  # the token that each subject last showed here
         # By subject and a grant's mark, the latest sign-in that a token shown here went back to.
         self._inside: dict[tuple[str, str], float] = {}
+        self._unrevoked: set[Identity] = set()  # by the revocations and the config in `_basis`
+        self._basis: object = None
+        self._lead, self._voted_at = 0.0, -math.inf  # of the site's time, over this machine's
         self.handlers: Handlers = {MergeRevocations: self._merge, NameFolderToken: self._name_token}
 
     def configure(self, config: LakeConfig, background: Background) -> None:
@@ -144,14 +152,24 @@ class Access:
     def identify_unchecked(self, token: str) -> Identity:
         """Without a catalog too, and so the token may have been revoked."""
         identity = self._bearer(token)
-        if (now := self._nodes.now()) >= identity.expires:
+        if (now := self._now_for(identity.expires)) >= identity.expires:
             if (self._nodes.clock.passed_by_most() or 0) < identity.expires:  # A clock is wrong.
                 raise Unavailable("too few nodes answer to tell whether the token has expired")
             tokens.require_unexpired(identity, now)
         self._require_unrevoked(identity)
-        for key in ((identity.origin.subject, mark) for mark in identity.earned):
+        for mark in identity.earned:
+            key = identity.origin.subject, mark
             self._inside[key] = max(self._inside.get(key, 0.0), identity.earned_at)
         return identity
+
+    def _now_for(self, expires: float) -> float:
+        """The site's time. A vote goes through all its machines, so a recent one may stand."""
+        own, at = runtime().wall_time(), runtime().monotonic()
+        if at > self._voted_at + VOTE_HOLDS_FOR or own + self._lead > expires - FAR_FROM_EXPIRY:
+            now = self._nodes.now()
+            self._lead, self._voted_at = now - own, at
+            return now
+        return own + self._lead
 
     async def catch_up(self) -> None:
         """Learns of every revocation that the site has acknowledged."""
@@ -173,12 +191,23 @@ class Access:
         return provider.identify(token) if provider else self._signed(token)
 
     def _require_unrevoked(self, identity: Identity) -> None:
-        if not is_still_granted(self._gateways.config.sign_in, self._in_groups(identity)):
+        view, config = self._catalog.view, self._gateways.config
+        basis = view, view.revoked_at, config
+        if basis != self._basis or len(self._unrevoked) > KNOWN_TOKENS:
+            self._unrevoked.clear()
+        self._basis = basis
+        if identity in self._unrevoked:
+            return
+        if not is_still_granted(config.sign_in, self._in_groups(identity)):
             raise Unauthorized(
                 f"the token has ended, since {identity.origin.subject!r} lost a grant"
             )
         if self.is_revoked(identity):
             raise Unauthorized(f"the token of {identity.subject!r} was revoked")
+        # A sign-in rests on what other sign-ins have shown, and a revoked operator on a file.
+        is_redeployed = identity.subject == FOLDER_SUBJECT and OF_OPERATOR in view.revoked
+        if not (is_redeployed or identity.origin.id.startswith(SIGN_IN) or identity.earned):
+            self._unrevoked.add(identity)
 
     def is_revoked(self, identity: Identity) -> bool:
         return self._has_ended(identity, lambda: identity.id == self._folder_token_id())

@@ -1,6 +1,7 @@
 """This gateway's counts, with a file for each day. They never go through the catalog."""
 
 import asyncio
+import functools
 import logging
 from collections import Counter
 from collections.abc import Callable, Collection
@@ -9,9 +10,9 @@ from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
-from msgspec.structs import replace
 
 from cubelake.host.files import write_private
+from cubelake.model.field import Variable
 from cubelake.model.run_names import EACH_START, is_operational_forecast, simulation_name
 from cubelake.protocol.answer import SeriesRows, SiteResult
 from cubelake.protocol.delivery import sources_of
@@ -22,6 +23,7 @@ DAY, SAVE_EVERY = 86400, 30.0  # seconds
 ROOM_A_DAY, ROOM_A_REPORT = 20_000, 50_000  # as in Sums
 PUBLISHED_STARTS = "_"  # after a forecast's default name, it stands for those starts alone
 Published = Callable[[str], Collection[str]]  # gives the published names of a default name
+FEW_STREAMS = 4  # are quicker to count one by one
 _STREAM = attrgetter("stream")
 
 
@@ -83,8 +85,9 @@ class Tally:
     def count(self, analyst: str, results: list[SiteResult], sent: int, crossed: int) -> None:
         """Divides an answer's bytes among its runs, by how many series each has in it."""
         if series := _series_by_run(results, self._published):
-            runs, total = tuple(sorted(series)), sum(series.values())
-            shares = [tuple(n * series[run] // total for run in runs) for n in (sent, crossed)]
+            runs, counts = zip(*sorted(series.items()), strict=True)
+            total = sum(counts)
+            shares = zip(*[(sent * n // total, crossed * n // total) for n in counts], strict=True)
             self._unsaved.add(Row(analyst, runs, 1, *shares))
 
     async def counts(self, days: int) -> Counts:
@@ -136,37 +139,46 @@ def _read(path: Path) -> Counts:
         return Counts([], is_whole=False)
 
 
-def _series_by_run(results: list[SiteResult], published: Published) -> Counter[Run]:
+def _series_by_run(results: list[SiteResult], published: Published) -> dict[Run, int]:
     """It runs Python for each stream, and none for each series."""
-    counts: Counter[Run] = Counter()
+    counts: dict[Run, int] = {}
     for result in results:
-        series = result.series
-        samples = dict(zip(map(_STREAM, series), series, strict=True))
-        for stream, count in Counter(map(_STREAM, series)).items():
-            counts.update(_runs_of(result, samples[stream], count, published))
+        streams = list(map(_STREAM, result.series))
+        samples = dict(zip(streams, result.series, strict=True))
+        among = Counter(streams).__getitem__ if len(samples) > FEW_STREAMS else streams.count
+        for stream, sample in samples.items():
+            for run, count in _runs_of(result, sample, among(stream), published):
+                counts[run] = counts.get(run, 0) + count
     return counts
 
 
 def _runs_of(
     result: SiteResult, series: SeriesRows, count: int, published: Published
-) -> Counter[Run]:
+) -> list[tuple[Run, int]]:
     """An operational forecast counts as one run, but its published starts are kept apart."""
-    variable, names = series.variable, Counter({series.stream: count})
-    if series.own_keys:
-        variable = replace(variable, key=variable.key | series.own_keys)
-    name = simulation_name(variable)
-    is_start = is_operational_forecast(variable) and series.stream.startswith(name + "_")
+    variable, names = series.variable, {series.stream: count}
+    key = variable.key | series.own_keys if series.own_keys else variable.key
+    name, is_forecast = _named((*key.items(),), variable.axes, variable.step_type)
+    is_start = is_forecast and series.stream.startswith(name + "_")
     shown = published(name) if is_start else ()
     if series.stream.endswith(EACH_START) and (shown or not is_start):
-        names.clear()
+        names = Counter()
         lines = (
             own.timeline or own.expired for own in result.series if own.stream == series.stream
         )
         for line, alike in Counter(lines).items():
             names.update(dict.fromkeys(sources_of(series.stream, result.timelines[line]), alike))
     if not is_start:
-        return Counter({Run(own, name): count for own, count in names.items()})
+        return [(Run(own, name), count) for own, count in names.items()]
     apart = sum(count for own, count in names.items() if own in shown)
-    return +Counter(
-        {Run(name + PUBLISHED_STARTS, name): apart, Run(name, name): names.total() - apart}
-    )
+    parts = (name + PUBLISHED_STARTS, apart), (name, sum(names.values()) - apart)
+    return [(Run(own, name), count) for own, count in parts if count]
+
+
+@functools.lru_cache(1024)
+def _named(
+    key: tuple[tuple[str, str], ...], axes: tuple[str, ...], step_type: str
+) -> tuple[str, bool]:
+    """A variable's default name, and whether it is of an operational forecast."""
+    variable = Variable(dict(key), axes, step_type=step_type)
+    return simulation_name(variable), is_operational_forecast(variable)
