@@ -9,6 +9,7 @@ import struct
 from collections.abc import Iterable
 from dataclasses import dataclass
 from datetime import datetime
+from operator import itemgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -92,10 +93,10 @@ class Beat(NamedTuple):
 def one_beat(timelines: Iterable[bytes]) -> Beat | None:
     """The beat that packed timelines make end to end, if each is one row of it."""
     lines = set(timelines) - {b""}
-    if not lines or any(len(line) != ROW.size for line in lines):
+    if set(map(len, lines)) != {ROW.size}:
         return None
-    rows = sorted(map(ROW.unpack, lines), key=lambda row: row[1])
-    due, stride, only_lead = rows[0][1], max(row[2] for row in rows), rows[0][3]
+    rows = sorted(map(ROW.unpack, lines), key=itemgetter(1))
+    due, stride, only_lead = rows[0][1], max(map(itemgetter(2), rows)), rows[0][3]
     for count, base, gap, lead, lead_gap in rows:
         if (base, lead) != (due, only_lead) or (count > 1 and (gap, lead_gap) != (stride, 0)):
             return None

@@ -1,5 +1,6 @@
 """A snapshot as users hold it: for each site, the place in its log that an answer was read at."""
 
+import functools
 import re
 from collections.abc import Mapping
 from urllib.parse import quote, unquote
@@ -50,8 +51,12 @@ def has_later_orders(mark: str) -> bool:
 
 def snapshot_text(marks: Mapping[str, str]) -> str:
     """Safe in a URL and in MARS text."""
-    names = (quote(site, safe="").replace("~", "%7E") for site in marks)
-    return "~".join(f"{name}:{mark}" for name, mark in zip(names, marks.values(), strict=True))
+    return "~".join(map("{}:{}".format, map(_quoted, marks), marks.values()))
+
+
+@functools.lru_cache
+def _quoted(site: str) -> str:
+    return quote(site, safe="").replace("~", "%7E")
 
 
 def parse_snapshot(text: object) -> dict[str, str]:

@@ -19,8 +19,11 @@ def note_seen(done: asyncio.Future[Any]) -> None:
 def abandon(tasks: Iterable[asyncio.Future[Any]]) -> None:
     """Cancel them, and mark any errors as seen."""
     for task in tasks:
-        task.cancel()
-        task.add_done_callback(note_seen)
+        if not task.done():
+            task.cancel()
+            task.add_done_callback(note_seen)
+        elif not task.cancelled():
+            task.exception()
 
 
 async def all_of(work: list[Coroutine[Any, Any, T]]) -> list[T]:

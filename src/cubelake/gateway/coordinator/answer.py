@@ -3,10 +3,9 @@
 import asyncio
 import logging
 from collections import Counter
-from dataclasses import replace
+from operator import attrgetter
 
-import msgspec
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from cubelake import query
 from cubelake.errors import BadRequest, NodesSilent, PeerBug, Unavailable
@@ -36,6 +35,7 @@ from cubelake.scheduling.tasks import all_of
 
 log = logging.getLogger(__name__)
 RESTARTS = 2  # of one site's result
+_BATCHES, _SITE_BYTES, _READ_BYTES = map(attrgetter, ("opened.batches", "site_bytes", "read_bytes"))
 
 
 class Answer:
@@ -103,7 +103,7 @@ class Answer:
     def whole(self) -> list[Buffer] | None:
         """All its frames but the End, if they came with the results."""
         frames, streams = [], self._sites.in_order().values()
-        if any(stream.opened.batches for stream in streams):
+        if any(map(_BATCHES, streams)):
             return None
         for stream in streams:
             frames += stream.first_frames()
@@ -131,8 +131,8 @@ class Answer:
             told,
             ruling.missing,
             [one for one in ruling.omitted if one.site in told],
-            sum(stream.site_bytes for stream in streams.values()),
-            sum(stream.read_bytes for stream in streams.values()),
+            sum(map(_SITE_BYTES, streams.values())),
+            sum(map(_READ_BYTES, streams.values())),
             snapshot_text(marks) if all(marks.values()) else None,
             ruling.inferred,
             self._sites.unheard(),
@@ -264,7 +264,7 @@ class Answer:
 
         await all_of(list(map(ask, asked)))
         results = runs.with_lone_steps(evidence.site_results, listings)
-        return msgspec.structs.replace(evidence, site_results=results)
+        return replace(evidence, site_results=results)
 
     async def _amend(self, ruling: Ruling, evidence: Evidence) -> Ruling:
         """Adds what is missing apart from keys."""

@@ -11,6 +11,7 @@ from typing import Any
 from cubelake.gateway.coordinator.site_stream import SiteOrder
 from cubelake.gateway.federation.summaries import Summaries
 from cubelake.protocol.snapshot import has_later_orders
+from cubelake.query.selection import Axis
 from cubelake.scheduling.tasks import abandon, all_of, until_all_end
 
 Ask = Callable[[str], Coroutine[Any, Any, bool]]  # It returns whether the site answered.
@@ -26,19 +27,20 @@ async def gather(summaries: Summaries, order: SiteOrder, names: list[str], ask: 
         return summaries.may_hold(name, order.request, order.projects)
 
     asked = [name for name in names if name not in summaries.late or is_needed(name)]
-    tasks = {name: asyncio.create_task(ask(name)) for name in asked}
+    start = asyncio.get_running_loop().create_task
+    tasks = dict(zip(asked, map(start, map(ask, asked)), strict=True))
     try:
         await _wait(tasks.values(), summaries.grace)
-        if len(tasks) < len(names) or not all(task.done() for task in tasks.values()):
+        if len(tasks) < len(names) or not all(map(asyncio.Task.done, tasks.values())):
             # Reading its own site has brought the catalog up to date, and so the holders.
             knows_holders = summaries.here in tasks and await tasks[summaries.here]
             needed = [name for name in names if not knows_holders or is_needed(name)]
-            tasks |= {name: asyncio.create_task(ask(name)) for name in needed if name not in tasks}
+            tasks |= {name: start(ask(name)) for name in needed if name not in tasks}
             await _wait(map(tasks.__getitem__, needed))
             await _wait(tasks.values(), summaries.grace)
-        summaries.late.update(
-            name for name in asked if not (tasks[name].done() and tasks[name].result())
-        )
+        for name in asked:
+            if not (tasks[name].done() and tasks[name].result()):
+                summaries.late.add(name)
         return [name for name in names if not (name in tasks and tasks[name].done())]
     finally:
         abandon(tasks.values())
@@ -48,8 +50,8 @@ async def gather(summaries: Summaries, order: SiteOrder, names: list[str], ask: 
 def _needs_every_site(order: SiteOrder) -> bool:
     """Whether it names its sites, or surely cannot be whole without one."""
     request = order.request
-    is_open = any(own.every or own.spans for own in request.keys.values())
-    is_open = is_open or any(own.every for own in request.axes.values())
+    is_open = any([own.spans or not own.listed for own in request.keys.values()])
+    is_open = is_open or Axis() in request.axes.values()  # which is `all`
     shares_orders = any(map(has_later_orders, (request.as_of or {}).values()))
     return bool(order.want == "keys" or request.sites or request.join or is_open or shares_orders)
 

@@ -1,11 +1,8 @@
 """What is missing from an answer and what is left out of it, given what the sites said."""
 
 import bisect
-import dataclasses
 from collections import Counter
-from dataclasses import dataclass, field
 from itertools import accumulate
-from typing import NamedTuple
 
 import msgspec
 from cachetools import LRUCache
@@ -55,17 +52,21 @@ class Evidence(msgspec.Struct, frozen=True):
         return [site for site, own in self.gaps.items() if own and own[0].reason == MAINTENANCE]
 
 
-@dataclass(frozen=True, slots=True)
-class Ruling:
-    missing: list[Missing] = field(default_factory=list)
-    omitted: list[Omission] = field(default_factory=list)
-    duplicates: list[query.Duplicate] = field(default_factory=list)
-    hints: list[str] = field(default_factory=list)
-    last_known: list[LastKnownVariable] = field(default_factory=list)  # of the silent sites
-    heard: dict[str, float] = field(default_factory=dict)  # when each of those last was
-    inferred: list[str] = field(default_factory=list, compare=False)  # A whole answer may have any.
-    filled_in: list[str] = field(default_factory=list)
-    proof: Proof | None = field(default=None, compare=False)
+class Ruling(msgspec.Struct, frozen=True):
+    missing: list[Missing] = []
+    omitted: list[Omission] = []
+    duplicates: list[query.Duplicate] = []
+    hints: list[str] = []
+    last_known: list[LastKnownVariable] = []  # of the silent sites
+    heard: dict[str, float] = {}  # when each of those last was
+    inferred: list[str] = []
+    filled_in: list[str] = []
+    proof: Proof | None = None
+
+    @property
+    def is_whole(self) -> bool:
+        """Whatever it has inferred."""
+        return replace(self, inferred=[], proof=None) == WHOLE
 
 
 WHOLE = Ruling()
@@ -111,12 +112,10 @@ def _off_grid(verdict: query.Verdict, results: list[SiteResult]) -> list[str]:
     return [f"{reason[0].upper()}{reason[1:]}." for reason in dict.fromkeys(reasons)]
 
 
-class _Kept(NamedTuple):
+class _Kept(msgspec.Struct):
     """A selection's last whole answer, and how its latest shapes were proved whole."""
 
-    times: bytes
-    results: list[SiteResult]  # without their cells
-    beside: object  # all else that the ruling rests on
+    facts: tuple[bytes, list[SiteResult], object]  # its times, its results without cells, and more
     ruling: Ruling
     proofs: list[Proof]
     size: int
@@ -134,11 +133,10 @@ class Judge:
 
     def last_whole(self, request: query.Request, projects: Projects) -> list[SiteResult] | None:
         """The results, without cells, if the last whole answer for these keys had these dates."""
-        kept, wanted = (
-            self._kept.get(selection_key(request, projects)),
-            (request.packed_times, WHOLE),
-        )
-        return kept.results if kept and (kept.times, kept.ruling) == wanted else None
+        if not (kept := self._kept.get(selection_key(request, projects))):
+            return None
+        times, results, _ = kept.facts
+        return results if times == request.packed_times and kept.ruling.is_whole else None
 
     async def rule(self, evidence: Evidence) -> Ruling:
         request, histories = evidence.request, evidence.histories.values()
@@ -155,7 +153,7 @@ class Judge:
         results = [replace(own, cells={}, reach={}, whole_bytes=0) for own in evidence.site_results]
         rivals = absent and (absent, [own.rivals for own in histories])
         facts = request.packed_times, results, (unsaid, rivals, [own.gone for own in histories])
-        if (kept := self._kept.get(key)) and kept[:3] == facts:
+        if (kept := self._kept.get(key)) and kept.facts == facts:
             self.outcomes["kept"] += 1
             return kept.ruling
         proofs = kept.proofs if kept else []
@@ -164,12 +162,12 @@ class Judge:
             ruling = await self._rule_anew(evidence, by_site, heard)
             if ruling.proof:
                 proofs = [ruling.proof, *proofs][:PROOFS_KEPT]
-                ruling = dataclasses.replace(ruling, proof=None)
+                ruling = replace(ruling, proof=None)
         size = len(key) + len(facts[0]) + _size_of(results, ruling)
         sizes = list(accumulate([SERIES_BYTES * proof.series for proof in proofs], initial=size))
         count = bisect.bisect(sizes, KEPT_BYTES // 2) - 1  # of the proofs that there is room for
         if not ruling.missing and count >= 0:
-            self._kept[key] = _Kept(*facts, ruling, proofs[:count], sizes[count])
+            self._kept[key] = _Kept(facts, ruling, proofs[:count], sizes[count])
         return ruling
 
     async def _by_proof(

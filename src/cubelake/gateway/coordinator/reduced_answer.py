@@ -7,10 +7,11 @@ A round may take two passes: see reductions/planning/passes.py.
 
 import contextlib
 import math
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import msgspec
 import xxhash
+from msgspec.structs import replace
 
 from cubelake import query
 from cubelake.errors import BadRequest, Incomplete, Missing, Unavailable

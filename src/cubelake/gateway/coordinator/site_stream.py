@@ -7,6 +7,8 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Protocol
 
+import msgspec
+
 from cubelake import geometry
 from cubelake.errors import NodesSilent, PeerBug, Unavailable
 from cubelake.gateway.coordinator.admission import Admission, Client, Quota, waited
@@ -65,8 +67,7 @@ class Outlet(Client, Protocol):
     def write(self, frames: Sequence[Buffer]) -> None: ...
 
 
-@dataclass(frozen=True, slots=True)
-class SiteOrder:
+class SiteOrder(msgspec.Struct, frozen=True):
     """A request, and who made it."""
 
     request: Request

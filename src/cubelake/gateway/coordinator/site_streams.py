@@ -1,15 +1,13 @@
 """The sites' results for one answer: asked for, brought to agree, and asked for again if lost."""
 
-import contextlib
 import functools
+import itertools
 import logging
-from collections.abc import Iterator
-from dataclasses import replace
 
-import msgspec
+from msgspec.structs import replace
 
 from cubelake import query
-from cubelake.errors import Conflict, Missing, NodesSilent, PeerBug, Unavailable
+from cubelake.errors import Conflict, CubelakeError, Missing, NodesSilent, PeerBug, Unavailable
 from cubelake.gateway.coordinator.admission import current_opening
 from cubelake.gateway.coordinator.agreement import Agreement
 from cubelake.gateway.coordinator.gathering import gather
@@ -43,10 +41,10 @@ CATCH_UPS = 5  # rounds in which sites are read again, since a running job goes 
 
 
 def sites_asked(routes: Routes, request: query.Request) -> list[str]:
-    names = list(dict.fromkeys(map(routes.check_site, request.sites or routes.sites)))
+    names = dict.fromkeys(map(routes.check_site, request.sites)) if request.sites else routes.sites
     # A site that has joined the lake since a snapshot held nothing then.
     then = [*map(routes.check_site, request.as_of)] if request.as_of else names
-    return [name for name in names if name in then]
+    return list(filter(then.__contains__, names))
 
 
 class SiteStreams:
@@ -68,10 +66,10 @@ class SiteStreams:
         self.uncompared: list[Missing] = []
         self._routes, self._summaries, self._admission = routes, judge.summaries, admission
         if len(self.names) > 1:
-            keeping = msgspec.structs.replace(order.keeping or Keeping(), has_company=True)
+            keeping = replace(order.keeping or Keeping(), has_company=True)
             order = replace(order, keeping=keeping)
         self._order, self._eager, self._then = order, eager, order.request.as_of or {}
-        self._streams: dict[str, SiteStream] = {}
+        self._streams: dict[str, SiteStream] = {}  # in order. It is replaced, and never changed.
         self._corrected: set[str] = set()  # the sites that have skipped too much
         self._agreement = Agreement(
             routes, threads, judge.known, self.listing, is_fixed=bool(self._then)
@@ -79,11 +77,13 @@ class SiteStreams:
         self._known, self._cells = judge.known, FetchedCells()
 
     def in_order(self) -> dict[str, SiteStream]:
-        return {name: self._streams[name] for name in self.names if name in self._streams}
+        return self._streams
 
     def nearest_first(self) -> dict[str, SiteStream]:
         """Of a field's copies, an answer takes the first."""
-        names = sorted(self._nearer or self.names, key=self.in_maintenance().__contains__)
+        if not (closed := self.in_maintenance()) and not self._nearer:
+            return self._streams
+        names = sorted(self._nearer or self.names, key=closed.__contains__)
         return {name: self._streams[name] for name in names if name in self._streams}
 
     def in_maintenance(self) -> dict[str, str]:
@@ -94,10 +94,10 @@ class SiteStreams:
         return self._streams.get(name)
 
     def opened(self) -> dict[str, Opened]:
-        return {name: stream.opened for name, stream in self.in_order().items()}
+        return {name: stream.opened for name, stream in self._streams.items()}
 
     def histories(self) -> dict[str, ResultHistory]:
-        return {name: stream.opened.history for name, stream in self.in_order().items()}
+        return {name: stream.opened.history for name, stream in self._streams.items()}
 
     @property
     def may_disagree(self) -> bool:
@@ -109,19 +109,24 @@ class SiteStreams:
         return False
 
     def unheard(self) -> list[str]:
-        return [name for name in self.names if name not in self._streams]
+        return list(itertools.filterfalse(self._streams.__contains__, self.names))
 
     def marks(self, heard: dict[str, float]) -> dict[str, str]:
         """Their snapshot, by site. `heard` says when each silent site last was."""
         marks = marks_of(list(self._then or self._routes.sites), self.histories(), heard)
-        marks |= {name: self._then[name] for name in self.passed_over if self._then}
-        reread = (name for name, stream in self._streams.items() if stream.reread)
-        marks |= {name: with_later_orders(marks[name]) for name in reread}
-        return marks | {n: self._then.get(n, own) for n, own in self.in_maintenance().items()}
+        for name in self.passed_over if self._then else ():
+            marks[name] = self._then[name]
+        for name, stream in self._streams.items():
+            if stream.opened.account_mark:
+                marks[name] = self._then.get(name, stream.opened.account_mark)
+            elif stream.reread:
+                marks[name] = with_later_orders(marks[name])
+        return marks
 
     async def open(self) -> None:
-        heard = (name for name in self.names if not is_unheard(self._then.get(name, "")))
-        far_first = sorted(heard, key=self._routes.here.__eq__)
+        far_first = sorted(self.names, key=self._routes.here.__eq__)
+        if self._then:
+            far_first = [name for name in far_first if not is_unheard(self._then.get(name, ""))]
         arrived, opening = arrival.get(), current_opening.get()
 
         async def ask(name: str) -> bool:
@@ -175,7 +180,7 @@ class SiteStreams:
             await all_of(list(map(self._reopen, sorted(stale))))
         else:
             await self._share_orders()
-        if at_first:
+        if at_first and self._then:
             self._withdraw_if_orders_are_unknown()
 
     async def resume(self, name: str, *, last_try: bool) -> None:
@@ -217,7 +222,8 @@ class SiteStreams:
                 self.withdraw(name)
 
     def withdraw(self, name: str, *, may_be_higher: bool = False) -> None:
-        if stream := self._streams.pop(name, None):
+        if stream := self._streams.get(name):
+            self._streams = {site: own for site, own in self._streams.items() if site != name}
             self.uncompared += uncompared(name, stream.opened) if may_be_higher else []
             stream.withdraw()
 
@@ -233,22 +239,18 @@ class SiteStreams:
         self, name: str, mark: str | None, request: query.Request | None = None
     ) -> SiteStream:
         as_of = {name: mark} if mark else None
-        request = msgspec.structs.replace(request or self._order.request, as_of=as_of)
+        request = replace(request or self._order.request, as_of=as_of)
         order = replace(self._order, request=request, want="keys", guess=None, keeping=None)
-        with self._read_again(name, bool(mark)):
-            return await SiteStream.open(
-                self._routes, name, order, self._admission, [], self._cells, eager=False
-            )
-
-    @contextlib.contextmanager
-    def _read_again(self, name: str, has_mark: bool) -> Iterator[None]:
-        """A mark that the caller did not give may be of an account that has ended since."""
         try:
-            yield
+            terms = self._routes, name, order, self._admission
+            return await SiteStream.open(*terms, [], self._cells, eager=False)
         except Conflict as error:
-            if self._then or not has_mark:
-                raise
-            raise Unavailable(f"{name} must be read anew: {error}") from None
+            raise self._for_another_read(name, error, bool(mark)) from None
+
+    def _for_another_read(self, name: str, error: Conflict, has_mark: bool) -> CubelakeError:
+        """A mark that the caller did not give may be of an account that has ended since."""
+        is_the_callers = self._then or not has_mark
+        return error if is_the_callers else Unavailable(f"{name} must be read anew: {error}")
 
     async def _open_stream(
         self,
@@ -271,8 +273,12 @@ class SiteStreams:
             known = self._agreement.known_before(name, reread.mark)
         known = dict(self._known) if known is None else known
         try:
-            with self._read_again(name, bool(reread)):
-                stream = self._streams[name] = await SiteStream.open(*terms, eager=self._eager)
+            try:
+                stream = await SiteStream.open(*terms, eager=self._eager)
+            except Conflict as error:
+                raise self._for_another_read(name, error, bool(reread)) from None
+            found = self._streams | {name: stream}
+            self._streams = {site: found[site] for site in self.names if site in found}
             self._agreement.note(name, stream.opened.history, known)
         except PeerBug:
             raise

@@ -2,10 +2,13 @@
 
 import asyncio
 import functools
+import itertools
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection, Sequence
-from dataclasses import dataclass
+from operator import attrgetter
 from typing import Any, TypeVar
+
+import msgspec
 
 from cubelake.errors import BadRequest, Unavailable
 from cubelake.membership.gateways import GatewayLink, Gateways
@@ -20,10 +23,10 @@ R = TypeVar("R")
 # A second gateway would find the same busy machines, and only add to their work.
 LEAST_HEDGE_DELAY, SLOWER = 0.15, 3
 OWN_PATIENCE = 1.0  # more, at this site. A sibling helps only if this gateway is cut off from it.
+_ROUND_TRIP = attrgetter("round_trip")
 
 
-@dataclass(frozen=True, slots=True)
-class Route:
+class Route(msgspec.Struct, frozen=True):
     routes: "Routes"
     link: GatewayLink | None  # None for this gateway itself
     handlers: Handlers | None = None  # with which it answers for a site in maintenance
@@ -144,23 +147,22 @@ class Routes:
         attempt: Callable[[Route], Awaitable[R]],
         expected: float,
     ) -> R:
-        routes = [Route(self, link) for link in links]
-        round_trip = min((link.round_trip for link in links if link), default=0)
-        recent, first = self._waits[site, expected], routes[0].link
+        recent, first = self._waits[site, expected], links[0]
+        round_trip = min(map(_ROUND_TRIP, filter(None, links)), default=0)
         delay = LEAST_HEDGE_DELAY + expected + 2 * round_trip + SLOWER * recent.seconds()
 
         def is_stuck() -> bool:
             return first is not None and first.is_late() and self.has_stand_in(first)
 
-        async def noting(route: Route) -> R:
+        async def noting(link: GatewayLink | None) -> R:
             due = runtime().monotonic() + round_trip
-            result = await attempt(route)
+            result = await attempt(Route(self, link))
             recent.note(runtime().monotonic() - due)
-            if first and route is not routes[0]:
+            if first and link is not first:
                 first.overtaken_at = runtime().monotonic()
             return result
 
-        attempts = [functools.partial(noting, route) for route in routes]
+        attempts = map(functools.partial, itertools.repeat(noting), links)
         return await first_of(attempts, Hedging(delay, is_free=is_stuck), self._gateways.hedges)
 
     async def ask(self, name: str, call: Call[R], expected: float = 0.0) -> R:

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import re
-from dataclasses import replace
 
 import msgspec
 import xxhash
@@ -114,7 +113,7 @@ async def _open_answer(request: web.Request, want: Want) -> Answer:
         for size in sizes_for(least_effort(order.request.feature) + order.request.effort):
             if size != "small" and request.content.total_bytes <= LARGE_BODY_BYTES:
                 opening.step_aside()  # It waits among its own size, and its analyst goes on.
-            order = replace(order, size=size)
+            order = msgspec.structs.replace(order, size=size)
             answer = kind(gateway.coordinator, order)
             with contextlib.suppress(Outgrown):
                 await answer.open()

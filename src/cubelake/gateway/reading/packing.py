@@ -9,7 +9,7 @@ from cubelake.model.field import CELL_METHODS, Variable
 from cubelake.protocol.answer import PackedResult, SeriesRows, SiteResult, decode_series
 
 KEPT_BYTES = 4 << 20  # encoded; a tenth of what they take in memory
-FEW_BYTES = 16 << 10  # are quicker to decode than to keep
+LEAST_BYTES = 256  # that each counts for
 
 
 class _Series(list[SeriesRows]):
@@ -18,13 +18,13 @@ class _Series(list[SeriesRows]):
     packed: bytes
 
 
-_kept = LRUCache[bytes, _Series](KEPT_BYTES, lambda series: len(series.packed))
+_kept = LRUCache[bytes, _Series](KEPT_BYTES, lambda series: LEAST_BYTES + len(series.packed))
 
 
 def keep_packed(series: list[SeriesRows], packed: bytes = b"") -> list[SeriesRows]:
     kept = _Series(series)
     kept.packed = packed or msgspec.msgpack.encode(series)
-    if FEW_BYTES < len(kept.packed) < KEPT_BYTES // 2:
+    if len(kept.packed) < KEPT_BYTES // 2:
         _kept[kept.packed] = kept
     return kept
 
@@ -46,6 +46,4 @@ def newer_variable_in(results: list[SiteResult]) -> Variable | None:
 
 
 def unpack(result: PackedResult) -> SiteResult:
-    if len(result.series) <= FEW_BYTES:
-        return result.unpacked(decode_series)
     return result.unpacked(lambda raw: _kept.get(raw) or keep_packed(decode_series(raw), raw))

@@ -27,6 +27,7 @@ from cubelake.query.match.timelines import Timelines
 from cubelake.query.request import Request, Timing
 from cubelake.scheduling.effort import charge
 
+_TIMELINE = attrgetter("timeline")
 _SHAPE = attrgetter("variable", "timeline", "expired", "cadence", "context", "precedence")
 
 
@@ -62,12 +63,18 @@ class Proof(NamedTuple):
         for stock in stocks if self.has_open_siblings else ():
             if timelines.schedule((stock.cadence,)).declared:
                 return None
+        stock_at, checked = stocks.__getitem__, set[object]()
         for timing, dating, own, family, beside, ensembles in self.kinds:
             run, *others = set(map(extent_of, ensembles))
-            if others or overlap_in_part([stocks[at] for at in own], timelines):
+            held, siblings = [*map(stock_at, own)], [*map(stock_at, family)]
+            lines = (*map(_TIMELINE, map(stock_at, beside)),)
+            if others:
                 return None
-            held, siblings = [stocks[at] for at in own], [stocks[at] for at in family]
-            lines = tuple([stocks[at].timeline for at in beside])
+            if (case := (timing, dating, (*held,), (*siblings,), run, lines)) in checked:
+                continue
+            checked.add(case)
+            if overlap_in_part(held, timelines):
+                return None
             series = Timetable(timing.axes, dating, held, timelines, siblings, run, lines)
             asked = request.in_calendar(timing.calendar)
             if not (is_unbroken(asked, series) or _is_covered(asked, timing, series, results)):
@@ -86,7 +93,7 @@ class Proof(NamedTuple):
 
 
 def overlap_in_part(stocks: Iterable[Stock], timelines: Timelines) -> bool:
-    return bool(timelines.overlaps(tuple({stock.timeline: None for stock in stocks})))
+    return bool(timelines.overlaps(tuple(dict.fromkeys(map(_TIMELINE, stocks)))))
 
 
 def _is_covered(
