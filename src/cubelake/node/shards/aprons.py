@@ -78,8 +78,8 @@ class Aprons:
         for stripe, start, length, failures in wanted.ranges.tolist():
             info, shard = wanted.stripes[stripe], self._disk.opened_shards.get(stripe)
             if shard and (beyond := start + length - (info.index + 1) * info.length) > 0:
-                is_absent = not shard.apron_bytes and beyond < length and stripe not in self._missed
-                if is_absent or (failures and beyond <= shard.apron_bytes):
+                is_short = shard.apron_bytes < beyond < length and stripe not in self._missed
+                if is_short or (failures and beyond <= shard.apron_bytes):
                     self._missed.add(stripe)
                     if not self._due:
                         self._spawn(self._fit_those_due())
