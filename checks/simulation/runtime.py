@@ -38,7 +38,7 @@ def give_identity(path: Path, identity: FileIdentity) -> None:
 class SimulatedRuntime(Runtime):
     random = world.dice
 
-    shows_cache = False
+    shows_cache = has_descriptors = False
 
     def __init__(self, process: Process, disk: disks.Disk, boot: str) -> None:
         self._process, self._disk, self._boot = process, disk, boot

@@ -194,7 +194,7 @@ def test_the_page_cache_is_filled_only_as_far_as_that_pays(monkeypatch, is_kept)
     cached, fills, places = set(), [], iter(np.arange(500).repeat(2))
     tile, spans = kernel.float_tile(np.zeros((1, 1))), np.array([0, 1]).tobytes()
 
-    def cut_disks(*_, spares_cache, in_turns):
+    def cut_disks(*_, spares_cache, **how):
         is_cold = (place := next(places)) not in cached
         fills.append(is_cold and not spares_cache)
         cached.update([place] * (fills[-1] and is_kept))

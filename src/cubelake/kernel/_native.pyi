@@ -51,12 +51,13 @@ def extract(
     message_lengths: NDArray[np.int64],
     index_lengths: NDArray[np.int64],
     seals: NDArray[np.uint32],
-    status: NDArray[np.uint8],
-    ranges: NDArray[np.int64],
+    status: NDArray[np.uint8] | bytearray,
+    ranges: NDArray[np.int64] | bytes,
     cells: int,
     words: bool,
+    in_turns: bool,
     /,
-) -> tuple[bytes, int]: ...
+) -> tuple[bytes, int, int, float]: ...
 def series_tile(floats: Buffer, /) -> bytes: ...
 def decode_tile(
     tile: Buffer, out: NDArray[np.float64], rows: int, cells: int, spans: NDArray[np.int64], /
@@ -156,9 +157,13 @@ def cut_disks(
     skipped_shards: int,
     spares_cache: bool,
     in_turns: bool,
+    as_series: bool,
+    stream: object,
     take: _Take,
     /,
 ) -> tuple[Any, ...]: ...
+def open_stream(session: bytearray, fd: int, kind: int, /) -> object: ...
+def close_stream(stream: object, /) -> tuple[bytes, bytes]: ...
 def read_shards(handles: tuple[object, ...], ranges: bytes, out: memoryview, /) -> bool: ...
 def close_file(fd: int, /) -> None: ...
 def close_files_elsewhere() -> None: ...

@@ -1,6 +1,7 @@
 """Cutting the same cells from a batch of stored fields."""
 
 from collections.abc import Callable
+from operator import sub
 from typing import NamedTuple
 
 import numpy as np
@@ -58,8 +59,20 @@ def extract(
     pairs = checked_ranges(ranges)
     cells = count_cells(pairs)
     status = np.empty(fields.fds.size, np.uint8)
-    tile, read_bytes = _native.extract(*fields, status, pairs, cells, words)
+    tile, read_bytes, *_ = _native.extract(*fields, status, pairs, cells, words, True)
     return Extracted(tile, status, read_bytes)
+
+
+def extract_all(fields: StoredFields, ranges: bytes) -> tuple[bytes, int, int, float] | None:
+    """As `extract`, but out of turn, and None unless all are OK. The ranges must be checked ones.
+
+    Gives the tile, the bytes that were read, and the reads that reached a disk and their seconds.
+    """
+    edges, status = memoryview(ranges).cast("q"), bytearray(len(fields.fds))
+    if not all(sizes := list(map(sub, edges[1::2], edges[::2]))):
+        return None
+    done = _native.extract(*fields, status, ranges, sum(sizes), False, False)
+    return None if any(status) else done
 
 
 def checked_ranges(ranges: ArrayLike) -> NDArray[np.int64]:

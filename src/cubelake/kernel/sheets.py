@@ -10,7 +10,8 @@ from cubelake.host import buffers
 from cubelake.kernel import _native
 from cubelake.kernel.chunk_table import HeldChunks
 from cubelake.kernel.extraction import StoredFields
-from cubelake.kernel.tiles import room_for_floats
+from cubelake.kernel.streams import Stream
+from cubelake.kernel.tiles import SERIES, room_for_floats
 from cubelake.model.arrays import Buffer, Ints
 
 SLACK = 64  # bytes that the kernel may write past what it fills
@@ -159,7 +160,7 @@ def cut_tile(
 
 
 class Cut(NamedTuple):
-    tile: memoryview
+    tile: Buffer
     spans: bytes  # as in an Outcome
     # For each, the slices that it has left, in no order. Then the fields that it has served, the
     # bytes that were read, and the reads that reached the disk.
@@ -176,13 +177,16 @@ def cut_disks(
     *,
     spares_cache: bool,
     in_turns: bool,
+    newest_tiles: int = 0,
+    stream: Stream | None = None,
 ) -> Cut:
     """One tile from each disk's volumes and slices. The disks are all given their reads at once.
 
     It leaves whatever is absent, damaged, or in part in another shard. With `spares_cache`, not
-    even a second read of a chunk fills the page cache.
+    even a second read of a chunk fills the page cache. The tile is as from `compact_tile`, and
+    lacks the rows that have gone into the `stream`.
     """
-    how = skipped_shards, spares_cache, in_turns
+    how = skipped_shards, spares_cache, in_turns, newest_tiles >= SERIES, stream and stream.handle
     return Cut._make(_native.cut_disks(disks, ranges, *how, buffers.take))
 
 

@@ -11,7 +11,7 @@ from cubelake.host import buffers
 from cubelake.kernel import _native, portable
 from cubelake.model.arrays import Buffer
 
-_FLOAT, _PACKED, _STRIPS, _SERIES = 1, 2, 3, 4
+_FLOAT, _PACKED, _STRIPS, SERIES = 1, 2, 3, 4
 _WITH_FLOATS, _KNOWS_FLOATS = 8, 5  # added to an encoding, and the `newest` that reads those
 _FEWEST_SERIES_ROWS = 8
 _WIDTHS_AT, _STRIPS_PADDING = portable.HEADER.size + 4, 64  # in a tile of strips
@@ -54,7 +54,7 @@ def compact_tile(tile: Buffer, newest: int) -> Buffer:
     """The same values in as few bytes as a reader of encodings up to `newest` can take."""
     encoding, rows, cells = portable.HEADER.unpack_from(tile)
     is_whole = len(tile) == portable.HEADER.size + 8 * rows * cells
-    if newest < _SERIES or encoding != _FLOAT or rows < _FEWEST_SERIES_ROWS or not is_whole:
+    if newest < SERIES or encoding != _FLOAT or rows < _FEWEST_SERIES_ROWS or not is_whole:
         return tile
     return min(tile, _native.series_tile(tile), key=len)
 

@@ -227,6 +227,10 @@ class ReadDisks(Call[Tiles]):
     hold: float  # seconds for which the reply waits for a disk, or twice that if it is a quick one
     streams: bool = False  # On a bulk connection, tiles may come before the reply, as PIECEs.
 
+    @property
+    def suits_a_lane(self) -> bool:
+        return not self.read.holders
+
 
 class Fetch(Call[bytes]):
     """Verified fields for a node, as the entries and body of an AppendFields. May stop short."""

@@ -10,8 +10,11 @@ from cubelake.host import buffers
 from cubelake.model.arrays import Buffer
 
 PREFIX = struct.Struct("<BIIQ")  # kind, call id, bytes of head, bytes of body
-# Offered in a TLS handshake (ALPN) by a caller that makes one call at a time, and large ones.
+# Offered in a TLS handshake (ALPN) by a caller that makes one call at a time.
 BULK_PROTOCOL = "cubelake-bulk"
+LANE = 1  # Without TLS, such a caller gives this as its greeting's call id.
+LANE_GREETING = PREFIX.pack(0, LANE, 0, 0)[:5]
+JOINED_BYTES = 128 << 10  # are quicker to copy than to send apart from their head
 
 
 class MessageKind(IntEnum):
@@ -46,8 +49,11 @@ class Blocking(Protocol):
 
 
 def send(sock: Blocking, kind: MessageKind, head: bytes, body: Sequence[Buffer] = ()) -> None:
+    prefix = PREFIX.pack(kind, 0, len(head), size := sum(map(len, body)))
+    if size <= JOINED_BYTES:
+        return sock.sendall(b"".join([prefix, head, *body]))
     _cork(sock, True)
-    for part in (PREFIX.pack(kind, 0, len(head), sum(map(len, body))) + head, *body):
+    for part in (prefix + head, *body):
         sock.sendall(part)
     _cork(sock, False)
 

@@ -45,6 +45,7 @@ class _ThreadPool(ThreadPoolExecutor):
 class Runtime:
     random: Random = SystemRandom()
     shows_cache = True  # What the page cache has may decide how a read is done.
+    has_descriptors = True  # A thread can take over a connection that the event loop has accepted.
 
     def run(self, server: Coroutine[Any, Any, T]) -> T:
         _current.set(self)

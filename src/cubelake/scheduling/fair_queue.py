@@ -8,6 +8,7 @@ import math
 from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from typing import Any
 
 
 @dataclass(slots=True, eq=False)
@@ -24,7 +25,7 @@ class _Line:
 class Turn:
     """Wait for it and end it, or use it with `async with`. Ending it twice is harmless."""
 
-    __slots__ = ("_called", "_queue", "ended", "finish", "start", "started", "subject", "weight")
+    __slots__ = ("_queue", "called", "ended", "finish", "start", "started", "subject", "weight")
 
     def __init__(
         self, queue: "FairQueue", subject: str, start: float, finish: float, weight: int
@@ -32,24 +33,24 @@ class Turn:
         self.subject, self.start, self.finish, self.weight = subject, start, finish, weight
         self.started = self.ended = False
         self._queue = queue
-        self._called: asyncio.Event | None = None
+        self.called: Any = None  # an event, once somebody waits
 
     async def wait(self) -> None:
         if not self.started:
-            self._called = self._called or asyncio.Event()
-            await self._called.wait()
+            self.called = self.called or asyncio.Event()
+            await self.called.wait()
 
     def begin(self) -> None:
         self.started = True
-        if self._called:
-            self._called.set()
+        if self.called:
+            self.called.set()
 
     def dismiss(self) -> None:
         """Unless it has started, it never will, and its wait ends."""
         if not self.started:
             self.end()
-            if self._called:
-                self._called.set()
+            if self.called:
+                self.called.set()
 
     def end(self) -> None:
         if not self.ended:

@@ -1,20 +1,16 @@
-"""A node's listener under TLS. Bulk connections get threads, and the others the event loop."""
+"""A node's listener. Lanes get threads, and other connections the event loop."""
 
 import asyncio
 import contextlib
 import socket
-import weakref
 from collections.abc import Callable
-from typing import Any, cast
-
-import msgspec
+from typing import cast
 
 from cubelake.protocol import messages
-from cubelake.runtime import runtime
 from cubelake.scheduling.tasks import abandon
-from cubelake.security.sessions import Tls, TlsSocket
-from cubelake.transport.admission import GREETING_BYTES, GREETING_WAIT, Dispatcher
-from cubelake.transport.congestion import stop_pacing
+from cubelake.security.sessions import Tls
+from cubelake.transport.admission import GREETING_WAIT, Dispatcher
+from cubelake.transport.lane_server import Lane
 
 HELLO_BYTES = 4096  # of a TLS handshake's first message, which names the protocols in the clear
 
@@ -25,7 +21,7 @@ class Sorter:
     def __init__(
         self,
         dispatcher: Dispatcher,
-        tls: Tls,
+        tls: Tls | None,
         on_loop: Callable[[], asyncio.BaseProtocol],
     ) -> None:
         self._dispatcher, self._tls, self._on_loop = dispatcher, tls, on_loop
@@ -44,53 +40,13 @@ class Sorter:
     async def _sort(self, sock: socket.socket) -> None:
         loop = asyncio.get_running_loop()
         with sock, contextlib.suppress(OSError):
-            if messages.BULK_PROTOCOL.encode() in await _peek(sock):
-                await self._serve(sock.dup())
+            first = await _peek(sock)
+            if self._tls and messages.BULK_PROTOCOL.encode() in first:
+                await Lane(self._dispatcher, sock.dup(), self._tls.answering()).serve()
+            elif not self._tls and first.startswith(messages.LANE_GREETING):
+                await Lane(self._dispatcher, sock.dup(), None).serve()
             else:
                 await loop.connect_accepted_socket(self._on_loop, sock.dup())
-
-    async def _serve(self, sock: socket.socket) -> None:
-        """One thread transfers. The other notices if the caller leaves during its call."""
-        threads, loop = runtime().thread_pool(2, "bulk"), asyncio.get_running_loop()
-        running: list[asyncio.Future[Any]] = []
-
-        def start(work: Callable[..., Any], *arguments: Any) -> asyncio.Future[Any]:
-            return loop.run_in_executor(threads, work, *arguments)
-
-        async def answer_one() -> None:
-            kind, head, body = await start(messages.receive, tls, grant.size_limit)
-            if kind != messages.MessageKind.CALL:
-                raise ConnectionAbortedError
-            answering = loop.create_task(self._dispatcher.answer(grant, head, body))
-            running[:] = answering, stirred = answering, start(sock.recv, 1, socket.MSG_PEEK)
-            await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
-            if not answering.done():
-                raise ConnectionResetError
-            kind, reply = answering.result()
-            await start(
-                messages.send, tls, kind, msgspec.msgpack.encode(reply.value), reply.buffers
-            )
-            running[:] = [stirred]
-
-        tls = TlsSocket(self._tls.answering(), sock)
-        weakref.finalize(tls, sock.close)  # Only then is no thread using the descriptor.
-        try:
-            _prepare(sock)
-            async with asyncio.timeout(GREETING_WAIT):
-                await start(tls.shake_hands)
-                kind, greeting, _ = await start(messages.receive, tls, GREETING_BYTES)
-            if not (admitted := self._dispatcher.admit(kind, greeting)):
-                return
-            grant = admitted
-            async with asyncio.timeout(grant.lasts):
-                while True:
-                    await answer_one()
-                    await running[0]
-        finally:
-            abandon(running)
-            with contextlib.suppress(OSError):
-                sock.shutdown(socket.SHUT_RDWR)  # which wakes the threads
-            threads.shutdown(wait=False)
 
 
 class _Detaching(asyncio.Protocol):
@@ -115,10 +71,3 @@ async def _peek(sock: socket.socket) -> bytes:
     finally:
         loop.remove_reader(sock.fileno())
     return sock.recv(HELLO_BYTES, socket.MSG_PEEK)
-
-
-def _prepare(sock: socket.socket) -> None:
-    sock.setblocking(True)
-    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    stop_pacing(sock)

@@ -23,6 +23,11 @@ ADDRESS = struct.Struct("<BH")  # that, and the length of the name that follows
 class Call(msgspec.Struct, Generic[R], tag=True, forbid_unknown_fields=True, omit_defaults=True):
     """Subclass `Call[ReplyType]`. The class name is the method."""
 
+    @property
+    def suits_a_lane(self) -> bool:
+        """Whether it mostly needs no event loop, and soon ends by itself: see lanes.py."""
+        return False
+
 
 def encode_call(call: Call[Any], address: bytes = b"") -> bytes:
     """Puts the format first, as a bare number, where a process of any release looks for it."""

@@ -1,6 +1,7 @@
 """Makes calls to one process, over kept connections."""
 
 import asyncio
+import functools
 import itertools
 from collections.abc import Hashable, Sequence
 from operator import attrgetter
@@ -10,7 +11,7 @@ import msgspec
 
 from cubelake.errors import CubelakeError, PeerBug, Problem, Unavailable
 from cubelake.model.arrays import Buffer
-from cubelake.protocol.messages import MessageKind
+from cubelake.protocol.messages import LANE, MessageKind
 from cubelake.runtime import runtime
 from cubelake.scheduling.tasks import note_seen
 from cubelake.transport.bulk_channel import LEAST_BYTES, BulkChannel, Carriers, Destination
@@ -25,6 +26,7 @@ from cubelake.transport.call import (
 )
 from cubelake.transport.connection import CONNECT_WAIT, Connection, Outcome, framed, is_worn
 from cubelake.transport.encrypted import Encrypted, HandshakeRefused
+from cubelake.transport.lanes import Lanes
 from cubelake.transport.spreading import NAME_BYTES, PARTS, Gathering
 
 R = TypeVar("R")
@@ -222,7 +224,7 @@ class Peer(Callee):
         self._certified_as = certified_as or host
         self._distant, self._spread = distant, spread
         self._lines = [Line() for _ in range(lines)]
-        self._window = window
+        self._lanes, self._window = Lanes(functools.partial(self._open, is_lane=True)), window
         self._destination = Destination(name, host, port, credentials, self._certified_as, distant)
         self.carriers = Carriers(self._destination)
         self._replaced: set[Asking] = set()  # worn connections that still have calls
@@ -240,6 +242,10 @@ class Peer(Callee):
         self, callee: Callee, call: Call[R], bundling: Bundling | None
     ) -> asyncio.Future[Reply[R]] | None:
         """None if it would have to wait for a connection."""
+        if callee is self and call.suits_a_lane and (lane := self._lanes.take()):
+            awaited = Awaited(call, self, lane.loop.create_future())
+            lane.call(encode_call(call), awaited.settle)
+            return awaited.reply
         line = min(self._lines, key=_CALLS)
         if not (line.connection and line.connection.transport) or line.connection.is_full:
             return None
@@ -269,6 +275,7 @@ class Peer(Callee):
         """Fail every running call, and drop the connections. A later call dials again."""
         self.bulk_channel.close()
         self.carriers.drop_idle()
+        self._lanes.close()
         for connection in self._connections():
             connection.abort()
 
@@ -369,9 +376,9 @@ class Peer(Callee):
             line.dialling = asyncio.create_task(self._connect(line))
         return line.dialling
 
-    async def _connect(self, line: Line) -> Asking | None:
-        tls, connection = self._credentials.tls, Asking()
-        session = tls.calling(self._certified_as) if tls else None
+    async def _open(self, connection: Connection, *, is_lane: bool = False) -> bool:
+        tls = self._credentials.tls
+        session = tls.calling(self._certified_as, bulk=is_lane) if tls else None
         secured = session and Encrypted(session, connection)
         try:
             async with asyncio.timeout(CONNECT_WAIT):
@@ -382,10 +389,16 @@ class Peer(Callee):
         except OSError as error:
             self.refused = isinstance(error, ConnectionRefusedError)
             self.distrust = _distrust(error) if isinstance(error, HandshakeRefused) else None
-            return None
+            return False
         self.refused, self.distrust = False, None
         self.certificate_end = session.peer_end() if session else None
-        connection.send(MessageKind.GREETING, 0, self._credentials.greeting(self._destination.name))
+        greeting = self._credentials.greeting(self._destination.name)
+        connection.send(MessageKind.GREETING, LANE * is_lane, greeting)
+        return True
+
+    async def _connect(self, line: Line) -> Asking | None:
+        if not await self._open(connection := Asking()):
+            return None
         if self._distant:
             name = runtime().random.randbytes(NAME_BYTES)
             connection.name = name if self._spread and connection.leaves_machine else b""

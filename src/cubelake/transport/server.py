@@ -9,6 +9,7 @@ import msgspec
 
 from cubelake.model.arrays import Buffer
 from cubelake.protocol.messages import MessageKind
+from cubelake.runtime import runtime
 from cubelake.transport.admission import (
     GREETING_BYTES,
     GREETING_WAIT,
@@ -76,7 +77,7 @@ class Server:
         """`distant`: callers come over long links."""
         tls, is_node = self._credentials.tls, bool(self._credentials.storage_site)
         protocol = behind(tls, lambda: Answering(self, distant), mutual=not is_node)
-        if tls and is_node:
+        if is_node and runtime().has_descriptors:
             self._sorter = Sorter(self.dispatcher, tls, protocol)
             protocol = self._sorter.protocol
         loop = asyncio.get_running_loop()

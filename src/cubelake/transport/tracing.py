@@ -28,7 +28,10 @@ def traced(handler: Handler, id_of: Callable[[Any], str], slow: float = 0.0) -> 
         finally:
             seconds = runtime().monotonic() - began
             if seconds >= slow or "error" in facts:
-                line = facts | {"seconds": round(seconds, 4)}
-                asyncio.get_running_loop().call_soon(log_facts, "call", line)  # after the reply
+                asyncio.get_running_loop().call_soon(log_call, facts, seconds)  # after the reply
 
     return handle
+
+
+def log_call(facts: dict[str, str], seconds: float) -> None:
+    log_facts("call", facts | {"seconds": round(seconds, 4)})

@@ -5,6 +5,7 @@ Each line here takes the GIL from the whole node, so none runs for each stripe.
 """
 
 import contextlib
+import struct
 from collections.abc import Sequence
 from operator import itemgetter
 from typing import NamedTuple
@@ -13,15 +14,19 @@ import numpy as np
 
 from cubelake import kernel
 from cubelake.kernel import sheets
+from cubelake.kernel.extraction import StoredFields, extract_all
+from cubelake.kernel.streams import Stream
 from cubelake.model.slices import COUNT, ROW, VOLUME, table_of
 from cubelake.node.calls import Read, Tile, Tiles
 from cubelake.node.reads.reading import Reading
 from cubelake.node.storage.disk import Disk
+from cubelake.node.table import LENGTH, OFFSET, SEAL
 from cubelake.runtime import runtime
 from cubelake.scheduling.disk_queue import SLOW_READ, DiskQueue, DiskUser, disk_user
 from cubelake.scheduling.spent import spending
 from cubelake.transport import Reply
 
+SLICE = struct.Struct("<6q")
 MOST_SHARED_COPIES = 256  # unsealed fields. More take so long that each disk should use a core.
 # Filling the page cache costs several direct reads. On a quick disk, a call that finds its bytes
 # there pays for another to fill it, and one that does not pays this share. So many can be saved up.
@@ -56,21 +61,23 @@ class Cutter:
     def __init__(self, *, in_turns: bool) -> None:
         self._in_turns, self._fills = in_turns, MOST_FILLS
 
-    def cut(self, call: Read, parts: Sequence[DiskSlices]) -> Cut:
+    def cut(self, call: Read, parts: Sequence[DiskSlices], stream: Stream | None = None) -> Cut:
         began = runtime().thread_time()
         try:
-            done = self._cut_sealed(call, parts)
+            done = self._cut_sealed(call, parts, stream)
         except ValueError:  # The Read will say what is wrong with the call.
             return Cut(Reply(Tiles([]), []), [part.slices for part in parts])
-        for at, rest in enumerate(done.left):
-            if rest:
-                done.left[at] = self._cut_copies(call, parts[at], rest, done.reply)
+        rests = {at: rest for at, rest in enumerate(done.left) if rest}
+        if rests and not self._in_turns and _cut_sound_copies(call, parts, rests, done.reply):
+            done.left[:], rests = [b""] * len(parts), {}
+        for at, rest in rests.items():
+            done.left[at] = self._cut_copies(call, parts[at], rest, done.reply)
         seconds = runtime().thread_time() - began
         parts[0].disk.counters["read_cpu_microseconds"] += round(seconds * 1e6)
         spending.get().computing += seconds
         return done
 
-    def _cut_sealed(self, call: Read, parts: Sequence[DiskSlices]) -> Cut:
+    def _cut_sealed(self, call: Read, parts: Sequence[DiskSlices], stream: Stream | None) -> Cut:
         reply: Reply[Tiles] = Reply(Tiles([]), [])
         cut = sheets.cut_disks(
             tuple([(part.disk.opened_shards, part.slices) for part in parts]),
@@ -78,6 +85,8 @@ class Cutter:
             call.skipped_shards(),
             spares_cache=self._fills < 1 and parts[0].queue.seconds_a_read < SLOW_READ,
             in_turns=self._in_turns,
+            newest_tiles=call.newest_tiles,
+            stream=stream,
         )
         spending.get().disk += cut.disk_seconds
         for (disk, queue, _), (_, fields, size, reads) in zip(parts, cut.disks, strict=True):
@@ -87,11 +96,11 @@ class Cutter:
                 reply.value.read_bytes += size
             if reads and not self._in_turns:
                 queue.note_out_of_turn(reads, size, cut.disk_seconds)
-        if cut.spans:
+        if reply.value.read_bytes:
             earned = -1 if cut.has_filled and self._fills >= 1 else FILL_SHARE if cut.is_cold else 1
             self._fills = min(self._fills + earned, MOST_FILLS)
-            tile = kernel.compact_tile(cut.tile, call.newest_tiles)
-            reply.value.tiles, reply.buffers = [Tile(cut.spans, len(tile))], [tile]
+        if cut.spans:
+            reply.value.tiles, reply.buffers = [Tile(cut.spans, len(cut.tile))], [cut.tile]
         return Cut(reply, [own[0] for own in cut.disks], cut.is_cold)
 
     def _cut_copies(self, call: Read, part: DiskSlices, rest: bytes, reply: Reply[Tiles]) -> bytes:
@@ -105,3 +114,46 @@ class Cutter:
                 slices = [one for one in slices if part.disk.has_shard(one[VOLUME])]
                 slices += table_of(own.value.lacking).tolist()
         return np.array(slices, np.int64).tobytes()
+
+
+def _cut_sound_copies(
+    call: Read, parts: Sequence[DiskSlices], rests: dict[int, bytes], reply: Reply[Tiles]
+) -> bool:
+    """Adds all these slices as one tile, if they are a few unsealed fields with nothing unusual.
+
+    A running simulation gives most calls some. `Reading` takes four times as long over them.
+    """
+    volumes, entries, spans, counts = [], [], list[int](), dict.fromkeys(rests, 0)
+    try:
+        for at, rest in rests.items():
+            for number, column, first, count, stride, row in SLICE.iter_unpack(rest):
+                counts[at] += count
+                disk = parts[at].disk
+                if counts[at] > MOST_SHARED_COPIES or disk.followed.volumes():
+                    return False
+                if not (volume := disk.volume(number)):
+                    return False
+                volumes.append(volume)
+                entries.append(volume.entries_at(column, first, count, stride))
+                spans += row, count
+        columns = np.concatenate(entries).T[OFFSET : SEAL + 1].copy()
+        fds = np.array([volume.fd for volume in volumes], np.int32).repeat(spans[1::2])
+        if np.count_nonzero(columns[LENGTH - OFFSET]) < len(fds):
+            return False
+        offsets, lengths, index_lengths, seals = columns
+        fields = StoredFields(fds, offsets, lengths, index_lengths, seals.astype(np.uint32))
+        if not (done := extract_all(fields, call.ranges)):
+            return False
+    except (OSError, ValueError):
+        return False
+    tile, (_, size, reads, seconds) = kernel.compact_tile(done[0], call.newest_tiles), done
+    spending.get().disk += seconds
+    for at, count in counts.items():
+        (disk, queue, _), share = parts[at], count / len(fds)
+        disk.counters["indexed_fields"] += count
+        disk.counters["read_bytes"] += round(size * share)
+        if reads:
+            queue.note_out_of_turn(round(reads * share), round(size * share), seconds)
+    tiles = [Tile(struct.pack(f"<{len(spans)}q", *spans), len(tile))]
+    extend(reply, Reply(Tiles(tiles, read_bytes=size), [tile]))
+    return True

@@ -1,7 +1,8 @@
 """Answers a request's one call to a node, for all its disks. See journal/one-call-a-machine.md.
 
-Quick disks are read together on one thread. Any other is read on one of its own, where it waits
-for its turns. A disk that is late holds up no other: its part goes on as an ordinary Read.
+Quick disks are read together on one thread, which on a lane is the one that received the call. Any
+other is read on one of its own, where it waits for its turns.
+A disk that is late holds up no other: its part goes on as an ordinary Read.
 A node that stands in for another gathers once for all its quick disks, and its helpers read their
 ranges in the same way as values.
 """
@@ -9,9 +10,15 @@ ranges in the same way as values.
 import asyncio
 import contextlib
 import math
-from collections.abc import Callable
-from typing import TypeVar
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
+from typing import Any, TypeVar
 
+import numpy as np
+
+from cubelake.host.process import request_id
+from cubelake.kernel.streams import Stream
+from cubelake.model.slices import expand, gather, rows_of, table_of
 from cubelake.node.calls import Leftover, ReadDisks, ReadRanges, Tiles
 from cubelake.node.reads.counting import CpuCounter
 from cubelake.node.reads.cutting import Cut, Cutter, DiskSlices, extend
@@ -21,15 +28,18 @@ from cubelake.node.reads.standing_in import stand_in
 from cubelake.node.shards.gathering import Wanted
 from cubelake.node.shards.reading import WantedLayer, step
 from cubelake.runtime import runtime
-from cubelake.scheduling.fair_queue import FairQueue
+from cubelake.scheduling.shared_queue import SharedQueue, SharedTurn
 from cubelake.scheduling.spent import Spent, spending
 from cubelake.scheduling.tasks import abandon, note_seen, until_all_end
 from cubelake.scheduling.threads import Threads
 from cubelake.transport import Reply
+from cubelake.transport.admission import Prompt
+from cubelake.transport.lane_server import Lane, Watch, current_lane
 from cubelake.transport.server import Handlers
-from cubelake.transport.tracing import traced
+from cubelake.transport.tracing import log_call, traced
 
 T = TypeVar("T")
+Done = tuple[Reply[Tiles], dict[int, bytes]]  # with what is left of each part that was tried
 USERS = 4  # that can each have all their threads at once
 MOST_THREADS = 512  # with those that a hung disk keeps
 
@@ -40,19 +50,55 @@ class MachineReads:
         self.disks: dict[str, DiskReads] = {}  # those that are served, by addressee
         # A rebuild needs many turns, on many machines. It would wait out the queue for each.
         self._cuts, self._rebuilds = (
-            {bulk: FairQueue(USERS * threads, each=threads) for bulk in (False, True)}
+            {bulk: SharedQueue(USERS * threads, each=threads) for bulk in (False, True)}
             for _ in range(2)
         )
         self._threads, self._cutter = Threads(MOST_THREADS, "read"), Cutter(in_turns=False)
         self.handle = traced(self._read, lambda call: call.read.request, SLOW_CALL)
 
     def handlers(self) -> Handlers:
-        return {ReadDisks: self.handle, ReadRanges: self.read_ranges}
+        return {ReadDisks: Prompt(self._begin), ReadRanges: self.read_ranges}
+
+    def _begin(self, call: ReadDisks) -> Reply[Tiles] | Callable[[], Awaitable[Any]]:
+        lane = current_lane.get()
+        reply = self._read_here(call, lane) if lane and not call.read.holders else None
+        return reply or partial(self.handle, call, memoryview(b""))
+
+    def _read_here(self, call: ReadDisks, lane: Lane) -> Reply[Tiles] | None:
+        """None unless all the disks are quick."""
+
+        def instead(stuck: Watch) -> Reply[Tiles]:
+            turn.end()
+            spending.set(Spent())
+            for disk in disks:  # Nothing tells which of them it waits for.
+                disk.stuck = stuck
+            return _completed(call, disks, *_nothing_but(call, stream), began)
+
+        spending.set(Spent())
+        request_id.set((read := call.read).request)
+        began, found = runtime().monotonic(), self._disks_of(call)
+        disks = [
+            disk
+            for disk, (_, slices) in zip(found, call.parts, strict=True)
+            if disk and disk.is_quick() and disk.may_cut(read, slices)
+        ]
+        if len(disks) < len(found):
+            return None
+        with (turn := SharedTurn(self._cuts[read.bulk], read.analyst)) as has_waited:
+            if has_waited and (lane.is_abandoned() or any(map(DiskReads.is_stuck, disks))):
+                return None
+            stream = lane.open_stream() if call.streams else None
+            lane.watch(call.hold, instead)
+            reply, left = self._cut(call, dict(enumerate(disks)), stream)
+        if disks != self._disks_of(call):  # What was found is void.
+            reply, left = _nothing_but(call, stream)
+        if (seconds := runtime().monotonic() - began) >= SLOW_CALL:
+            log_call({"call": "ReadDisks", "outcome": "ok"}, seconds)
+        return _completed(call, disks, reply, left, began)
 
     async def _read(self, call: ReadDisks, body: memoryview) -> Reply[Tiles]:
-        spending.set(spent := Spent())
-        began, read = runtime().monotonic(), call.read
-        disks = [self.disks.get(name) for name, _ in call.parts]
+        spending.set(Spent())
+        began, read, disks = runtime().monotonic(), call.read, self._disks_of(call)
         together: dict[int, DiskReads] = {}
         apart: dict[int, asyncio.Future[Cut]] = {}
         for at, (disk, (_, slices)) in enumerate(zip(disks, call.parts, strict=True)):
@@ -68,36 +114,31 @@ class MachineReads:
         except BaseException:
             abandon(apart.values())
             raise
-        if disks != [self.disks.get(name) for name, _ in call.parts]:  # What was found is void.
+        if disks != self._disks_of(call):  # What was found is void.
             abandon(apart.values())
             reply, left, apart = Reply(Tiles([]), []), {}, {}
-        for at, (disk, (_, slices)) in enumerate(zip(disks, call.parts, strict=True)):
-            slices, ticket = left.get(at, slices), 0
-            if disk and (cutting := apart.get(at)):
-                if cutting.done() and not cutting.exception():
-                    own, (slices,), _ = cutting.result()
-                    extend(reply, own)
-                else:
-                    ticket = disk.keep(cutting)
-            if slices:
-                reply.value.left.append(Leftover(at, slices, ticket))
-            if disk:
-                disk.count_read(is_bundled=at > 0)
-        reply.value.spent, spent.inside = spent, runtime().monotonic() - began
-        return reply
+        tickets = {}
+        for at, cutting in apart.items():
+            if cutting.done() and not cutting.exception():
+                own, (left[at],), _ = cutting.result()
+                extend(reply, own)
+            elif disk := disks[at]:
+                tickets[at] = disk.keep(cutting)
+        return _completed(call, disks, reply, left, began, tickets)
 
-    async def _cut_together(
-        self, call: ReadDisks, disks: dict[int, DiskReads]
-    ) -> tuple[Reply[Tiles], dict[int, bytes]]:
-        """With what is left of each part that was tried."""
+    def _disks_of(self, call: ReadDisks) -> list[DiskReads | None]:
+        return [self.disks.get(name) for name, _ in call.parts]
 
-        def cut(free: dict[int, DiskReads]) -> tuple[Reply[Tiles], dict[int, bytes]]:
-            parts = [DiskSlices(d.disk, d.queue, call.parts[at].slices) for at, d in free.items()]
-            reply, left, _ = self._cutter.cut(call.read, parts)
-            return reply, dict(zip(free, left, strict=True))
+    def _cut(
+        self, call: ReadDisks, disks: dict[int, DiskReads], stream: Stream | None = None
+    ) -> Done:
+        parts = [DiskSlices(d.disk, d.queue, call.parts[at].slices) for at, d in disks.items()]
+        reply, left, _ = self._cutter.cut(call.read, parts, stream)
+        return reply, dict(zip(disks, left, strict=True))
 
-        queue = self._cuts[call.read.bulk]
-        done = await self._together(cut, disks, queue, call.read.analyst, call.hold)
+    async def _cut_together(self, call: ReadDisks, disks: dict[int, DiskReads]) -> Done:
+        terms = disks, self._cuts[call.read.bulk], call.read.analyst, call.hold
+        done = await self._together(partial(self._cut, call), *terms)
         reply, left = done or (Reply(Tiles([]), []), {})
         rest = {at: disks[at] for at, own in left.items() if own and call.read.holders}
         if rest and (done := await self._stand_in(call, rest, left)):
@@ -107,7 +148,7 @@ class MachineReads:
 
     async def _stand_in(
         self, call: ReadDisks, disks: dict[int, DiskReads], left: dict[int, bytes]
-    ) -> tuple[Reply[Tiles], dict[int, bytes]] | None:
+    ) -> Done | None:
         """One of the disks gathers for all, within its own share of the node's memory."""
         gatherer = runtime().random.choice([*disks.values()]).gatherer(call.read)
         parts = [(disk.disk, left[at]) for at, disk in disks.items()]
@@ -142,7 +183,7 @@ class MachineReads:
         self,
         work: Callable[[dict[int, DiskReads]], T],
         disks: dict[int, DiskReads],
-        queue: FairQueue,
+        queue: SharedQueue,
         analyst: str,
         hold: float,
     ) -> T | None:
@@ -158,8 +199,8 @@ class MachineReads:
             probes.append(runtime().thread_progress())
             return work(disks)
 
-        async with queue.turn(analyst):
-            if not (disks := {at: d for at, d in disks.items() if not d.stuck or d.stuck.done()}):
+        async with SharedTurn(queue, analyst):
+            if not (disks := {at: d for at, d in disks.items() if not d.is_stuck()}):
                 return None
             running, seen = self._threads.run(run), math.nan
             running.add_done_callback(note_seen)
@@ -172,3 +213,31 @@ class MachineReads:
         for disk in disks.values():  # Nothing tells which of them it waits for.
             disk.stuck = running
         return None
+
+
+def _nothing_but(call: ReadDisks, stream: Stream | None) -> Done:
+    """All is left that has not been sent."""
+    sent, left = rows_of(stream.close().spans if stream else b""), {}
+    for at, (_, slices) in enumerate(call.parts if len(sent) else ()):
+        fields = expand(table_of(slices))
+        rest = fields[~np.isin(fields.row, sent)]
+        left[at] = gather(rest).tobytes() if len(rest) else b""
+    return Reply(Tiles([]), []), left
+
+
+def _completed(
+    call: ReadDisks,
+    disks: Sequence[DiskReads | None],
+    reply: Reply[Tiles],
+    left: dict[int, bytes],
+    began: float,
+    tickets: dict[int, int] | None = None,
+) -> Reply[Tiles]:
+    for at, (disk, (_, slices)) in enumerate(zip(disks, call.parts, strict=True)):
+        if slices := left.get(at, slices):
+            reply.value.left.append(Leftover(at, slices, tickets.get(at, 0) if tickets else 0))
+        if disk:
+            disk.count_read(is_bundled=at > 0)
+    reply.value.spent = spent = spending.get()
+    spent.inside = runtime().monotonic() - began
+    return reply

@@ -27,6 +27,7 @@ from cubelake.scheduling.tasks import abandon
 from cubelake.scheduling.threads import Threads
 from cubelake.transport import Reply
 from cubelake.transport.bundles import is_bundled
+from cubelake.transport.lane_server import Watch
 from cubelake.transport.tracing import traced
 
 log = logging.getLogger(__name__)
@@ -52,7 +53,7 @@ class DiskReads:
     ) -> None:
         self.disk, self.queue = disk, context.queue
         # A read that it shared with other disks, unless it has since shown that it is not to blame.
-        self.stuck: asyncio.Future[Any] | None = None
+        self.stuck: asyncio.Future[Any] | Watch | None = None
         self._context, self._peers, self._pools, self._collect = context, peers, pools, collect
         self._cutter, self._screen = Cutter(in_turns=True), Screen(disk)
         self._cpu, self._aprons = CpuCounter(disk.counters), aprons
@@ -62,11 +63,15 @@ class DiskReads:
     def may_cut(self, call: Read, slices: bytes) -> bool:
         return call.screened or not self._screen.is_needed(replace(call, slices=slices))
 
+    def is_stuck(self) -> bool:
+        return (stuck := self.stuck) is not None and not stuck.done()
+
     def is_quick(self) -> bool:
         """Whether it may be read with others, and out of turn."""
-        if self.stuck and self.stuck.done():
-            self.stuck = None
-        return not (self.stuck or self.queue.is_paced) and self.queue.seconds_a_read < 2 * SLOW_READ
+        return (
+            not (self.queue.is_paced or self.is_stuck())
+            and self.queue.seconds_a_read < 2 * SLOW_READ
+        )
 
     def cut_alone(self, call: Read, slices: bytes, due_in: float) -> asyncio.Future[Cut]:
         async def cut() -> Cut:

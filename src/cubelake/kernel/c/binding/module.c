@@ -67,8 +67,9 @@ static PyObject *py_extract(PyObject *module, PyObject *args) {
     HeldBatch held;
     Py_buffer ranges;
     Py_ssize_t cells;
-    int words;
-    if (!PyArg_ParseTuple(args, BATCH_FORMAT "y*np", BATCH_BUFFERS(held), &ranges, &cells, &words))
+    int words, in_turns;
+    if (!PyArg_ParseTuple(args, BATCH_FORMAT "y*npp", BATCH_BUFFERS(held), &ranges, &cells, &words,
+                          &in_turns))
         return NULL;
     Batch batch = batch_of(&held);
     batch.ranges = ranges.buf, batch.range_count = ranges.len / sizeof(Range);
@@ -76,13 +77,17 @@ static PyObject *py_extract(PyObject *module, PyObject *args) {
     PyObject *tile = new_bytes(tile_capacity(batch.fields, cells), &batch.tile), *outcome = NULL;
     if (tile) {
         ExtractResult result;
+        DiskUse use = {0};
         Py_BEGIN_ALLOW_THREADS
+        out_of_turn = in_turns ? NULL : &use;
         result = extract_batch(&batch);
+        out_of_turn = NULL;
         Py_END_ALLOW_THREADS
         if (result != EXTRACTED)
             fail_extraction(result);
         else if (!_PyBytes_Resize(&tile, batch.tile_length))
-            outcome = Py_BuildValue("OK", tile, (unsigned long long)batch.read_bytes);
+            outcome = Py_BuildValue("OKKd", tile, (unsigned long long)batch.read_bytes, use.reads,
+                                    use.seconds);
     }
     Py_XDECREF(tile);
     release_batch(&held);
@@ -227,5 +232,6 @@ PyMODINIT_FUNC PyInit__native(void) {
     if (module && PyModule_AddFunctions(module, range_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, tls_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, slice_methods) < 0) Py_CLEAR(module);
+    if (module && PyModule_AddFunctions(module, stream_methods) < 0) Py_CLEAR(module);
     return module;
 }

@@ -62,9 +62,9 @@ static PyObject *py_read_shards(PyObject *module, PyObject *args) {
     if (!PyArg_ParseTuple(args, "O!y*w*", &PyTuple_Type, &own.handles, &own.ranges, &own.out))
         return NULL;
     if (find_shards(&own)) {
-        double seconds = 0;
+        DiskUse use = {0};
         Py_BEGIN_ALLOW_THREADS
-        out_of_turn = &seconds;
+        out_of_turn = &use;
         read_lent(&own);
         out_of_turn = NULL;
         Py_END_ALLOW_THREADS

@@ -5,6 +5,7 @@
 #include "sheets/sheet_write.h"
 
 #define PIECE_WIDTH 6
+#define SHORT_TILE (4 << 20) /* of room, of which a tile of series takes a seventh */
 #define PART_WIDTH 8 /* a piece, its fate and its first field */
 
 static PyObject *py_read_headers(PyObject *module, PyObject *args) {
@@ -176,40 +177,56 @@ static PyObject *py_open_volume(PyObject *module, PyObject *args) {
     return PyCapsule_New(held, NULL, release_volume);
 }
 
+/* A row of model/slices.py, and where it is. */
+typedef struct {
+    int64_t row[PIECE_WIDTH]; /* copied, since a message's bytes lie anywhere */
+    const SealedVolume *held;
+    size_t disk;
+} Located;
+
 /* Looks each piece's volume up in a dict of objects with a `handle`, and adds those to `kept`,
  * which keeps their files open. */
-static bool add_pieces(Reading *reading, PyObject *volumes, const Py_buffer *pieces, size_t disk,
+static bool add_pieces(Growing *located, PyObject *volumes, const Py_buffer *pieces, size_t disk,
                        PyObject *kept) {
     static PyObject *name;
     if (!name && !(name = PyUnicode_InternFromString("handle"))) return false;
-    const SealedVolume *held = NULL;
-    int64_t piece[PIECE_WIDTH], last = 0; /* copied, since a message's bytes lie anywhere */
-    for (size_t at = 0; at + sizeof piece <= (size_t)pieces->len; at += sizeof piece) {
-        memcpy(piece, (const char *)pieces->buf + at, sizeof piece);
+    Located own = {.disk = disk};
+    const int64_t *piece = own.row;
+    for (int64_t at = 0, last = 0; at + sizeof own.row <= (size_t)pieces->len; at += sizeof own.row) {
+        memcpy(own.row, (const char *)pieces->buf + at, sizeof own.row);
         if (!at || *piece != last) {
             PyObject *number = PyLong_FromLongLong(last = *piece);
             PyObject *volume = number ? PyDict_GetItemWithError(volumes, number) : NULL;
             PyObject *handle =
                 volume && !PyList_Append(kept, volume) ? PyObject_GetAttr(volume, name) : NULL;
-            held = handle ? PyCapsule_GetPointer(handle, NULL) : NULL;
+            own.held = handle ? PyCapsule_GetPointer(handle, NULL) : NULL;
             Py_XDECREF(number);
             Py_XDECREF(handle);
+            if (PyErr_Occurred()) return false;
         }
         if (piece[4] < 1 || (uint64_t)(piece[2] | piece[3] | piece[4]) >> 31 ||
             (uint64_t)piece[5] >> 62)
-            fail("a piece's position, count, stride or row is out of range");
-        if (PyErr_Occurred()) return false;
-        add_parts(reading, piece, held, disk);
+            return fail("a piece's position, count, stride or row is out of range");
+        if (!push(located, &own, sizeof own)) return PyErr_NoMemory();
     }
     return true;
 }
 
+/* Needs no GIL. */
+static void add_jobs(Reading *reading, const Growing *located) {
+    const Located *own = located->at;
+    for (size_t left = COUNT_OF(*located, Located); left--; own++)
+        add_parts(reading, own->row, own->held, own->disk);
+    make_jobs(reading);
+}
+
 /* Of one disk. Returns what `add_pieces` keeps. */
 static PyObject *find_parts(Reading *reading, PyObject *volumes, const Py_buffer *pieces) {
+    Growing located = {0};
     PyObject *kept = PyList_New(0);
-    if (kept && !add_pieces(reading, volumes, pieces, 0, kept)) Py_CLEAR(kept);
-    if (kept) make_jobs(reading);
-    return kept;
+    if (kept && !add_pieces(&located, volumes, pieces, 0, kept)) Py_CLEAR(kept);
+    if (kept) add_jobs(reading, &located);
+    return free(located.at), kept;
 }
 
 static PyObject *bytes_of(Growing *made, bool has_room) {
@@ -220,17 +237,7 @@ static PyObject *bytes_of(Growing *made, bool has_room) {
 /* The rows that were served, in their order in the tile. */
 static PyObject *served_spans(const Reading *reading) {
     Growing spans = {0};
-    bool room = !reading->out_of_memory;
-    const Part *part = reading->parts.at;
-    for (size_t left = COUNT_OF(reading->parts, Part); room && left--; part++) {
-        if (part->fate != SERVED) continue;
-        Span *last = spans.length ? (Span *)spans.at + COUNT_OF(spans, Span) - 1 : NULL;
-        if (last && last->first + last->count == part->row)
-            last->count += part->count;
-        else
-            room = push(&spans, &(Span){part->row, part->count}, sizeof(Span));
-    }
-    return bytes_of(&spans, room);
+    return bytes_of(&spans, !reading->out_of_memory && list_served(reading, &spans));
 }
 
 /* The first columns of the parts that a disk has yet to serve. */
@@ -239,7 +246,7 @@ static PyObject *parts_left(const Reading *reading, size_t disk, size_t columns)
     bool room = true;
     const Part *part = reading->parts.at;
     for (size_t left = COUNT_OF(reading->parts, Part); room && left--; part++)
-        if (part->disk == disk && part->fate != SERVED && part->fate != SKIPPED)
+        if (part->disk == disk && part->fate != SERVED && part->fate < SKIPPED)
             room = push(&others, part, columns * sizeof(int64_t));
     return bytes_of(&others, room);
 }
@@ -267,26 +274,39 @@ static PyObject *py_locate(PyObject *module, PyObject *args) {
     return outcome;
 }
 
-/* Once the jobs are made. It is the start of what `take(length)` returns. */
-static PyObject *tile_of_cells(Tiling *tiling, const Py_buffer *ranges, PyObject *take) {
+/* Once `located` is added to the jobs. A long tile is a part of what `take(length)` returns.
+ * For a short one, the GIL is not needed in between. */
+static PyObject *tile_of_cells(Tiling *tiling, const Growing *located, const Py_buffer *ranges,
+                               PyObject *take) {
     const uint64_t *edge = ranges->buf, *end = edge + ranges->len / sizeof *edge;
     for (uint64_t before = 0; edge < end; before = *edge++)
         if (*edge < before || *edge > UINT32_MAX)
             return fail("ranges must be ascending, disjoint and within a field");
+    PyThreadState *state = located ? PyEval_SaveThread() : NULL;
+    if (located) add_jobs(&tiling->reading, located);
     choose_cells(tiling, ranges->buf, ranges->len / sizeof(Range));
-    Py_buffer room;
-    PyObject *whole = PyObject_CallFunction(take, "n", (Py_ssize_t)plan_tile(tiling)), *tile = NULL;
-    if (whole && !PyObject_GetBuffer(whole, &room, PyBUF_WRITABLE)) {
-        size_t length;
-        Py_BEGIN_ALLOW_THREADS
-        length = make_tile(tiling, room.buf);
-        leave_room(&tiling->reading.room);
-        Py_END_ALLOW_THREADS
-        PyBuffer_Release(&room);
-        tile = PySequence_GetSlice(whole, 0, length);
+    const size_t capacity = plan_tile(tiling);
+    uint8_t *own = state && tiling->as_series && capacity <= SHORT_TILE ? malloc(capacity) : NULL;
+    PyObject *whole = NULL, *tile = NULL;
+    Py_buffer room = {own};
+    if (!own) {
+        if (state) PyEval_RestoreThread(state);
+        whole = PyObject_CallFunction(take, "n", (Py_ssize_t)capacity);
+        if (!whole || PyObject_GetBuffer(whole, &room, PyBUF_WRITABLE)) {
+            Py_XDECREF(whole);
+            return NULL;
+        }
+        state = PyEval_SaveThread();
     }
+    const Bytes made = make_tile(tiling, room.buf);
+    const size_t start = made.at - (uint8_t *)room.buf;
+    leave_room(&tiling->reading.room);
+    PyEval_RestoreThread(state);
+    tile = own ? PyBytes_FromStringAndSize((char *)made.at, made.length)
+               : PySequence_GetSlice(whole, start, start + made.length);
+    PyBuffer_Release(&room);
     Py_XDECREF(whole);
-    return tile;
+    return free(own), tile;
 }
 
 static PyObject *py_sealed_tile(PyObject *module, PyObject *args) {
@@ -300,7 +320,7 @@ static PyObject *py_sealed_tile(PyObject *module, PyObject *args) {
         return NULL;
     Tiling tiling = {{patches.buf, patches.len / sizeof(Fetched), plane, skipped}, floats, words};
     PyObject *kept = find_parts(&tiling.reading, volumes, &pieces);
-    PyObject *tile = kept ? tile_of_cells(&tiling, &ranges, take) : NULL;
+    PyObject *tile = kept ? tile_of_cells(&tiling, NULL, &ranges, take) : NULL;
     PyObject *outcome = tile ? outcome_of(&tiling.reading, tile) : NULL;
     tiling_free(&tiling);
     Py_XDECREF(kept);
@@ -308,17 +328,17 @@ static PyObject *py_sealed_tile(PyObject *module, PyObject *args) {
     return outcome;
 }
 
-static bool add_disks(Reading *reading, PyObject *disks, PyObject *kept) {
+static bool add_disks(Growing *located, PyObject *disks, PyObject *kept) {
     for (Py_ssize_t disk = 0; disk < PyTuple_GET_SIZE(disks); disk++) {
         PyObject *volumes;
         Py_buffer pieces;
         if (!PyArg_Parse(PyTuple_GET_ITEM(disks, disk), "(O!y*)", &PyDict_Type, &volumes, &pieces))
             return false;
-        const bool is_added = add_pieces(reading, volumes, &pieces, disk, kept);
+        const bool is_added = add_pieces(located, volumes, &pieces, disk, kept);
         PyBuffer_Release(&pieces);
         if (!is_added) return false;
     }
-    return make_jobs(reading), true;
+    return true;
 }
 
 /* As Cut.disks in sheets.py. */
@@ -343,25 +363,28 @@ static PyObject *py_cut_disks(PyObject *module, PyObject *args) {
     PyObject *disks, *take, *outcome = NULL;
     Py_buffer ranges;
     unsigned long long skipped;
-    int spares_cache, in_turns;
-    if (!PyArg_ParseTuple(args, "O!y*KppO", &PyTuple_Type, &disks, &ranges, &skipped, &spares_cache,
-                          &in_turns, &take))
+    int spares_cache, in_turns, as_series;
+    void *stream;
+    if (!PyArg_ParseTuple(args, "O!y*KpppO&O", &PyTuple_Type, &disks, &ranges, &skipped,
+                          &spares_cache, &in_turns, &as_series, stream_in, &stream, &take))
         return NULL;
-    Tiling tiling = {{.skipped_shards = skipped, .is_alone = true, .spares_cache = spares_cache}};
+    Tiling tiling = {{.skipped_shards = skipped, .is_alone = true, .spares_cache = spares_cache},
+                     .as_series = as_series, .send = send_piece, .stream = stream};
     Reading *reading = &tiling.reading;
     PyObject *kept = PyList_New(0);
-    if (kept && add_disks(reading, disks, kept)) {
-        double seconds = 0;
-        out_of_turn = in_turns ? NULL : &seconds;
-        PyObject *tile = tile_of_cells(&tiling, &ranges, take);
+    Growing located = {0};
+    if (kept && add_disks(&located, disks, kept)) {
+        DiskUse use = {0};
+        out_of_turn = in_turns ? NULL : &use;
+        PyObject *tile = tile_of_cells(&tiling, &located, &ranges, take);
         out_of_turn = NULL;
         if (tile)
             outcome = Py_BuildValue("NNNdOO", tile, served_spans(reading),
-                                    outcomes_by_disk(reading, PyTuple_GET_SIZE(disks)), seconds,
+                                    outcomes_by_disk(reading, PyTuple_GET_SIZE(disks)), use.seconds,
                                     reading->is_cold ? Py_True : Py_False,
                                     reading->has_filled ? Py_True : Py_False);
     }
-    tiling_free(&tiling);
+    tiling_free(&tiling), free(located.at);
     Py_XDECREF(kept);
     PyBuffer_Release(&ranges);
     return outcome;

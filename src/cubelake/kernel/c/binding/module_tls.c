@@ -28,17 +28,9 @@ static PyObject *py_session(PyObject *module, PyObject *pointers) {
     return PyByteArray_FromStringAndSize((char *)&tls, sizeof tls);
 }
 
-/* Bytes that are being used up, or room that is being filled. */
-typedef struct {
-    char *at;
-    Py_ssize_t left;
-} Cursor;
-
 static void advance(Cursor *cursor, Py_ssize_t count) { cursor->at += count, cursor->left -= count; }
 
-/* As far as the room allows. Each record is taken out before the next is made, while it is hot.
- * The first may follow any number of answers to the peer. Returns false after a failure. */
-static bool encrypt_some(Tls *tls, Cursor *plain, Cursor *room) {
+bool encrypt_some(Tls *tls, Cursor *plain, Cursor *room) {
     bool sound = true;
     pthread_mutex_lock(&tls->lock);
     do {
@@ -211,10 +203,13 @@ static PyObject *py_receive(PyObject *module, PyObject *args) {
     PyObject *outcome = NULL;
     if (begin_shift(&shift, seconds)) {
         Cursor room = {given.buf, given.len};
-        bool goes_on;
-        Py_BEGIN_ALLOW_THREADS
-        goes_on = receive_into(&shift, &room);
-        Py_END_ALLOW_THREADS
+        /* The rest of a short message has mostly come with its start. */
+        bool goes_on = room.left > 4 * RECORD_BYTES || decrypt_all(shift.tls, (Cursor){0}, &room);
+        if (goes_on && room.left) {
+            Py_BEGIN_ALLOW_THREADS
+            goes_on = receive_into(&shift, &room);
+            Py_END_ALLOW_THREADS
+        }
         outcome = Py_BuildValue("nN", given.len - room.left, PyBool_FromLong(!goes_on));
     }
     free(shift.batch);

@@ -20,7 +20,7 @@
 #define TRANSFER_BYTES (4 << 20) /* as in scheduling/disk_queue.py */
 
 DiskTurns disk_turns;
-_Thread_local double *out_of_turn;
+_Thread_local DiskUse *out_of_turn;
 static _Thread_local enum { UNKNOWN, QUICK, SLOW } own_disk;
 
 bool is_disk_slow(void) {
@@ -34,7 +34,7 @@ static double now(void) {
 }
 
 void *take_turn(size_t *reads, uint64_t bytes) {
-    if (out_of_turn) return *out_of_turn -= now(), NULL;
+    if (out_of_turn) return out_of_turn->seconds -= now(), out_of_turn->reads += *reads, NULL;
     bool is_slow = false;
     void *turn = disk_turns.take ? disk_turns.take(reads, bytes, &is_slow) : NULL;
     disk_turns.is_slow = is_slow, own_disk = is_slow ? SLOW : QUICK;
@@ -42,7 +42,7 @@ void *take_turn(size_t *reads, uint64_t bytes) {
 }
 
 void end_turn(void *turn) {
-    if (out_of_turn) *out_of_turn += now();
+    if (out_of_turn) out_of_turn->seconds += now();
     if (turn) disk_turns.end(turn);
 }
 

@@ -24,8 +24,12 @@ typedef struct {
 extern DiskTurns disk_turns;
 void read_in_turns(DiskTurns turns);
 
-/* If a thread sets this, its reads take no turn, and their seconds are added up there. */
-extern _Thread_local double *out_of_turn;
+/* If a thread sets this, its reads take no turn, and are added up there. */
+typedef struct {
+    double seconds;
+    unsigned long long reads;
+} DiskUse;
+extern _Thread_local DiskUse *out_of_turn;
 
 /* By this thread's last turn, since a node may have both flash and hard disks. */
 bool is_disk_slow(void);

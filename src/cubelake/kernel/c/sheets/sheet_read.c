@@ -1,5 +1,6 @@
 #include "fields/pieces.h"
 #include "sheet_load.h"
+#include "tiles/tile.h"
 
 #define LONGEST_EXTENT (128 << 10) /* of several chunks; stays in the processor's cache */
 #define WORTH_A_TABLE (96 << 10)   /* bytes that looking up a few runs must save */
@@ -373,8 +374,8 @@ static void execute(Reading *reading, Job *job, const Taker *taker) {
         }
     }
     if (reading->lacks_section) abandon(reading, job);
-    taker->close(reading, job, !job->waiting);
     for (size_t i = 0; !job->waiting && i < job->part_count; i++) job->parts[i].fate = SERVED;
+    taker->close(reading, job, !job->waiting);
 }
 
 static void plan_jobs(Reading *reading, const Taker *of_records, const Taker *of_cubes) {
@@ -398,6 +399,19 @@ void run_jobs(Reading *reading, const Taker *of_records, const Taker *of_cubes) 
     for (size_t i = 0; i < count && !reading->out_of_memory; i++)
         if (!jobs[i].waiting)
             execute(reading, jobs + i, jobs[i].sheet->tile_order ? of_cubes : of_records);
+}
+
+bool list_served(const Reading *reading, Growing *spans) {
+    const Part *part = reading->parts.at;
+    for (size_t left = COUNT_OF(reading->parts, Part); left--; part++) {
+        if (part->fate != SERVED) continue;
+        Span *last = spans->length ? (Span *)spans->at + COUNT_OF(*spans, Span) - 1 : NULL;
+        if (last && last->first + last->count == part->row)
+            last->count += part->count;
+        else if (!push(spans, &(Span){part->row, part->count}, sizeof(Span)))
+            return false;
+    }
+    return true;
 }
 
 void reading_free(Reading *reading) {

@@ -26,8 +26,9 @@ typedef struct {
     int64_t apron_offset, apron_length; /* in the file, of the bytes that follow `stop` */
 } SealedVolume;
 
-/* What is SKIPPED lies wholly in shards that are left to other calls. */
-typedef enum { SERVED, ABSENT, WAITING, ONLY_WHOLE, SKIPPED } Fate;
+/* What is SKIPPED lies wholly in shards that are left to other calls. What is SENT was served,
+ * and has gone ahead in a tile of its own. */
+typedef enum { SERVED, ABSENT, WAITING, ONLY_WHOLE, SKIPPED, SENT } Fate;
 
 /* A row of model/slices.py, and what became of it. */
 typedef struct {
@@ -111,5 +112,8 @@ void run_jobs(Reading *reading, const Taker *of_records, const Taker *of_cubes);
 
 /* Whether the piece starts in a shard that is left to another node. */
 bool is_skipped(Reading *reading, const Job *job, size_t piece);
+
+/* Adds the rows that are SERVED, in their order. False if memory is short. */
+bool list_served(const Reading *reading, Growing *spans);
 
 void reading_free(Reading *reading);

@@ -12,9 +12,13 @@ typedef struct {
     bool floats; /* A tile is of float64, however many its cells. */
     bool words;  /* The cells are words of doubles, which are otherwise ONLY_WHOLE. */
     bool has_floats; /* Some row has been of KIND_FLOATS. */
+    bool as_series;  /* A tile of float64 becomes one of series, if that is shorter. */
+    /* Is offered the tile so far, and its spans, whenever that has grown long. */
+    bool (*send)(void *stream, Bytes spans, Bytes tile);
+    void *stream;
     Growing strips, lanes;
     size_t cells;
-    uint8_t *tile, *at;
+    uint8_t *tile, *first_part, *at;
     uint8_t *part, *lengths; /* where the job's rows start, and its strips' lengths */
     size_t strip, column;    /* the next ones */
     uint32_t rows;
@@ -42,8 +46,8 @@ void choose_cells(Tiling *tiling, const Range *ranges, size_t count);
  * cells is left to ecCodes, since an older release may have taken its grid for a smaller one. */
 size_t plan_tile(Tiling *tiling);
 
-/* Its rows are those of the SERVED parts, in order. Returns its length. */
-size_t make_tile(Tiling *tiling, uint8_t *tile);
+/* It lies in `room`. Its rows are those of the SERVED parts, in order. */
+Bytes make_tile(Tiling *tiling, uint8_t *room);
 
 void tiling_free(Tiling *tiling);
 

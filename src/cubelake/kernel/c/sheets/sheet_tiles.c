@@ -2,6 +2,8 @@
 #include "tiles/strip_write.h"
 
 #define FEWEST_STRIP_CELLS 8 /* in a row of a tile; fewer travel as float64 */
+#define FEWEST_SERIES_ROWS 8
+#define SENT_FROM (256 << 10) /* bytes of a tile */
 #define NAN_BITS (0xFFFll << 51)
 
 static const WantedStrip *strips_of(const Tiling *tiling) { return tiling->strips.at; }
@@ -41,7 +43,7 @@ size_t plan_tile(Tiling *tiling) {
     size_t row = as_floats(tiling) ? tiling->cells * sizeof(double)
                                    : sizeof(RowHeader) + sizeof(double) + tiling->cells * 4 +
                                          strips * RECORD_FRAME;
-    size_t capacity = sizeof(TileHeader) + table + STRIPS_PADDING + SLACK;
+    size_t capacity = sizeof(TileHeader) + table + STRIPS_PADDING + SLACK, rows = 0;
     Job *jobs = tiling->reading.jobs.at;
     for (size_t i = 0; i < COUNT_OF(tiling->reading.jobs, Job); i++) {
         const Kind kind = jobs[i].held->rows[jobs[i].parts->first_field].coding.kind;
@@ -50,9 +52,10 @@ size_t plan_tile(Tiling *tiling) {
             (strips && stop_of(strips_of(tiling) + strips - 1) > (size_t)jobs[i].sheet->cells);
         for (size_t n = 0; jobs[i].waiting && n < jobs[i].part_count; n++)
             jobs[i].parts[n].fate = tiling->reading.plane ? ABSENT : ONLY_WHOLE;
-        capacity += table + jobs[i].row_count * row;
+        capacity += table + jobs[i].row_count * row, rows += jobs[i].row_count;
     }
-    return capacity;
+    tiling->as_series &= as_floats(tiling);
+    return capacity + tiling->as_series * series_capacity(&(TileHeader){0, rows, tiling->cells});
 }
 
 static void list_own_tiles(Tiling *tiling, const Job *job) {
@@ -286,30 +289,51 @@ static bool take_cubes(Reading *reading, const Job *job, size_t piece, const Byt
     return cut_cubes(&((Tiling *)reading)->cubes, reading, job, piece, runs, take_columns);
 }
 
-static void close_job(Reading *reading, const Job *job, bool served) {
-    Tiling *tiling = (Tiling *)reading;
-    if (served)
-        tiling->rows += job->row_count;
-    else
-        tiling->at = tiling->part;
+/* More rows can still be added to it. */
+static Bytes tile_so_far(Tiling *tiling) {
+    const size_t padding = as_floats(tiling) ? 0 : STRIPS_PADDING;
+    memset(tiling->at, 0, padding);
+    const uint8_t strips = TILE_STRIPS + tiling->has_floats * WITH_FLOATS;
+    TileHeader header = {as_floats(tiling) ? TILE_FLOAT : strips, tiling->rows, tiling->cells};
+    append(tiling->tile, &header, sizeof header);
+    return (Bytes){tiling->tile, tiling->at + padding - tiling->tile};
 }
 
-size_t make_tile(Tiling *tiling, uint8_t *tile) {
-    tiling->at = tile + sizeof(TileHeader);
+static void offer_tile(Tiling *tiling) {
+    Growing spans = {0};
+    if (list_served(&tiling->reading, &spans) &&
+        tiling->send(tiling->stream, (Bytes){spans.at, spans.length}, tile_so_far(tiling))) {
+        Part *part = tiling->reading.parts.at;
+        for (size_t left = COUNT_OF(tiling->reading.parts, Part); left--; part++)
+            if (part->fate == SERVED) part->fate = SENT;
+        tiling->at = tiling->first_part, tiling->rows = 0;
+    }
+    free(spans.at);
+}
+
+static void close_job(Reading *reading, const Job *job, bool served) {
+    Tiling *tiling = (Tiling *)reading;
+    if (!served) return (void)(tiling->at = tiling->part);
+    tiling->rows += job->row_count;
+    if (tiling->stream && !as_floats(tiling) && tiling->at - tiling->tile >= SENT_FROM)
+        offer_tile(tiling);
+}
+
+Bytes make_tile(Tiling *tiling, uint8_t *room) {
+    tiling->tile = room, tiling->at = room + sizeof(TileHeader);
     if (!as_floats(tiling)) {
         tiling->at = append(tiling->at, &(uint32_t){strip_count(tiling)}, sizeof(uint32_t));
         for (size_t i = 0; i < strip_count(tiling); i++)
             *tiling->at++ = __builtin_popcount(strips_of(tiling)[i].cells);
     }
+    tiling->first_part = tiling->at;
     const bool drops = as_floats(tiling);
     run_jobs(&tiling->reading, &(Taker){next_wanted_piece, open_job, take_piece, close_job, drops},
              &(Taker){next_wanted_piece, open_job, take_cubes, close_job, drops});
-    if (!as_floats(tiling))
-        tiling->at = (uint8_t *)memset(tiling->at, 0, STRIPS_PADDING) + STRIPS_PADDING;
-    const uint8_t strips = TILE_STRIPS + tiling->has_floats * WITH_FLOATS;
-    TileHeader header = {as_floats(tiling) ? TILE_FLOAT : strips, tiling->rows, tiling->cells};
-    append(tile, &header, sizeof header);
-    return tiling->at - tile;
+    const Bytes tile = tile_so_far(tiling);
+    if (!tiling->as_series || tiling->rows < FEWEST_SERIES_ROWS) return tile;
+    const Bytes series = {tiling->at, write_series(room, tiling->at)};
+    return series.length < tile.length ? series : tile;
 }
 
 void tiling_free(Tiling *tiling) {

@@ -1,0 +1,181 @@
+"""A node's end of a connection that carries one call at a time. See journal/reading-on-lanes.md.
+
+One thread receives each call and sends its reply. A `Prompt` handler also runs on that thread, so
+the event loop takes no part. Any other handler runs on the loop while the thread waits.
+"""
+
+import asyncio
+import contextlib
+import contextvars
+import math
+import socket
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+import msgspec
+
+from cubelake.host.alarm import Alarm
+from cubelake.host.sockets import was_closed
+from cubelake.kernel.streams import Stream
+from cubelake.protocol import messages
+from cubelake.protocol.messages import MessageKind
+from cubelake.runtime import runtime
+from cubelake.security.sessions import Session, TlsSocket
+from cubelake.transport.admission import GREETING_BYTES, GREETING_WAIT, Answered, Dispatcher, Grant
+from cubelake.transport.call import Reply
+from cubelake.transport.congestion import stop_pacing
+
+MOST_THREADS = 256  # All but one of a lane's are stuck, and each of those keeps a disk from others.
+
+
+class Watch:
+    """Over a thread, until its handler returns."""
+
+    def __init__(self, instead: Callable[["Watch"], Reply[Any]]) -> None:
+        self.instead, self.seen = instead, math.nan
+        self.is_over = self.is_given_up = False
+
+    def done(self) -> bool:
+        return self.is_over
+
+
+class Lane:
+    def __init__(self, dispatcher: Dispatcher, sock: socket.socket, tls: Session | None) -> None:
+        self._socket, self._dispatcher, self._tls = sock, dispatcher, tls
+        self._channel: messages.Blocking = TlsSocket(tls, sock) if tls else sock
+        self._loop = asyncio.get_running_loop()
+        self._threads, self._ended = runtime().thread_pool(MOST_THREADS, "lane"), asyncio.Event()
+        self._answering: asyncio.Future[Answered] | None = None  # on the loop
+        self._watch: Watch | None = None
+        self._lock = runtime().lock()  # for ending a watch
+        self._stream: Stream | None = None
+
+    def __del__(self) -> None:
+        """Only now is no thread using the descriptor."""
+        self._socket.close()
+
+    async def serve(self) -> None:
+        """Until the connection ends, or this is cancelled. Raises OSError."""
+        try:
+            _prepare(self._socket)
+            async with asyncio.timeout(GREETING_WAIT):
+                kind, greeting, _ = await self._loop.run_in_executor(self._threads, self._greet)
+            if grant := self._dispatcher.admit(kind, greeting):
+                await self._serve(grant)
+        finally:
+            with contextlib.suppress(OSError):
+                self._socket.shutdown(socket.SHUT_RDWR)  # which wakes the thread
+            self._threads.shutdown(wait=False)
+
+    # For a handler that runs on the lane's thread
+
+    def watch(self, seconds: float, instead: Callable[[Watch], Reply[Any]]) -> None:
+        """If it is stuck from one look to the next, a new thread replies with `instead`.
+
+        A thread that only lacks a processor is waited for, since a second would lack it too.
+        """
+        self._watch = watch = Watch(instead)
+        _watch.set(watch)
+        self._alarm.ring_every(seconds)
+
+    def open_stream(self) -> Stream | None:
+        """For pieces that go before the reply."""
+        if self._tls:
+            self._stream = Stream(self._tls.addresses, self._socket.fileno(), MessageKind.PIECE)
+        return self._stream
+
+    def is_abandoned(self) -> bool:
+        return was_closed(self._socket)
+
+    def _greet(self) -> messages.Message:
+        if isinstance(self._channel, TlsSocket):
+            self._channel.shake_hands()
+        return messages.receive(self._channel, GREETING_BYTES)
+
+    async def _serve(self, grant: Grant) -> None:
+        self._grant, self._alarm = grant, Alarm()
+        self._loop.add_reader(self._alarm.fd, self._look)
+        try:
+            self._threads.submit(self._answer_calls)
+            async with asyncio.timeout(grant.lasts):
+                await self._ended.wait()
+        finally:
+            self._ended.set()
+            self._loop.remove_reader(self._alarm.fd)
+            if self._answering:
+                self._answering.cancel()
+
+    def _answer_calls(self, given_up: Watch | None = None) -> None:
+        self._progress, is_replaced = runtime().thread_progress(), False
+        current_lane.set(self)
+        try:
+            if given_up:
+                self._send(MessageKind.REPLY, given_up.instead(given_up))
+            while not (is_replaced := not self._answer_one()):
+                pass
+        finally:  # An OSError or a cancellation stays in the future, which nobody reads.
+            with contextlib.suppress(RuntimeError):  # The loop has closed.
+                if not is_replaced:
+                    self._loop.call_soon_threadsafe(self._ended.set)
+
+    def _answer_one(self) -> bool:
+        """False if another thread has taken over meanwhile."""
+        kind, head, body = messages.receive(self._channel, self._grant.size_limit)
+        if kind != MessageKind.CALL:
+            raise ConnectionAbortedError
+        context = contextvars.copy_context()
+        begun = context.run(self._dispatcher.begin, self._grant, head, body)
+        with self._lock:
+            if watch := context.get(_watch):
+                watch.is_over = True
+                if watch.is_given_up:
+                    return False
+                self._watch = None
+                self._alarm.stop()
+        if not isinstance(begun, tuple):
+            begun = asyncio.run_coroutine_threadsafe(self._on_loop(begun), self._loop).result()
+        self._send(*begun)
+        return True
+
+    def _send(self, kind: MessageKind, reply: Reply[Any]) -> None:
+        if stream := self._stream:
+            self._stream = None
+            self._socket.sendall(stream.close().unsent)
+        messages.send(self._channel, kind, msgspec.msgpack.encode(reply.value), reply.buffers)
+
+    async def _on_loop(self, work: Callable[[], Awaitable[Answered]]) -> Answered:
+        """A caller sends nothing during its call, so the socket stirs only if it has left."""
+        if self._ended.is_set():
+            raise ConnectionAbortedError
+        current_lane.set(None)
+        self._answering = task = asyncio.current_task()
+        assert task
+        self._loop.add_reader(self._socket.fileno(), self._ended.set)
+        try:
+            return await work()
+        finally:
+            self._answering = None
+            self._loop.remove_reader(self._socket.fileno())
+            self._socket.setblocking(True)  # The loop has changed that.
+
+    def _look(self) -> None:
+        if not (self._alarm.has_rung() and (watch := self._watch)):
+            return
+        before, watch.seen = watch.seen, self._progress()
+        with self._lock:
+            if before != watch.seen or watch.is_over:
+                return
+            watch.is_given_up, self._watch = True, None
+            self._alarm.stop()
+        self._threads.submit(self._answer_calls, watch)
+
+
+current_lane = contextvars.ContextVar[Lane | None]("current_lane", default=None)
+_watch = contextvars.ContextVar[Watch]("watch")  # of the present call
+
+
+def _prepare(sock: socket.socket) -> None:
+    sock.setblocking(True)
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    stop_pacing(sock)
