@@ -113,6 +113,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Interpolation](interpolation.md) | The site picks cells and weights, and the client applies them |
 | [Tests that failed by chance](steady-tests.md) | Pauses and stalls that make rare failures common, and a cure for each kind |
 | [Caveats](caveats.md) | Each caveat of the manual with a verdict, and the five that excused a fault |
+| [The seeds of format 7](seeds-of-format-7.md) | What full seeds found, whether tests need a lucky one, and the scripts of earlier testers |
 | [Open seeds](open-seeds.md) | What the last 1,600 seeds and one test found, none of which is fixed |
 | [The newest steps](newest-steps.md) | On hard disks, copies share a running simulation's unsealed fields |
 | [Open steps in memory](open-steps-in-memory.md) | A node keeps the unsealed series that analysts follow, within a budget, and takes their new steps as they arrive |

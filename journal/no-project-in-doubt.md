@@ -45,6 +45,7 @@ One gap is left. A mirror whose owner is in only one of the stand-in's several p
 ## What changed in the checks
 
 The promise check's writers use an admin's token in a lake with projects. They still name no project. A run whose upload gets this refusal names it from then on, within the same call, so a cut-off site must still serve the call. The judge allows the refusal only if that site had saved nothing of the run, and a fault may have parted it from another.
+Full seeds then showed three mistakes in that workload, in 5 of the first 21. They are in [the seeds of format 7](seeds-of-format-7.md).
 The first change had most writers always give `-`. That was taken back, since the default upload then met no fault.
 
 These scripts of earlier testers have a set-up that is now refused. `tests/simulation/project_scenes.py` and `tests/security/test_restored_sites.py` show for each kind that the refusal changes nothing, and that naming the project gives the right result.

@@ -1,6 +1,6 @@
 # What is left of the bugs of sites, runs and rights
 
-Each of these is a wrong answer or a leak that stays. The first two tables are of those that no lake can avoid while a cut-off site goes on working. Each rests on two histories that a site cannot tell apart, and that need opposite answers. The rest could be avoided, and say what that would cost.
+Each of these is a wrong answer or a leak that stays. The first two tables are of those that no lake can avoid while a cut-off site goes on working. Each rests on two histories that a site cannot tell apart, and that need opposite answers. The rest say what was tried, and why it failed.
 
 ## Rights
 
@@ -17,13 +17,26 @@ Two ways to ask for rights again were weighed, and not built:
 - **Keeping users' refresh tokens** would let the lake ask the provider. But a refresh token may work only once, so the lake and the user's client would end each other's sign-in, and each gateway would hold everyone's credentials.
 
 Ending every token that names no issuer at the upgrade would close 1839. It would also stop each job that has one, to guard against a case that one command ends.
+[A narrower rule](what-sites-cannot-know/totals-and-older-tokens.patch) was built: revoking a subject that the lake does not list ends those tokens. It made the test of 1839 pass.
+But revoking `anna` for `ana` then ended a model's token for good, and so would revoking an analyst whose token had expired. A former admin who now has a reader's token would still pass. It was dropped.
 
 ## Restored sites
 
 | Bug | Trigger | The two histories | Way round |
 | --- | --- | --- | --- |
 | [1755](bugs/1755-restored-site-forgets-its-maintenance.md) | A closed site's disks go back to a snapshot from before it closed, and it starts behind a cut | That, and a site that restarts behind a cut and must take writes. Its disks and links are the same bit for bit | Restore from files, which leaves a sign, or start the site only with its links up |
-| [2651](bugs/2651-a-restored-site-passes-over-its-own-facts.md) | A site goes back to a snapshot from before its own withdrawal, and is read before it has compared its records with another's | That, and a restart. Behind a cut nothing differs. The seconds after the link returns could be closed, if each start made requests wait for a comparison of every record | The same |
+| [2651](bugs/2651-a-restored-site-passes-over-its-own-facts.md) | A site goes back to a snapshot from before its own withdrawal, and is read before it has compared its records with another's | That, and a restart. Behind a cut nothing differs | The same |
+
+The moment after the link returns looked avoidable. [This trial](what-sites-cannot-know/comparing_first.py) has each gateway compare a run's record with every site that is up, before it first reads that run. It must do so for every run, since the restored record may show no order at all.
+
+| In the simulator, with 60 ms between two sites | As it is | Comparing first |
+| --- | --- | --- |
+| Stale answers that name no unheard site, to a client that asks without a pause | 15, over 1.0 s | 1 |
+| A run's first point after a plain restart of the gateway | 0.061 s | 0.126 s |
+| The same, when the other site has just paused | 0.218 s | 2.493 s |
+
+One stale answer is left, probably because the other site reaches this one before this one counts it as up. To close that, a site would have to refuse callers that it has not yet called itself.
+And every ordinary restart would make reads wait for a site that holds nothing of theirs, for 17 times the target of a point. So it was dropped.
 
 ## The order of events
 
@@ -36,7 +49,10 @@ Ending every token that names no issuer at the upgrade would close 1839. It woul
 
 [2000](bugs/2000-equal-bytes-told-twice.md) and [1709](bugs/1709-lost-or-expired-field-counts-as-different.md) stay open for one case. A cut-off site saves again only some fields of a step, and the first copy expires before the link returns. A subscriber then hears of those fields twice, or the rest of the step is marked `mixed`. The way round is to send whole steps, or to `restart` the step.
 
-An expired step leaves one checksum, a sum over its fields, from which no part can be checked. A lake could keep more, and no such design was built:
+An expired step leaves one checksum, a sum over its fields, from which no part can be checked. [Taking a part for equal](what-sites-cannot-know/a-part-counts-as-equal.patch) was built, since it needs no more memory. Both open scenes then passed.
+But the same two histories with other bytes failed: a subscriber never heard of the version that stays, and two attempts' fields passed for a whole step. That is worse than an event too many. Those two are now scenes in `tests/simulation/cut_scenes.py`.
+
+So a lake would have to keep more, and no such design was built:
 
 | Design | Cost, counted for 40 fields a second in steps of 256 |
 | --- | --- |
@@ -46,5 +62,6 @@ An expired step leaves one checksum, a sum over its fields, from which no part c
 
 ## Trust
 
-- [1852](bugs/1852-a-gateways-machine-makes-any-token.md): whoever controls a gateway's machine is an admin of every site. A lake could avoid that with a key for each site, if every call between sites also carried its caller's token, and a mirror a delegated one. That was not attempted. Join only sites whose operators trust each other, and keep users off the gateways' machines.
-- [1853](bugs/1853-outsiders-see-grid-files.md): every reader sees a site's total disk use and traffic, to which private runs add. The totals name no run, and a writer needs them to see whether the site has room. A writer could measure them anyway, by filling the site. Keep work whose very size is secret in a lake of its own.
+- [1852](bugs/1852-a-gateways-machine-makes-any-token.md): whoever controls a gateway's machine is an admin of every site. A lake could narrow that with a key for each site, if every call between sites also carried its caller's token, and a mirror a delegated one. That was not built, since it would only put the leak off. A caller shows one bearer token to whichever gateway it uses, and `cubelake status` shows the admin's to a gateway of every site. Whoever controls that machine then has it. Ending that needs callers who sign each request, which no program that sends a token today does. Join only sites whose operators trust each other, and keep users off the gateways' machines.
+- [1853](bugs/1853-outsiders-see-grid-files.md): every reader sees a site's total disk use and traffic, to which private runs add. The totals name no run, and a writer needs them to see whether the site has room. A writer could measure them anyway, by filling the site.
+  [Hiding them from outside readers](what-sites-cannot-know/totals-and-older-tokens.patch) was built. The manual's Prometheus then got 403, since its token is just an outside reader's. And the outsider still counted 40 private uploads exactly, from the entry numbers in the snapshots of an open run. It was dropped. Keep work whose very size is secret in a lake of its own.

@@ -1,6 +1,6 @@
 # 1755. A restored site forgets its maintenance
 
-**Status.** Fixed for a restore from files, also of a backup in format 5, which is now migrated before it serves. Open for a snapshot of the disks, which leaves no sign. The loss of extensions that went with it is fixed.
+**Status.** Fixed for a restore from files, also of a backup in format 5, which is now migrated before it serves. A snapshot of the disks leaves no sign, so that [no lake can know](../../docs/promises.md#what-no-lake-can-know). The loss of extensions that went with it is fixed.
 
 **Found by.** Reading the design, and then a script on real processes.
 

@@ -1,6 +1,6 @@
 # Another site saves a rescue's private fields as open
 
-**Status.** Fixed. Open: without the lines between them, the messages are saved as open at a site that has not heard of the rescue.
+**Status.** Fixed. Without the lines between them, the messages are saved as open at a site that has not heard of the rescue, which [no lake can know](../../docs/promises.md#what-no-lake-can-know).
 
 **Found by.** A model reproducing a known limit.
 

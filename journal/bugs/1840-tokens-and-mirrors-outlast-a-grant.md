@@ -1,6 +1,6 @@
 # A view's token and a mirror outlast their user's grant
 
-**Status.** Fixed, but for a user who never shows the lake another token: see [why](../what-sites-cannot-know.md#rights). Open for the rest, which the [known issues](../../docs/known-issues.md) describe.
+**Status.** Fixed, but for a user who never shows the lake another token, which [no lake can know](../../docs/promises.md#what-no-lake-can-know): see [why](../what-sites-cannot-know.md#rights).
 
 **Found by.** A model testing rights and libraries.
 

@@ -1,6 +1,6 @@
 # A site that is cut off accepts a revoked token
 
-**Status.** Open.
+**Status.** It stays, since it is what [no lake can know](../../docs/promises.md#what-no-lake-can-know).
 
 **Found by.** A model reproducing a known limit.
 

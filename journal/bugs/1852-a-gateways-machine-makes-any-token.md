@@ -10,6 +10,8 @@
 
 **Fix.** Not made. A key for each site would not do, since a gateway also tells other sites which projects its caller has. Every call between sites would have to carry the caller's token, and a mirror a delegated one. That is another design of trust, and no repair of this one. The rest needs features too: encrypting disks needs keys that are kept elsewhere, and revoking one certificate needs a list that reaches every etcd member, also behind a cut.
 
+No such design [ends it](../what-sites-cannot-know.md#trust) while callers show one bearer token to any gateway.
+
 **Cost.** None.
 
 **Tests.** `test_a_gateways_machine_cannot_make_a_token_for_another_site` in `tests/security/test_open_limits.py`, which is expected to fail.

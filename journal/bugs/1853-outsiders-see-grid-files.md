@@ -12,6 +12,8 @@
 A writer in another project must still learn the file's newest version, or it would take a replaced file for the one in force. So `keys` lists the versions for whoever names the grid.
 A file that has no run at first showed to all, since nothing says whose it is. In a lake with projects it now shows to none but admins, and its writer can still send it again or replace it. The sums name no run, and writers need them to see whether a site has room.
 
+[Hiding them](../what-sites-cannot-know.md#trust) was tried. It stopped Prometheus, and an outsider could still count private uploads.
+
 **Cost.** After a stream begins, the next outsider's request looks through the variables on grids that have a file.
 
 **Tests.** `tests/security/test_private_grids.py`.

@@ -1,6 +1,6 @@
 # 1952. A late subscriber may miss versions, or hear them out of order
 
-**Status.** Fixed for versions that were skipped, but for the case that [1880](1880-a-gone-rival-is-never-announced.md) leaves open. Open for order: a withdrawal or a version that is gone may still come before its turn.
+**Status.** Fixed for versions that were skipped, but for the case of [1880](1880-a-gone-rival-is-never-announced.md). A withdrawal or a version that is gone may still come before its turn, since [no order fits](../what-sites-cannot-know.md#the-order-of-events) some histories.
 
 **Found by.** A model that compared the manual with the promises.
 

@@ -10,7 +10,7 @@
 
 **Fix.** A field that was saved unseen is compared with the other site's expired step by its checksum, and the two versions are noted as equal. A subscriber that comes first has the site do so at once.
 If both have expired, the subscriber's gateway compares the two checksums. For that, a stream notes which sites were silent when it saved a step, since bytes that are saved again after a known expiry are news.
-Hidden fields stay on disk until they expire, so a site now sends their digests with the step's checksum, and they are compared one by one. [What is left](../what-sites-cannot-know.md#bytes-that-have-expired) needs the digests of expired fields.
+Hidden fields stay on disk until they expire, so a site now sends their digests with the step's checksum, and they are compared one by one. [What is left](../what-sites-cannot-know.md#bytes-that-have-expired) needs the digests of expired fields. Taking a part for equal without them was tried, and gave wrong answers.
 
 **Cost.** One comparison before a step that follows another site's expired version. A stream keeps two numbers for each outage of another site during which it was written.
 

@@ -1,6 +1,6 @@
 # 2080. Zeroed message passes as padding
 
-**Status.** Fixed, as far as the bytes can show it. Open for the rest, which the [known issues](../../docs/known-issues.md) describe.
+**Status.** Fixed, as far as the bytes can show it. The rest [no lake can know](../../docs/promises.md#what-no-lake-can-know).
 
 **Found by.** A model reproducing earlier suspicions.
 

@@ -12,4 +12,6 @@
 
 **Cost.** About seven calls to each other site for each 50 records, after a start and when a run first has an attempt or an order. For the seconds until then, a request can still get the restored site's hidden steps, if that site has stated later facts. Since [1755](1755-restored-site-forgets-its-maintenance.md) it can do so only after a snapshot of its disks, or with `--stopped`.
 
+[Comparing before the first read](../what-sites-cannot-know.md#restored-sites) was tried. It still served a stale step, and made reads wait for a paused site.
+
 **Tests.** `test_a_restored_site_relearns_its_own_orders_though_it_has_stated_later_facts` in `tests/cluster/failures/test_relearning.py`.

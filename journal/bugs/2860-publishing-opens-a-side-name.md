@@ -1,6 +1,6 @@
 # 2860. Publishing a `source` opens another run
 
-**Status.** Fixed. Open for the rest, which the [known issues](../../docs/known-issues.md) describe.
+**Status.** Fixed for publishing. Which stored name is a rescue's [no lake can know](../../docs/promises.md#what-no-lake-can-know).
 
 **Found by.** A model testing the fixes of rights.
 

@@ -280,3 +280,27 @@ def a_restart_is_taken_before_bytes_that_were_sent_after_it_are_compared(cluster
     time.sleep(12)
     assert read(orca, ["2t"], site="orca") == (set(), [("superseded", "167")])
     assert read(orca, ["2t"]) == ({OLD.field(0)}, [])
+
+
+@scene()
+def other_bytes_for_part_of_an_expired_upload_are_news(cluster):
+    _, orca, lynx = start(cluster)
+    orca.ingest(OLD.field(0))
+    cut(cluster, "orca")
+    orca.ingest(OLD.steps([1], ["2t", "10u"]), expires="5s")
+    lynx.ingest(NEW.field(1))
+    time.sleep(20)
+    heal(cluster, "orca")
+    events = orca.subscribe({"expver": "0001", "param": "2t"}, timeout=2)
+    assert [one.key["date"] for one in events] == ["19900101", "19900102", "19900102"]
+
+
+@scene()
+def other_bytes_for_part_of_an_expired_upload_mix_the_step(cluster):
+    kestrel, orca, lynx = start(cluster)
+    orca.ingest(OLD.steps([0], ["2t", "10u"]), attempt=1, expires="5s")
+    kestrel.ingest(OLD.field(0, "msl"), attempt=1)
+    cut(cluster, "lynx")
+    lynx.ingest(NEW.field(0), attempt=2)
+    heal(cluster, "lynx")
+    assert read(lynx)[1], "two attempts' fields pass for a whole step"
