@@ -25,7 +25,12 @@ from cubelake.errors import Problem
 from cubelake.protocol.api import Receipt
 
 STREAMS_IN_GENERATION = 12  # `realization=all` covers this many simulations
+NAME_IT = "name the `project`"
 T = TypeVar("T")
+
+
+class ToldToName(cubelake.CubelakeError):
+    """A site keeps asking for the project. The client does not try again after this error."""
 
 
 @dataclass(frozen=True)
@@ -149,10 +154,11 @@ class Clients:
     ) -> Receipt:
         """Sends with no project. A run whose upload is refused for that names it from then on."""
         call = Unnamed(site=site, start=time.monotonic(), was_saved=(run, site) in self.saved_at)
+        is_named = run in self.naming  # Another part of the step may be told so meanwhile.
         try:
-            receipt = send(project if run in self.naming else None)
-        except cubelake.Unavailable as error:
-            if run in self.naming or "name the `project`" not in str(error):
+            receipt = send(project if is_named else None)
+        except (cubelake.Unavailable, ToldToName) as error:
+            if is_named or NAME_IT not in str(error):
                 raise
             call.end = time.monotonic()
             self.recorder.add(call)

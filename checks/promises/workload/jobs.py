@@ -181,7 +181,8 @@ class _Job:
             unnamed = 0 if self._in_parts else None  # Parts have to name one.
             attempt = unnamed if self._attempt == record.SECOND_RUN else self._attempt
             lake = self._clients.lakes[self._site]
-            run, terms = ("jobs", self._run), {"expires": f"{KEPT}s", "attempt": attempt} | parts
+            run = "jobs", self._run, self._attempt == record.SECOND_RUN  # which has other keys
+            terms = {"expires": f"{KEPT}s", "attempt": attempt} | parts
             statuses.add(self._clients.step(lake, run, self._site, gribs, **terms).steps[0].status)
             if self._in_parts and not part:  # so that other attempts' parts come in between
                 self._clients.rest(self._dice, RETRY_PAUSE)

@@ -17,7 +17,7 @@ import numpy as np
 
 from checks.promises.record import Extend, Key, Message, Saved, Write, date_text, day_of
 from checks.promises.workload import fields
-from checks.promises.workload.clients import Clients, Progress
+from checks.promises.workload.clients import NAME_IT, Clients, Progress, ToldToName
 from cubelake import Unavailable
 from cubelake.client import Lake
 from cubelake.protocol.api import IDEMPOTENCY_KEY, Receipt
@@ -25,6 +25,7 @@ from cubelake.protocol.api import IDEMPOTENCY_KEY, Receipt
 KEPT = 2 * 3600  # outlasts the run, but not a clock that is hours fast
 LONGEST_BRIEF = 12  # seconds; every lifetime other than KEPT is at most this
 RETRY_PAUSE = 0.3
+NAMES_AFTER = 2.0  # seconds of being asked for the project, which another site's silence causes
 POST_WAIT = 20.0  # for one gateway, over bare HTTP
 T = TypeVar("T")
 
@@ -79,16 +80,18 @@ class Writer:
         call.upload = key = f"{self.progress.name}/{sequence}"
         query = {"mode": "step", "stream": self.progress.name, "expires": f"{self.lifetime}s"}
 
-        def attempt(url: str) -> bytes:
-            path, headers = f"/v1/ingest?{urlencode(query)}", {IDEMPOTENCY_KEY: key}
-            with self.clients.target.get(url, path, headers, POST_WAIT, body) as response:
-                return response.read()
+        def send(project: str | None) -> Receipt:
+            path = "/v1/ingest?" + urlencode(query | ({"project": project} if project else {}))
+
+            def attempt(url: str) -> Receipt:
+                headers = {IDEMPOTENCY_KEY: key}
+                with self.clients.target.get(url, path, headers, POST_WAIT, body) as response:
+                    return msgspec.json.decode(response.read(), type=Receipt)
+
+            return self.clients.at_any_gateway(self.dice, self.stream.site, _noting(call, attempt))
 
         with self.clients.calling(call):
-            answer = self.clients.at_any_gateway(
-                self.dice, self.stream.site, _noting(call, attempt)
-            )
-            call.receipt = _steps(msgspec.json.decode(answer, type=Receipt))
+            call.receipt = _steps(self.clients.upload(*self._place(call)[1:], send))
         return call
 
     def save_files(self, sequences: list[int]) -> bool:
@@ -242,11 +245,17 @@ class Writer:
 
 
 def _noting(call: Write, attempt: Callable[[Any], T]) -> Callable[[Any], T]:
+    asked_at: list[float] = []
+
     def attempt_and_note(gateway: Any) -> T:
         try:
             return attempt(gateway)
-        except Unavailable:
-            call.refused_at.append(time.monotonic())
+        except Unavailable as error:
+            call.refused_at.append(now := time.monotonic())
+            if NAME_IT in str(error):
+                asked_at.append(now)
+                if now > asked_at[0] + NAMES_AFTER:
+                    raise ToldToName(str(error)) from error
             raise
 
     return attempt_and_note
