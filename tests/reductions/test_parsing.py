@@ -65,7 +65,7 @@ def test_words_chain_periods_and_members():
         ({"area": "mean", "period": "day"}, "`period` goes with"),
         ({"time": "count", "period": "day"}, "a threshold"),
         ({"time": "max", "period": "day", "above": 3}, "a threshold"),
-        ({"time": "count", "period": "day", "above": "20 C"}, "without units"),
+        ({"time": "count", "period": "day", "above": "warm"}, "must be a number"),
         ({"time": "max", "period": "day", "utc_offset": 60}, "in hours"),
         ({"time": "anomaly"}, "with a baseline"),
         ({"time": "anomaly", "baseline": "2020/to/1991"}, "range of years"),

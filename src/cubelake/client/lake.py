@@ -11,7 +11,13 @@ from typing import TYPE_CHECKING, Any, TypeVar
 
 import msgspec
 
-from cubelake.client.inputs.requests import RequestLike, encode_query, schedule_text, view_selector
+from cubelake.client.inputs.requests import (
+    RequestLike,
+    checked_units,
+    encode_query,
+    schedule_text,
+    view_selector,
+)
 from cubelake.client.net.connection import Endpoint
 from cubelake.client.net.gateways import Endpoints, Recipe, target
 from cubelake.client.net.tokens import checked_token
@@ -155,6 +161,7 @@ class Lake:
         join: str | None = None,
         grid: Any = None,
         interpolation: str | None = None,
+        units: Mapping[str, str] | None = None,
     ) -> Result:
         """Cut a feature out of every field that the request names.
 
@@ -162,8 +169,9 @@ class Lake:
         With the `snapshot` of an earlier result as `as_of`, the lake is read as it was then.
         `join` names a key whose listed values make one series through time.
         `grid` and `interpolation` are as in the request.
+        `units`, such as {"2t": "degC"}, converts those parameters' results.
         """
-        began = time.perf_counter()
+        began, wanted = time.perf_counter(), None if units is None else checked_units(units)
         query = encode_query(
             request, partial, feature, reduce, as_of, join, grid=grid, interpolation=interpolation
         )
@@ -183,6 +191,8 @@ class Lake:
             from cubelake.client.read.valid_cells import check_moved
 
             check_moved(result, moved)
+        if wanted:
+            result.convert(wanted)
         result.seconds = time.perf_counter() - began
         return result
 

@@ -163,6 +163,16 @@ def shift_to_gregorian(first: int) -> int:
     return -STANDARD.origin * DAY if first >= (STANDARD.origin + _REFORM_DAY) * DAY else 0
 
 
+def begin_months(*times: Ints) -> bool:
+    return all((first_days(months_of(own // DAY)) * DAY == own).all() for own in times)
+
+
+def as_gregorian_months(starts: Ints) -> Ints:
+    """Returns the start of the Gregorian month of the same name, for each month's start."""
+    months = months_of(starts // DAY)
+    return first_days(GREGORIAN.januaries(years_of(months)) + months % 12) * DAY
+
+
 def _by_calendar(convert: Callable[[Calendar, Ints], Ints], numbers: Ints) -> Ints:
     """`convert` takes and returns numbers that count from 1970."""
     if not numbers.size or (last := calendar_of_day(numbers.max())) == GREGORIAN:

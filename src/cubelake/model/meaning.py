@@ -135,9 +135,13 @@ def _meaning(
 
 def _in_calendar(seconds: int, calendar: str | None) -> int:
     """The mean length of a month or a year."""
-    days = {"noleap": 365, "all_leap": 366, "360_day": 360, "julian": 365.25}.get(calendar or "")
-    year = round((days or 365.2425) * DAY)
+    year = seconds_in_a_year(calendar)
     return {STEP_MONTH: year // 12, STEP_YEAR: year}.get(seconds, seconds)
+
+
+def seconds_in_a_year(calendar: str | None) -> int:
+    days = {"noleap": 365, "all_leap": 366, "360_day": 360, "julian": 365.25}.get(calendar or "")
+    return round((days or 365.2425) * DAY)
 
 
 def _statistic(step_type: str, dating: Dating) -> Statistic:

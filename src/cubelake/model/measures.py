@@ -23,7 +23,7 @@ from cubelake.model.meaning import (
 from cubelake.model.moments import DAY
 from cubelake.model.reduction import COUNTS, EXCESSES, Branch, Period, Stage, joins_steps
 from cubelake.model.standard_names import standard_name_of
-from cubelake.model.units import rate_of, spelt_alike
+from cubelake.model.units import are_same, rate_of, spelt_alike
 
 ADJECTIVES: dict[Period, str] = {
     "day": "daily",
@@ -198,6 +198,8 @@ def _senseless(measure: Measure, stage: Stage, statistic: str) -> str | None:
             " Amounts whose file states no period need `--set timespan` at ingest. `sum` adds the"
             " values as they are, which is no total of running totals, means or rates"
         )
+    if statistic == "percent_change" and (measure.is_difference or are_same(measure.units, "degC")):
+        return "has no true zero here, so a percentage of it means nothing. Ask for its `anomaly`"
     if statistic == "degree_days" and measure.accrual == "total":
         return "is an amount and no level, so it has no degree days. Ask for its `excess`"
     if joins_steps(stage) and statistic in ("sum", "excess") and measure.accrual == "per_day":
@@ -224,6 +226,8 @@ def _after(measure: Measure, stage: Stage, statistic: str) -> Measure:
         name = measure.standard_name
         name = f"{name}_anomaly" if name in _ANOMALIES else ""
         return replace(measure, standard_name=name, is_difference=True)
+    if statistic == "percent_change":
+        return Measure("%", "", "number", "none", True, "", measure.combines)
     if statistic == "trend":
         units = f"{measure.units} year**-1".removeprefix("1 ").strip()
         return replace(measure, units=units, standard_name="", accrual="none", is_difference=True)

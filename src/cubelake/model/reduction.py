@@ -15,6 +15,7 @@ Threshold = tuple[Comparison, float]
 MEMBER_KEYS = ("number", "realization", "model")
 POOLED = get_args(Pooled)  # periods that recur, and whose occurrences make one result
 SPELLS = {"spell", "spells", "spell_steps"}  # the longest, their number, and the steps in them
+ANOMALIES = ("anomaly", "percent_change")  # from a baseline
 COUNTS = {"count", "fraction", *SPELLS}  # statistics of whether values meet thresholds
 EXCESSES = {"excess", "degree_days"}  # and of how far they lie beyond one
 INCOMPLETE = "incomplete"  # the reason that is given for a result that lacks steps or members
@@ -33,6 +34,7 @@ class Stage(msgspec.Struct, frozen=True, omit_defaults=True):
     over: str  # `area`, `time`, one of MEMBER_KEYS, or `fields` for what is derived from several
     statistics: tuple[str, ...]
     thresholds: tuple[Threshold, ...] = ()  # all of which a value must meet
+    units: tuple[str, ...] = ()  # of each, if any has some. The planner converts them.
     period: Period | None = None
     utc_offset: int = 0  # seconds by which local time is ahead
     year_starts: int = 1  # the month in which the period `year` begins

@@ -67,7 +67,7 @@ def rate_of(units: str) -> Rate | None:
     """None if these are not the units of a rate."""
     if not (_SECONDS.keys() | _ENERGIES.keys()).intersection(_WORD.findall(units)):
         return None
-    if not (powers := _powers(units)):
+    if not (powers := powers_of(units)):
         return _rate_in_words(units)
     times = [name for name, power in powers.items() if name in _SECONDS and power == -1]
     if times:  # The last, as in a wind's tendency in `m s-1 day-1`.
@@ -87,9 +87,9 @@ def are_same(units: str, others: str) -> bool:
 @lru_cache(maxsize=1024)
 def spelt_alike(units: str) -> Hashable:
     """Equal for the same units. What cancels counts too, since `kg/kg` is not `mol/mol`."""
-    powers = _powers(units)
+    powers = powers_of(units)
     if set(_WORD.findall(units)) - {*_WORD.findall(" ".join(powers)), "per"}:
-        powers = _powers(units, keeping_apart=True)
+        powers = powers_of(units, keeping_apart=True)
     named = ((name.rstrip("_"), power) for name, power in powers.items())
     return tuple(sorted((_SYMBOLS.get(name, name), power) for name, power in named)) or units
 
@@ -102,7 +102,7 @@ def _rate_in_words(units: str) -> Rate | None:
     return None
 
 
-def _powers(units: str, *, keeping_apart: bool = False) -> dict[str, Fraction]:
+def powers_of(units: str, *, keeping_apart: bool = False) -> dict[str, Fraction]:
     """Of each name, in the order written. A factor comes first, as a name of its own.
 
     `keeping_apart`, each name ends in its own number of underscores, so that none cancels.

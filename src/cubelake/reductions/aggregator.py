@@ -458,6 +458,9 @@ def _sums(terms: Floats, starts: Ints, *, squares: bool = False) -> Floats:
 
 
 def _of_pairs(name: str, values: Floats, starts: Ints, counts: Ints, factors: Factors) -> Floats:
+    if name == "percent_change":  # of a value from its baseline, which follows it
+        baseline = np.where(values[starts + 1] == 0, np.nan, values[starts + 1])
+        return 100 * (values[starts] - baseline) / abs(baseline)
     combine: Callable[[Floats, Floats], Floats] = _speed
     if name != "wind_speed":
         values, combine = values * factors[SIGNS][:, None, None], np.add

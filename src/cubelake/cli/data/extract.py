@@ -10,7 +10,7 @@ import click
 
 from cubelake.cli.access import lake_options, open_lake
 from cubelake.cli.display import counted, print_table, size_text, warn_missing
-from cubelake.cli.options import partial_option, request_text
+from cubelake.cli.options import assignments, partial_option, request_text
 from cubelake.client.results.filling import Answered, filling_note
 from cubelake.model.moments import iso_time
 from cubelake.protocol.api import Cost
@@ -64,6 +64,9 @@ class OutputPath(click.Path):
     help="With valid, each point of --feature takes the nearest cell that has values.",
 )
 @click.option("--reduce", metavar="HOW", help="Such as area-mean, or area-mean/monthly-sum.")
+@click.option(
+    "--units", multiple=True, metavar="PARAM=UNITS", callback=assignments, help="Such as 2t=degC."
+)
 @click.option("--wide", is_flag=True, help="Give a CSV a column for each point or region.")
 @click.option("--cost", is_flag=True, help="Only say what the request would take.")
 @click.option("--plot", type=OutputPath(".png", ".svg", ".pdf"), help="Draw a series or a map.")
@@ -80,6 +83,7 @@ def extract(
     longitude: str | None,
     nearest: str | None,
     reduce: str | None,
+    units: dict[str, str],
     wide: bool,
     cost: bool,
     plot: Path | None,
@@ -114,6 +118,7 @@ def extract(
             progress=progress,
             as_of=as_of,
             join=join,
+            units=units,
         )
     kind = "result" if any(one.reduced for one in result.series()) else "field"
     click.echo(

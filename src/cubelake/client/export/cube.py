@@ -31,8 +31,13 @@ class KeyAxis:
 
 
 def in_one_calendar(series: list[Series]) -> list[Series]:
-    """Beside times in another calendar, constants and later runs in `standard` take that one."""
+    """Beside times in another calendar, constants and later runs in `standard` take that one.
+
+    Statistics of whole months in several calendars take the Gregorian one.
+    """
     shown = {calendar_at(each.forecast.base.item(0)) for each in series if len(each.moments)}
+    if len(shown) > 1 and all(in_months := [each.in_gregorian_months() for each in series]):
+        return list(filter(None, in_months))
     if len(shown) != 2 or GREGORIAN not in shown:
         return series
     [calendar] = shown - {GREGORIAN}
@@ -62,8 +67,8 @@ class TimeAxes:
         if calendar_at(self.bases[-1]) != self.calendar:
             names = sorted({each.calendar for each in series})
             raise BadRequest(
-                f"one time axis cannot hold the calendars {' and '.join(names)}. Ask for the runs"
-                " of each by themselves, or take the answer as series, a table, CSV or JSON"
+                f"one time axis cannot hold the calendars {' and '.join(names)}. Take statistics"
+                " of months, seasons or years, or take the answer as series, a table, CSV or JSON"
             )
         self._times, first, position = np.unique(bases + leads, True, True)
         # Monthly means have steps of 28 to 31 days, and yet one each.

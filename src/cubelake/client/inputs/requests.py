@@ -53,6 +53,12 @@ def encode_query(
     return _as_json(Query(keys, bool(partial)))
 
 
+def checked_units(units: object) -> dict[str, str]:
+    if not (isinstance(units, Mapping) and all(isinstance(own, str) for own in units.values())):
+        raise BadRequest('`units` gives each parameter its units, as in {"2t": "degC"}')
+    return {str(name).strip().lower(): own.strip() for name, own in units.items()}
+
+
 def view_selector(lake: ListsSimulations, selector: RequestLike) -> RequestLike:
     """A simulation's name stands for its keys and streams."""
     if not isinstance(selector, str) or any(mark in selector for mark in "={:"):

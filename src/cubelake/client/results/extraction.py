@@ -125,6 +125,11 @@ class Extraction:
         """One for each variable, grid and statistic, in key order."""
         return list(self._series)
 
+    def convert(self, units: dict[str, str]) -> None:
+        from cubelake.client.results.converting import in_units
+
+        self._series = in_units(self._series, units, self.partial)
+
     def fields(self) -> Iterator[Field]:
         """Sorted by variable, then time."""
         for series in self._series:

@@ -3,7 +3,7 @@
 import copy
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import lru_cache
 from itertools import accumulate, pairwise
 from operator import attrgetter
@@ -29,17 +29,19 @@ from cubelake.client.results.times import are_gregorian, as_cftime
 from cubelake.geometry.blending import Blender
 from cubelake.model.arrays import Floats, Ints
 from cubelake.model.caching import cached_property
-from cubelake.model.calendars import shift_to_gregorian
+from cubelake.model.calendars import as_gregorian_months, begin_months, shift_to_gregorian
 from cubelake.model.dating import Dating, dating_of, stamps_in
 from cubelake.model.field import TIME_OFFSET_KEY, Variable, key_text
 from cubelake.model.meaning import Meaning, meaning_of
 from cubelake.model.measures import Measure, duration_words, may_change_units, measure_of
 from cubelake.model.moments import Moments
 from cubelake.model.standard_names import standard_name_of
+from cubelake.model.units import rate_of
 from cubelake.protocol.answer import Cells
 
 if TYPE_CHECKING:
     from cubelake.geometry import Trajectory
+    from cubelake.model.conversion import Conversion
 
 
 BLOCK_VALUES = 1 << 18
@@ -66,6 +68,8 @@ class Series:
     interpolation: str | None = None  # the method, if values are derived by one
     _blender: Blender | None = None
     _values: Floats | None = None
+    _in_gregorian_months = False
+    _converted: "tuple[Conversion, Measure] | None" = None
 
     def __init__(
         self,
@@ -163,14 +167,34 @@ class Series:
         return shift_to_gregorian(self.moments.base.item(0)) if len(self.moments) else 0
 
     def as_shown(self, times: Ints) -> Ints:
+        if self._in_gregorian_months:
+            return as_gregorian_months(times)
         return times + self.shift if self.shift else times
 
     def shifted_by(self, shift: int) -> "Series":
         """Returns the same fields, with their times shown in another calendar's numbers."""
+        return self._with_other_times(shift=shift)
+
+    def in_gregorian_months(self) -> "Series | None":
+        """Returns the same results under Gregorian dates, if they are all of whole months."""
+        if not (self.reduced and self.reduced.bounds and begin_months(*self.reduced.bounds)):
+            return None
+        return self._with_other_times(_in_gregorian_months=True)
+
+    def _with_other_times(self, **how: int) -> "Series":
         other = copy.copy(self)
-        vars(other).update(shift=shift)
+        vars(other).update(how)
         for derived in "forecast", "_cftimes":
             vars(other).pop(derived, None)
+        return other
+
+    def converted(self, conversion: "Conversion", units: str) -> "Series":
+        """Returns the same fields in other units."""
+        other, measure = copy.copy(self), replace(self.measure, units=units)
+        if not conversion.keeps_dimension:
+            measure = replace(measure, standard_name="", per="" if rate_of(units) else measure.per)
+        other._converted, other._values = (conversion, measure), None
+        other.variable = relabelled(self.variable, measure, self.variable.long_name)
         return other
 
     @cached_property
@@ -195,6 +219,8 @@ class Series:
     @property
     def measure(self) -> Measure:
         """What its numbers are, after any reduction."""
+        if self._converted:
+            return self._converted[1]
         if self.reduced:
             return self.reduced.measure
         meaning = self.meaning
@@ -223,7 +249,7 @@ class Series:
         """The usual cases skip `read`, whose generality would cost more than they do."""
         fragments = self.fragments
         first = fragments[0]
-        if self._path is None and self._blender is None and _order_of(first.cells) is None:
+        if not (self._path or self._blender or self._converted) and _order_of(first.cells) is None:
             if len(fragments) == 1 and (run := _run_of(first)):
                 return first.matrix[run]
             if self._is_end_to_end:
@@ -302,6 +328,8 @@ class Series:
             block = in_order(block, self._order)
         if self._blender:
             block = self._blender(block)
+        if self._converted:
+            block = self._converted[0].of_values(block)
         return block if self.on_path is None else np.where(self.on_path[start:stop], block, np.nan)
 
     @cached_property

@@ -99,7 +99,7 @@ def _words(stage: Stage, statistic: str) -> str:
 
 def _noun(stage: Stage, statistic: str) -> str:
     if stage.baseline:
-        return f"anomaly from {_dates(stage.baseline)}"
+        return f"{statistic.replace('_', ' ')} from {_dates(stage.baseline)}"
     if quantile_of(statistic) is not None:
         return f"percentile {statistic[1:]}"
     noun = _NOUNS.get(statistic, statistic)

@@ -31,7 +31,9 @@ def produce(lake: Lake, assignment: Assignment) -> Product:
     try:
         if form == "grib":
             return _write_grib(lake, path, assignment.most_bytes, query)
-        result = lake.extract(query, most_values=assignment.most_bytes // BYTES_A_VALUE)
+        assert isinstance(query.request, dict)
+        units, most = query.request.pop("units", None), assignment.most_bytes // BYTES_A_VALUE
+        result = lake.extract(query, most_values=most, units=units)
         result.missing += [Missing({"source": name}, "absent") for name in assignment.order.lacking]
         _write(result, form, assignment.order, path)
     except (OSError, BadRequest) as error:

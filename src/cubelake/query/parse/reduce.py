@@ -6,7 +6,7 @@ import re
 from collections.abc import Iterator
 from functools import partial
 from itertools import pairwise
-from typing import Any, get_args
+from typing import Any, cast, get_args
 
 import msgspec
 import numpy as np
@@ -17,6 +17,7 @@ from cubelake.geometry.selection import is_line
 from cubelake.model.calendars import GREGORIAN, date_of
 from cubelake.model.ensembles import ROLE_KEY
 from cubelake.model.reduction import (
+    ANOMALIES,
     COUNTS,
     EXCESSES,
     MEMBER_KEYS,
@@ -50,7 +51,7 @@ _INDICES = ("spell", "spells", "spell_steps", "excess", "degree_days")
 _STATISTICS = {
     "area": _BASIC,
     "zonal": _BASIC,
-    "time": (*_OVER_MEMBERS, "total", "trend", "anomaly", *_INDICES),
+    "time": (*_OVER_MEMBERS, "total", "trend", *ANOMALIES, *_INDICES),
 }
 _STATISTICS |= dict.fromkeys(MEMBER_KEYS, _OVER_MEMBERS)
 _PERIODS = ("day", "month", "season", "year", "all", *POOLED)
@@ -59,6 +60,7 @@ _DAYS = {"hour_of_day": 1 / 24, "day": 1, "day_of_year": 1, "month": 30, "season
 _LENGTH = re.compile(r"([0-9]{1,5})_?(h|hours?|hourly|d|days?|daily)")
 _RUNNING = re.compile(r"(running|centred)_([0-9]{1,9})")
 _PERCENTILE = re.compile(r"p(100|[0-9]{1,2}(\.[0-9]{1,6})?)")
+_QUANTITY = re.compile(r"\s*([-+]?[0-9.]{1,30}+(?:[eE][-+]?[0-9]{1,3})?+)\s*([^\s,].{0,60}?)\s*")
 _THRESHOLDS = (*get_args(Comparison), "equals")
 _OPTIONS = {
     "area": ("by", "weights", "mask"),
@@ -272,12 +274,16 @@ def _stage(over: str, given: dict[str, Any]) -> Stage:
     stage = Stage(over, _statistics(over, given[over]))
     if _compares(stage):
         percentiles = _percentiles(given) if over == "time" else ()
-        fixed = _thresholds({key: given[key] for key in given.keys() - dict(percentiles).keys()})
+        fixed, units = _thresholds(
+            {key: given[key] for key in given.keys() - dict(percentiles).keys()}
+        )
         if not (fixed or percentiles):
             raise BadRequest(_THRESHOLD_RULE)
         if EXCESSES.intersection(stage.statistics) and len(fixed + percentiles) > 1:
             raise BadRequest("reduce: an excess and degree days take one of `above` and `below`")
-        stage = msgspec.structs.replace(stage, thresholds=fixed, percentiles=percentiles)
+        stage = msgspec.structs.replace(
+            stage, thresholds=fixed, units=units, percentiles=percentiles
+        )
     complete = {"area": _area, "zonal": _zonal, "time": _time}.get(over)
     return complete(stage, given) if complete else stage
 
@@ -300,9 +306,10 @@ def _mask(raw: Any) -> Mask:
     given = {str(name).lower(): own for name, own in raw.items()} if isinstance(raw, dict) else {}
     keys = {name: "/".join(split_items(name, own)) for name, own in given.items()}
     keys = {name: own for name, own in keys.items() if name not in _THRESHOLDS}
-    if "param" not in keys or not (thresholds := _thresholds(given)) or keys.keys() & _NOT_KEYS:
+    thresholds, units = _thresholds(given)
+    if "param" not in keys or not thresholds or units or keys.keys() & _NOT_KEYS:
         raise BadRequest(
-            "reduce: a mask is the keys of one stored field and a threshold, as in"
+            "reduce: a mask is the keys of one stored field and a threshold without units, as in"
             ' {"param": "lsm", "above": 0.5}'
         )
     return Mask(keys, thresholds)
@@ -312,7 +319,7 @@ _NOT_KEYS = {"feature", "area", "reduce", "format"}
 
 
 def _time(stage: Stage, given: dict[str, Any]) -> Stage:
-    anomaly = "anomaly" in stage.statistics
+    anomaly = not {*ANOMALIES}.isdisjoint(stage.statistics)
     if (anomaly or stage.percentiles) and ("baseline" not in given or "window" in given):
         raise BadRequest(_BASELINE_RULE)
     if ("period" in given) == ("window" in given) and not anomaly:
@@ -468,12 +475,16 @@ def _statistics(over: str, raw: Any) -> tuple[str, ...]:
     return tuple(dict.fromkeys(found))
 
 
-def _thresholds(given: dict[str, Any]) -> tuple[Threshold, ...]:
-    found: list[Threshold] = [(n, _number(n, given[n])) for n in get_args(Comparison) if n in given]
-    if "equals" in given:
-        value = _number("equals", given["equals"])
-        found += [("at_least", value), ("at_most", value)]
-    return tuple(found)
+def _thresholds(given: dict[str, Any]) -> tuple[tuple[Threshold, ...], tuple[str, ...]]:
+    """Also returns their units, unless none has any."""
+    found, units = list[Threshold](), list[str]()
+    for name in filter(given.__contains__, _THRESHOLDS):
+        written = _QUANTITY.fullmatch(given[name]) if isinstance(given[name], str) else None
+        number, own = written.groups() if written else (given[name], "")
+        for how in ("at_least", "at_most") if name == "equals" else (name,):
+            found.append((cast(Comparison, how), _number(name, number)))
+            units.append(own)
+    return tuple(found), tuple(units) if any(units) else ()
 
 
 def _percentiles(given: dict[str, Any]) -> tuple[Threshold, ...]:
@@ -489,7 +500,7 @@ def _number(name: str, raw: Any) -> float:
             return number
     except (TypeError, ValueError, OverflowError):
         pass
-    raise BadRequest(f"reduce: `{name}` must be a number, without units, not {shorten(str(raw))!r}")
+    raise BadRequest(f"reduce: `{name}` must be a number, not {shorten(str(raw))!r}")
 
 
 def _choose(raw: Any, choices: tuple[str, ...], what: str) -> Any:

@@ -352,6 +352,8 @@ class _Planner:
         if joins_steps(stage):
             return _each(tracks, lambda track: self._over_period(track, at))
         if stage.over in MEMBER_KEYS:
+            if all(later.over != "time" for later in self._reduction.stages[at:]):
+                tracks = members.in_one_calendar(tracks, stage.over)
             known = (variable for variable, _ in known_variables(self._basis))
             return self._join(tracks, members.ensembles(tracks, stage, known), lone_rows=True)
         return self._join(tracks, members.winds(tracks), lone_rows=False)

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
+from functools import cache
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -9,7 +10,7 @@ import msgspec
 import numpy as np
 
 from cubelake.errors import BadRequest, Missing
-from cubelake.model.calendars import CALENDAR_KEY
+from cubelake.model.calendars import CALENDAR_KEY, as_gregorian_months, begin_months
 from cubelake.model.ensembles import ROLE_KEY, are_members, product_of
 from cubelake.model.field import CELL_METHODS, SOFT_KEYS, TIME_OFFSET_KEY, Identity, Variable
 from cubelake.model.moments import Moments
@@ -67,7 +68,11 @@ def _ensembles_of(
 
     keys = [track.variable.key for track in tracks]
     is_one_role = len({member(key)[1:] for key in [*keys, *known]}) == 1
-    _refuse_two_calendars(stage.over, tracks)
+    if both := _two_calendars(stage.over, tracks):
+        raise BadRequest(
+            f"reduce: a statistic over `{stage.over}` needs one calendar, but {both}. Take months,"
+            " seasons or years first, and this statistic after all those over time"
+        )
     following = _following(list(map(member, keys)), keys)
     # An `expver` that has several members is an ensemble of its own, whatever their numbers.
     are_apart = stage.over == "number" and "expver" in following
@@ -140,11 +145,31 @@ def _is_near_the_surface(levtype: str | None, level: str | None) -> bool:
     return levtype == "hl" and is_a_number and float(level or 0) <= _NEAR_THE_SURFACE
 
 
-def _refuse_two_calendars(over: str, tracks: list[InputSeries]) -> None:
-    """Ensembles that another key tells apart, such as those of two models, may each have one."""
+def in_one_calendar(tracks: list[InputSeries], over: str) -> list[InputSeries]:
+    """Members in several calendars take the Gregorian one, if all their rows are whole months."""
+
+    @cache
+    def relabelled(times: Times) -> Times | None:
+        bounds = times.moments.base, times.begin, times.end
+        if times.are_instants or times.moments.lead.any() or not begin_months(*bounds):
+            return None
+        base, begin, end = map(as_gregorian_months, bounds)
+        return replace(times, moments=Moments(base, times.moments.lead), begin=begin, end=end)
+
+    if not (_two_calendars(over, tracks) and all(relabelled(own.times) for own in tracks)):
+        return tracks
+    return [
+        replace(own, variable=without_keys(own.variable, {CALENDAR_KEY}), times=times)
+        for own in tracks
+        if (times := relabelled(own.times))
+    ]
+
+
+def _two_calendars(over: str, tracks: list[InputSeries]) -> str:
+    """Names two members that differ. Ensembles that another key tells apart may each have one."""
     variables = [track.variable for track in tracks]
     if len({variable.key.get(CALENDAR_KEY) for variable in variables}) < 2:
-        return
+        return ""
     keys = [variable.key for variable in variables]
     free = {over, CALENDAR_KEY, *SOFT_KEYS} | _following([(key.get(over),) for key in keys], keys)
     firsts: dict[object, Variable] = {}
@@ -152,10 +177,8 @@ def _refuse_two_calendars(over: str, tracks: list[InputSeries]) -> None:
         other = firsts.setdefault(without_keys(own, free).identity[0], own)
         if other.calendar != own.calendar:
             both = (f"{over}={each.key.get(over)} is in {each.calendar}" for each in (other, own))
-            raise BadRequest(
-                f"reduce: a statistic over `{over}` needs one calendar, but {' and '.join(both)}."
-                " Ask for the runs of each calendar separately"
-            )
+            return " and ".join(both)
+    return ""
 
 
 def _refuse_two_codings(over: str, teams: list[list[InputSeries]], names: list[str]) -> None:
