@@ -9,7 +9,7 @@ lake = cubelake.connect(sys.argv[1])
 cities = sys.argv[2] if len(sys.argv) > 2 else Path(__file__).with_name("cities.csv")
 request = {"model": "icon", "expver": "0001", "param": "2t", "date": "all", "time": "all"}
 coldest = {"time": "min", "period": "day"}  # With hourly fields, add "utc_offset" for local days.
-above_20_c = {"time": "count", "above": 293.15, "period": "year"}
+above_20_c = {"time": "count", "above": "20 degC", "period": "year"}
 result = lake.extract(request, feature=cities, reduce=[coldest, above_20_c])
 
 nights = result.to_pandas().groupby("station", observed=True)["value"].mean()

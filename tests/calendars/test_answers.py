@@ -147,7 +147,7 @@ def test_what_has_one_time_axis_refuses_two_calendars(lake, tmp_path):
     with pytest.raises(BadRequest, match="the calendars 360_day and noleap"):
         lake.open_dataset(both)
     with pytest.raises(BadRequest, match=r"one calendar, but .*model=360_day is in 360_day"):
-        lake.extract(both, reduce=["monthly-mean", {"model": "mean"}])
+        lake.extract(both, reduce=["daily-mean", {"model": "mean"}])
     assert lake.extract(ask("standard/proleptic_gregorian")).to_xarray().sizes["time"] == 366
 
 

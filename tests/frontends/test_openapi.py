@@ -40,7 +40,7 @@ def test_every_native_route_is_described(make_cluster):
         attach_frontends(app)
         return {(route.method, route.resource.canonical) for route in app.router.routes()}
 
-    front_ends = ("/api/", "/edr", "/static/", "/v1/zarr/")
+    front_ends = ("/api/", "/edr", "/stac", "/intake.json", "/static/", "/v1/zarr/")
     served = {
         (method, path)
         for method, path in asyncio.run(routes())

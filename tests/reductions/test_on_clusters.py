@@ -71,11 +71,19 @@ def requests(lake):
         ({"area": "mean", "time": ["std", "p90", "p25", "trend", "max"], "period": "month"}, 5),
         ({"time": ["std", "trend"], "period": "all"}, 2),
         ([{"time": "anomaly", "baseline": "20200101/to/20200131"}, "area-max/monthly-mean"], 1),
-        ({"area": "max", "time": ["count", "fraction", "spell"], "above": 1, "period": "all"}, 3),
+        (
+            {
+                "area": "max",
+                "time": ["count", "fraction", "spell"],
+                "above": "1 K",
+                "period": "all",
+            },
+            3,
+        ),
         (
             [
                 {"time": ["min", "mean"], "period": "day"},
-                {"time": "spell", "below": 0, "period": "month"},
+                {"time": "spell", "below": "0 K", "period": "month"},
             ],
             2,
         ),

@@ -91,11 +91,11 @@ def test_each_result_has_its_own_key(lake, over, second):
 
 
 def test_degree_days_weigh_each_step_by_its_length(lake):
-    [series] = series_of(lake, {"time": "degree_days", "above": 1.5, "period": "2d"})
+    [series] = series_of(lake, {"time": "degree_days", "above": "1.5 K", "period": "2d"})
     expected = [DEFINED.excess(v, 1.5, days=1 / 8) for v in at_point().values.reshape(-1, 16)]
     assert series.values[:, 0].tolist() == expected
     with pytest.raises(Incomplete, match="no whole number of the series' steps"):
-        series_of(lake, {"time": "degree_days", "above": 1.5, "period": "4h"})
+        series_of(lake, {"time": "degree_days", "above": "1.5 K", "period": "4h"})
 
 
 @pytest.mark.parametrize("param", ["tas", "pr"])
@@ -128,9 +128,9 @@ def test_a_window_spans_no_gap_and_needs_its_earlier_steps(lake):
 
 
 def test_each_parameter_gets_its_own_statistic(lake):
-    each = {"time": {"TAS": ["min", "count"], "pr": "total"}, "above": {"tas": 1.5}}
+    each = {"time": {"TAS": ["min", "count"], "pr": "total"}, "above": {"tas": "1.5 K"}}
     found = series_of(lake, [each | {"period": "day"}, "4d-max"], param="tas/pr")
-    warm = {"time": ["min", "count"], "above": 1.5, "period": "day"}
+    warm = {"time": ["min", "count"], "above": "1.5 K", "period": "day"}
     alone = series_of(lake, "daily-total/4d-max", param="pr") + series_of(lake, [warm, "4d-max"])
 
     def facts(several):

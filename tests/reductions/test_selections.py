@@ -60,7 +60,7 @@ def test_noons_make_whole_months(lake, years):
 
 def test_counts_of_noons_add_up(lake, years):
     noons = years | {"time": 12, "date": "20200101/to/20200131"}
-    counts = [{"time": "count", "above": 0, "period": "day"}, "monthly-total"]
+    counts = [{"time": "count", "above": "0 K", "period": "day"}, "monthly-total"]
     assert reduced(lake, noons, counts) == {"2020-01-01": 31}
 
 
@@ -141,7 +141,7 @@ def test_every_statistic_weighs_uneven_steps_as_the_mean_does(lake):
     request = load(
         lake, "uneven", [field(0, {"step": s}, v) for s, v in zip(steps, values, strict=True)]
     )
-    reduce = {"time": ["mean", "std", "p25", "fraction"], "above": 50, "period": "day"}
+    reduce = {"time": ["mean", "std", "p25", "fraction"], "above": "50 K", "period": "day"}
     series = lake.extract(request | {"step": "0/to/18"}, reduce=reduce).series()
     day, hours = xr.DataArray(values[:14]), xr.DataArray(np.diff(steps)[:14])
     weighted = day.weighted(hours)

@@ -75,11 +75,11 @@ UPLOADS = [
     for terms in ({}, {"dry_run": "true"}, {"attempt": 9}, {"replace": "true"}, {"project": "-"})
 ]
 OPEN = ["/", "/api/v1/test", "/edr", "/edr/", "/edr/api", "/edr/conformance", "/openapi.json"]
-OPEN += ["/v1/health", "/v1/sign-in"]
+OPEN += ["/v1/health", "/v1/sign-in", "/stac", "/stac/", "/stac/conformance"]
 WITH_EXAMPLES = ["GET /openapi.json"]  # The same for every lake, and it names common keys.
 WITH_QUOTAS = ["GET /v1/status", "GET /metrics"]  # which the site's admin sets
 LISTS = ["/api/v1/collections", "/api/v1/requests", "/edr/collections", "/metrics", "/v1/sites"]
-LISTS += ["/v1/status", "/v1/streams", "/v1/usage"]
+LISTS += ["/v1/status", "/v1/streams", "/v1/usage", "/stac/collections", "/intake.json"]
 ROUTES = {
     **{f"GET {path}": Route(None) for path in OPEN},
     **{f"GET {path}": Route("read") for path in LISTS},
@@ -94,6 +94,7 @@ ROUTES = {
     "GET /edr/collections/{id}/{kind}": Route(
         "read", paths("/edr/collections/{}/position", params={"coords": "POINT(10 50)"})
     ),
+    "GET /stac/collections/{id}": Route("read", paths("/stac/collections/{}")),
     "GET /v1/simulations": Route(
         "read", [{}, *queries("name", [STREAM, "shown"]), *queries("search", ["icon", "half"])]
     ),
@@ -124,6 +125,9 @@ ROUTES = {
     "POST /v1/withdrawals": Route("write", bodies("selector", SELECTORS, reason="none")),
     "POST /v1/reinstatements": Route("write", bodies("selector", SELECTORS)),
     "POST /v1/schedules": Route("write", bodies("simulation", SELECTORS, schedule="irregular")),
+    "POST /v1/descriptions": Route(
+        "write", bodies("simulation", SELECTORS, credits={"title": "x"})
+    ),
     "POST /v1/publications": Route("write", bodies("simulation", SELECTORS)),
     "POST /v1/copies": Route("write", bodies("selector", SELECTORS)),
     "POST /v1/releases": Route("write", bodies("selector", [k | {"site": "orca"} for k in KEYS])),

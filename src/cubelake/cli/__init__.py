@@ -34,6 +34,7 @@ COMMANDS = {
     "restart": "data.ingest:restart",
     "reinstate": "data.withdraw:reinstate",
     "declare": "data.declare:declare",
+    "describe": "data.describe:describe",
     "publish": "data.projects:publish",
     "quota": "data.projects:quota",
     "seal": "operating.seal:seal",

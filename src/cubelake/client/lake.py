@@ -54,8 +54,10 @@ from cubelake.protocol.api import (
     Copied,
     CopyOrder,
     Cost,
+    Credited,
     Declaration,
     Declared,
+    Description,
     Extended,
     Extension,
     Listing,
@@ -422,6 +424,8 @@ class Lake:
             receipt = ingest(self._gateways, options, arrays.as_grib(sources), report, once_read)
         if is_other_grid:
             save_grids(replace=True)
+        if not dry_run:
+            arrays.save_credits()
         receipt.skipped = arrays.skipped
         return receipt
 
@@ -662,6 +666,21 @@ class Lake:
         named = self._as_name(simulation) or jsonable(simulation)
         order = Declaration(named, schedule_text(schedule))
         return self._change(Declared, "/v1/schedules", order)
+
+    def describe(
+        self,
+        simulation: str | Mapping[str, Any],
+        *,
+        title: str | None = None,
+        institution: str | None = None,
+        licence: str | None = None,
+        citation: str | None = None,
+    ) -> Credited:
+        """Give a stored simulation its credits, at every site. An empty text removes one."""
+        given = dict(title=title, institution=institution, licence=licence, citation=citation)
+        credits: Any = {name: text for name, text in given.items() if text is not None}
+        order = Description(self._as_name(simulation) or jsonable(simulation), credits)
+        return self._change(Credited, "/v1/descriptions", order)
 
     def publish(self, simulation: str | Mapping[str, Any], site: str | None = None) -> Published:
         """Let every reader see a project's simulation, by its name or a selector, for good.

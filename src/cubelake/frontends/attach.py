@@ -11,6 +11,7 @@ from cubelake.frontends.formats import answer_in_format
 from cubelake.frontends.openapi import routes as openapi
 from cubelake.frontends.polytope import routes as polytope
 from cubelake.frontends.polytope.jobs import Jobs
+from cubelake.frontends.stac import routes as stac
 from cubelake.frontends.web import places, stations
 from cubelake.frontends.web import routes as page
 from cubelake.frontends.zarr import routes as zarr
@@ -26,7 +27,7 @@ def attach_frontends(app: web.Application) -> None:
     app[missing.MISSING_LISTS] = missing.MissingLists(gateway.settings.result_lifetime)
     app[EXTRACT] = extract_as_json
     app.middlewares.extend([sign_in.await_new_keys, answer_in_format, edr.refuse_as_ogc])
-    for module in (polytope, edr, openapi, page, places, stations, sign_in, missing, zarr):
+    for module in (polytope, edr, openapi, page, places, stations, sign_in, missing, zarr, stac):
         app.add_routes(module.routes)
 
     async def close(_: web.Application) -> None:

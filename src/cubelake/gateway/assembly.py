@@ -143,7 +143,7 @@ class Gateway:
         self.admission, self.judge = Admission(), Judge(threads, summaries)
         nearest = Nearest(catalog, gateways, summaries)
         self.coordinator = Shared(routes, threads, self.judge, self.admission, nearest)
-        self.directory = Directory(threads, summaries)
+        self.directory = Directory(catalog, routes, threads, summaries)
         reads = SiteReads(site, section, catalog, reader, settings, threads)
         self.metrics.selections = {"plan": reads.plans.outcomes, "verdict": self.judge.outcomes}
         self._logs, self.crowd = Logs(site, catalog, settings, reader), Crowd()
@@ -236,6 +236,7 @@ class Gateway:
             Recollect: catalog.recollect,
             SealNow: self._seal_now,
             **self.token_lister.handlers,
+            **self.directory.extents.handlers,
         }
         always = siblings, forwarder, spreader, learner, self.access, self._keeper, self.mirrors
         for part in (*always, self.usage, self.accounts, self._spent_claims):

@@ -200,6 +200,6 @@ def _knows(registry: Any, word: str) -> bool:
 def _registry(year: int) -> Any:
     import pint
 
-    registry = pint.UnitRegistry(None, non_int_type=Fraction)
+    registry: Any = pint.UnitRegistry(None, non_int_type=Fraction)
     registry.load_definitions([line.strip() for line in _DEFINITIONS.format(year=year).split("\n")])
     return registry

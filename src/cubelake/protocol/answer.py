@@ -180,6 +180,7 @@ class End(msgspec.Struct, tag="end"):
     inferred: list[str] = []  # the keys whose due values no declaration gave
     unheard: list[str] = []  # the sites that the answer went without
     filled_in: list[str] = []  # left-out keys, whose one value rests on what those last held
+    credits: dict[str, dict[str, str]] = {}  # by run: its title, licence and so on
     request_id: str = ""
     timings: Timings = msgspec.field(default_factory=Timings)
 

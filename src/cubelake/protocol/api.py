@@ -286,6 +286,23 @@ class Declaration(msgspec.Struct, forbid_unknown_fields=True):
     schedule: str | dict[str, Any] | list[Any]
 
 
+CreditName = Literal["title", "institution", "licence", "citation"]
+LONGEST_CREDIT = 2000  # characters
+
+
+class Description(msgspec.Struct, forbid_unknown_fields=True):
+    """Say what a stored simulation is, whose, and on what terms. An empty text removes one."""
+
+    simulation: str | dict[str, Any]  # its name or a selector
+    credits: dict[CreditName, Annotated[str, msgspec.Meta(max_length=LONGEST_CREDIT)]]
+    only_unstated: bool = False  # as for a file's attributes, which never replace anything
+
+
+class Credited(msgspec.Struct):
+    credits: dict[str, dict[str, str]]  # by run, as they now stand
+    waiting: list[str]  # the sites that will learn of it later
+
+
 class Declared(msgspec.Struct):
     schedules: list[RunSchedule]  # as they now stand
     waiting: list[str]  # the sites that could not be reached, and will learn of it later

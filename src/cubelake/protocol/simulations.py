@@ -4,9 +4,14 @@
 `calendar` counts its times as `model/calendars.py` does, so no program can take them for Gregorian.
 """
 
+from typing import Any
+
 import msgspec
 
 from cubelake.protocol.api import Access, RunSchedule
+
+Box = tuple[float, float, float, float]  # west, south, east, north. It may cross the date line.
+GLOBE: Box = (-180.0, -90.0, 180.0, 90.0)
 
 
 class Holding(msgspec.Struct):
@@ -70,6 +75,14 @@ class Simulation(msgspec.Struct, omit_defaults=True):
     dates: tuple[str, str] | None = None  # with a `calendar`: `first` and `last` as ISO 8601
     by_month: bool = False  # each field is a seasonal forecast's month, and is valid at its end
     last_saved: int | None = None  # if later steps than `last` were saved, such as withdrawn ones
+    credits: dict[str, str] = {}  # its title, institution, licence and citation, where stated
+    frequencies: list[str] = []  # such as `6-hourly` and `monthly`
+    extents: list[Box] = []  # of its grids. An unstructured one counts as the globe.
+
+    @property
+    def selector(self) -> dict[str, Any]:
+        """The keys and streams that its name stands for."""
+        return self.keys | {"source": sorted({name for own in self.sites for name in own.streams})}
 
 
 class SiteState(msgspec.Struct):

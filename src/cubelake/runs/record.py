@@ -112,6 +112,11 @@ class RunRecord(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
     scopes: Scopes = {}  # of the claims
     spent: dict[str, Spent] = {}  # by the site that made the claims
     older: Versions = {}  # Facts up to these stamps were stated before format 6.
+    credits: dict[str, tuple[float, str]] = {}  # such as its licence, each with when it was given
+
+    @property
+    def stated_credits(self) -> dict[str, str]:
+        return {name: text for name, (_, text) in self.credits.items() if text}
 
     @property
     def reserves_for_any_project(self) -> bool:
@@ -154,6 +159,7 @@ def merge(one: RunRecord, other: RunRecord) -> RunRecord:
         scopes,
         spent,
         latest(one.older, other.older),
+        dict(sorted([*one.credits.items(), *other.credits.items()])),  # The latest of each counts.
     )
 
 

@@ -198,7 +198,8 @@ def _forget_records(state: State, names: set[str]) -> None:
 
 @revised
 def is_stated(state: State, record: RunRecord) -> bool:
-    return bool(record.seen or record.published or record.schedule or record.run.project)
+    stated = record.seen, record.published, record.schedule, record.credits
+    return any(stated) or bool(record.run.project)
 
 
 @revised

@@ -16,7 +16,7 @@ from cubelake.cli.display import counted, print_table, printable, size_text, tim
 from cubelake.cli.options import json_option, partial_option, request_text
 from cubelake.errors import Incomplete, NotFound
 from cubelake.model.field import key_text
-from cubelake.protocol.simulations import Holding, Parameter, Simulation, Simulations
+from cubelake.protocol.simulations import GLOBE, Holding, Parameter, Simulation, Simulations
 from cubelake.query.window import time_text as valid_text
 
 if TYPE_CHECKING:
@@ -25,12 +25,13 @@ if TYPE_CHECKING:
 
 VALUES_SHOWN = 8
 NAME = re.compile(r"[\w.+-]+")
+WORDS = re.compile(r"[^=:{]+|(.*\s)?(at|frequency)=.*|([^,]*\s)?area=[^,]*")  # and no selector
 
 
 def _name_or_request(
     context: click.Context, option: click.Parameter, given: str | None
 ) -> str | None:
-    is_name = given and given != "-" and NAME.fullmatch(given) and not os.path.isfile(given)
+    is_name = given and given != "-" and WORDS.fullmatch(given) and not os.path.isfile(given)
     return given if is_name else request_text(context, option, given)
 
 
@@ -51,8 +52,8 @@ def ls(
     """List what exists, where, and until when.
 
     SELECTOR, such as model=icon,param=2t, keeps the simulations that hold such fields.
-    So does a word, such as icon or temperature. A simulation's name instead lists its
-    parameters, with the keys that each is stored under.
+    So do words, such as "hourly rain 2090 at=48.1/11.6". A simulation's name instead lists its
+    credits and parameters, with the keys that each is stored under.
     """
     with open_lake(lake, site) as connected:
         if keys:
@@ -85,6 +86,8 @@ def _selected(
     if NAME.fullmatch(selector):
         listed = _named_or_found(lake, selector)
         return listed, _streams(listed)
+    if WORDS.fullmatch(selector):
+        return (listed := lake.simulations(selector)), _streams(listed)
     listed = lake.simulations()
     return listed, _keep_matching(listed, lake.keys(selector, partial=True))
 
@@ -126,6 +129,8 @@ def _print_listing(listed: Simulations) -> None:
     for simulation in listed.simulations:
         if simulation.parameters:
             click.echo(printable(f"\nIts keys: {key_text(simulation.keys)}\n"))
+            for name, text in simulation.credits.items():
+                click.echo(printable(f"Its {name}: {text}\n"))
             rows = (_parameter_row(each, simulation.dated) for each in simulation.parameters)
             print_table(["param", "name", "stored with", "valid"], rows)
     for site in listed.sites:
@@ -140,7 +145,16 @@ def _print_listing(listed: Simulations) -> None:
 
 def _rows(simulation: Simulation) -> list[list[str | Text]]:
     """One for each site that holds it."""
-    names = [simulation.name, f"param={_some(simulation.params)}"]
+    names = [
+        simulation.name,
+        *[printable(simulation.credits.get("title", ""))] * ("title" in simulation.credits),
+    ]
+    names.append(f"param={_some(simulation.params)}")
+    names += [
+        f"area={n:g}/{w:g}/{s:g}/{e:g}"
+        for w, s, e, n in simulation.extents
+        if (w, s, e, n) != GLOBE
+    ]
     names += [f"calendar={simulation.calendar}"] * bool(simulation.calendar)
     names += map(access_text, simulation.access)
     names += schedule_lines(simulation.schedules, simulation.name)

@@ -1,5 +1,6 @@
 """Turns the variables of files and Datasets into fields, and notes what is left out."""
 
+import itertools
 from collections.abc import Callable, Iterator, Mapping
 from functools import cache
 from pathlib import Path
@@ -10,7 +11,7 @@ from numpy.typing import NDArray
 
 from cubelake import grib
 from cubelake.client.cf.grids import Grid, Grids, named_apart
-from cubelake.client.cf.keys import keys_along, run_keys, scalar_keys
+from cubelake.client.cf.keys import credits_in, keys_along, run_keys, scalar_keys
 from cubelake.client.cf.opening import Region, Source, name_of, opened
 from cubelake.client.cf.ranges import IGNORE, MASK
 from cubelake.client.cf.slabs import slabs
@@ -62,6 +63,7 @@ class Reader:
         self._has_placed = False  # whether the grid file has given some cells their coordinates
         self._calendars: dict[Run, Calendar] = {}  # of the runs' fields that have times
         self.waiting: list[Path] = []  # files of constants, whose run's calendar may yet show
+        self.credits: dict[str, dict[str, str]] = {}  # by run, as its first files state them
         self.skipped: list[str] = []  # each variable that is not saved, and why
 
     def fields(self, given: Any, *, may_wait: bool = False) -> Iterator[bytes]:
@@ -92,7 +94,13 @@ class Reader:
                     own = grid.keys["uuidOfHGrid"], run
                     if own not in self.areas or _is_areas(source, name):
                         self.areas[own] = grid.columns[2]
-                yield from _fields_of(source, name, grid, times, keys, self._amounts, self._records)
+                fields = _fields_of(source, name, grid, times, keys, self._amounts, self._records)
+                for field in itertools.islice(fields, 1):
+                    if credits := credits_in(source.attributes):
+                        run_name = grib.peek(field, self._as_given)[0]
+                        self.credits[run_name] = credits | self.credits.get(run_name, {})
+                    yield field
+                yield from fields
                 if times.begins_empty:
                     why = "its period has no length"
                     self.skipped.append(f"the first time of {name} of {name_of(given)}: {why}")

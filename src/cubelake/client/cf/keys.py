@@ -6,6 +6,7 @@ from decimal import Decimal
 from typing import Any
 
 from cubelake.client.cf.opening import Source
+from cubelake.protocol.api import LONGEST_CREDIT
 from cubelake.query.match.explain import KNOWN_KEYS
 from cubelake.query.parse.spelling import number_text
 
@@ -23,6 +24,11 @@ _ATTRIBUTES = {
     "rcm_version_id": ("rcm_version_id", "version_realization"),
     **{name: (name,) for name in ("sub_experiment_id", "grid_label", "branding_suffix", "region")},
 }
+_CREDITS: dict[str, tuple[str, ...]] = {
+    "title": ("title",),
+    "institution": ("institution", "institution_id"),
+}
+_CREDITS |= {"licence": ("license", "licence"), "citation": ("citation", "doi", "references")}
 _CMIP5_MEMBER = {"r": "realization", "i": "initialization_method", "p": "physics_version"}
 _MEMBERS = ("number", "realization", "member", "member_id", "ens", "ensemble", "ensemble_member")
 _HECTOPASCALS = {"pa": "0.01", "kpa": "10"} | dict.fromkeys(["hpa", "mb", "mbar", "millibar"], "1")
@@ -41,6 +47,16 @@ def run_keys(attributes: Mapping[Any, Any]) -> Keys:
         for key, names in _ATTRIBUTES.items()
         for name in reversed(names)
         if given.get(name, "none") not in ("", "none")
+    }
+
+
+def credits_in(attributes: Mapping[Any, Any]) -> dict[str, str]:
+    given = {str(name).lower(): str(value).strip() for name, value in attributes.items()}
+    return {
+        credit: text if len(text) <= LONGEST_CREDIT else text[: LONGEST_CREDIT - 3] + "..."
+        for credit, names in _CREDITS.items()
+        for name in reversed(names)
+        if (text := given.get(name))
     }
 
 

@@ -18,6 +18,7 @@ from cubelake.client.export.cube import Cube, KeyAxis, in_one_calendar
 from cubelake.client.export.labels import (
     Tally,
     cell_methods,
+    credits,
     key_label,
     partial_mark,
     provenance,
@@ -281,7 +282,7 @@ def _about_the_file(result: Extraction) -> dict[str, str]:
     names = dict.fromkeys(each.variable.long_name or each.name for each in series)
     title = ", ".join(names) or "No fields"
     about = {"Conventions": cf.CONVENTIONS, "title": title, "history": "Extracted by cubelake"}
-    return about | shared_keys(series) | partial_mark(result) | provenance(result)
+    return about | shared_keys(series) | partial_mark(result) | provenance(result) | credits(result)
 
 
 def _attributes(variable: list[Series]) -> dict[str, str]:

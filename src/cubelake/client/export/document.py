@@ -33,6 +33,7 @@ def write_document(result: Extraction, path: Path, progress: Progress | None) ->
         "filled_in": result.filled_in,
     }
     head |= {"request": result.request, "snapshot": result.snapshot}
+    head |= {"credits": result.credits} if result.credits else {}
     head |= {"stations": result.stations} | ({"ids": result.ids} if result.ids else {})
     write_json(head | {"series": series}, path)
 

@@ -44,6 +44,18 @@ def provenance(result: Extraction) -> dict[str, str]:
     return request | ({"snapshot": result.snapshot} if result.snapshot else {})
 
 
+def credits(result: Extraction) -> dict[str, str]:
+    """Under the names that CF and ACDD give them. Where runs differ, each has a line."""
+    found, runs = {}, result.credits
+    for name in dict.fromkeys(name for own in runs.values() for name in own):
+        texts = {run: own[name] for run, own in sorted(runs.items()) if name in own}
+        is_shared = len(texts) == len(runs) and len(set(texts.values())) == 1
+        lines = (f"{run}: {text}" for run, text in texts.items())
+        text = next(iter(texts.values())) if is_shared else "\n".join(lines)
+        found["license" if name == "licence" else name] = text
+    return found
+
+
 def varying_keys(series: Iterable[Series]) -> list[str]:
     """The keys other than `param` that tell these series apart."""
     keys = [each.key for each in series]

@@ -10,6 +10,7 @@ from cubelake.client.export.labels import (
     ABSENT,
     Tally,
     cell_methods,
+    credits,
     is_forecast,
     key_label,
     partial_mark,
@@ -60,7 +61,9 @@ class RowTable:
         self.columns: dict[str, Kind] = dict.fromkeys(first, "text")
         self.columns |= own
         self.columns |= dict.fromkeys(same, "text")
-        self.attributes = shared_keys(series) | partial_mark(result) | provenance(result)
+        self.attributes = (
+            shared_keys(series) | partial_mark(result) | provenance(result) | credits(result)
+        )
 
     def blocks(self, progress: Progress | None = None) -> Iterator[Block]:
         tally = Tally(self._result, progress)

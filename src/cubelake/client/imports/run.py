@@ -107,6 +107,8 @@ class Importer:
         self._bring(plain, self._worker, self._workers)
         for source in filter(self._is_mine, others):
             self._bring_whole(source)
+        if not self._options.dry_run:
+            self._arrays.save_credits()
         if self._workers == 1 or not others:
             self._selection.require_any()
         report.left_out, report.skipped = self._selection.left_out(), self._arrays.skipped

@@ -64,8 +64,7 @@ def view_selector(lake: ListsSimulations, selector: RequestLike) -> RequestLike:
     if not isinstance(selector, str) or any(mark in selector for mark in "={:"):
         return selector
     (simulation,) = lake.simulations(name=selector).simulations
-    streams = sorted({stream for own in simulation.sites for stream in own.streams})
-    return simulation.keys | {"source": streams}
+    return simulation.selector
 
 
 def _as_json(query: Query) -> bytes:

@@ -33,6 +33,7 @@ class Extraction:
         self.inferred = ledger.end.inferred  # the keys whose due values no writer declared
         self.unheard = ledger.end.unheard  # the sites that it went without
         self.filled_in = ledger.end.filled_in  # the left-out keys, if there are such sites
+        self.credits = ledger.end.credits  # by run: its title, institution, licence and citation
         self.bytes_moved = bytes_moved  # from the gateway to this client
         self.whole_bytes = ledger.whole_bytes  # about the size of the same fields as GRIB
         self.site_bytes = ledger.end.site_bytes  # between sites

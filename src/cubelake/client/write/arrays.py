@@ -1,13 +1,14 @@
 """Lets an upload take NetCDF, Zarr and xarray's objects beside GRIB. Only they load xarray."""
 
 import contextlib
+import logging
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from cubelake.client.write.sources import flatten, holds_arrays
 from cubelake.client.write.unpacking import packs_netcdf, unpacked
-from cubelake.errors import CubelakeError
+from cubelake.errors import CubelakeError, Forbidden, NotFound
 from cubelake.host.extras import naming_extras
 from cubelake.model.arrays import Buffer
 from cubelake.model.calendars import Calendar, calendar_at
@@ -17,6 +18,7 @@ if TYPE_CHECKING:
     from cubelake.client.cf.fields import Reader, Run
     from cubelake.client.write.grids import GridStore
 
+log = logging.getLogger(__name__)
 PIECE_BYTES = 1 << 20  # Small fields are passed on together.
 MOST_SEARCHED = 500  # characters, which a listing takes
 
@@ -78,6 +80,17 @@ class Arrays:
                 how = replace if self._grid_file else None
                 save_columns(self._lake, self._site, grid.keys, grid.columns, how, dry_run)
                 self._saved_grids.update([] if dry_run else [uuid])
+
+    def save_credits(self) -> None:
+        """The fields are saved by now, so a failure here is only a warning."""
+        for run, credits in self._reader.credits.items() if self._reader else ():
+            order = {"simulation": run, "credits": credits, "only_unstated": True}
+            try:
+                self._lake.call("POST", "/v1/descriptions", order, self._site)
+            except (NotFound, Forbidden):  # None of it was taken, or it is another writer's run.
+                pass
+            except CubelakeError as error:
+                log.warning("the credits of %s are not saved, so use `describe`: %s", run, error)
 
     def fields_of(self, source: Any, *, may_wait: bool = False) -> Iterator[bytes]:
         with naming_extras("grib,xarray"):

@@ -68,6 +68,9 @@ class Listed:
     survey: LiveFields
     collections: dict[str, Collection]
 
+    def of_run(self, name: str) -> list[str]:
+        return [id for id, own in self.collections.items() if own.parts[0].simulation == name]
+
     def find(self, id: str) -> Collection:
         if id not in self.collections:
             raise self.survey.not_found(f"collection named {id[:200]!r}")

@@ -5,6 +5,7 @@ makes them all fail, so that is what a chunk gets if it cannot be read. See jour
 """
 
 import logging
+from typing import Any
 from urllib.parse import quote
 
 import msgspec
@@ -14,7 +15,7 @@ from cubelake.errors import CubelakeError, NotFound
 from cubelake.frontends.conversion.converter import CONVERTER
 from cubelake.frontends.conversion.orders import Order
 from cubelake.frontends.delivery import caller
-from cubelake.frontends.zarr.tickets import KeyOrder, Pinned, Ticket, seal, unseal
+from cubelake.frontends.zarr.tickets import Described, KeyOrder, Pinned, Ticket, seal, unseal
 from cubelake.gateway.http.common import (
     GATEWAY,
     LOGGED_CHARACTERS,
@@ -25,6 +26,7 @@ from cubelake.gateway.http.common import (
     refusal,
     reply,
 )
+from cubelake.protocol.api import Query
 from cubelake.protocol.zarr import ZARR_PATH, StoreAddress, StoreOrder
 from cubelake.security import tokens
 
@@ -41,14 +43,25 @@ HEADERS = {
 
 @routes.post(ZARR_PATH)
 async def give_address(request: web.Request) -> web.Response:
-    gateway, (subject, own) = request.app[GATEWAY], caller(request)
-    reader = authorize(request, "read").for_reading(gateway.nodes.now())
+    authorize(request, "read")
     asked = KeyOrder(Pinned(await read_body(request, StoreOrder)))
-    store = msgspec.json.decode(await _from_worker(request, subject, own, asked), type=Pinned)
-    secret, keys = gateway.credentials.secret, store.order.query.request
+    store = msgspec.json.decode(await _from_worker(request, *caller(request), asked), type=Pinned)
+    return reply(address_of(request, store))
+
+
+async def describe_store(request: web.Request, keys: dict[str, Any]) -> Described:
+    asked = KeyOrder(Pinned(StoreOrder(Query(keys))), describes=True)
+    return msgspec.json.decode(await _from_worker(request, *caller(request), asked), type=Described)
+
+
+def address_of(request: web.Request, store: Pinned) -> StoreAddress:
+    """It reads with the caller's rights."""
+    gateway, keys = request.app[GATEWAY], store.order.query.request
+    reader = identify(request, caller(request)[1]).for_reading(gateway.nodes.now())
+    secret = gateway.credentials.secret
     path = f"{ZARR_PATH}/{seal(secret, Ticket(tokens.sign(secret, reader), store))}"
     assert isinstance(keys, dict)
-    return reply(StoreAddress(path, keys.get("as_of"), reader.expires))
+    return StoreAddress(path, keys.get("as_of"), reader.expires)
 
 
 @routes.get(ZARR_PATH + "/{ticket}/{key:.*}")

@@ -5,6 +5,7 @@ It is encrypted, so its bearer can neither change the selection nor take out the
 
 import base64
 import zlib
+from typing import Any
 
 import msgspec
 from cryptography.fernet import Fernet, InvalidToken
@@ -33,6 +34,14 @@ class KeyOrder(msgspec.Struct, array_like=True):
 
     store: Pinned
     key: str | None = None
+    describes: bool = False  # Then the answer is a Described.
+
+
+class Described(msgspec.Struct):
+    stores: dict[str, Pinned]  # by the shape of their chunks
+    dimensions: dict[str, Any] = {}  # as STAC's datacube extension has them
+    variables: dict[str, Any] = {}
+    trouble: str = ""  # why it cannot be opened. Its addresses then give that error.
 
 
 def seal(secret: bytes, ticket: Ticket) -> str:

@@ -137,6 +137,11 @@ class Answer:
             ruling.inferred,
             self._sites.unheard(),
             ruling.filled_in if self._order.may_fill_in and not self._order.request.sites else [],
+            {
+                run: own
+                for name in told
+                for run, own in streams[name].opened.history.credits.items()
+            },
         )
 
     def site_timings(self) -> dict[str, SiteTimings]:

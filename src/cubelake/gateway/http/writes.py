@@ -29,6 +29,7 @@ from cubelake.protocol.api import (
     IDEMPOTENCY_KEY,
     NO_SUPERSEDE,
     Declaration,
+    Description,
     Extension,
     Publication,
     Reinstatement,
@@ -152,6 +153,14 @@ async def declare(request: web.Request) -> web.Response:
     steps, schedule = steps_named(order.simulation, writer), order.schedule
     text = schedule if isinstance(schedule, str) else msgspec.json.encode(schedule).decode()
     return reply(await request.app[GATEWAY].declarer.declare(steps, text, writer))
+
+
+@routes.post("/v1/descriptions")
+async def describe(request: web.Request) -> web.Response:
+    writer = authorize(request, "write")
+    order = await read_body(request, Description)
+    steps = steps_named(order.simulation, writer)
+    return reply(await request.app[GATEWAY].declarer.describe(steps, order, writer))
 
 
 @routes.post("/v1/publications")

@@ -1,14 +1,19 @@
 """Asks every site what it holds, and answers with simulations."""
 
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cache, cached_property
 
+from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.records import OPEN, Owner
 from cubelake.errors import CubelakeError, Incomplete, Missing, NotFound
+from cubelake.gateway.federation.routes import Routes
 from cubelake.gateway.federation.summaries import StreamSummary, Summaries
-from cubelake.gateway.listing.parts import GroupSteps, parts_of
+from cubelake.gateway.listing.extents import Extents
+from cubelake.gateway.listing.parts import GroupSteps, RunFacts, VariableGroup, parts_of
 from cubelake.gateway.listing.search import matches
 from cubelake.gateway.listing.summaries import AccessBySite, grouped, summarize
-from cubelake.protocol.simulations import Simulation, Simulations, SiteState
+from cubelake.protocol.simulations import GLOBE, Simulation, Simulations, SiteState
+from cubelake.runs.record import RunName
 from cubelake.scheduling.threads import Threads
 from cubelake.security.tokens import Projects
 
@@ -22,6 +27,7 @@ class LiveFields:
     access: AccessBySite = field(default_factory=dict)
     # By name, how a listing without a search last showed each, and all that this rested on.
     shown: dict[str, tuple[object, Simulation]] = field(default_factory=dict)
+    facts: dict[str, RunFacts] = field(default_factory=dict)  # by name
 
     @property
     def silent(self) -> list[str]:
@@ -39,7 +45,9 @@ class LiveFields:
         return Incomplete(message, missing=self.missing)
 
     def listing(self, search: str, limit: int | None) -> Simulations:
-        found = [parts for parts in self.simulations.values() if matches(parts, search)]
+        found = [
+            own for name, own in self.simulations.items() if matches(own, self.facts[name], search)
+        ]
         return self._listed(found, limit, search, in_detail=False)
 
     def one(self, name: str) -> Simulations:
@@ -60,11 +68,12 @@ class LiveFields:
         )
 
     def _summary(self, parts: list[GroupSteps], search: str, in_detail: bool) -> Simulation:
+        facts = self.facts[name := parts[0].simulation]
         if search or in_detail:
-            return summarize(parts, self.sites, self.access, search, in_detail=in_detail)
-        facts = parts, self._states, [self.access[one.site].get(one.stream) for one in parts]
-        if (known := self.shown.get(name := parts[0].simulation)) is None or known[0] != facts:
-            known = self.shown[name] = facts, summarize(parts, self.sites, self.access)
+            return summarize(parts, self.sites, self.access, facts, search, in_detail=in_detail)
+        basis = parts, self._states, [self.access[one.site].get(one.stream) for one in parts], facts
+        if (known := self.shown.get(name)) is None or known[0] != basis:
+            known = self.shown[name] = basis, summarize(parts, self.sites, self.access, facts)
         return known[1]
 
     @cached_property
@@ -73,8 +82,11 @@ class LiveFields:
 
 
 class Directory:
-    def __init__(self, threads: Threads, summaries: Summaries) -> None:
-        self._threads = threads
+    def __init__(
+        self, catalog: Replica, routes: Routes, threads: Threads, summaries: Summaries
+    ) -> None:
+        self._catalog, self._threads = catalog, threads
+        self.extents = Extents(catalog, routes, threads)
         self._summaries = summaries
         self._divided: dict[tuple[str, str], tuple[StreamSummary, list[GroupSteps]]] = {}
         self._shown: dict[str, tuple[object, Simulation]] = {}
@@ -86,7 +98,32 @@ class Directory:
         hidden = {site: self._summaries.hidden(site, projects) for site in streams}
         access = {site: self._summaries.access(site, projects) for site in streams}
         simulations = await self._threads.run(self._gather, streams, hidden)
-        return LiveFields(sites, simulations, access, self._shown)
+        grids = {one.site: set[str]() for one in sites if one.reachable}
+        for site, group in {(p.site, p.group) for own in simulations.values() for p in own}:
+            grids.get(site, set()).update(group.grids)
+        await self.extents.learn(grids)
+        owners = {site: dict(self._summaries.heard(site).projects) for site in streams}
+        facts = await self._threads.run(self._facts, simulations, owners)
+        return LiveFields(sites, simulations, access, self._shown, facts)
+
+    def _facts(
+        self, simulations: dict[str, list[GroupSteps]], owners: dict[str, dict[str, Owner]]
+    ) -> dict[str, RunFacts]:
+        view, known = self._catalog.view, self.extents.known
+
+        @cache  # A forecast's thousand starts share theirs.
+        def facts_of(run: RunName, groups: frozenset[VariableGroup]) -> RunFacts:
+            boxes = {known.get(grid, GLOBE) for group in groups for grid in group.grids}
+            return RunFacts(view.record(run).stated_credits, sorted(boxes))
+
+        return {
+            name: facts_of(
+                RunName(first.group.name, owners[first.site].get(first.stream, OPEN).project),
+                frozenset(part.group for part in parts),
+            )
+            for name, parts in simulations.items()
+            for first in parts[:1]
+        }
 
     def _gather(
         self, streams: dict[str, list[StreamSummary]], hidden: dict[str, set[str]]

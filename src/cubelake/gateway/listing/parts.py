@@ -3,6 +3,7 @@
 import builtins
 import functools
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
@@ -19,6 +20,7 @@ from cubelake.model.run_names import (
     simulation_name,
 )
 from cubelake.protocol.api import LastKnownVariable
+from cubelake.protocol.simulations import Box
 from cubelake.query import Schedule
 from cubelake.query.parse.spelling import DAY, parse_days, parse_step, parse_time
 
@@ -52,6 +54,10 @@ class VariableGroup:
     @functools.cached_property
     def params(self) -> dict[str, Variable]:
         return {variable.key["param"]: variable for variable in self.variables}
+
+    @functools.cached_property
+    def grids(self) -> frozenset[str]:
+        return frozenset(variable.key["gridspec"] for variable in self.variables)
 
     @functools.cached_property
     def last_saved(self) -> int:
@@ -98,6 +104,13 @@ class GroupSteps:
     @property
     def fields(self) -> int:
         return self.steps * len(self.group.variables)
+
+
+class RunFacts(NamedTuple):
+    """What is known of a simulation apart from its fields."""
+
+    credits: dict[str, str]
+    extents: list[Box]
 
 
 def parts_of(site: str, summary: StreamSummary) -> list[GroupSteps]:

@@ -1,5 +1,7 @@
 """What the rhythm of a parameter's fields lets a request spell out and ask for. No I/O."""
 
+import functools
+
 import numpy as np
 
 from cubelake.gateway.listing.parts import GroupSteps, VariableGroup
@@ -15,6 +17,8 @@ from cubelake.query.selection import Axis, column
 
 # The shortest that each calendar period can be.
 _PERIODS = {"day": DAY, "month": SHORTEST_MONTH, "season": 90 * DAY, "year": 365 * DAY}
+_ADVERBS = {12 * SHORTEST_MONTH: "yearly", SHORTEST_MONTH: "monthly", DAY: "daily", 3600: "hourly"}
+_ADVERBS |= {60: "minutely", 1: "secondly"}
 
 
 def timetable_of(parts: list[GroupSteps], axes: tuple[str, ...]) -> Timetable:
@@ -51,6 +55,18 @@ def describe_rhythm(parameter: Parameter, groups: set[VariableGroup]) -> None:
     parameter.spacing = LONGEST_MONTH if spacing == SHORTEST_MONTH else spacing
     datings = [own.dating for own in groups]
     parameter.dated_by_end = all(own.has_period and not own.dated_by_start for own in datings)
+
+
+@functools.lru_cache(4096)
+def frequency_of(group: VariableGroup) -> str:
+    """Such as `6-hourly` or `daily`. Empty while it has one step."""
+    if not (spacing := _spacing(group)):
+        return ""
+    unit, word = next(pair for pair in _ADVERBS.items() if spacing >= pair[0])
+    if spacing % unit and unit < SHORTEST_MONTH:
+        unit, word = next(pair for pair in _ADVERBS.items() if not spacing % pair[0])
+    count = round(spacing / unit) if unit != SHORTEST_MONTH else round(spacing / (29.2 * DAY))
+    return word if count == 1 else f"{count}-{word}"
 
 
 def _fills(group: VariableGroup, span: int) -> bool:

@@ -4,7 +4,10 @@ import functools
 import re
 from collections.abc import Collection
 
-from cubelake.gateway.listing.parts import GroupSteps, VariableGroup
+from cubelake.errors import BadRequest
+from cubelake.gateway.listing.extents import overlap
+from cubelake.gateway.listing.parts import GroupSteps, RunFacts, VariableGroup
+from cubelake.gateway.listing.rhythm import frequency_of
 from cubelake.model.calendars import BY_NAME, CALENDAR_KEY
 from cubelake.model.field import Variable
 from cubelake.model.moments import iso_time
@@ -22,7 +25,13 @@ _PHRASES = [
     (re.compile(r"\b(?:over|period)\s+(?=\d)"), "timespan="),
     (re.compile(r"\bsince the start\b"), "timespan=fs"),
     (_METRES, r"\1m"),
+    (re.compile(r"(?<![\w=./-])(\d{4}(?:-\d\d){0,2})(?:\s+to\s+|/to/|/|-)(?=\d{4}\b)"), r"\1.."),
+    (re.compile(r"\b(\d+)\s*-?\s*hourly\b"), r"\1-hourly"),
+    (re.compile(r"(?<!\S)(?:1-(?=hourly)|(?:in|of|for|from|the|and|with|at)\s+(?!=))"), ""),
 ]
+_SYNONYMS = {"rain": "precipitation", "rainfall": "precipitation", "heat": "temperature"}
+_SYNONYMS |= {"sst": "sea surface temperature", "sun": "radiation", "annual": "yearly"}
+_DATES = re.compile(r"(\d{4}(?:-\d\d){0,2})(?:\.\.(\d{4}(?:-\d\d){0,2}))?")
 
 
 @functools.lru_cache(64)
@@ -33,17 +42,18 @@ def terms_of(search: str) -> tuple[Term, ...]:
     return tuple(_TERM.findall(search))
 
 
-def matches(parts: list[GroupSteps], search: str) -> bool:
+def matches(parts: list[GroupSteps], facts: RunFacts, search: str) -> bool:
     """Every term must be met. A word may be part of a value; key=value is a whole one."""
     groups = dict.fromkeys(part.group for part in parts)
     return not search or all(
-        any(_group_has(group, term) for group in groups) for term in _about_variables(parts, search)
+        any(_group_has(group, term) for group in groups)
+        for term in _about_variables(parts, facts, search)
     )
 
 
-def variables_found(parts: list[GroupSteps], search: str) -> dict[str, list[str]]:
+def variables_found(parts: list[GroupSteps], facts: RunFacts, search: str) -> dict[str, list[str]]:
     """The keys of the variables that meet every term, unless all of them do."""
-    if not (search and (terms := _about_variables(parts, search))):
+    if not (search and (terms := _about_variables(parts, facts, search))):
         return {}
     groups = dict.fromkeys(part.group for part in parts)
     found = [variable for group in groups for variable in _meeting(group, terms)]
@@ -55,29 +65,65 @@ def variables_found(parts: list[GroupSteps], search: str) -> dict[str, list[str]
     return {name: list(dict.fromkeys(key[name] for key in keys if name in key)) for name in names}
 
 
-def _about_variables(parts: list[GroupSteps], search: str) -> tuple[Term, ...]:
-    """The terms that the simulation's run, sites and names do not meet."""
+def _about_variables(parts: list[GroupSteps], facts: RunFacts, search: str) -> tuple[Term, ...]:
+    """The terms that the simulation's run, sites, names, times and places do not meet."""
     own = {("name", parts[0].simulation), *parts[0].run.items()}
     own |= {pair for part in parts for pair in (("site", part.site), ("source", part.stream))}
-    unmet = (term for term in terms_of(search) if not _has(own, *term))
-    return tuple(term for term in unmet if not _spans(parts, *term))
+    credited = {
+        word for name in ("title", "institution") for word in _words(facts.credits.get(name, ""))
+    }
+    return tuple(
+        (key, text)
+        for key, text in terms_of(search)
+        if not (_has(own, key, text) or _spans(parts, key, text) or _covers(facts, key, text))
+        if key or not (_words(text) and credited.issuperset(_words(text)))
+    )
+
+
+def _words(text: str) -> list[str]:
+    return re.findall(r"\w+", text.lower())
 
 
 def _spans(parts: list[GroupSteps], key: str, text: str) -> bool:
-    """Whether the word is a month or day within its times. A forecast goes by its start alone."""
-    if key or parts[0].run or not re.fullmatch(r"\d{4}(-\d\d){1,2}", text):
+    """Whether the word is dates that it has steps in. A forecast goes by its start alone."""
+    if key or not (dates := _DATES.fullmatch(text)):
         return False
-    return any(iso_time(one.first)[: len(text)] <= text <= iso_time(one.last) for one in parts)
+    first, last = dates[1], dates[2] or dates[1]
+    if date := parts[0].run.get("date"):
+        spans = [(f"{date[:4]}-{date[4:6]}-{date[6:]}",) * 2]
+    else:
+        dated = (one for one in parts if {"date", "year"} & {*one.group.variables[0].axes})
+        spans = [(iso_time(one.first), iso_time(one.last)) for one in dated]
+    return any(start[: len(last)] <= last and first <= end for start, end in spans)
+
+
+def _covers(facts: RunFacts, key: str, text: str) -> bool:
+    if key not in ("at", "area"):
+        return False
+    try:
+        north, west, south, east = map(float, text.split("/") * (2 if key == "at" else 1))
+    except ValueError:
+        raise BadRequest("a place is at=LATITUDE/LONGITUDE, or area=N/W/S/E") from None
+    box = west, min(south, north), east, max(south, north)
+    return any(overlap(box, own) for own in facts.extents)
 
 
 @functools.lru_cache(4096)
 def _group_has(group: VariableGroup, term: Term) -> bool:
-    return _has(group.pairs, *term)
+    return _is_frequency(group, term) or _has(group.pairs, *term)
+
+
+def _is_frequency(group: VariableGroup, term: Term) -> bool:
+    return term[0] in ("", "frequency") and _SYNONYMS.get(term[1], term[1]) == frequency_of(group)
 
 
 @functools.lru_cache(4096)
 def _meeting(group: VariableGroup, terms: tuple[Term, ...]) -> list[Variable]:
-    met = [{pair for pair in group.pairs if _has([pair], *term)} for term in terms]
+    met = [
+        {pair for pair in group.pairs if _has([pair], *term)}
+        for term in terms
+        if not _is_frequency(group, term)
+    ]
     return [
         own
         for own in group.variables
@@ -99,6 +145,8 @@ def _has(pairs: Collection[tuple[str, str]], key: str, text: str) -> bool:
         wanted = canonical_key(key)
         values = {*text.split("/"), undashed}
         return any(name == wanted and value.lower() in values for name, value in pairs)
+    if text in _SYNONYMS and _has(pairs, "", _SYNONYMS[text]):
+        return True
     # Ids and grids' names hold digits that nobody means by `850`.
     return any(
         value.lower() == text

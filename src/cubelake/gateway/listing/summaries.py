@@ -6,8 +6,8 @@ from typing import TypeVar
 
 import xxhash
 
-from cubelake.gateway.listing.parts import GroupSteps
-from cubelake.gateway.listing.rhythm import describe_rhythm, time_keys
+from cubelake.gateway.listing.parts import GroupSteps, RunFacts
+from cubelake.gateway.listing.rhythm import describe_rhythm, frequency_of, time_keys
 from cubelake.gateway.listing.search import variables_found
 from cubelake.gateway.listing.steps import count_steps, find_gaps
 from cubelake.model.calendars import CALENDAR_KEY, calendar_at
@@ -56,6 +56,7 @@ def summarize(
     parts: list[GroupSteps],
     sites: list[SiteState],
     access: AccessBySite,
+    facts: RunFacts,
     search: str = "",
     *,
     in_detail: bool = False,
@@ -83,7 +84,7 @@ def summarize(
         sites=sorted(holdings, key=lambda holding: holding.first),
         params=sorted(names.values()),
         parameters=_parameters(parts, names, fixed, spell=is_partial) if in_detail else [],
-        found=variables_found(parts, search),
+        found=variables_found(parts, facts, search),
         access=list(dict.fromkeys(access[one.site].get(one.stream, Access()) for one in parts)),
         schedules=describe(parts[0].simulation, (own for one in groups for own in one.records)),
         version=_version(parts) if in_detail else "",
@@ -91,6 +92,9 @@ def summarize(
         dates=(iso_time(first), iso_time(last)) if calendar else None,
         by_month=all(group.dating.calendar_month for group in groups),
         last_saved=max((time for time in saved if time > last), default=None),
+        credits=facts.credits,
+        frequencies=sorted(set(map(frequency_of, groups)) - {""}),
+        extents=facts.extents,
     )
 
 

@@ -78,6 +78,7 @@ class ResultHistory(msgspec.Struct):
     closed: list[ClosedRun] = []
     restarted: list[RunHistory] = []  # runs that the request may mean, and does not reach here
     orders: Orders = {}  # that it is the outcome of, for every run that it reaches
+    credits: dict[str, dict[str, str]] = {}  # of the runs that it reaches, if they have any
     mixed: list[Missing] = []  # what it delivers of steps that a higher attempt replaced in part
     kept: list[str] = []  # the names of the site's kept snapshots
     lapsed_at: dict[int, bytes] = {}  # the moments of `lapsed` by series, if all are known

@@ -1,4 +1,4 @@
-"""`declare`: finds the simulations that a writer names, and adds a schedule to their records."""
+"""`declare` and `describe`: add a schedule or credits to the records of a writer's simulations."""
 
 import msgspec
 from msgspec.structs import replace
@@ -15,7 +15,7 @@ from cubelake.membership.nodes import Nodes
 from cubelake.model.field import Variable
 from cubelake.model.moments import DAY
 from cubelake.model.run_names import base_in_name, simulation_keys, simulation_name
-from cubelake.protocol.api import Declared
+from cubelake.protocol.api import Credited, Declared, Description
 from cubelake.query import Schedule
 from cubelake.query.parse.schedules import SchedulePart, read_schedule
 from cubelake.query.schedules.steps import unpack_set
@@ -51,16 +51,7 @@ class Declarer:
         """A site that cannot be reached learns of it later. Doing it twice is safe."""
         read_schedule(text)
         keys = _keys_of(steps)
-        found = await self._find(steps)
-        check_one_is_meant(steps, map(_simulations_in, found.values()))
-        by_run: dict[RunName, list[Scheduled]] = {}
-        for one in (one for own in found.values() for one in own):
-            by_run.setdefault(one.run, []).append(one)
-        for run in by_run:
-            holders = [site for site, own in found.items() if any(one.run == run for one in own)]
-            tokens.require(caller, "write", caller.site if caller.site in holders else holders[0])
-        doubt.require_settled(run.project for run in by_run)
-        await require_owner(self._spreader, by_run, caller)
+        by_run = await self._owned(steps, caller)
         orders = {
             run: self._order(run, own, keys, _within_name(steps.name, own, _read_for(own, text)))
             for run, own in sorted(by_run.items())
@@ -77,6 +68,39 @@ class Declarer:
             declared.schedules += describe(run.name, (_after(order, one) for one in by_run[run]))
         declared.waiting = sorted(untold)
         return declared
+
+    async def describe(
+        self, steps: StepQuery, order: Description, caller: tokens.Identity
+    ) -> Credited:
+        untold, runs = set[str](), sorted(await self._owned(steps, caller))
+        for run in runs:
+            known = self._catalog.view.record(run).credits
+            now = max([self._nodes.now(), *(at + schedules.TICK for at, _ in known.values())])
+            news = {
+                str(name): (0.0 if order.only_unstated else now, text.strip())
+                for name, text in sorted(order.credits.items())
+                if not (order.only_unstated and name in known)
+            }
+            if news:
+                untold.update(await self._spreader.add(RunRecord(run, credits=news)))
+        stated = {run.name: self._catalog.view.record(run).stated_credits for run in runs}
+        return Credited(stated, sorted(untold))
+
+    async def _owned(
+        self, steps: StepQuery, caller: tokens.Identity
+    ) -> dict[RunName, list[Scheduled]]:
+        """Raises unless the caller may change all the runs that are named."""
+        found = await self._find(steps)
+        check_one_is_meant(steps, map(_simulations_in, found.values()))
+        by_run: dict[RunName, list[Scheduled]] = {}
+        for one in (one for own in found.values() for one in own):
+            by_run.setdefault(one.run, []).append(one)
+        for run in by_run:
+            holders = [site for site, own in found.items() if any(one.run == run for one in own)]
+            tokens.require(caller, "write", caller.site if caller.site in holders else holders[0])
+        doubt.require_settled(run.project for run in by_run)
+        await require_owner(self._spreader, by_run, caller)
+        return by_run
 
     def _order(
         self,

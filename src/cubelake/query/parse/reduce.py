@@ -230,7 +230,7 @@ def _from_mapping(raw: dict[str, Any]) -> Iterator[Stage]:
 
 _THRESHOLD_RULE = (
     "reduce: a threshold (above, below, at_least, at_most or equals) and one count, fraction,"
-    ' probability, spell or excess go together, as in {"time": "count", "above": 293.15,'
+    ' probability, spell or excess go together, as in {"time": "count", "above": "20 degC",'
     ' "period": "year"}'
 )
 _BASELINE_RULE = (

@@ -73,13 +73,14 @@ def history_of(
         run = RunName(name, view.project_by_keys(name) or "")
         recorded_as = record_for(*run)
         history.orders[recorded_as] = view.orders_applied(recorded_as, mark.entry)
+        if (record := view.record(run)).credits:
+            history.credits[name] = record.stated_credits
         if (facts_applied := view.facts_applied(run, mark.entry)) or run.project:
-            claims = view.record(run).claims
             latest = attempts.latest_restarts(
-                attempts.claims_in(claims), facts_applied, past.bounds[name]
+                attempts.claims_in(record.claims), facts_applied, past.bounds[name]
             )
             history.runs.append(RunHistory(run, facts_applied, latest.tobytes()))
-            scopes = scopes_of(latest, view.record(run).scopes)
+            scopes = scopes_of(latest, record.scopes)
             history.scopes |= {code: Scope(restart=one.restart) for code, one in scopes.items()}
     if request.as_of:
         forgotten = islice(view.forgotten_since(request), MOST_LISTED)
