@@ -16,7 +16,8 @@ from tests.calendars.runs import CELL, drawn, fields
 from tests.lake import Simulation
 
 PAGE = (Path(__file__).parents[1] / "docs" / "how-to.md").read_text()
-DAILY, XCLIM, R, IMPORT = re.findall(r"```\w+\n(.*?)```", PAGE, flags=re.DOTALL)
+RECIPES = re.findall(r"```\w+\n(.*?)```", PAGE, flags=re.DOTALL)
+DAILY, XCLIM, R, IMPORT, JOB, PAIRS, TRAINING, COMPARISON = RECIPES
 FDB = Path(__file__).parents[1] / ".tools" / "fdb"  # apart, since it needs an older ecCodes
 HOURS = drawn("proleptic_gregorian", "2014-12-01", 62 * 24, "h")
 TAS, PR = HOURS * 20 + 245, HOURS / 2**15
@@ -86,3 +87,59 @@ def test_fdb(shared_cluster, folder, tmp_path):
     Simulation(seed=2).check_readable(shared_cluster.connect(), range(31), ["2t"])
     with pytest.raises(cubelake.BadRequest, match="Give fdb:CONFIG"):
         shared_cluster.connect().import_archive(tmp_path)
+
+
+def test_a_job_that_is_killed_and_requeued(shared_cluster, folder):
+    (folder / "model.py").write_text(
+        """if True:
+        import os
+        from tests.lake import PARAMS, Simulation, when
+        restarts = int(os.environ.get("SLURM_RESTART_COUNT", 0))
+        FIRST, DEATH = [(0, 0), (0, 6), (4, 99)][restarts]
+
+        def day_after_checkpoint():
+            return when(FIRST)
+
+        def fields_of(day):
+            yield Simulation("0002", seed=restarts).field(day, PARAMS[0])
+            if day == DEATH:
+                os.kill(os.getpid(), 9)
+            yield Simulation("0002", seed=restarts).field(day, PARAMS[1])
+
+        def days_from(first):
+            return map(fields_of, range(FIRST, 9))
+        """
+    )
+    paths = os.pathsep.join([str(FDB.parents[1]), os.environ.get("PYTHONPATH", "")])
+    for restarts, status in enumerate([-9, -9, 0]):
+        env = os.environ | {"SLURM_RESTART_COUNT": str(restarts), "PYTHONPATH": paths}
+        assert subprocess.run([sys.executable, "-c", JOB], cwd=folder, env=env).returncode == status
+    Simulation("0002", seed=1).check_readable(shared_cluster.connect(), range(4))
+    Simulation("0002", seed=2).check_readable(shared_cluster.connect(), range(4, 9))
+
+
+def test_training(shared_cluster, folder, monkeypatch):
+    monkeypatch.chdir(folder)
+    shared_cluster.connect().ingest(Simulation("0003").steps(range(20)))
+    exec(PAIRS, names := {})
+    pairs = names["Pairs"]()
+    days = np.array([pairs[0][0], *(pairs[at][1] for at in range(len(pairs)))])
+    assert days.shape == (20, 2, 19 * 36) and days.dtype == np.float32
+    assert np.allclose([days.mean((0, 2)), days.std((0, 2))], [[0, 0], [1, 1]], atol=1e-4)
+    pytest.importorskip("torch")
+    exec(TRAINING, names)
+    assert np.isfinite(names["loss"].item())
+
+
+def test_three_models(shared_cluster, folder, monkeypatch):
+    monkeypatch.chdir(folder)
+    calendars, totals = {"cesm2": "noleap", "mpi-esm": "standard", "ukesm1": "360_day"}, []
+    for seed, (model, calendar) in enumerate(calendars.items()):
+        rates = drawn(calendar, "1991-01-01", 1830, seed=seed) / 2**15
+        shared_cluster.connect().ingest(fields(rates, "pr", "kg m-2 s-1", model=model))
+        totals.append(rates[:, CELL].astype(float).resample(time="YS").sum().values[:5] * 86400)
+    exec(COMPARISON, names := {})
+    assert np.allclose(names["rain"].pr.squeeze().transpose("model", "time"), totals)
+    change = 100 * (totals / np.mean(np.array(totals)[:, :3], axis=1, keepdims=True) - 1)
+    for name in "min", "mean", "max":
+        assert np.allclose(names["spread"][f"pr_model_{name}"].squeeze(), getattr(change, name)(0))

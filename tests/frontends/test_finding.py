@@ -108,9 +108,8 @@ def test_credits_travel_into_results(lake, tmp_path):
 def test_a_writer_outranks_the_files_and_only_the_owner_describes(make_cluster, run_cli):
     cluster = make_cluster(sites=["orca", "lynx"])
     lake = cluster.connect("orca")
-    ana, ben = (
-        lake.with_token(lake.issue_token(one, "write", "orca")["token"]) for one in ("ana", "ben")
-    )
+    ana = lake.with_token(lake.issue_token("ana", "write", "orca")["token"])
+    ben = cluster.connect("lynx").with_token(lake.issue_token("ben", "write", "lynx")["token"])
     ana.ingest(showers("2030-01-01", **OF_THE_FILE))
     ana.describe("fiji", licence="MIT", citation="")
     ana.ingest(showers("2030-01-03", **OF_THE_FILE | {"title": "Part two"}))

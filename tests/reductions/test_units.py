@@ -161,6 +161,8 @@ def test_a_change_in_percent(lake):
     result = lake.extract(ONE | {"param": "pr"}, feature=POINT, reduce=["yearly-total", change])
     [series], (early, late) = result.series(), PR.reshape(2, 365).sum(1)
     assert np.allclose(series.values.ravel(), [0, 100 * (late / early - 1)]) and series.units == "%"
+    [largest] = values(lake, ONE | {"param": "pr"}, reduce=[change, "overall-max"])
+    assert np.allclose(largest, 100 * (PR.max() / PR[:365].mean() - 1))
 
 
 @pytest.mark.parametrize(("period", "rule"), [("monthly", "MS"), ("yearly", "YS")])

@@ -14,7 +14,15 @@ from cubelake.errors import BadRequest
 from cubelake.kernel.group_sums import group_sums, term_sums
 from cubelake.model.arrays import Flags, Floats, Ints, changes, lengths_from
 from cubelake.model.moments import iso_time
-from cubelake.model.reduction import EXCESSES, SPELLS, Comparison, Stage, branches, quantile_of
+from cubelake.model.reduction import (
+    ANOMALIES,
+    EXCESSES,
+    SPELLS,
+    Comparison,
+    Stage,
+    branches,
+    quantile_of,
+)
 from cubelake.reductions import spells
 from cubelake.reductions.base_period import Samples
 from cubelake.reductions.exact import canonical, fewest_terms, products, rounded, sum_terms
@@ -81,7 +89,7 @@ class Aggregator:
         self.stage, self.direction = stages[-1], direction
         asked = self.stage.statistics
         # Percentiles need all their inputs at once, so these wait as they are.
-        needs_all = not {*_INGREDIENTS, "anomaly"} >= set(asked)
+        needs_all = not {*_INGREDIENTS, *ANOMALIES} >= set(asked)
         self.keeps_inputs = needs_all or bool(self.stage.percentiles)
         self.needs_order = not SPELLS.isdisjoint(asked)  # only adjacent states can merge
         recipes = _INGREDIENTS | _UNEVEN_INGREDIENTS if self.stage.uneven else _INGREDIENTS
@@ -458,9 +466,6 @@ def _sums(terms: Floats, starts: Ints, *, squares: bool = False) -> Floats:
 
 
 def _of_pairs(name: str, values: Floats, starts: Ints, counts: Ints, factors: Factors) -> Floats:
-    if name == "percent_change":  # of a value from its baseline, which follows it
-        baseline = np.where(values[starts + 1] == 0, np.nan, values[starts + 1])
-        return 100 * (values[starts] - baseline) / abs(baseline)
     combine: Callable[[Floats, Floats], Floats] = _speed
     if name != "wind_speed":
         values, combine = values * factors[SIGNS][:, None, None], np.add

@@ -249,7 +249,11 @@ class Cascade:
         means, numbers = self.means.narrowed(*rows.columns), self._steps[rows.level].factors_of
         which = means.firsts.searchsorted(numbers(rows.firsts)[MEAN].astype(np.int64))
         states = {name: own.take(which, axis=1) for name, own in means.states.items()}
-        np.subtract(rows.states[VALUES], states[VALUES], out=states[VALUES])
+        if "percent_change" in self._steps[rows.level].stage.statistics:
+            mean = np.where(states[VALUES] == 0, np.nan, states[VALUES])
+            states[VALUES] = 100 * (rows.states[VALUES] - mean) / abs(mean)
+        else:
+            np.subtract(rows.states[VALUES], states[VALUES], out=states[VALUES])
         if COVER in rows.states:
             states[COVER] = np.minimum(rows.states[COVER], states.get(COVER, 1))
         if rows.level + 1 == len(self._steps):
