@@ -127,18 +127,18 @@ def _zarr_asset(store: Store, chunks: str) -> Json:
 
 
 def esm_catalogue(runs: list[tuple[Simulation, list[Store]]], chunks: str, note: str) -> Json:
-    """A row for each store. intake-esm cannot join rows that name the same one."""
+    """A row for each variable. intake-esm joins them only if each address has no other."""
     keys = sorted({name for run, _ in runs for name in run.keys})
     rows = [
         {name: run.keys.get(name, "") for name in keys}
-        | {"run": run.name, "grid": store.grid or "native"}
-        | {"variable": list(store.described.variables or store.params)}
+        | {"run": run.name, "grid": store.grid or "native", "variable": variable}
         | {"frequency": "/".join(run.frequencies), "start": first or "", "end": last or ""}
         | {name: run.credits.get(name, "") for name in ("title", "institution", "licence")}
-        | {"path": store.urls[chunks]}
+        | {"path": f"{store.urls[chunks]}.{quote(variable, safe='')}"}
         for run, stores in runs
         for first, last in [interval_of(run)]
         for store in stores
+        for variable in store.described.variables or store.params
     ]
     return {
         "esmcat_version": "0.1.0",

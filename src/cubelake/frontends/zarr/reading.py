@@ -13,7 +13,7 @@ from cubelake.protocol.api import Query
 from cubelake.protocol.zarr import StoreOrder
 from cubelake.query import jsonable
 
-_layouts = LRUCache[tuple[str, bytes], ZarrLayout](16)
+_layouts = LRUCache[tuple[str, bytes, str], ZarrLayout](16)
 
 
 def content_of(lake: Lake, token: str, body: bytes) -> bytes:
@@ -27,16 +27,18 @@ def content_of(lake: Lake, token: str, body: bytes) -> bytes:
         return msgspec.json.encode(_described(lake, order.query))
     if asked.key is None:
         return msgspec.json.encode(_pinned(lake.open_dataset(order.query), order))
-    if (name := (token, msgspec.json.encode(asked.store))) not in _layouts:
+    if (name := (token, msgspec.json.encode(asked.store), asked.only)) not in _layouts:
         try:
-            layout = ZarrLayout.of(lake.open_dataset(order.query), order.chunks)
+            layout = ZarrLayout.of(view := lake.open_dataset(order.query), order.chunks)
         except NotFound as error:  # A reader would take that status for an absent key.
             raise Incomplete(f"the store's fields are gone: {error}") from error
         if layout.fingerprint() != asked.store.fingerprint:
             raise Incomplete(
                 "the store no longer has the fields that it had: ask for a new address"
             )
-        _layouts[name] = layout
+        if asked.only and asked.only not in view.data_vars:
+            raise BadRequest(f"the store has no variable {asked.only[:80]!r}")
+        _layouts[name] = ZarrLayout.of(view[[asked.only]], order.chunks) if asked.only else layout
     return _layouts[name].get(asked.key) or b""
 
 

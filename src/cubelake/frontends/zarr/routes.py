@@ -85,10 +85,12 @@ async def read_key(request: web.Request) -> web.Response:
 
 async def _content(request: web.Request, key: str) -> bytes:
     gateway = request.app[GATEWAY]
-    ticket = unseal(gateway.credentials.secret, request.match_info["ticket"])
+    sealed, _, only = request.match_info["ticket"].partition(".")
+    ticket = unseal(gateway.credentials.secret, sealed)
     await gateway.access.catch_up()  # A worker answers from memory what needs no field.
     subject = identify(request, ticket.token).subject
-    if content := await _from_worker(request, subject, ticket.token, KeyOrder(ticket.store, key)):
+    asked = KeyOrder(ticket.store, key, only)
+    if content := await _from_worker(request, subject, ticket.token, asked):
         return content
     raise NotFound(f"the store has no key {key[:80]!r}")
 

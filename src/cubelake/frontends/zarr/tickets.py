@@ -34,6 +34,7 @@ class KeyOrder(msgspec.Struct, array_like=True):
 
     store: Pinned
     key: str | None = None
+    only: str = ""  # the one variable that is to be shown
     describes: bool = False  # Then the answer is a Described.
 
 
