@@ -102,7 +102,7 @@ SUBFOLDERS = {
     "catalog": "stores state runs rules migrations summaries views log supervisor",
     "cli": "data operating trying",
     "client": "resources net results inputs export read lazy stores cf write imports",
-    "frontends": "conversion covjson polytope zarr web openapi edr",
+    "frontends": "conversion covjson polytope zarr web openapi edr stac",
     "gateway": "reading federation runs subscriptions listing ingest replication maintenance"
     " coordinator upkeep usage operations http",
     "gateway/ingest": "placing committing",
