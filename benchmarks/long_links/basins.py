@@ -51,6 +51,7 @@ def waits_of(folder: str, oracles: str, kind: str, seed: int) -> Iterator[float]
     [oracle], rng = read_oracles(Path(oracles)), np.random.default_rng(seed)
     atlas, lake = oracle.atlas(), cubelake.connect(folder, site="site1")
     lake._gateways.adopt({"site1": load_config(Path(folder, "lake.yaml")).urls()["site1"][:1]})
+    lake = lake.with_token(lake.issue_token(f"basins-{seed}", "read", lifetime="1h")["token"])
     cells = CLASSES[kind].cells
     places = [
         atlas.basin(cells, rng) if cells > 1 else atlas.point_near(near, rng) for near in range(24)

@@ -5,8 +5,13 @@ import pytest
 from cubelake.errors import Unavailable
 from cubelake.gateway.coordinator.admission import Quota
 from cubelake.gateway.coordinator.read_ahead import ReadAhead
-from cubelake.gateway.reading.batches import BATCH_BYTES, MOST_GROWTH, GridRead, _fill_batches
-from cubelake.gateway.reading.calls import FIRST_WINDOW
+from cubelake.gateway.reading.batches import (
+    BATCH_BYTES,
+    FIRST_GROWTH,
+    GROWTH,
+    GridRead,
+    _fill_batches,
+)
 from cubelake.node.calls import Read
 
 
@@ -62,9 +67,10 @@ def test_all_but_one_batch_count_against_the_analyst_until_they_are_sent_or_forg
     assert [site.quota.take("ann") for _ in range(3)] == [True, True, False]
 
 
-@pytest.mark.parametrize(("rows", "count"), [(7_000, 1), (33_000, FIRST_WINDOW), (220_000, 14)])
+@pytest.mark.parametrize(("rows", "count"), [(7_000, 1), (33_000, 1), (220_000, 13)])
 def test_batches_grow_to_save_a_round_trip_but_only_so_far(rows, count):
     batches = _fill_batches([("grid", rows, GridRead(Read("values", b""), 0.0, 266, 125))])
     sizes = [part.stop - part.start for [part] in batches]
     assert (len(sizes), sum(sizes)) == (count, rows)
-    assert 266 * max(sizes) <= MOST_GROWTH * BATCH_BYTES
+    assert 266 * sizes[0] <= FIRST_GROWTH * BATCH_BYTES
+    assert 266 * max(sizes[1:], default=0) <= GROWTH * BATCH_BYTES

@@ -8,7 +8,7 @@ import uvloop
 from cubelake.errors import Unavailable
 from cubelake.local.ports import reserve_port
 from cubelake.transport import Call, Credentials, Peer, Reply, Server
-from cubelake.transport.spreading import PARTS, Gathering, spread
+from cubelake.transport.spreading import PARTS, SECTION_BYTES, Gathering, spread
 
 
 class Fetch(Call[int]):
@@ -29,15 +29,16 @@ def test_any_part_may_be_late(late, size):
     assert tuple(map(bytes, whole)) == (b"head", body_of(size))
 
 
-def run_far_apart(scenario, monkeypatch):
+def run_far_apart(scenario, monkeypatch, window=0):
     async def fetch(call, body):
-        return Reply(call.size, [body_of(call.size)])
+        return Reply(call.size, [(whole := body_of(call.size))[:7], b"", whole[7:]])
 
     async def main():
         credentials, port = Credentials(b"secret"), reserve_port()
         server = Server("a", credentials, {Fetch: fetch})
         await server.start("127.0.0.1", port, distant=True)
-        peer = Peer("a", "127.0.0.1", port, credentials, lines=PARTS, distant=True, spread=True)
+        terms = {"lines": PARTS, "distant": True, "spread": True, "window": window}
+        peer = Peer("a", "127.0.0.1", port, credentials, **terms)
         with contextlib.closing(server), contextlib.closing(peer):
             peer.warm()
             while len(server.named) < PARTS:
@@ -68,3 +69,27 @@ def test_a_call_fails_with_a_connection_that_has_one_of_its_parts(monkeypatch):
         assert bytes((await peer.call(Fetch(75_000))).body) == body_of(75_000)
 
     run_far_apart(scenario, monkeypatch)
+
+
+@pytest.mark.parametrize("window", [0, 1])
+def test_a_long_reply_comes_in_sections_to_a_caller_that_wants_windows(monkeypatch, window):
+    async def scenario(peer, transports):
+        for size, count in (SECTION_BYTES, 1), (SECTION_BYTES + 1, 2), (8 * SECTION_BYTES + 1, 6):
+            reply = await peer.call(Fetch(size))
+            assert (reply.value, b"".join(reply.buffers)) == (size, body_of(size))
+            assert len(reply.buffers) == (count if window else 1)
+
+    run_far_apart(scenario, monkeypatch, window)
+
+
+def test_a_long_reply_that_lacks_a_section_fails(monkeypatch):
+    async def scenario(peer, transports):
+        transports[3].pause_reading()
+        calling = asyncio.ensure_future(peer.call(Fetch(8 * SECTION_BYTES)))
+        while peer.received < 5 * (8 * SECTION_BYTES // 6):
+            await asyncio.sleep(0.001)
+        transports[3].abort()
+        with pytest.raises(Unavailable):
+            await calling
+
+    run_far_apart(scenario, monkeypatch, 1)

@@ -19,7 +19,7 @@ from cubelake.transport import Call, Credentials, Peer
 PARTNERS = 2
 # One lost packet stalls a connection for a round trip, so a long link gets several.
 DISTANT_LINES = 8
-BULK_LINES = 12  # With four for the first batches, they carry a full basin in one flight.
+BULK_LINES = 12  # With those of its first batch, they carry a full basin in one flight.
 BATCH_WINDOW = 2 << 20  # of TCP, on each. Use widens it to the 4 MB that Linux allows.
 
 
@@ -86,7 +86,7 @@ class GatewayLink(Link):
         if distant:
             self.small = peer(lines=DISTANT_LINES, distant=True, spread=True)
             wide = functools.partial(peer, distant=True, window=BATCH_WINDOW)
-            self.first_batches = wide(lines=DISTANT_LINES)
+            self.first_batches = wide(lines=DISTANT_LINES, spread=True)
             self.bulk = wide(lines=BULK_LINES)
         else:
             self.small = peer()

@@ -56,7 +56,9 @@ def reply_decoder(kind: type[Call[Any]]) -> "msgspec.msgpack.Decoder[Any]":
 
 @dataclass(slots=True)
 class Reply(Generic[R]):
-    """A value with bulk bytes. A handler gives any number of buffers; the caller gets one."""
+    """A value with bulk bytes. A handler gives any number of buffers. The caller gets one, unless
+    its peer spreads long replies.
+    """
 
     value: R
     buffers: Sequence[Buffer] = ()

@@ -27,7 +27,7 @@ from cubelake.transport.call import (
 from cubelake.transport.connection import CONNECT_WAIT, Connection, Outcome, framed, is_worn
 from cubelake.transport.encrypted import Encrypted, HandshakeRefused
 from cubelake.transport.lanes import Lanes
-from cubelake.transport.spreading import NAME_BYTES, PARTS, Gathering
+from cubelake.transport.spreading import NAME_BYTES, PARTS, Gathering, Sections
 
 R = TypeVar("R")
 RUNS_ANOTHER_RELEASE = "runs another release"
@@ -61,13 +61,17 @@ class Awaited(msgspec.Struct, Generic[R]):
     callee: "Callee"
     reply: asyncio.Future[Reply[R]]
     parts: Gathering | None = None
+    sections: Sections | None = None
     is_answered: bool = False
 
-    def settle(self, outcome: Outcome, held: float = 0.0) -> None:
+    def settle(self, outcome: Outcome, held: float = 0.0, buffers: Sequence[Buffer] = ()) -> None:
+        """`buffers` are its body, if that came in several."""
         if not self.reply.done():
             self.is_answered = outcome is not None
             try:
-                self.reply.set_result(_reply_to(self.call, self.callee.name, outcome, held))
+                reply = _reply_to(self.call, self.callee.name, outcome, held)
+                reply.buffers = buffers or reply.buffers
+                self.reply.set_result(reply)
             except Exception as error:
                 self.reply.set_exception(error.with_traceback(None))
 
@@ -109,6 +113,10 @@ class Asking(Connection):
             awaited.parts = awaited.parts or Gathering()
             if whole := awaited.parts.add(head, body):
                 awaited.settle((MessageKind.REPLY, *whole))
+        elif kind == MessageKind.SECTION:
+            awaited.sections = awaited.sections or Sections()
+            if gathered := awaited.sections.add(head, body):
+                awaited.settle((MessageKind.REPLY, gathered[0], body), buffers=gathered[1])
         elif kind in (MessageKind.REPLY, MessageKind.PROBLEM):
             awaited.settle((kind, head, body))
 
@@ -203,7 +211,8 @@ class Peer(Callee):
     """A process, and the connections to it. Each call takes the least busy of `lines`.
 
     `distant`: it is across a long link, where each line's TCP window is kept open, to at least
-    `window` bytes. With `spread`, short replies come over several lines.
+    `window` bytes. With `spread`, replies come over several lines, and a long one then has
+    several buffers. Those that want no `window` are spread only between machines.
     """
 
     def __init__(
@@ -401,7 +410,8 @@ class Peer(Callee):
             return None
         if self._distant:
             name = runtime().random.randbytes(NAME_BYTES)
-            connection.name = name if self._spread and connection.leaves_machine else b""
+            is_spread = self._spread and (self._window or connection.leaves_machine)
+            connection.name = name if is_spread else b""
             connection.send(MessageKind.FILLER, self._window, name)
         if line.connection and line.connection.transport:
             self._replaced.add(line.connection)

@@ -25,7 +25,7 @@ from cubelake.transport.congestion import BURST_BYTES, LongLink
 from cubelake.transport.connection import NO_CALL, TRAILER_DELAY, Connection
 from cubelake.transport.encrypted import behind
 from cubelake.transport.filler import Filler
-from cubelake.transport.spreading import NAME_BYTES, PARTS, spread
+from cubelake.transport.spreading import NAME_BYTES, PARTS, SECTION_BYTES, in_sections, spread
 
 Handlers = dict[type, Handler]  # by the type of call
 LATER_TRAILERS = 3  # after a large reply, while it has not all arrived
@@ -101,6 +101,8 @@ class Answering(Connection):
         self._server = server
         self._distant = distant
         self._long_link: LongLink | None = None
+        self._asks_window = False  # Only such a caller takes a reply in sections.
+        self.last_long = 0.0  # when it last carried one
         self._grant: Grant | None = None
         self._name = self._spread_over = b""  # the latter for the next call
         self._running: dict[int, asyncio.Task[None]] = {}
@@ -135,11 +137,12 @@ class Answering(Connection):
             self._running.pop(call_id).cancel()
             if held := self._bundled.pop(call_id, None):
                 held.end(call_id)
-        elif kind == MessageKind.FILLER and self._long_link:
-            self._name = bytes(head)
+        elif kind == MessageKind.FILLER and self._distant:
+            self._name, self._asks_window = bytes(head), bool(call_id)
             self._server.named[self._name] = self
-            self._long_link.keep_wide()
-            self._server.filler.widen(self, self._long_link, wanted=call_id)
+            if self._long_link:
+                self._long_link.keep_wide()
+                self._server.filler.widen(self, self._long_link, wanted=call_id)
 
     def _admit(self, kind: int, greeting: memoryview) -> None:
         self._grant = self._server.dispatcher.admit(kind, greeting)
@@ -186,15 +189,28 @@ class Answering(Connection):
         value, size = msgspec.msgpack.encode(reply.value), sum(map(len, reply.buffers))
         if held := self._bundled.pop(call_id, None):
             held.add(call_id, kind, value, reply.buffers)
-        elif names and size in BURST_BYTES and (lines := self._lines(names)):
+            return
+        lines = self._lines(names) if names else []
+        if size in BURST_BYTES and sum(not line.is_full for line in lines) == PARTS:
             for line, (label, part) in zip(lines, spread(value, reply.buffers), strict=True):
                 line.send_burst(MessageKind.PART, call_id, label, [part], len(part))
+        elif size > SECTION_BYTES and lines and self._asks_window:
+            lines.sort(key=lambda line: line.last_long)
+            sections = in_sections(value, reply.buffers, len(lines))
+            for line, (label, own) in zip(lines, sections, strict=False):
+                line.last_long = runtime().monotonic()
+                line.send_trailed(MessageKind.SECTION, call_id, label, own, size // len(sections))
         else:
-            self.send_burst(kind, call_id, value, reply.buffers, size)
-            if self._long_link:
-                self.trail()
-                if size >= BURST_BYTES.start:
-                    self._trail_again(LATER_TRAILERS)
+            self.send_trailed(kind, call_id, value, reply.buffers, size)
+
+    def send_trailed(
+        self, kind: MessageKind, call_id: int, head: bytes, body: Sequence[Buffer], size: int
+    ) -> None:
+        self.send_burst(kind, call_id, head, body, size)
+        if self._long_link:
+            self.trail()
+            if size >= BURST_BYTES.start:
+                self._trail_again(LATER_TRAILERS)
 
     def _trail_again(self, times: int, is_due: bool = False) -> None:
         """A packet that is sent again may be lost again. Only a later one shows that at once."""
@@ -214,9 +230,7 @@ class Answering(Connection):
             self._long_link.before_sending(size)
         self.send(kind, call_id, head, body)
 
-    def _lines(self, names: bytes) -> list["Answering"] | None:
-        """None unless all of them can take a part now."""
+    def _lines(self, names: bytes) -> list["Answering"]:
         named = self._server.named
         found = (named.get(names[at : at + NAME_BYTES]) for at in range(0, len(names), NAME_BYTES))
-        lines = [line for line in found if line and not line.is_full]
-        return lines if len(lines) == PARTS else None
+        return [line for line in found if line]

@@ -17,7 +17,8 @@ from cubelake.catalog.state.whereabouts import Whereabouts
 from cubelake.config import Settings, SiteConfig
 from cubelake.gateway.reading.batches import (
     BATCH_BYTES,
-    MOST_GROWTH,
+    FIRST_GROWTH,
+    GROWTH,
     Batch,
     Batches,
     GridRead,
@@ -26,7 +27,7 @@ from cubelake.gateway.reading.batches import (
 from cubelake.gateway.reading.by_stripe import ByStripe
 from cubelake.gateway.reading.calls import OpenResult, ReadBatch
 from cubelake.gateway.reading.site_reads import BATCH_TURNS, SiteReads, Snapshot
-from cubelake.model.slices import VOLUME, expand, slices_at
+from cubelake.model.slices import expand, slices_at
 from cubelake.node.calls import Read
 from cubelake.protocol.api import SiteCost
 
@@ -83,18 +84,9 @@ def test_no_stripe_is_shared_by_two_batches_that_one_could_hold(skipped, cells, 
     assert all(np.array_equal(own.addresses(), fields[own.row]) for own in taken)
     stripes = [stripe for own in taken for stripe in {volumes[n].sealed_in for n in own.volume}]
     assert len(stripes) == len(set(stripes))
-    assert max(map(len, taken)) * read.sent_bytes <= 1.25 * MOST_GROWTH * BATCH_BYTES
-
-
-def test_each_batch_of_a_short_answer_calls_few_nodes():
-    """Neighbouring stripes have the cells on different disks, of which there are four."""
-    fields = np.array([(stripe, 0, step) for stripe in range(32) for step in range(1000)])
-    slices = slices_at(fields)
-    order = ByStripe(slices, slices, readers=slices[:, VOLUME] % 4)
-    for start in range(0, len(fields), 8000):
-        taken = expand(order.slices(start, start + 8000))
-        assert np.array_equal(taken.addresses(), fields[taken.row])
-        assert set(taken.volume % 4) == {start // 8000}
+    most = [FIRST_GROWTH, *[GROWTH] * (len(taken) - 1)]
+    sizes = [len(own) * read.sent_bytes / BATCH_BYTES for own in taken]
+    assert all(size <= 1.25 * limit for size, limit in zip(sizes, most, strict=True))
 
 
 def test_batches_that_wait_for_disks_hold_up_no_others_and_say_how_long_they_waited():

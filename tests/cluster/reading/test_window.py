@@ -28,7 +28,7 @@ def test_long_answers_give_way_by_how_slow_short_ones_are(clock):
 
 
 def test_one_slow_answer_narrows_nothing(clock):
-    assert after(1.0, 4).width() >= USUAL_WINDOW
+    assert after(1.0, 1).width() >= USUAL_WINDOW
 
 
 def test_the_window_opens_again_once_no_short_answer_suffers(clock):

@@ -156,7 +156,7 @@ class SiteStream:
             stream = cls(route, order, admission.read_ahead, admission.windows[name])
             streams.append(stream)
             if eager and not order.request.reduce:
-                stream._ask_first(FIRST_WINDOW)
+                stream._ask_first(1 if order.is_plain else FIRST_WINDOW)
             elif eager and order.guess:
                 stream._ask_first(order.guess.batches.get(name, 0))
             await stream._open([*tolerated, order.size])
@@ -331,7 +331,7 @@ class SiteStream:
         self._count = self.opened.batches
         if order.is_plain and self._count:
             self._weight = max(1, round(self.opened.cost.answer_bytes / self._count / BATCH_BYTES))
-            self._short = self._count <= FIRST_WINDOW and order.size == "small"
+            self._short = self._count == 1 and order.size == "small"
             if self.site_result.site != self._route.routes.here:
                 self._widest = WIDEST_WINDOW
         if self.opened.batches or self.opened.kept_as:
@@ -374,8 +374,7 @@ class SiteStream:
         self._ahead.ask(self._draw, FIRST_WINDOW, count)
 
     def _width(self) -> int:
-        width = max(1, min(self._window.width(), self._widest) // self._weight)
-        return FIRST_WINDOW if self._short else width
+        return max(1, min(self._window.width(), self._widest) // self._weight)
 
     def _draw(self, number: int) -> asyncio.Task[Drawn]:
         place = self._ticket, number
@@ -384,7 +383,7 @@ class SiteStream:
 
     async def _timed(self, call: ReadBatch | ReduceBatch) -> Drawn:
         began = runtime().monotonic()
-        is_first = self._order.is_plain and call.number < FIRST_WINDOW
+        is_first = self._order.is_plain and not call.number
         batch = await self._route.call(call, bulk=True, first=is_first)
         took = runtime().monotonic() - began
         if batch.body:

@@ -6,7 +6,7 @@ from cubelake.scheduling.decay import Decaying
 USUAL_WINDOW, WIDEST_WINDOW = 10, 32
 UNHURRIED = 0.45  # seconds that a short answer's batch may take before long answers give way
 HALF_LIFE = 5.0  # of what a batch showed, when no other follows
-NEWEST_SHARE = 0.1
+NEWEST_SHARE = 0.3
 
 
 class LinkWindow:

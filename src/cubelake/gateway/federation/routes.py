@@ -32,7 +32,7 @@ class Route(msgspec.Struct, frozen=True):
     handlers: Handlers | None = None  # with which it answers for a site in maintenance
 
     async def call(self, call: Call[R], *, bulk: bool = False, first: bool = False) -> Reply[R]:
-        """An answer's `first` batches go apart from other `bulk`, so that they wait behind none."""
+        """An answer's `first` batch goes apart from other `bulk`, so that it waits behind none."""
         if self.link is None:
             result = await (self.handlers or self.routes.handlers)[type(call)](
                 call, memoryview(b"")

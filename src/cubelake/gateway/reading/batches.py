@@ -16,7 +16,7 @@ from cubelake.config import Settings
 from cubelake.errors import NodesSilent, TooLarge, Unavailable
 from cubelake.gateway.locator import Located
 from cubelake.gateway.reading.by_stripe import ByStripe
-from cubelake.gateway.reading.calls import FIRST_WINDOW, STRAYS, BatchEnd, OpenResult
+from cubelake.gateway.reading.calls import STRAYS, BatchEnd, OpenResult
 from cubelake.gateway.reading.cells import Encoded, Selected, select_cells
 from cubelake.gateway.reading.costs import Area, add_cold_cost
 from cubelake.gateway.reading.fetching.fanout import Fetched
@@ -54,7 +54,9 @@ from cubelake.transport import Reply
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 BATCH_BYTES = 2 << 20
-MOST_GROWTH = 2  # of a batch of values, which saves calls and round trips
+# Batches of values are so many times that, which saves calls. The first is asked for with the
+# result, and holds a small basin. An answer that has no other is a short one.
+GROWTH, FIRST_GROWTH = 2, 5
 # Sealed messages are gathered from every piece of their grid, at one price for many neighbours.
 SEALED_BATCH_BYTES = 8 << 20
 BAND_ROWS = 256  # that a batch has of sealed fields, so that it shares few cubes with others
@@ -120,8 +122,13 @@ class Batches(msgspec.Struct, frozen=True):
     held_cells: dict[str, Encoded] = {}  # by grid
 
     @property
+    def are_bulk(self) -> bool:
+        is_large = self.cost.values > 0 and self.cost.answer_bytes > BATCH_BYTES
+        return len(self.row_ranges) > 1 or is_large
+
+    @property
     def fit_one_reply(self) -> bool:
-        return len(self.row_ranges) == 1 and not self.held_cells
+        return not (self.are_bulk or self.held_cells) and bool(self.row_ranges)
 
 
 class Batch(msgspec.Struct):
@@ -267,11 +274,14 @@ class Batcher:
             reach = Reach(read.values, read.seconds, grid=grid, is_sealed=sealed > 0.5)
             site_result.reach[grid.name] = reach
         elif (size := site_result.rows[grid.name] * read.sent_bytes) > BATCH_BYTES:
-            located = Located(self._catalog.view, slices := plan.slices[grid.name])
-            is_short = size <= FIRST_WINDOW * MOST_GROWTH * BATCH_BYTES
-            readers = self._reader.likely_readers(located, read.call) if is_short else None
-            read = replace(read, by_stripe=ByStripe(slices, located.slices, readers))
-            if call.newest_tiles >= BANDED_TILES and read.sent_bytes * BAND_ROWS > BATCH_BYTES:
+            slices = plan.slices[grid.name]
+            is_wide = (
+                call.newest_tiles >= BANDED_TILES and read.sent_bytes * BAND_ROWS > BATCH_BYTES
+            )
+            if is_wide or size > FIRST_GROWTH * BATCH_BYTES or len(plan.slices) > 1:
+                in_stripes = self._catalog.view.into_stripes(slices)
+                read = replace(read, by_stripe=ByStripe(slices, in_stripes))
+            if is_wide:
                 read = _in_bands(read, slices, _sealed_share(self._catalog.view, slices))
         return read
 
@@ -416,26 +426,22 @@ def check_work(values: int, settings: Settings) -> None:
 
 
 def _fill_batches(grids: list[tuple[str, int, GridRead]]) -> list[list[RowRange]]:
-    """From each grid's name, rows and read. One passes its size only for a row or a stripe.
-
-    Batches of values grow so that the first window has them all, if it can.
-    """
+    """From each grid's name, rows and read. One passes its size only for a row or a stripe."""
     batches: list[list[RowRange]] = []
-    room, left = 0, sum(rows * read.sent_bytes for _, rows, read in grids if read.values)
+    room = 0
     bands = [(*grid, columns) for grid in grids for columns in grid[2].bands()]
     for name, rows, read, columns in bands:
         start, row_bytes = 0, 2 * (columns[1] - columns[0]) if columns else read.sent_bytes
         room = 0 if columns else room
         while start < rows:
             if room < row_bytes:
-                share = left // max(1, FIRST_WINDOW - len(batches))
-                grown = min(share, MOST_GROWTH * BATCH_BYTES)
-                room = max(BATCH_BYTES, grown, read.batch_bytes, row_bytes)
+                growth = (GROWTH if batches else FIRST_GROWTH) if read.values else 1
+                room = max(growth * BATCH_BYTES, read.batch_bytes, row_bytes)
                 batches.append([])
             stop = min(rows, start + room // row_bytes)
             room -= (stop - start) * row_bytes
             if stop < rows and read.by_stripe:
                 stop = read.by_stripe.near_edge(start, stop)
             batches[-1].append(RowRange(name, start, stop, columns))
-            start, left = stop, left - (stop - start) * row_bytes
+            start = stop
     return batches

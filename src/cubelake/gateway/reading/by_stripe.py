@@ -2,9 +2,6 @@
 
 Two batches that share a stripe would each have a disk seek to its chunks. A series' rows may go
 to and fro between stripes, which are made of volumes in the order in which those were written.
-
-The batches of a short answer are all read at once. So its stripes are also ordered by node, and
-each batch calls one or two. In a long answer that would leave most nodes idle at any time.
 """
 
 import bisect
@@ -20,12 +17,11 @@ MOST_EXCESS = 1 / 4  # of a batch, to take in the rest of a stripe
 class ByStripe:
     """A row's turn is its place in the new order."""
 
-    def __init__(self, slices: Ints, in_stripes: Ints, readers: Ints | None = None) -> None:
-        """`readers` has a number for each slice, which is the same if its node is."""
+    def __init__(self, slices: Ints, in_stripes: Ints) -> None:
         stripes = in_stripes[:, VOLUME]
         groups = np.where(stripes == slices[:, VOLUME], 0, stripes << 20 ^ slices[:, COLUMN])
         _, firsts, which = np.unique(groups, return_index=True, return_inverse=True)
-        order = np.lexsort([firsts[which]] if readers is None else [firsts[which], readers])
+        order = firsts[which].argsort(kind="stable")
         self._slices = own = slices[order]
         turns = own[:, COUNT].cumsum() - own[:, COUNT]
         self._shifts, own[:, ROW] = own[:, ROW] - turns, turns

@@ -24,7 +24,7 @@ from cubelake.transport import Call
 
 Want = Literal["values", "messages", "keys", "cost"]
 STRAYS = "strays"  # Tolerated by an entry gateway that lists the points which are off a grid.
-FIRST_WINDOW = 4  # batches that are asked for at once. An answer of no more is a short one.
+FIRST_WINDOW = 4  # batches that are asked for at once, of whole fields or of a reduction
 
 
 class RunHistory(NamedTuple):

@@ -22,7 +22,6 @@ from cubelake.errors import BadRequest, Conflict, Outgrown, TooLarge, Unavailabl
 from cubelake.gateway.reading.arrival import arrival
 from cubelake.gateway.reading.batches import Batch, Batcher, Batches, RowRange
 from cubelake.gateway.reading.calls import (
-    FIRST_WINDOW,
     BatchEnd,
     CopiedSeries,
     Digests,
@@ -381,7 +380,7 @@ class SiteReads:
                 watch.lap("turn")
                 return (await self._read(snapshot, call.number, watch)).reply(watch)
         patience = snapshot.batches.cost.answer_bytes / count / LEAST_BUSY_RATE
-        turns = self._short_turns if count <= FIRST_WINDOW else self._batch_turns
+        turns = self._short_turns if count == 1 else self._batch_turns
         async with turns.turn(snapshot.call.analyst, cost) as turn:
             watch.lap("turn")
             lapses = runtime().monotonic() + patience
@@ -426,7 +425,7 @@ class SiteReads:
         read = read.of_columns(*part.columns) if part.columns else read
         take = read.by_stripe.slices if read.by_stripe else partial(cut, slices)
         call = msgspec.structs.replace(read.call, newest_tiles=snapshot.call.newest_tiles)
-        bulk = len(snapshot.batches.row_ranges) > 1
+        bulk = snapshot.batches.are_bulk
         fetched = await read_round_valueless(
             lambda own: self._reader.read(call, own, read.seconds, bulk=bulk),
             take(part.start, part.stop),

@@ -7,12 +7,11 @@ from msgspec.structs import replace
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.errors import Overloaded
-from cubelake.gateway.locator import Located, Locator
+from cubelake.gateway.locator import Locator
 from cubelake.gateway.metrics import Metrics
 from cubelake.gateway.reading.fetching.cached import CachedReads
 from cubelake.gateway.reading.fetching.demand import Demand
 from cubelake.gateway.reading.fetching.fanout import Fanout, Fetched
-from cubelake.gateway.reading.fetching.routing import likely_readers
 from cubelake.gateway.reading.fetching.spanning import calls_across, read_across
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Ints
@@ -42,9 +41,6 @@ class FieldReader:
                 if not full.isdisjoint(self.fanout(own, cost).machines_for(some)):
                     site = self._nodes.site
                     raise Overloaded(f"the nodes of {site} are too busy", retry_after=2.0)
-
-    def likely_readers(self, located: Located, call: Read) -> Ints:
-        return likely_readers(self._nodes, located, call)
 
     def seconds_a_read(self) -> float:
         return self._nodes.usual_disk.seconds_a_read

@@ -88,17 +88,6 @@ def route(
     return dict(zip(shares, deal(slices, list(shares.values())), strict=True))
 
 
-def likely_readers(nodes: Nodes, located: Located, call: Read) -> Ints:
-    """For each slice, a number that is the same for those in shards of one machine."""
-    numbers, of_volumes = dict[str | None, int](), dict[int, int]()
-    for (disk, _), own in by_owner(
-        zip(located.numbers, located.volumes, strict=True), call
-    ).items():
-        machine = node.section.name if (node := nodes.by_disk.get(disk or "")) else None
-        of_volumes |= dict.fromkeys(own, numbers.setdefault(machine, len(numbers)))
-    return np.array([*map(of_volumes.get, located.numbers)])[located.which]
-
-
 def rebuilt(
     volumes: Mapping[int, Volume], disk: str | None, numbers: Iterable[int], call: Read
 ) -> Iterator[tuple[int, str, int]]:
