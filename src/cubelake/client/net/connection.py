@@ -47,6 +47,7 @@ class _WatchedSocket:
         self.sock = sock
         self.lateness: Lateness | None = None  # of the call that it carries
         self.pulse = endpoint.pulse
+        self.appended = b""  # to whatever is sent next
         self._is_alive, self._timeouts = endpoint.is_alive, endpoint.timeouts
 
     def while_alive(self, transfer: Callable[[Any], int], buffer: Any) -> int:
@@ -71,7 +72,7 @@ class _WatchedSocket:
                 return count
 
     def sendall(self, data: Any) -> None:
-        rest = memoryview(data)
+        rest, self.appended = memoryview(data + self.appended if self.appended else data), b""
         while rest:
             rest = rest[self.while_alive(self.sock.send, rest) :]
 

@@ -72,6 +72,8 @@ class Exchange:
             http.putheader("Transfer-Encoding", "chunked")
         else:
             http.putheader("Content-Length", str(len(body)))
+        if body and len(body) < JOIN_BELOW:  # With its headers, it wakes the gateway only once.
+            self._connection.watched.appended, body = body, None
         try:
             http.endheaders(body or None)
         except NETWORK_ERRORS as error:
