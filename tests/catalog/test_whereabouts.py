@@ -31,3 +31,9 @@ def test_it_follows_the_table_and_forgets_dropped_volumes():
                     wanted = [_place(n, volumes.get(n), despite) for n in range(newest + 3)]
                     assert index.into_stripes(slices, despite_copies=despite).tolist() == wanted
     assert len(followed._numbers) < 100
+
+
+def test_fields_weigh_their_volumes_mean_and_nothing_once_that_is_dropped():
+    volumes = {n: Volume(("a",), 0, None, bytes=1000 * n, fields=10) for n in (2, 5)}
+    slices = np.array([[5, 0, 0, 3, 1, 0], [4, 0, 0, 7, 1, 3], [2, 0, 0, 1, 1, 10]])
+    assert Whereabouts(volumes).bytes_in(slices) == 3 * 500 + 200

@@ -266,9 +266,9 @@ class StorageView:
         volumes = (self.volumes[number] for disk in disks for number in self.volumes_on[disk])
         return max((len(one.disks) for one in volumes if one.stripe), default=0)
 
-    def estimate_bytes(self, volumes: Ints, counts: Ints) -> int:
-        """The GRIB in so many fields of each volume, taking each at its volume's mean size."""
-        return round((self._state.whereabouts.of(volumes)["field_bytes"] * counts).sum())
+    def estimate_bytes(self, slices: Ints) -> int:
+        """The GRIB in these fields, taking each at its volume's mean size."""
+        return round(self._state.whereabouts.bytes_in(slices))
 
     def into_stripes(self, slices: Ints, *, despite_copies: bool = False) -> Ints:
         """The same fields, at their addresses in stripes."""

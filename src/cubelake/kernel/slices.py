@@ -20,6 +20,11 @@ def moved(slices: Ints, volumes: Ints, facts: np.ndarray) -> Ints:
     return table_of(_native.move_slices(np.ascontiguousarray(slices, INT64), volumes, facts))
 
 
+def weight(slices: Ints, volumes: Ints, facts: np.ndarray) -> float:
+    """Their bytes, by the mean size of a field in those facts."""
+    return _native.weigh_slices(np.ascontiguousarray(slices, INT64), volumes, facts)
+
+
 def count_fields(slices: Ints) -> dict[int, int]:
     """By volume, in ascending order."""
     return _native.count_fields(np.ascontiguousarray(slices, INT64))

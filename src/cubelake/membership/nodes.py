@@ -7,7 +7,7 @@ import math
 import statistics
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
-from typing import TypeVar, cast
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -50,7 +50,7 @@ def kept_until_a_change(work: Callable[["Nodes"], T]) -> Callable[["Nodes"], T]:
     def kept(nodes: "Nodes") -> T:
         if work.__name__ not in nodes.kept:
             nodes.kept[work.__name__] = work(nodes)
-        return cast(T, nodes.kept[work.__name__])
+        return nodes.kept[work.__name__]  # type: ignore[return-value]
 
     return kept
 

@@ -5,7 +5,7 @@ from collections.abc import Mapping
 import numpy as np
 
 from cubelake.catalog.state.volume_rows import Volume
-from cubelake.kernel.slices import moved
+from cubelake.kernel.slices import moved, weight
 from cubelake.model.arrays import Ints
 from cubelake.model.slices import POSITION, SLOT_POSITIONS, VOLUME
 
@@ -58,6 +58,9 @@ class Whereabouts:
         at = self._numbers.searchsorted(numbers)
         at[self._numbers.take(at) != numbers] = -1
         return self._facts.take(at)
+
+    def bytes_in(self, slices: Ints) -> float:
+        return weight(slices, self._numbers, self._facts)
 
     def into_stripes(self, slices: Ints, *, despite_copies: bool) -> Ints:
         if not despite_copies:

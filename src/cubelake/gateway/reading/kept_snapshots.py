@@ -7,6 +7,7 @@ Upkeep drops one that has outlived its call: see upkeep/readers.py.
 
 import asyncio
 import contextlib
+from operator import itemgetter
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import DropSnapshot, KeepSnapshot
@@ -70,7 +71,8 @@ def noted_for(view: View, keeping: Keeping | None) -> str:
 
 def _may_expire(view: View, plan: Plan, entry: int, end: float) -> bool:
     """Whether any of the plan's own steps has expired since that entry, or is due by `end`."""
-    names = {source: plan.streams_in(source) for _, source in plan.sources}
+    sources = dict.fromkeys(map(itemgetter(1), plan.sources))
+    names = dict(zip(sources, map(plan.streams_in, sources), strict=True))
     streams = filter(None, map(view.stream, set().union(*names.values())))
     near = {one.name: one for one in streams if one.expired_at > entry or one.next_expiry < end}
     if not near or view.maintenance.stage != "over":  # A site in maintenance expires nothing.

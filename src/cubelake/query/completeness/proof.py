@@ -63,17 +63,12 @@ class Proof(NamedTuple):
         for stock in stocks if self.has_open_siblings else ():
             if timelines.schedule((stock.cadence,)).declared:
                 return None
-        stock_at, checked = stocks.__getitem__, set[object]()
+        stock_at = stocks.__getitem__
         for timing, dating, own, family, beside, ensembles in self.kinds:
             run, *others = set(map(extent_of, ensembles))
             held, siblings = [*map(stock_at, own)], [*map(stock_at, family)]
             lines = (*map(_TIMELINE, map(stock_at, beside)),)
-            if others:
-                return None
-            if (case := (timing, dating, (*held,), (*siblings,), run, lines)) in checked:
-                continue
-            checked.add(case)
-            if overlap_in_part(held, timelines):
+            if others or overlap_in_part(held, timelines):
                 return None
             series = Timetable(timing.axes, dating, held, timelines, siblings, run, lines)
             asked = request.in_calendar(timing.calendar)

@@ -204,6 +204,8 @@ def extents_of(results: list[SiteResult]) -> Callable[[Ensemble], RunExtent]:
     def of(ensemble: Ensemble, tag: bytes) -> tuple:
         return tuple(sorted({one for run in ensemble for one in told.get((tag, run), ())}))
 
+    if not told:  # as when the request gives its dates
+        return lambda runs: RunExtent((), ())
     return lambda runs: RunExtent(of(runs, _TAG) or of(runs, _ALONE), of(runs, _STEPS))
 
 

@@ -83,7 +83,7 @@ class CachedReads:
                 return None
             number, slices = int(fields.volume[0]), gather(fields).tobytes()
             call = ReadCached(number, slices, [*filter(None, digests)], analyst)
-            size = self._catalog.view.estimate_bytes(fields.volume[:1], np.array([len(fields)]))
+            size = self._catalog.view.estimate_bytes(gather(fields))
             reply = await node.bulk.call(call, timeout=LEAST_WAIT + size / LEAST_RATE)
             if (lengths := np.array(reply.value, "<i8")).any():
                 spans, size = spans_of(fields.row[lengths > 0]), int(lengths.sum())

@@ -4,6 +4,7 @@ import asyncio
 import functools
 import itertools
 from collections.abc import Iterable
+from operator import attrgetter
 from typing import NamedTuple
 
 import msgspec
@@ -32,6 +33,9 @@ HARD_DISK_RATE = 100e6  # bytes a second, beside other reads
 COLD_MESSAGE_PACE = 3.0  # Gathering it twice would only make slow disks slower.
 BULK_MARGIN = 3  # times its p90, from which a large read is late
 FIRST_LOOK = 0.04  # seconds, within which most reads are answered
+
+
+_IS_FLASH = attrgetter("is_flash")
 
 
 class Asked(NamedTuple):
@@ -103,7 +107,10 @@ class Sender:
             for at, (helped, extra) in enumerate(map(self._rebuilds, parts, fields)):
                 costs[at] += self._cost * helped
                 self._waits.account(0, extra)
-        disk_wait = max(map(self._disk_wait, parts, parts.values()))
+        if (usual := self._nodes.usual_disk).must_seek:
+            disk_wait = max(map(self._disk_wait, parts, parts.values()))
+        else:
+            disk_wait = 0.0 if all(map(_IS_FLASH, parts)) else usual.longest_wait
         alone, queued = self._allowances(costs, parts, disk_wait, is_bulk=self._bulk)
         named = [Part(node.source.name, slices.tobytes()) for node, slices in parts.items()]
         read = msgspec.structs.replace(self._call, bulk=self._bulk, holders=holders)

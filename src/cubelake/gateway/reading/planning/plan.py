@@ -22,7 +22,6 @@ from cubelake.kernel.slices import Taker
 from cubelake.model.arrays import Ints
 from cubelake.model.calendars import Calendar
 from cubelake.model.field import UNDATED_KEY
-from cubelake.model.slices import COUNT, VOLUME
 from cubelake.protocol.answer import SeriesRows, SiteResult
 from cubelake.query import Request
 
@@ -140,7 +139,7 @@ class Planner:
         for grid, own in takers.items():
             parts: list[Ints] = []
             for part in slices_in_parts(own):
-                result.whole_bytes += self._view.estimate_bytes(part[:, VOLUME], part[:, COUNT])
+                result.whole_bytes += self._view.estimate_bytes(part)
                 if parts:
                     yield
                 parts.append(part)
@@ -150,6 +149,7 @@ class Planner:
         series, rows = plan.site_result.series, plan.site_result.rows
         near = [*chain.from_iterable(map(_STREAMS, self._cutters.values()))]
         historian = Historian(self._view.as_of, near, self._past)
+        names: dict[str, str] = {}  # as announced, by stream
         timelines, fields, work = dict(self._prepared.timelines), 0, 0
         for number, group, variable, cadence, rest in self._prepared.variables:
             cutter, grid, announced = self._cutters[group], variable.key["gridspec"], len(series)
@@ -167,7 +167,8 @@ class Planner:
                     rows[grid] = (row := rows.get(grid, 0)) + count
                     timeline = timelines.setdefault(live, len(timelines))
                     expired = timelines.setdefault(gone, len(timelines))
-                    name = announced_name(stream)
+                    if not (name := names.get(stream.name)):
+                        name = names[stream.name] = announced_name(stream)
                     series.append(
                         SeriesRows(variable, name, timeline, expired, cadence, row, *rest)
                     )

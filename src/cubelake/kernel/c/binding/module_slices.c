@@ -85,6 +85,22 @@ static PyObject *py_move_slices(PyObject *module, PyObject *args) {
     return moved;
 }
 
+static PyObject *py_weigh_slices(PyObject *module, PyObject *args) {
+    Py_buffer given, known, table;
+    if (!PyArg_ParseTuple(args, "y*y*y*", &given, &known, &table)) return NULL;
+    const int64_t *numbers = known.buf;
+    const Slice *slices = given.buf;
+    const size_t count = MIN(ROWS_IN(known, int64_t), ROWS_IN(table, Facts));
+    double bytes = 0;
+    for (size_t i = 0, at = 0; i < ROWS_IN(given, Slice); i++) {
+        at = place_of(numbers, count, slices[i].volume, at);
+        if (at < count && numbers[at] == slices[i].volume)
+            bytes += ((const Facts *)table.buf)[at].field_bytes * slices[i].count;
+    }
+    RELEASE(&given, &known, &table);
+    return PyFloat_FromDouble(bytes);
+}
+
 typedef struct {
     int64_t volume, fields;
 } Tally;
@@ -167,6 +183,7 @@ static PyObject *py_deal_slices(PyObject *module, PyObject *args) {
 PyMethodDef slice_methods[] = {
     {"slices_of_extents", py_slices_of_extents, METH_VARARGS, NULL},
     {"move_slices", py_move_slices, METH_VARARGS, NULL},
+    {"weigh_slices", py_weigh_slices, METH_VARARGS, NULL},
     {"count_fields", py_count_fields, METH_VARARGS, NULL},
     {"deal_slices", py_deal_slices, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
