@@ -22,10 +22,12 @@ from cubelake.client.progress import Progress
 from cubelake.client.stores.layout import (
     CONSOLIDATED,
     GROUP,
+    ON_DISK,
     Place,
     ZarrArray,
     ZarrLayout,
     chunk_name,
+    chunk_sizes,
     tile,
     time_and_place,
 )
@@ -130,7 +132,7 @@ def _write_synced(path: Path, content: bytes) -> None:
 
 def write_cf(export: Export, view: xr.Dataset, chunks: Any, is_rounded: bool) -> None:
     view = view.assign_attrs({"rounding": ROUNDING} if is_rounded else {})
-    layout = ZarrLayout.of(view, chunks, "f4" if is_rounded else None)
+    layout = ZarrLayout.of(view, chunk_sizes(view, chunks, ON_DISK), "f4" if is_rounded else None)
     export.begin(view)
     export.run(
         [

@@ -23,7 +23,8 @@ from cubelake.errors import BadRequest, TooLarge
 from cubelake.protocol.zarr import Chunks
 
 CODEC = Blosc("lz4", 5, Blosc.SHUFFLE)
-SHAPES = {"series": (16384, 8), "maps": (32, 16384)}  # the most steps, and the cells for so many
+SHAPES = {"series": (16384, 4), "maps": (32, 16384)}  # the most steps, and the cells for so many
+ON_DISK = SHAPES | {"series": (16384, 16)}  # A file costs more, and its further cells far less.
 MOST_CHUNK_VALUES = 1 << 26
 GROUP, CONSOLIDATED = ".zgroup", ".zmetadata"
 
@@ -153,13 +154,13 @@ def tile(shape: list[int], cells: int) -> tuple[int, ...]:
     return rows, min(shape[1], cells // rows)
 
 
-def chunk_sizes(dataset: xr.Dataset, chunks: Chunks) -> dict[str, int]:
+def chunk_sizes(dataset: xr.Dataset, chunks: Chunks, shapes: dict = SHAPES) -> dict[str, int]:
     """By dimension. Those that a mapping leaves out are whole."""
     whole = {str(name): size for name, size in dataset.sizes.items()}
     if isinstance(chunks, str):
         if chunks not in SHAPES:
             raise BadRequest(f"chunks are `series`, `maps` or sizes by dimension, not {chunks!r}")
-        (times, places), (steps, cells) = time_and_place(dataset), SHAPES[chunks]
+        (times, places), (steps, cells) = time_and_place(dataset), shapes[chunks]
         along = chunk_shape([whole[one] for one in times], steps)
         while 2 * math.prod(along) <= steps:  # Tiny chunks would cost more than their values.
             steps, cells = steps // 2, cells * 2
