@@ -1,5 +1,6 @@
 """Array types, and runs of integers made without a Python loop."""
 
+from collections.abc import Sequence
 from typing import TypeVar
 
 import numpy as np
@@ -22,6 +23,11 @@ def aranges(first: Ints | int, counts: Ints) -> Ints:
     values = (first + counts - counts.cumsum()).repeat(counts)
     values += np.arange(len(values))
     return values
+
+
+def end_to_end(arrays: Sequence[NDArray[Number]]) -> NDArray[Number]:
+    """As np.concatenate, but one array is not copied."""
+    return arrays[0] if len(arrays) == 1 else np.concatenate(arrays)
 
 
 def distinct(values: NDArray[Number]) -> NDArray[Number]:

@@ -11,7 +11,7 @@ from cubelake.model.reduction import Stage
 
 class JobStep(msgspec.Struct, array_like=True):
     stage: Stage
-    starts: bytes  # int64
+    starts: bytes  # paired with zeros, and packed as `Job.inputs` are
     factors: dict[str, bytes]  # float64
     first_group: int
     first_input: int

@@ -25,7 +25,7 @@ from cubelake.model.reduction import (
 )
 from cubelake.reductions import spells
 from cubelake.reductions.base_period import Samples
-from cubelake.reductions.exact import canonical, fewest_terms, products, rounded, sum_terms
+from cubelake.reductions.exact import LARGEST, canonical, fewest_terms, products, rounded, sum_terms
 from cubelake.reductions.groups import by_group, equal_groups
 
 States = dict[str, Floats]
@@ -184,6 +184,23 @@ class Aggregator:
         if is_mean:
             sums /= lengths_from(starts, len(takes))[:, None, None]
         return self._rows([sums[0]], None)
+
+    def running_sums(self, rows: States, takes: Ints, at: Ints) -> States:
+        """As `sum_in_place` of the windows at these places, adding each row once. Empty if that
+        is slower, or a value is missing."""
+        size, values, [name, *others] = self.stage.window, rows[VALUES][0], self.stage.statistics
+        is_plain = name in ("sum", "mean") and not (others or self.direction) and len(rows) == 1
+        if not (is_plain and len(at) * size * (1 + 30 / values[0].size) > 50 * len(takes)):
+            return {}
+        if not np.abs(values := values[takes]).max() <= LARGEST:
+            return {}
+
+        def add_up(own: Floats) -> Floats:
+            so_far = own.cumsum(axis=0)
+            return so_far[at + size - 1] - so_far[at] + own[at]
+
+        sums = rounded(sum_terms(values, len(values), add_up))
+        return self._rows([sums / size if name == "mean" else sums], None)
 
     def _one_sum(
         self,

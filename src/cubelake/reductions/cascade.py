@@ -55,16 +55,21 @@ class GroupedStage:
         """Of ascending inputs. Of several windows, it is the last."""
         if not (len(self.starts) and len(inputs)):
             return inputs
-        first, stop = self.starts.searchsorted(inputs[[0, -1]], "right").tolist()
-        if stop - first >= len(inputs):
-            return self.starts.searchsorted(inputs, "right") + (self.first_group - 1)
-        counts = lengths_from(inputs.searchsorted(self.starts[first - 1 : stop]), len(inputs))
-        return np.arange(first - 1 + self.first_group, stop + self.first_group).repeat(counts)
+        return _how_many_up_to(self.starts, inputs) + (self.first_group - 1)
+
+    def groups_among(self, inputs: Ints) -> tuple[Ints, Ints]:
+        """Each group that has any of the ascending inputs, and the place of its first."""
+        if len(self.starts) * 4 < len(inputs) and len(self.starts):
+            places = inputs.searchsorted(self.starts)
+            groups = np.flatnonzero(places[1:] > places[:-1])
+            return groups + self.first_group, places[groups]
+        first = changes(groups := self.groups_of(inputs))
+        return groups[first], first
 
     def windows_holding(self, inputs: Ints) -> Ints:
         """How many each of the ascending inputs is in."""
         starts, earlier = self.starts[:-1], inputs - self.stage.window
-        return starts.searchsorted(inputs, "right") - starts.searchsorted(earlier, "right")
+        return _how_many_up_to(starts, inputs) - _how_many_up_to(starts, earlier)
 
     def windows_among(self, inputs: Ints) -> tuple[Ints, Ints]:
         """The places at which the ascending inputs have a whole window, and its number."""
@@ -82,6 +87,16 @@ class GroupedStage:
 
     def factors_of(self, inputs: Ints) -> Factors:
         return {name: own[inputs - self.first_input] for name, own in self.factors.items()}
+
+
+def _how_many_up_to(starts: Ints, inputs: Ints) -> Ints:
+    """Both ascend. Counting is much quicker than searching, unless the inputs are far apart."""
+    if len(inputs) < 256 or (span := inputs[-1] - inputs[0]) > 4 * len(inputs):
+        return starts.searchsorted(inputs, "right")
+    first, stop = starts.searchsorted(inputs[[0, -1]], "right").tolist()
+    edges = np.concatenate([inputs[:1], starts[first:stop], inputs[-1:] + 1])
+    counts = np.arange(first, stop + 1).repeat(np.diff(edges))
+    return counts if span < len(inputs) else counts[inputs - inputs[0]]
 
 
 @dataclass(frozen=True, slots=True)
@@ -273,16 +288,20 @@ class Cascade:
         at, windows = step.windows_among(held.firsts)
         at, windows = at[~done[at]], windows[~done[at]]
         most = max(1, COPIED_VALUES // size // rows[VALUES][0, 0].size)
-        for part in (slice(first, first + most) for first in range(0, len(at), most)):
-            places = (at[part, None] + np.arange(size)).ravel()
-            own = takes[places]
-            starts = np.arange(0, len(places), size)
+
+        def results_at(part: Ints) -> States:
+            places = (part[:, None] + np.arange(size)).ravel()
+            own, starts = takes[places], np.arange(0, len(places), size)
             factors = step.factors_of(held.firsts[places]) if step.factors else {}
-            with np.errstate(all="ignore"):
-                results = aggregator.sum_in_place(rows, own, starts, factors) or aggregator.compute(
-                    {name: states[:, own] for name, states in rows.items()}, starts, factors
-                )
-                ones = np.ones_like(starts)
+            return aggregator.sum_in_place(rows, own, starts, factors) or aggregator.compute(
+                {name: states[:, own] for name, states in rows.items()}, starts, factors
+            )
+
+        with np.errstate(all="ignore"):
+            running = {} if step.factors else aggregator.running_sums(rows, takes, at)
+            most = len(at) if running else most
+            for part in (slice(first, first + most) for first in range(0, len(at), most)):
+                results, ones = running or results_at(at[part]), np.ones_like(at[part])
                 self.add(
                     self._folded(
                         Partial(held.level + 1, held.columns, windows[part], ones, results)

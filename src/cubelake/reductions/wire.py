@@ -23,8 +23,10 @@ def job_for(program: Program, rows: Ints, inputs: Ints, columns: Columns) -> Job
     steps = []
     for step, (first, last), groups in _reached(program, inputs):
         factors = {name: own[first : last + 1].tobytes() for name, own in step.factors.items()}
-        starts = step.starts[groups[0] : groups[1] + 2].tobytes()
-        steps.append(JobStep(step.stage, starts, factors, groups[0], first))
+        starts = step.starts[groups[0] : groups[1] + 2]
+        steps.append(
+            JobStep(step.stage, _pack(starts, np.zeros_like(starts)), factors, groups[0], first)
+        )
     ground = pack_ground(program.ground, columns) if program.ground else None
     job = Job(steps, program.direction, ground, _pack(rows, inputs), columns[0])
     if means := program.means:
@@ -59,7 +61,7 @@ def cascade_for(job: Job) -> Cascade:
     steps = tuple(
         GroupedStage(
             step.stage,
-            np.frombuffer(step.starts, "<i8"),
+            _unpack(step.starts)[0],
             {name: np.frombuffer(own) for name, own in step.factors.items()},
             step.first_group,
             step.first_input,
@@ -97,7 +99,7 @@ def unpack_ground(sent: JobGround) -> Ground:
 def rows_and_inputs(job: Job) -> tuple[Ints, Ints]:
     """Sorted by row. A row may be several inputs."""
     rows, inputs = _unpack(job.inputs)
-    order = rows.argsort(kind="stable")
+    order = rows.argsort(kind="stable") if (rows[1:] < rows[:-1]).any() else slice(None)
     return rows[order], inputs[order]
 
 

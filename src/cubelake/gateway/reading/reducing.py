@@ -21,7 +21,7 @@ from cubelake.gateway.reading.maps import Blends, Boxes, RegionBands, ground_of
 from cubelake.gateway.reading.masks import unpack_ranges
 from cubelake.gateway.reading.planning.plan import Plan
 from cubelake.kernel.layers import LAYER_ROWS
-from cubelake.model.arrays import Buffer, Ints, changes, distinct
+from cubelake.model.arrays import Buffer, Ints, distinct
 from cubelake.model.field import Variable
 from cubelake.model.ranges import as_ranges, count_cells, ranges_between
 from cubelake.model.slices import expand, picked, rows_of
@@ -252,7 +252,6 @@ class Reducer:
         async def reduce_portion(part: Portion, way: GridRead) -> Portion | None:
             seconds = flow.seconds(way, part)
             async with at_once:
-                part = part.widened()
                 async with self._turns.turn(self._call.analyst, seconds):
                     make = partial(self._read_of, flow, part, by_blocks=way is read.by_blocks)
                     is_slow = flow.widest < flow.columns
@@ -304,8 +303,8 @@ def _stretches(portion: Portion, program: Program) -> Iterator[Portion]:
         return
     edges, groups = np.arange(len(portion.inputs)), portion.inputs
     for step in takewhile(lambda step: step.stage.over != "area", program.steps):
-        opens = changes(groups := step.groups_of(groups))
-        edges, groups = edges[opens], groups[opens]
+        groups, opens = step.groups_among(groups)
+        edges = edges[opens]
     for first, end in pairwise([*edges[:: int(most)].tolist(), len(portion.inputs)]):
         yield portion._replace(inputs=portion.inputs[first:end], rows=portion.rows[first:end])
 

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake.model import calendars
-from cubelake.model.arrays import Floats, Ints
+from cubelake.model.arrays import Floats, Ints, distinct
 from cubelake.model.moments import DAY, time_key
 from cubelake.model.reduction import Stage
 from cubelake.query.limits import MAX_MOMENTS, check_limit
@@ -50,7 +50,7 @@ def starts_between(start: int, stop: int, unit: Unit) -> Ints:
     step = 28 * DAY if unit.months else unit.seconds
     check_limit((stop - start) // step, MAX_MOMENTS, "periods between its first and last time")
     times = np.append(np.arange(start, stop, step), stop - 1)
-    starts = np.unique(start_of(times, unit))
+    starts = distinct(start_of(times, unit))
     return starts[starts >= start]
 
 

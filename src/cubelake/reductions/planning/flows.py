@@ -1,5 +1,6 @@
 """Puts the stages' groups together, and numbers the inputs so that every group is consecutive."""
 
+import threading
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
@@ -10,10 +11,9 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from cubelake.errors import BadRequest
-from cubelake.model.arrays import Floats, Ints, aranges
+from cubelake.model.arrays import Floats, Ints, aranges, end_to_end
 from cubelake.model.calendars import Calendar, calendar_at, date_of
 from cubelake.model.meaning import Meaning, turns_at_poles
 from cubelake.model.measures import measure_of
@@ -68,7 +68,8 @@ class SiteInputs(NamedTuple):
     inputs: Ints  # ascending
     rows: Ints  # of the site's matrix
     between: Ints  # the places among them at which another result begins, and their end
-    sent: NDArray[np.int32]  # [cells or regions, input]: numbers for each cell, and for each region
+    places: Ints  # among them, from which something is sent
+    sent: Ints  # [cells or regions, place]: numbers for each cell, and for each region
     unfinished: Ints  # [cells or regions]: of all those, which are not results yet
 
 
@@ -82,6 +83,7 @@ class Flow:
     outputs: list[InputSeries]
     baseline: "Flow | None" = None  # gives an anomaly its means, from the same inputs
     holdings: dict[str, SiteInputs] = field(default_factory=dict)  # by site, for `portions`
+    adding: threading.Lock = field(default_factory=threading.Lock)  # to those
 
     @property
     def grid(self) -> str:
@@ -495,7 +497,7 @@ def _grain(reduction: Reduction) -> float | None:
 
 
 def _unchanged(times: Times) -> Grouping:
-    return Grouping(times, np.arange(len(times)), np.ones(len(times), np.int64), {})
+    return Grouping(times, np.arange(len(times)), np.broadcast_to(1, len(times)), {})
 
 
 def _made(track: InputSeries, grouping: Grouping) -> Made:
@@ -509,7 +511,7 @@ def _firsts(tracks: list[InputSeries]) -> list[int]:
 def _each(tracks: list[InputSeries], make: Callable[[InputSeries], Made]) -> list[Made]:
     """For a stage that takes each series by itself."""
     return [
-        (made, Grouping(times, takes + first, sizes, factors))
+        (made, Grouping(times, takes + first if first else takes, sizes, factors))
         for (made, (times, takes, sizes, factors)), first in zip(
             map(make, tracks), _firsts(tracks), strict=False
         )
@@ -527,8 +529,8 @@ def _level(stage: Stage, made: list[Made]) -> _Level:
         return np.full(shape, np.nan if name == GRAIN else 1.0)
 
     factors = {name: np.concatenate([factor(own, name) for own in groupings]) for name in names}
-    takes = np.concatenate([grouping.takes for grouping in groupings])
-    return _Level(stage, takes, np.concatenate([each.sizes for each in groupings]), factors)
+    takes = end_to_end([grouping.takes for grouping in groupings])
+    return _Level(stage, takes, end_to_end([each.sizes for each in groupings]), factors)
 
 
 def _by_series(stage: Stage, made: list[Made], kept: list[Made]) -> _Level:

@@ -50,6 +50,6 @@ def _size(plan: ReductionPlan) -> int:
     return A_PLAN + sum(len(own.leaves) + A_SERIES * len(own.inputs) for own in plan.distributed)
 
 
-@cached(LRUCache(KEPT_FIELDS, _size), lock=threading.Lock())
+@cached(LRUCache(KEPT_FIELDS, _size), condition=threading.Condition())
 def plan_from(packed_basis: bytes) -> ReductionPlan:
     return make_plan(_decode(packed_basis))

@@ -42,8 +42,9 @@ class Lengths(NamedTuple):
     days: Floats  # the same in days, and not rounded
 
     @classmethod
-    def of(cls, seconds: Ints) -> "Lengths":
-        return cls(seconds, seconds, seconds / DAY)
+    def of(cls, seconds: Ints | int, rows: int) -> "Lengths":
+        own = np.broadcast_to(seconds, rows)
+        return cls(own, own, np.broadcast_to(seconds / DAY, rows))
 
 
 def needs_lengths(stage: Stage) -> bool:
@@ -61,10 +62,14 @@ def in_units_of(unit: int, seconds: Floats) -> Floats:
 def of_fields(
     stored: Times, pieces: Pieces, filled: Flags, shift: int, asked: Range, *, ends_at_a_row: bool
 ) -> Lengths:
+    if stored.are_instants and not asked.hours and _last_their_stride(stored, pieces, shift):
+        own = min(stored.stride, _until_a_skipped_step(stored, stored.moments.lead[:1]).item())
+        lengths = Lengths.of(stored.stride, len(stored))
+        return lengths._replace(own=np.broadcast_to(own, len(stored)))
     seconds = own = stored.end - stored.begin
     if stored.are_instants:
         seconds = _until_the_next(stored, pieces, filled, shift, ends_at_a_row)
-        own = np.minimum(seconds, _until_a_skipped_step(stored))
+        own = np.minimum(seconds, _until_a_skipped_step(stored, stored.moments.lead))
     if not selects_hours(stored, asked.hours):
         return Lengths(own, seconds, seconds / DAY)
     selected, every = _in_their_day(stored, stored.begin + shift, shift, asked)
@@ -87,7 +92,7 @@ def of_results(results: Times, asked: Range) -> Lengths:
     months = asked.months if seconds.all() else ()
     seconds = seconds if months else results.end - results.begin
     if not (unit and selects_hours(stored, asked.hours)):
-        return Lengths.of(seconds)
+        return Lengths.of(seconds, len(seconds))
     selected, every = _in_their_day(stored, results.begin, shift, asked)
     shares = (selected < every) & ((stored.end - stored.begin).max() * selected < DAY)
     if not unit.seconds % DAY:
@@ -138,7 +143,7 @@ def factors_for(
     """`begin` is that of the rows, in local time."""
     first, asked = sizes.cumsum() - sizes, set(stage.statistics)
     factors: Factors = {}
-    if any(map(weighs_by_length, asked)):
+    if any(map(weighs_by_length, asked)) and lengths.shared.strides != (0,):
         shared = lengths.shared[takes]
         weights = shared // np.gcd.reduceat(shared, first).repeat(sizes)
         if (weights != 1).any():
@@ -165,6 +170,14 @@ def _in_their_day(stored: Times, begin: Ints, shift: int, asked: Range) -> tuple
     return selected[which], (selected + due.left_out * due.is_known)[which]
 
 
+def _last_their_stride(stored: Times, pieces: Pieces, shift: int) -> bool:
+    """Whether `_until_the_next` gives that for every instant, since none makes up for more."""
+    if not 0 < stored.stride < 28 * DAY or is_monthly(stored.history, stored.moments[:2]):
+        return False
+    rest = pieces.stops - shift - stored.begin[pieces.first + pieces.sizes - 1]
+    return bool((rest <= stored.stride).all())
+
+
 def _until_the_next(
     stored: Times, pieces: Pieces, filled: Flags, shift: int, ends_at_a_row: bool
 ) -> Ints:
@@ -184,10 +197,9 @@ def _until_the_next(
     return np.where(filled[held].repeat(sizes), gaps, stride)
 
 
-def _until_a_skipped_step(stored: Times) -> Ints:
+def _until_a_skipped_step(stored: Times, lead: Ints) -> Ints:
     """The seconds to each instant's next step, if that was not asked for. Else without end."""
-    lead, never = stored.moments.lead, np.iinfo(np.int64).max
-    taken = distinct(lead)
+    taken, never = distinct(lead), np.iinfo(np.int64).max
     leads = np.union1d(_scheduled_leads(stored), taken)
     gaps = np.append(np.where(np.isin(leads[1:], taken), never, np.diff(leads)), never)
     if len(taken) == 1 < len(leads):  # A forecast's last step is as long as the one before.
@@ -196,7 +208,7 @@ def _until_a_skipped_step(stored: Times) -> Ints:
 
 
 def _scheduled_leads(stored: Times) -> Ints:
-    base = stored.moments.base
+    base = stored.moments.base[[0, -1] if stored.stride else ...]
     rules = stored.history.rules(days_between(int(base.min()), int(base.max())))
     return np.concatenate([stored.moments.lead[:1], *(rule.steps.listed for rule in rules)])
 

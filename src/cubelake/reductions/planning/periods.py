@@ -68,8 +68,11 @@ def axes_of(stage: Stage) -> tuple[str, ...]:
 def judged(times: Times, stage: Stage, asked: Range) -> Judged:
     """The rows must follow each other in time. A row counts in the period in which it begins."""
     shift, unit = times.shift_to(stage), unit_of(stage)
-    begin = times.begin + shift
-    if unit:
+    begin = times.begin + shift if shift else times.begin
+    if unit and 0 < 2 * times.stride <= unit.seconds:  # No period between is empty.
+        starts = starts_between(int(start_of(begin[:1], unit)[0]), int(begin[-1]) + 1, unit)
+        first, stops = (-((begin[0] - starts) // times.stride)).clip(0), start_of(starts, unit, 1)
+    elif unit:
         labels = start_of(begin, unit)
         first = changes(labels)
         starts, stops = labels[first], start_of(labels[first], unit, 1)
@@ -77,7 +80,7 @@ def judged(times: Times, stage: Stage, asked: Range) -> Judged:
         first, starts = np.zeros(1, np.int64), begin[:1]
         stops = times.end[-1:] + shift + times.are_instants
     periods = Pieces(starts, stops, first, lengths_from(first, len(times)))
-    lengths = Lengths.of(times.end - times.begin)
+    lengths = Lengths.of(0 if times.are_instants else times.end - times.begin, len(times))
     is_measured = needs_lengths(stage) or asked.adds_up or asked.multiplies or stage.window
     if times.utc_offset is not None:
         whole = have_all_results(times, periods, asked)
@@ -94,7 +97,7 @@ def judged(times: Times, stage: Stage, asked: Range) -> Judged:
 
 def by_period(times: Times, stage: Stage, asked: Range) -> Grouping:
     shift, unit = times.shift_to(stage), unit_of(stage)
-    local = replace(times, begin=times.begin + shift, end=times.end + shift)
+    local = times.shifted(shift)
     periods, whole, lengths = judged(times, stage, asked)
     starts, stops, first, sizes = periods
     cause = crossing(local, starts, stops) if unit and not whole.all() else None
@@ -112,7 +115,7 @@ def by_period(times: Times, stage: Stage, asked: Range) -> Grouping:
     is_pooled = stage.period in POOLED
     if times.changes_grid and (is_pooled or not unit):
         whole, cause = np.zeros_like(whole), OTHER_GRID
-    whole = whole & np.logical_and.reduceat(times.whole, first)
+    whole = whole & (times.whole.all() or np.logical_and.reduceat(times.whole, first))
     if unit and (uneven := whole & _are_uneven(times, unit, periods, lengths, asked)).any():
         whole, cause = whole & ~uneven, cause or UNEVEN_STEPS
     if stage.base_period and not has_base_period(times, stage.base_period, shift, asked):

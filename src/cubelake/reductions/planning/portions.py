@@ -2,12 +2,11 @@
 
 import math
 from itertools import pairwise
-from typing import NamedTuple, cast
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
-from cubelake.model.arrays import Floats, Ints, changes
+from cubelake.model.arrays import Floats, Ints, changes, end_to_end, lengths_from
 from cubelake.model.ranges import band_near
 from cubelake.protocol.answer import Reach, SiteResult
 from cubelake.query.limits import MAX_KEPT_VALUES, check_limit
@@ -32,10 +31,6 @@ class Portion(NamedTuple):
     columns: Columns
     band: int  # the most columns that are taken through all inputs at a time
 
-    def widened(self) -> "Portion":
-        """With 64-bit numbers, which a whole plan's portions do without."""
-        return self._replace(inputs=self.inputs.astype(np.int64), rows=self.rows.astype(np.int64))
-
 
 class Work(NamedTuple):
     batches: list[list[Portion]]
@@ -50,9 +45,10 @@ def work_of(
     batches: list[list[Portion]] = []
     room, answer_bytes, unfinished_bytes = 0.0, 0, 0
     for number, flow in flows_of(plan, of_means=of_means).items():
-        if site_result.site not in flow.holdings:
-            flow.holdings[site_result.site] = _held_at(flow, site_result.site, plan)
-        inputs, rows, between, numbers, unfinished = flow.holdings[site_result.site]
+        with flow.adding:
+            if site_result.site not in flow.holdings:
+                flow.holdings[site_result.site] = _held_at(flow, site_result.site, plan)
+        inputs, rows, between, places, numbers, unfinished = flow.holdings[site_result.site]
         if not len(inputs):
             continue
         reach = site_result.reach[flow.grid]
@@ -63,10 +59,8 @@ def work_of(
         if over_area:
             _check_kept_values(flow, regions)
         regions = width if plan.is_mapped else regions
-        load = 8.0 * width * numbers[0]  # Windows make it large, so it changes in place.
-        if flow.over_area:
-            load += 8.0 * regions * numbers[1]
-        answer_bytes += (sent := int(load.sum()))
+        each = np.array([8 * width, 8 * regions * flow.over_area])
+        answer_bytes += (sent := int(each @ numbers.sum(axis=1)))
         unfinished_bytes += 8 * int(width * unfinished[0] + regions * unfinished[1])
         held, work = band_of(flow, width), reach.seconds * width / reach.columns / BATCH_SECONDS
         most, wide = max(BATCH_BYTES, means_bytes(flow, width)), width if over_area else held
@@ -75,12 +69,14 @@ def work_of(
             batches_a_run = max(sent / len(rows) / most, work) * run
             wide = wide if over_area else min(wide, band_near(width / batches_a_run, reach.columns))
             most *= np.clip(sent * run / len(rows) * wide / width / most, 1, MOST_GROWTH) * 1.01
-        load /= most
-        np.maximum(load, work, out=load)
-        load *= min(wide, width) / width
-        for start, stop in pairwise(_cuts(load, between)):
+        share = min(wide, width) / width
+        cuts, loads = [0, len(rows)], [(sent / most + work * len(rows)) * share]
+        if loads[0] > 1:
+            load = np.maximum(np.bincount(places, each / most @ numbers, len(rows)), work) * share
+            loads = np.add.reduceat(load, (cuts := _cuts(load, between))[:-1])
+        for (start, stop), size in zip(pairwise(cuts), loads, strict=True):
             for columns in pairwise([*range(first, end, wide), end]):
-                if room < (size := load[start:stop].sum()):
+                if room < size:
                     batches.append([])
                     room = 1.0
                 room -= size
@@ -113,6 +109,8 @@ def run_of(rows: Ints) -> int:
 
     It is all of them for the days of the year, and grows with the members of an ensemble.
     """
+    if (rows[:-RUN_STEPS] < rows[RUN_STEPS:]).all() and np.ptp(rows) < len(rows):
+        return min(len(rows), 4 * RUN_STEPS)
     runs, places = (rows - rows.min()) // RUN_STEPS, np.arange(len(rows))
     first, last = np.zeros((2, runs.max() + 1), np.int64)
     first[runs[::-1]], last[runs] = places[::-1], places + 1
@@ -121,20 +119,13 @@ def run_of(rows: Ints) -> int:
 
 def _held_at(flow: Flow, site: str, plan: ReductionPlan) -> SiteInputs:
     parts = [part for track in flow.inputs for part in track.parts]
-    rows = np.concatenate([part.rows for part in parts])
-    here = np.repeat(
-        [part.site_result.site == site for part in parts], [len(p.rows) for p in parts]
-    )
-    is_here = here[flow.leaves]
-    inputs = np.flatnonzero(is_here)
+    rows = end_to_end([part.rows for part in parts])[flow.leaves]
+    here, inputs = [part.site_result.site == site for part in parts], np.arange(len(rows))
+    if not all(here):
+        inputs = np.flatnonzero(np.repeat(here, [len(part.rows) for part in parts])[flow.leaves])
+        rows = rows[inputs]
     sent = _numbers_sent(flow, inputs, has_all_cells=plan.bands < 2 or plan.is_mapped)
-    inputs = _narrow(inputs)
-    return SiteInputs(inputs, _narrow(rows)[flow.leaves][is_here], *sent)
-
-
-def _narrow(numbers: Ints) -> Ints:
-    """In half the memory, if they fit. See `Portion.widened`."""
-    return cast(Ints, numbers.astype(np.int32)) if numbers.max(initial=0) < 1 << 31 else numbers
+    return SiteInputs(inputs, rows, *sent)
 
 
 def _check_kept_values(flow: Flow, regions: int) -> None:
@@ -163,54 +154,55 @@ def band_of(flow: Flow, columns: int) -> int:
 
 def _numbers_sent(
     flow: Flow, inputs: Ints, *, has_all_cells: bool
-) -> tuple[Ints, NDArray[np.int32], Ints]:
-    sent, results, between = np.zeros((2, len(inputs)), np.int32), inputs, None
-    finished, columns, branches = inputs, sent[0], 1
-    places, may_cut = _narrow(np.arange(len(inputs))), np.ones(len(inputs), bool)
+) -> tuple[Ints, Ints, Ints, Ints]:
+    """The last four members of SiteInputs."""
+    results = finished = inputs
+    places = between = np.arange(len(inputs))
+    may_cut, kind, branches = np.ones(len(inputs), bool), np.array([[1], [0]]), 1
+    sent: list[tuple[Ints, Ints]] = []
+
+    def send(at: Ints, numbers: Ints | int) -> None:
+        sent.append((at, kind * np.broadcast_to(branches * numbers, len(at))))
+
     for step in flow.program.steps:
-        opens = changes(results := step.groups_of(results))
-        results, between = results[opens], opens if between is None else between[opens]
-        may_cut = may_cut[opens]
+        aggregator, given = Aggregator((step.stage,), False), results
+        if len(step.starts):
+            results, opens = touched = step.groups_among(given)
+            between, may_cut = between[opens], may_cut[opens]
         if step.stage.over == "area":
-            columns = sent[1]
+            kind = kind[::-1]
             if not has_all_cells:
-                columns[places] += branches * Aggregator((step.stage,), False).usual_terms
+                send(places, aggregator.usual_terms)
                 finished, places = finished[:0], places[:0]
         elif step.stage.window:
             may_cut[1:] &= np.diff(step.starts[results]) >= step.stage.window
             at, windows = step.windows_among(finished)
-            waits = step.windows_finished(at, len(finished)) < step.windows_holding(finished)
-            columns[places[waits]] += branches
+            send(
+                places[step.windows_finished(at, len(finished)) < step.windows_holding(finished)], 1
+            )
             finished, places = windows, places[at]
         elif len(finished) and not step.stage.baseline:
-            groups = step.groups_of(finished)
-            first = changes(groups)
-            groups, held = groups[first], np.diff(first, append=len(groups))
+            groups, first = touched if finished is given else step.groups_among(finished)
+            held = lengths_from(first, len(finished))
             whole = held == (due := step.starts[groups + 1] - step.starts[groups])
-            aggregator = Aggregator((step.stage,), False)
             numbers: Ints | int = aggregator.usual_terms
             if aggregator.keeps_inputs:
-                numbers = np.minimum(held, sum(aggregator.tails(due)))
-            columns[places[first]] += branches * numbers * ~whole
+                numbers = np.minimum(held, sum(aggregator.tails(due)))[~whole]
+            send(places[first[~whole]], numbers)
             opens = first[whole]
             if RESULT in step.factors:
                 opens = changes(step.factors[RESULT][finished].astype(np.int64))
                 opens = opens[whole.repeat(held)[opens]]
             finished, places = groups[whole], places[opens]
         branches *= len(step.stage.statistics)
-    unfinished = sent.sum(axis=1)
-    columns[places] += branches
-    return (
-        np.append(changes(inputs) if between is None else between[may_cut], len(inputs)),
-        sent,
-        unfinished,
-    )
+    send(places, 1)
+    places, every = (np.concatenate(own, axis=-1) for own in zip(*sent, strict=True))
+    unfinished = every.sum(axis=1) - sent[-1][1].sum(axis=1)
+    return np.append(between[may_cut], len(inputs)), places, every, unfinished
 
 
 def _cuts(load: Floats, between: Ints) -> list[int]:
     """Between results, after about a batch's load each time."""
-    if load.sum() <= 1:
-        return [0, len(load)]
     before, cuts = np.zeros(len(load) + 1), [0]
     load.cumsum(out=before[1:])
     while (start := cuts[-1]) < len(load):

@@ -40,7 +40,7 @@ def successive(
     apart = (times.begin[1:] >= times.end[:-1]) & (times.end[1:] > times.end[:-1])
     alike = times.are_instants if statistic == "instant" else (times.end > times.begin).all()
     if alike and apart.all() and not spans:  # as nearly always
-        return Grouping(times, rows, np.ones_like(rows), {})
+        return Grouping(times, rows, np.broadcast_to(1, len(rows)), {})
     if times.are_instants and statistic != "instant":
         rows = rows[:0]  # Step 0 of a total covers no time.
     elif not times.are_instants:

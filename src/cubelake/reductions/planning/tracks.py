@@ -7,7 +7,8 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from cubelake.model.arrays import Flags, Ints, distinct
+from cubelake.model.arrays import Flags, Ints, distinct, end_to_end
+from cubelake.model.caching import cached_property
 from cubelake.model.dating import Dating, dating_of
 from cubelake.model.field import SOFT_KEYS, Identity, Variable
 from cubelake.model.meaning import Meaning, meaning_of
@@ -26,7 +27,7 @@ from cubelake.reductions.planning.calendar import Unit
 PERIOD_KEYS = set(SOFT_KEYS) - {"gridspec"}  # which may change along a series
 
 
-@dataclass(frozen=True, slots=True, eq=False)
+@dataclass(frozen=True, eq=False)
 class Times:
     """Of a series' rows. Series that have the same share one, and all the work done on it."""
 
@@ -68,9 +69,24 @@ class Times:
         """The seconds by which the stage's local time is ahead of the rows' times."""
         return stage.utc_offset if self.utc_offset is None else 0
 
-    @property
+    def shifted(self, seconds: int) -> "Times":
+        return (
+            replace(self, begin=self.begin + seconds, end=self.end + seconds) if seconds else self
+        )
+
+    @cached_property
     def are_instants(self) -> bool:
-        return bool((self.begin == self.end).all())
+        return self.begin is self.end or bool((self.begin == self.end).all())
+
+    @cached_property
+    def stride(self) -> int:
+        """The seconds from each row to the next, if they are the same and all have one lead.
+
+        What follows for such rows is worked out for each period, since a period may have thousands.
+        """
+        gaps, lead = np.diff(self.begin), self.moments.lead
+        is_even = len(gaps) and (gaps == gaps[0]).all() and (lead == lead[0]).all()
+        return max(0, int(gaps[0])) if is_even else 0
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -186,12 +202,12 @@ def _times(
     for part, dating in zip(parts, datings, strict=True):
         period = dating.periods(part.moments) or (dating.valid_times(part.moments),) * 2
         columns.append((part.moments.base, part.moments.lead, *period))
-    base, lead, begin, end = map(np.concatenate, zip(*columns, strict=True))
+    base, lead, begin, end = map(end_to_end, zip(*columns, strict=True))
     axes = parts[0].series.variable.axes
     history = Timetable(axes, datings[0], list(stocks), Timelines())
-    ones = np.ones(len(base), np.int64)
+    ones = np.broadcast_to(np.int64(1), len(base))
     runs = np.repeat([one.series.precedence for one in parts], [len(one.rows) for one in parts])
-    rows = Moments(base, lead), begin, end, ones, ones.astype(bool)
+    rows = Moments(base, lead), begin, end, ones, np.ones(len(base), bool)
     return Times(*rows, history, changes_grid=changes_grid, runs=runs)
 
 

@@ -207,4 +207,16 @@ def short_of_an_edge(local: Times, starts: Ints, stops: Ints) -> str | None:
 
 def _instants_due(times: Times, starts: Ints, stops: Ints) -> Ints:
     dated = times.begin[0] - times.moments.base[0] - times.moments.lead[0]  # as for a hindcast
-    return instants_due(times.history, times.moments, starts - dated, stops - dated)
+    history, starts, stops = times.history, starts - dated, stops - dated
+    stride = times.stride
+    if not 0 < stride == history.interval < DAY or DAY % stride or history.schedule.declared:
+        return instants_due(history, times.moments, starts, stops)
+    # No instant can be due between two of its rows, so only the ends need the schedule.
+    first, last = (times.begin[[0, -1]] - dated).tolist()
+    due = (first - starts) // stride - (first - stops) // stride
+    for beyond in starts < first, stops > last + stride:
+        if beyond.any():
+            low = np.clip((starts[beyond].min() - first) // stride, 0, len(times) - 2)
+            near = times.moments[low : max(low + 2, (stops[beyond].max() - first) // stride + 1)]
+            due[beyond] = instants_due(history, near, starts[beyond], stops[beyond])
+    return due

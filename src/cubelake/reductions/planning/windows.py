@@ -57,7 +57,7 @@ def by_window(times: Times, stage: Stage, asked: Range, *, is_last: bool) -> Gro
         stored=times.stored or times,
     )
     shift = times.shift_to(stage)
-    local = replace(times, begin=times.begin + shift, end=times.end + shift)
+    local = times.shifted(shift)
     if is_last:
         labels = Moments(local.begin[first + before], np.zeros_like(first))
         begin, end = local.begin[first], local.end[first + size - 1]
