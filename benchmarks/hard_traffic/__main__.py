@@ -12,12 +12,12 @@ from pathlib import Path
 
 import click
 
-from benchmarks.hard_traffic.crowds import runs
+from benchmarks.hard_traffic.crowds import herd, runs
 from benchmarks.hard_traffic.rig import Trial
 from benchmarks.hard_traffic.series import hours, starts
 from benchmarks.hard_traffic.wide import climate, frames, places
 
-CASES = {case.__name__: case for case in (starts, hours, frames, climate, places, runs)}
+CASES = {case.__name__: case for case in (starts, hours, frames, climate, places, runs, herd)}
 
 
 @click.command(help=__doc__)

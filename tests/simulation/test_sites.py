@@ -18,6 +18,7 @@ from tests.simulation.scenes import failures_of
         "correction_scenes",
         "lasting_scenes",
         "statistic_scenes",
+        "crowd_scenes",
     ],
 )
 def test_each_scene(module):

@@ -18,6 +18,7 @@ from cubelake.catalog.supervisor.coordinator import supervisors_of
 from cubelake.config import load_config
 from cubelake.errors import BadRequest, Conflict, Unavailable
 from cubelake.gateway.coordinator.admission import Admission
+from cubelake.gateway.coordinator.joint_points import JointPoints
 from cubelake.gateway.coordinator.judging import Judge
 from cubelake.gateway.coordinator.shared import Shared
 from cubelake.gateway.federation.asking import Asker
@@ -144,6 +145,7 @@ class Gateway:
         nearest = Nearest(catalog, gateways, summaries)
         self.coordinator = Shared(routes, threads, self.judge, self.admission, nearest)
         self.directory = Directory(catalog, routes, threads, summaries)
+        self.joint_points = JointPoints(self.coordinator)
         reads = SiteReads(site, section, catalog, reader, settings, threads)
         self.metrics.selections = {"plan": reads.plans.outcomes, "verdict": self.judge.outcomes}
         self._logs, self.crowd = Logs(site, catalog, settings, reader), Crowd()

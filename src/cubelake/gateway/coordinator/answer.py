@@ -87,6 +87,10 @@ class Answer:
     def _places(self) -> Slots:
         return self._admission.places[self._order.size]
 
+    @property
+    def is_partial(self) -> bool:
+        return bool(self._ruling.missing)
+
     def cost(self) -> Cost:
         results = {name: stream.opened.cost for name, stream in self._sites.in_order().items()}
         total = SiteCost(

@@ -10,6 +10,7 @@ from aiohttp import web
 
 from cubelake.errors import BadRequest, CubelakeError, Missing, Outgrown, Unavailable
 from cubelake.gateway.coordinator.answer import Answer
+from cubelake.gateway.coordinator.joint_points import OwnPart
 from cubelake.gateway.coordinator.reduced_answer import ReducedAnswer
 from cubelake.gateway.coordinator.site_stream import SiteOrder
 from cubelake.gateway.http.bodies import parse_query
@@ -85,7 +86,7 @@ async def streams(request: web.Request) -> web.Response:
 
 @routes.post("/v1/cost")
 async def cost(request: web.Request) -> web.Response:
-    with contextlib.closing(await _open_answer(request, "cost")) as answer:
+    with contextlib.closing((await _open_answer(request, "cost"))[0]) as answer:
         return reply(answer.cost())
 
 
@@ -99,8 +100,8 @@ def is_quick_to_parse(text: bytes | bytearray) -> bool:
     return len(text) < PARSE_INLINE_BYTES and not SLOW_TO_PARSE.search(text)
 
 
-async def _open_answer(request: web.Request, want: Want) -> Answer:
-    """A request waits unread, so that a crowd of them costs little."""
+async def _open_answer(request: web.Request, want: Want) -> tuple[Answer, OwnPart | None]:
+    """A request waits unread, so that a crowd of them costs little. It may get a joint answer."""
     reader, gateway = authorize(request, "read"), request.app[GATEWAY]
     gateway.isolation.require_over()
     async with gateway.admission.opening(reader.subject) as opening:
@@ -109,6 +110,9 @@ async def _open_answer(request: web.Request, want: Want) -> Answer:
         lap("parsing")
         if order.may_be_large:
             gateway.admission.admit_large(opening)
+        if part := await gateway.joint_points.join(order, opening):
+            await vouch(request)
+            return part.joint, part
         kind = ReducedAnswer if order.request.reduce and want != "keys" else Answer
         for size in sizes_for(least_effort(order.request.feature) + order.request.effort):
             if size != "small" and request.content.total_bytes <= LARGE_BODY_BYTES:
@@ -124,7 +128,8 @@ async def _open_answer(request: web.Request, want: Want) -> Answer:
         except BaseException:
             answer.close()
             raise
-        return answer
+        gateway.joint_points.note(order, answer)
+        return answer, None
 
 
 async def _read_order(request: web.Request, reader: Identity, want: Want) -> SiteOrder:
@@ -182,8 +187,8 @@ def _newest_tiles(request: web.Request) -> int:
         return FIRST_TILES
 
 
-def _end_of(answer: Answer) -> End:
-    end, timings = answer.end(), Timings(stopwatch.get().stop().seconds, answer.site_timings())
+def _end_of(answer: Answer, end: End) -> End:
+    timings = Timings(stopwatch.get().stop().seconds, answer.site_timings())
     end.request_id, end.timings = request_id.get(), timings
     note(outcome="partial" if end.missing else "ok", read_bytes=end.read_bytes, timings=timings)
     return end
@@ -192,7 +197,7 @@ def _end_of(answer: Answer) -> End:
 async def _relay(answer: Answer, outlet: ResponseOutlet) -> End | None:
     try:
         await answer.relay(outlet)
-        outlet.write([frame_head(end := _end_of(answer))])
+        outlet.write([frame_head(end := _end_of(answer, answer.end()))])
     except CubelakeError as error:
         note_failure(error)
         outlet.write([frame_head(Failure(error.to_problem()))])
@@ -205,14 +210,15 @@ async def _answer(request: web.Request, want: Want) -> web.StreamResponse:
     end: End | None
     try:
         async with asyncio.timeout(request.app[GATEWAY].settings.request_deadline):
-            answer = await _open_answer(request, want)
+            answer, part = await _open_answer(request, want)
             try:
                 if want == "values" and STRAYS_HEADER not in request.headers:
                     _refuse_strays(answer.cost().missing)
                 if CALENDARS_HEADER not in request.headers:
                     _refuse_calendars(answer.site_results())
-                if (frames := answer.whole()) is not None:  # in one write with its headers
-                    body = b"".join([*frames, frame_head(end := _end_of(answer))])
+                if (frames := part.frames if part else answer.whole()) is not None:
+                    end = _end_of(answer, part.end if part else answer.end())
+                    body = b"".join([*frames, frame_head(end)])  # in one write with its headers
                     response = web.Response(body=body, headers=FRAMES)
                     if link := LongLink.under(request.transport):
                         link.before_sending(len(body))

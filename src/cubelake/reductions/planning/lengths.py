@@ -63,9 +63,9 @@ def of_fields(
     stored: Times, pieces: Pieces, filled: Flags, shift: int, asked: Range, *, ends_at_a_row: bool
 ) -> Lengths:
     if stored.are_instants and not asked.hours and _last_their_stride(stored, pieces, shift):
-        own = min(stored.stride, _until_a_skipped_step(stored, stored.moments.lead[:1]).item())
+        until = min(stored.stride, _until_a_skipped_step(stored, stored.moments.lead[:1]).item())
         lengths = Lengths.of(stored.stride, len(stored))
-        return lengths._replace(own=np.broadcast_to(own, len(stored)))
+        return lengths._replace(own=np.broadcast_to(until, len(stored)))
     seconds = own = stored.end - stored.begin
     if stored.are_instants:
         seconds = _until_the_next(stored, pieces, filled, shift, ends_at_a_row)

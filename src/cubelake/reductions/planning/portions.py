@@ -73,7 +73,7 @@ def work_of(
         cuts, loads = [0, len(rows)], [(sent / most + work * len(rows)) * share]
         if loads[0] > 1:
             load = np.maximum(np.bincount(places, each / most @ numbers, len(rows)), work) * share
-            loads = np.add.reduceat(load, (cuts := _cuts(load, between))[:-1])
+            loads = np.add.reduceat(load, (cuts := _cuts(load, between))[:-1]).tolist()
         for (start, stop), size in zip(pairwise(cuts), loads, strict=True):
             for columns in pairwise([*range(first, end, wide), end]):
                 if room < size:
