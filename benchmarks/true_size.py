@@ -42,6 +42,7 @@ PLACES = [[48.86, 2.35], [-33.9, 151.2], [64.1, -21.9], [1.3, 103.8], [-54.8, -6
 DATE_AT, LEVEL_AT, REFERENCE_AT = 12, 23, 11  # in sections 1, 4 and 5
 MARGIN = 2.0  # seconds before its expiry, from which a step may be absent from an answer
 PATIENCE = 60.0  # seconds after the end, in which a writer may still send what was due
+RETURN_WAIT = 180.0  # seconds after that, in which all that was saved must be readable
 
 
 @dataclass(frozen=True)
@@ -125,23 +126,24 @@ def write(trial: Trial, writer: int, events: "multiprocessing.Queue[Saved | Meas
         due = first_due + number * trial.interval if trial.interval else max(first_due, time.time())
         if due >= trial.end:
             return
-        if time.time() > trial.end + PATIENCE:
-            events.put(Measurement("ingest", due, 0, 0, "failed", cause="it was never sent"))
-            continue
         sleep_until(due)
-        size = 0
-        try:
-            with lake.step(expires=f"{trial.window:.0f}s", set={"expver": expver}) as step:
-                for level in range(1, trial.levels + 1):
-                    step.put(message := fields.make(expver, day, level))
-                    size += len(message)
-            (receipt,) = step.receipt.steps
-            if receipt.status != "saved":
-                raise cubelake.CubelakeError(f"the receipt says {receipt.status}")
-            events.put(Saved(expver, day, size, due, time.time(), receipt.expires))
-        except cubelake.CubelakeError as error:
-            events.put(failure("ingest", due, 0, error))
-            time.sleep(1)
+        while time.time() < trial.end + PATIENCE:
+            try:
+                size = 0
+                with lake.step(expires=f"{trial.window:.0f}s", set={"expver": expver}) as step:
+                    for level in range(1, trial.levels + 1):
+                        step.put(message := fields.make(expver, day, level))
+                        size += len(message)
+                (receipt,) = step.receipt.steps
+                if receipt.status not in ("saved", "replayed"):
+                    raise click.ClickException(f"the receipt says {receipt.status}")
+                events.put(Saved(expver, day, size, due, time.time(), receipt.expires))
+                break
+            except cubelake.CubelakeError as error:  # A run with a gap could not be read whole.
+                events.put(failure("ingest", due, 0, error))
+                time.sleep(1)
+        else:
+            events.put(Measurement("ingest", due, 0, 0, "failed", cause="it was never saved"))
 
 
 class Observer:
@@ -177,6 +179,22 @@ class Observer:
             soon = time.time() + MARGIN + trial.window / 8
             if live := [step for step in self.saved if step.expires > soon]:
                 ask(random.choice(live), random.randint(1, trial.levels), due)
+
+    def read_all_that_lives(self) -> None:
+        """A point of each series, and its last field. The site may still be coming back."""
+        give_up = time.time() + RETURN_WAIT
+        for step in {step.expver: step for step in self.saved}.values():
+            for level, ask in itertools.product(
+                range(1, self._trial.levels + 1), (self.extract, self.download)
+            ):
+                while step.expires > time.time() + MARGIN + self._trial.window / 8:
+                    ask(step, level, time.time())
+                    if (record := self.records[-1]).outcome in ("ok", "wrong"):
+                        break
+                    if time.time() > give_up:
+                        record.outcome = "wrong"  # It was saved, and cannot be read.
+                        break
+                    time.sleep(1)
 
     def download(self, step: Saved, level: int, due: float) -> None:
         date = f"{FIRST_DAY + timedelta(step.day):%Y%m%d}"
@@ -248,6 +266,7 @@ def check(trial: Trial, saved: list[Saved], answers: list[Answer]) -> None:
 @click.option("--run-steps", default=20, help="Of one simulation.")
 @click.option("--reads", default=5.0, help="Point series a second.")
 @click.option("--downloads", default=0.0, help="Whole fields a second.")
+@click.option("--may-refuse", is_flag=True, help="Fail only on a wrong answer or a lost step.")
 @click.option("--distinct", default=3, help="Fields that are made.")
 @click.option("--keep", type=Path, default=Path(tempfile.gettempdir()) / "cubelake-true-size")
 @click.option("--generators", default=1, help="Machines that run this together.")
@@ -284,6 +303,7 @@ def main(address: str, token: str, ca: str, **options: Any) -> None:
     observer.follow(events, writers)
     for thread in threads:
         thread.join()
+    observer.read_all_that_lives()
 
     saved, records = observer.saved, observer.records
     check(trial, saved, observer.answers)
@@ -295,8 +315,10 @@ def main(address: str, token: str, ca: str, **options: Any) -> None:
         click.echo(f"Saved, {name}: {size / 1e9:.1f} GB, {size / 1e6 / (seconds - since):.0f} MB/s")
     for kind, waits in waits_by_kind(records).items():
         click.echo(f"{kind}: {waits.requests}, p50 {waits.p50:.3f} s, p99 {waits.p99:.3f} s")
-    if causes := commonest_causes(records):
-        raise click.ClickException("; ".join(f"{n} x {what}" for what, n in causes.items()))
+    if causes := "; ".join(f"{n} x {what}" for what, n in commonest_causes(records).items()):
+        if not options["may_refuse"] or any(record.outcome == "wrong" for record in records):
+            raise click.ClickException(causes)
+        click.echo(causes)
     click.echo(f"All {sum(len(answer.days) for answer in observer.answers)} values were exact.")
 
 

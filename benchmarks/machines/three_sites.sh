@@ -10,7 +10,8 @@
 #   create SITE HOST    on each site's first host, once. SITE is 1, 2 or 3
 #   load SITE           on three generators; `prepare` on the others
 #   mix SITE K N RATE SECONDS START [OPTION...]   on generator K of N. START is in seconds since
-#                       1970, and a minute away for twelve generators
+#                       1970, and a minute away for twelve generators. Generators 0 to 2 also
+#                       write to sites 1 to 3, a step at a time, so put each at that site
 # Then `cubelake bench report LOGS/START-*.json` shows where the time went.
 set -eu
 archive=(--nside 32 --years "${YEARS:-30}")
