@@ -78,7 +78,7 @@ That is 205 modules and 0.2 s of CPU on its own, and several generators did so a
 
 ## Measured
 
-[Six trials ran side by side](flash-tier/side_by_side.sh) on an idle machine of 32 cores, first with 8d14093c and then with the flash tier. For 8d14093c, copy `benchmarks/timed_disks` into its checkout, and write `flow` for `scheduling` in the tracer.
+[Six trials ran side by side](../benchmarks/timed_disks/side_by_side.sh) on an idle machine of 32 cores, first with 8d14093c and then with the flash tier. For 8d14093c, copy `benchmarks/timed_disks` into its checkout, and write `flow` for `scheduling` in the tracer.
 **There is only one run of each, and not three**: a run took four minutes, and the time for them ran out. Waits are in seconds, and no answer was wrong.
 
 | Requests an hour | Version | Point p50 | p99 of points, small and full basins | Saved, MB/s | Written for each byte | Hard disks' time: mean; busiest |

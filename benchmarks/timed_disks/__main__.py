@@ -35,19 +35,19 @@ SETTINGS = true_size_settings(12 * NSIDE**2) | {
     "abandon_after": 30,
     "scrub_pause": 1,
     "scrub_rate": SCRUB_RATE / SCALE,
-    "open_steps_memory": 2 << 30,
 }
 KILLED = "orca-node-9"
 
 
 @contextlib.contextmanager
-def lake_on(disks: Disks) -> Iterator[LocalCluster]:
+def lake_on(disks: Disks, memory: int) -> Iterator[LocalCluster]:
     tracer = str(Path(__file__).with_name("tracer"))
     os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [tracer, os.getenv("PYTHONPATH")]))
     told = {"TOP": disks.top, "HARD": disks.hard, "SCALE": SCALE}
     os.environ.update({f"TIMED_DISKS_{name}": str(value) for name, value in told.items()})
     (disks.top / "late").touch()
-    shape = {"sites": ["orca"], "gateways": 1, "nodes": MACHINES, "settings": SETTINGS}
+    settings = SETTINGS | {"open_steps_memory": memory}
+    shape = {"sites": ["orca"], "gateways": 1, "nodes": MACHINES, "settings": settings}
     with LocalCluster(disks.top / "lake") as cluster:
         config = cluster.configure(disks=disks.count // MACHINES, **shape).config
         for at, node in enumerate(config.sites["orca"].nodes):
@@ -109,17 +109,23 @@ def report(disks: Disks, before: tuple[float, int, int], after: tuple[float, int
 
 @click.command(help=__doc__, context_settings={"show_default": True})
 @click.option("--flash", is_flag=True, help="Give each machine a flash disk too.")
+@click.option("--plain-flash", is_flag=True, help="The same, but its reads do not go through FUSE.")
+@click.option("--memory", default=2, help="GiB of each machine, for open steps.")
 @click.option("--rate", "rates", default=[20_000], multiple=True, help="Of each mix, an hour.")
 @click.option("--seconds", default=60.0, help="Of each mix.")
 @click.option("--late", default=0.0, help="Hold each seal back for so many seconds.")
+@click.option("--recover", is_flag=True, help="Let the late seals go as the first mix begins.")
 @click.option("--kill", is_flag=True, help="End one machine just before the first mix.")
 @click.option("--shallow", default=22, help="Stripes of each running series, at the start.")
 @click.option("--keep", type=Path, help="Keep the archive's GRIB files here, for later runs.")
 def main(
     flash: bool,
+    plain_flash: bool,
+    memory: int,
     rates: list[int],
     seconds: float,
     late: float,
+    recover: bool,
     kill: bool,
     shallow: int,
     keep: Path | None,
@@ -127,9 +133,11 @@ def main(
     mix = "--identities", 80, "--window", 15, "--patience", 10
     with contextlib.ExitStack() as stack:
         top = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        disks = Disks(top, MACHINES * EACH, MACHINES * flash)
+        disks = Disks(
+            top, MACHINES * EACH, MACHINES * (flash or plain_flash), plain_flash=plain_flash
+        )
         stack.enter_context(disks.mounted())
-        cluster = stack.enter_context(lake_on(disks))
+        cluster = stack.enter_context(lake_on(disks, memory << 30))
         stack.enter_context(other_writers(cluster, top / "fields"))
         archive = "--nside", NSIDE, "--years", 3, "--days", 1024, "--processes", 5
         print(bench(cluster, "load", *archive, *(["--keep", keep] if keep else [])), flush=True)
@@ -138,6 +146,8 @@ def main(
         if late:  # The running simulation begins with the backlog that it would come to have.
             bench(cluster, "mix", *mix, "--lead-in", int(late / 2), "--seconds", 1, "--rate", 3600)
         stack.enter_context(disks.timed())
+        if recover:
+            (top / "late").write_text("0")
         if kill:
             cluster.kill(KILLED)
         for rate in rates:

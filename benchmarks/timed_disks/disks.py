@@ -35,7 +35,8 @@ def run(command: str, *more: object) -> str:
 class Disks:
     """The first `hard` are hard disks, and the next `flash` are flash."""
 
-    def __init__(self, top: Path, hard: int, flash: int) -> None:
+    def __init__(self, top: Path, hard: int, flash: int, *, plain_flash: bool = False) -> None:
+        self._has_plain_flash = plain_flash
         self.top, self.hard, self.count = top, hard, hard + flash
         self._journal: list[tuple[int, int]] = []  # its first and last blocks
 
@@ -63,7 +64,9 @@ class Disks:
                 time.sleep(0.05)
             undo.callback(run, "umount -l", top / "fuse")
             for number in range(self.count):
-                device = run("losetup -f --show --direct-io=on", top / f"fuse/{number}").strip()
+                is_timed = number < self.hard or not self._has_plain_flash
+                below = ["--direct-io=on", top / f"fuse/{number}"] if is_timed else [images[number]]
+                device = run("losetup -f --show", *below).strip()
                 try:
                     run(MOUNT, device, self.folder(number))
                 finally:
