@@ -144,8 +144,8 @@ A gateway is one process with one event loop, so its machine's 1.3 cores, with t
 ## Not done, and not traced
 
 - There was no time for a third released run, or for a run with a paused machine.
-- The side load's writers fell 22 s behind even at 50,000 an hour, and 22 to 47 s at 500,000, in both builds. So the sites took less than their 40 fields a second.
-- About 20 s after runs 4 and 6, the new build's nodes warned 24 times each that they had kept "unnamed" bytes aside. The other three lakes had no such warning. We did not trace whose bytes they were.
+- The side load's writers fell 22 s behind even at 50,000 an hour, and 22 to 47 s at 500,000, in both builds. So the sites took less than their 40 fields a second. [Each is serial](where-a-step-waits.md#why-writers-fell-behind-at-50000-an-hour).
+- About 20 s after runs 4 and 6, the new build's nodes warned 24 times each that they had kept "unnamed" bytes aside. The other three lakes had no such warning. They were later traced to [a writer that was ended](bugs/3400-a-writer-that-leaves-during-its-commit.md).
 
 ## Wrong guesses
 

@@ -23,7 +23,25 @@ The token's own round comes before all that, and is not in these figures.
 3. **A run's first step makes five round trips in a row:** `FindOwners`, `Reserve`, two surveys and its news. It also waits for at least four entries at its own site, and for ecCodes to name its variables. A writer that starts on a schedule is then seven steps behind, and gains less than half a step with each.
 4. **Each hand-off passes through a gateway's event loop,** which also relays basins. At 500,000 an hour a round of siblings took 68 to 98 ms, so seven of them take longer than the 200 ms that such a writer has. That is how readers delay a step.
 
-Why writers fell behind even at 50,000 an hour in the longer runs is still not traced. The 20 s did not show it.
+## Why writers fell behind at 50,000 an hour
+
+**The benchmark's writer is serial.** It sends a step only once the last is acknowledged, as a simulation does, and is timed from when each was due. At five steps a second it has 0.2 s for each, and whatever it takes beyond that adds up.
+So "22 s behind" was no stall. In [that run](time-after-one-call/1-new-50k.txt), 884 of 900 steps were sent in 80 s, so the slowest writer took 0.28 s a step. Making its fields takes 4 ms of that.
+
+The gateway accounts for 0.10 to 0.12 s, and the token's round and the client's own hop for some more. The rest was probably a long link: the first three generators each write to one site, wherever they run, and the script did not say where to put them.
+[One writer](where-a-step-waits/far_writer.py) of such steps, which have 160 kB, took 0.045 s beside its site on a busy machine, and 0.148 s from 60 ms away. We no longer know where those generators ran. The script now says where they belong.
+
+With a link of 60 ms, the simulator counts these round trips between sites:
+
+| A step of | Round trips | Seconds |
+| --- | --- | --- |
+| A run that only its site has | None, but one a minute | 0.01 |
+| A run that another site has too | One | 0.07 to 0.09 |
+| Such a run, for the first time here | Three | 0.20 |
+| A new run | Five or six | 0.41 |
+
+So only a run's first step at a site misses the aim of one round trip. Its calls decide whose the keys are, and we left them alone.
+The two first steps that took 25 s met [a bug](bugs/3401-a-slow-catalog-stalls-other-sites-steps.md). On hard disks, readers also delayed steps by [taking seven eighths of the disk](a-site-without-flash.md).
 
 ## What would shorten it
 

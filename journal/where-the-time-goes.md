@@ -125,7 +125,7 @@ The machines waited for each other, so their coordination has to change: no read
 
 ## Not traced
 
-The side load's writers fell up to 51 s behind, and their steps took 0.1 to 0.5 s even at 50,000 an hour. In run 6, the first step of two writers took 24 and 26 s, which was longer than its 20 s of life, so its receipt said `expired`. The table counts those two as wrong.
+The side load's writers fell up to 51 s behind, and their steps took 0.1 to 0.5 s even at 50,000 an hour. In run 6, the first step of two writers took 24 and 26 s, which was longer than its 20 s of life, so its receipt said `expired`. The table counts those two as wrong. [Both were traced later](where-a-step-waits.md#why-writers-fell-behind-at-50000-an-hour).
 
 ## Wrong guesses
 
