@@ -225,6 +225,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Zones and aprons](zones-and-aprons.md) | No point or basin of a sound site needs a second machine's chunk |
 | [Reading during the round](reading-during-the-round.md) | Freshness no longer makes a read wait, and what it costs with many gateways |
 | [A flash tier](flash-tier.md) | Why open volumes and shallow stripes lie on flash, and how they leave it |
+| [A site without flash](a-site-without-flash.md) | Six loops that kept a crowded site from recovering from late seals |
 | [After a power cut](after-a-power-cut.md) | An operator's word for one start, disks that are written off, and other sites' counts as proof of the time |
 | [No step is saved without its project](no-project-in-doubt.md) | An upload whose project its site cannot establish is refused, and no run is hidden "in doubt" |
 | [What is left of the bugs of sites, runs and rights](what-sites-cannot-know.md) | Each wrong answer or leak that stays, with why, its trigger and a way round |

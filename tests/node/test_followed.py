@@ -86,6 +86,12 @@ def test_a_field_is_read_whole_once_its_seeks_have_taken_as_long(bench):
     assert bench.kept == bench.from_memory() == 2
 
 
+def test_an_overloaded_disk_loads_a_followed_field_at_once(bench, queue):
+    queue.longest_wait = 1.0
+    bench.ask(CUTS // 2)
+    assert bench.kept == 2
+
+
 def test_fields_of_every_packing_are_cut_from_memory_without_a_turn_at_the_disk(tmp_path, queue):
     kernel.read_in_turns(take_turn, True)
     bench = Followed(tmp_path, memory=FieldMemory(GIB))

@@ -42,7 +42,7 @@ class Machine:
         for at, gate in enumerate(self.gates):
             (bench := Bench(folder / str(at))).append(self.fields)
             bench.disk.volume = partial(self._volume, bench.disk.volume, gate)
-            context = DiskContext("", DiskQueue(1e6 if at in paced else None), None)
+            context = DiskContext("", DiskQueue(1e6 if at in paced else None), None, None)
             peers = SimpleNamespace(readers=RightOfWay(), read=None, read_machine=None)
             pools, aprons = Pools(*[Threads(2, "own")] * 3), SimpleNamespace(note=None)
             self.reads.disks[str(at)] = DiskReads(bench.disk, context, peers, pools, None, aprons)

@@ -61,8 +61,8 @@ def test_analysts_get_equal_time_however_much_each_asks_for_at_once():
     assert min(seconds) > 0.25
 
 
-@pytest.mark.parametrize("name", [UPKEEP, INGEST])
-def test_upkeep_and_ingest_are_not_starved_by_any_number_of_analysts(name):
+@pytest.mark.parametrize(("name", "share"), [(UPKEEP, OWED_SHARE), (INGEST, 0.4)])
+def test_upkeep_and_ingest_are_not_starved_by_any_number_of_analysts(name, share):
     disk = Spindles()
 
     def main():
@@ -72,7 +72,7 @@ def test_upkeep_and_ingest_are_not_starved_by_any_number_of_analysts(name):
         return disk.shares(30)
 
     reads = disk.run(main)
-    assert reads[name] / sum(reads.values()) == pytest.approx(OWED_SHARE, rel=0.2)
+    assert reads[name] / sum(reads.values()) == pytest.approx(share, rel=0.2)
 
 
 def test_the_seal_of_a_followed_series_gets_far_more_of_a_crowded_disk_than_other_upkeep():
@@ -88,7 +88,20 @@ def test_the_seal_of_a_followed_series_gets_far_more_of_a_crowded_disk_than_othe
 
         return disk.run(main)[name] * 0.0276 / (4 if name == UPKEEP else 1)
 
-    assert share_of_a_seal(RELIEF) > 0.25 > 6 * share_of_a_seal(UPKEEP)
+    assert share_of_a_seal(RELIEF) > 0.3 > 7 * share_of_a_seal(UPKEEP)
+
+
+def test_ingest_and_such_seals_together_leave_analysts_a_third():
+    disk = Spindles()
+
+    def main():
+        for name in INGEST, RELIEF, UPKEEP:
+            disk.keep_reading(name, reads=1, size=4 << 20)
+        for number in range(40):
+            disk.keep_reading(f"analyst {number}", threads=1, reads=31, size=4096, quick=True)
+        return disk.shares(60)
+
+    assert sum(n for name, n in disk.run(main).items() if "analyst" in name) > 150 / 3
 
 
 def test_a_large_answer_is_not_starved_by_ever_new_points():

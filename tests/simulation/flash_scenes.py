@@ -16,12 +16,16 @@ from cubelake.config import save_config
 from cubelake.errors import StorageFull
 from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.sealing import plan
+from cubelake.gateway.upkeep.sealing.assigning import SHARDS_A_HARD_DISK
 from cubelake.gateway.upkeep.sealing.pacing import SitePace
 from cubelake.gateway.upkeep.sealing.repair import StripeRepairer
 from cubelake.node.calls import Delete
 from cubelake.node.journal import ENTRY, Journal
+from cubelake.node.shards.building import Builder
 from cubelake.node.shards.file import Shard
-from cubelake.scheduling.disk_queue import RELIEF, DiskQueue
+from cubelake.node.shards.store import ShardStore
+from cubelake.node.storage.watchdog import Watchdog
+from cubelake.scheduling.disk_queue import RELIEF, DiskQueue, disk_user
 from tests.lake import Simulation, eventually, is_mended
 from tests.simulation.scenes import scene_in
 from tests.simulation.spreading_scenes import empty, settles, start
@@ -352,6 +356,91 @@ def without_flash_a_followed_series_is_sealed_ahead_of_the_backlog(cluster, how)
     time.sleep(10)
     assert stripes(cluster) == [("hard", 32)] and RELIEF in users
     assert lake.status()["unsealed_bytes"] >= len(other.steps(range(33)))
+
+
+@scene()
+def a_seal_gets_ahead_on_every_disk_once_analysts_follow_its_series(cluster):
+    DiskQueue.seconds_a_read = 1 / 150
+    build, put, users, is_read = Builder.build, ShardStore.put, [], []
+
+    async def build_late(builder, call):
+        assert not call.is_followed
+        while not is_read:
+            await asyncio.sleep(1)
+        return await build(builder, call)
+
+    Builder.build = build_late
+    ShardStore.put = lambda *arguments: users.append(disk_user.get().name) or put(*arguments)
+    write(lake := start(cluster, nodes=4, settings=LAYERS), range(33))
+    for _ in range(20):
+        RUN.check_readable(lake, range(33))
+    time.sleep(5)
+    is_read.append(True)
+    time.sleep(10)
+    assert users == [RELIEF] * 4
+
+
+@scene()
+def a_backlog_of_seals_takes_hard_disks_a_few_at_a_time(cluster):
+    DiskQueue.seconds_a_read = 1 / 150
+    build, running, most = Builder.build, set(), []
+
+    async def build_slowly(builder, call):
+        running.add(call.stripe)
+        most.append(len(running))
+        await asyncio.sleep(10)
+        running.remove(call.stripe)
+        return await build(builder, call)
+
+    Builder.build = build_slowly
+    lake = start(cluster, nodes=4, settings={"seal_after": 1})
+    lake.ingest([Simulation(f"{number:04}", nside=2).steps([0]) for number in range(8)])
+    time.sleep(60)
+    assert (max(most), len(stripes(cluster))) == (SHARDS_A_HARD_DISK, 8)
+
+
+@scene()
+def a_sealed_volume_leaves_memory_though_a_slow_request_keeps_its_copies(cluster):
+    def in_memory():
+        return sum(disk["counters"].get("open_steps_bytes", 0) for disk in lake.status()["nodes"])
+
+    DiskQueue.seconds_a_read = 1 / 150
+    write(lake := start(cluster, nodes=4, settings=LAYERS), range(31))
+    for _ in range(20):
+        RUN.check_readable(lake, range(31))
+    time.sleep(5)
+    assert in_memory()
+    RunningRequests.outlast = lambda *_, **__: asyncio.sleep(3600)
+    write(lake, range(31, 33), pause=15)
+    assert stripes(cluster) and len(copies(cluster)) == 2 and not in_memory()
+
+
+@scene("busy", "silent")
+def a_seal_waits_for_a_disk_only_while_its_node_answers(cluster, how):
+    build, put, ends = Builder.build, ShardStore.put, []
+
+    async def noted(builder, call):
+        began, own = time.monotonic(), builder._peers.own_name
+        others.extend(name for name in cluster.names(role="node") if name not in own)
+        try:
+            return await build(builder, call)
+        finally:
+            ends.append(time.monotonic() - began)
+
+    def put_late(*arguments):
+        time.sleep(60)
+        put(*arguments)
+
+    Builder.build, ShardStore.put, others = noted, put_late, []
+    Watchdog.watch = lambda watchdog, kind, deadline, work: work()  # as while it waits for turns
+    write(start(cluster, nodes=4, settings=LAYERS), range(33))
+    if how == "silent":
+        cluster.pause(others[0])
+    time.sleep(90)
+    if how == "silent":
+        assert ends[0] < 30
+    else:
+        assert len(ends) == 1 and stripes(cluster) == [("hard", 32)]
 
 
 @scene("shards", "copies", "shards, with flash")

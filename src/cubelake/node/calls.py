@@ -409,12 +409,14 @@ class PutShard(Call[None]):
     first: int
     checksums: bytes
     padding: int = 0  # before them, so that they lie in pages of memory as they will in the file
+    is_followed: bool = False  # as in BuildStripe
 
 
 class FinishShard(Call[None]):
     """The body is the stripe's head. The draft becomes a shard, if all of it reads back."""
 
     info: ShardInfo
+    is_followed: bool = False
 
 
 STRIPE, OFFSET, LENGTH = range(3)  # the columns of a table of ranges of shards
@@ -597,6 +599,12 @@ class Release(Call[None]):
     slices: bytes = msgspec.field(name="pieces")
     others: bool
     expired: bytes = b""  # those of the others that are freed at once. The rest are kept aside.
+
+
+class Unfollow(Call[None]):
+    """The volume has been sealed, and its copy stays only for older requests."""
+
+    volume: int
 
 
 class Delete(Call[None]):

@@ -10,7 +10,8 @@ from cubelake.runtime import runtime
 from cubelake.transport import Callee, Credentials, Member, Peer
 from cubelake.transport.connection import CONNECT_WAIT
 
-Purpose = Literal["small", "bulk", "deposits"]  # apart, so that nothing small waits behind the rest
+# These are apart, so that nothing small waits behind the rest, and a late read fails no seal.
+Purpose = Literal["small", "bulk", "deposits", "shards"]
 Key = tuple[str, str, int, Purpose]  # It begins with the addressee, host and port.
 
 

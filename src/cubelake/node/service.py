@@ -67,6 +67,7 @@ FOR_NODES = (
     calls.DecodeWindow,
     calls.PutShard,
     calls.FinishShard,
+    calls.ListWaits,
 )
 
 
@@ -135,8 +136,8 @@ class DiskService:
         kernel.read_in_turns(take_turn, runtime().shows_cache)
         self._writers = watchdog.pool(threads, "write", SYNC_SILENCES * silence)
         self._log_writer = watchdog.pool(1, "write", SYNC_SILENCES * silence)
-        other_work = watchdog.pool(None, "call", SYNC_SILENCES * silence)
-        self.context = DiskContext("" if is_alone else section.name, self._disk_queue, other_work)
+        others = (watchdog.pool(None, "call", SYNC_SILENCES * silence) for _ in range(2))
+        self.context = DiskContext("" if is_alone else section.name, self._disk_queue, *others)
         self.background = Background()
         self.addressee = calls.addressee(section.name, self.label.serial)
         self._cpu = CpuCounter(self.disk.counters)
@@ -211,6 +212,7 @@ class DiskService:
             calls.Verify: lambda call, _: self.copy_repairer.verify(call),
             calls.Cleanup: threaded(self._cleanup, None),
             calls.Release: threaded(self._release, None),
+            calls.Unfollow: threaded(lambda call, _: disk.followed.give_up(call.volume), None),
             calls.Delete: threaded(self._delete, self._log_writer),
             calls.Inventory: threaded(self._inventory, None),
             calls.Contents: threaded(self._contents, None),

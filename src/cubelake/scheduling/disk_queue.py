@@ -25,10 +25,10 @@ QUICK_TURN = 16  # A small answer's reads are not cut up, unless they are more t
 HEAD_START = 32  # that small answers have on all other work
 FORGET_IN = 2.0  # the half-life of what a user has had
 AGING = 10  # that a turn is let off for each second of waiting, so that a long one comes too
-OWED_SHARE = 1 / 8  # that upkeep, ingest and large answers each get, however many others wait
-# That a seal is owed if it ends requests' seeks to open steps. As mere upkeep it would never catch
-# up. It asks for one turn at a time, so once it meets a crowd, small answers get no longer turns.
-RELIEF_SHARE, CROWD = 1 / 2, 4
+OWED_SHARE = 1 / 8  # that upkeep and large answers each get, however many others wait
+# For ingest and for what ends requests' seeks to open steps, which with an eighth would never
+# catch up. They ask for one turn at a time, so in a crowd small answers get no longer turns.
+URGENT_SHARE, CROWD = 1 / 2, 4
 OWED = 1e9  # the head start of a turn that its kind of work is owed
 SLOW_READ = 2e-3  # seconds. Such a disk is quicker to read through a gap than to skip it.
 LAPSE = 1.0  # A turn that has lasted so long holds up no others.
@@ -37,7 +37,8 @@ LAPSE = 1.0  # A turn that has lasted so long holds up no others.
 PACED_SHARE, MOST_SAVED, MOST_BORROWED, BULK_BORROWED = 0.9, 0.01, 0.08, 0.03
 SYNC_OPERATIONS = 3  # the data, the file system's journal and a flush
 UPKEEP, INGEST, RELIEF = OWN_WORK = " upkeep", " ingest", " relief"  # No analyst has these names.
-SMALL, LARGE = "small", "large"  # answers, which are the other kinds of work
+SMALL, LARGE, URGENT = "small", "large", "urgent"  # With upkeep, these are the kinds of work.
+KINDS = {UPKEEP: UPKEEP, INGEST: URGENT, RELIEF: URGENT}
 
 
 class DiskUser(NamedTuple):
@@ -47,7 +48,7 @@ class DiskUser(NamedTuple):
 
     @property
     def kind(self) -> str:
-        return self.name if self.name in OWN_WORK else SMALL if self.quick else LARGE
+        return KINDS.get(self.name, SMALL if self.quick else LARGE)
 
 
 disk_user = ContextVar[DiskUser | None]("disk_user", default=None)
@@ -135,7 +136,7 @@ class DiskQueue:
         self._waiting: list[DiskTurn] = []
         self._running: list[DiskTurn] = []
         self._served: dict[tuple[str, bool], Decaying] = {}
-        self._passed = dict.fromkeys((*OWN_WORK, LARGE), 0.0)  # the work that has gone ahead
+        self._passed = dict.fromkeys((UPKEEP, URGENT, LARGE), 0.0)  # the work that has gone ahead
         # Of late, by a guess at first: the seconds for which the disk was busy, and its work.
         self._seconds, self._work = 0.016, 16.0
         self.longest_wait = 0.0  # seconds, about the most that small answers' turns took lately
@@ -155,8 +156,10 @@ class DiskQueue:
         each = 1 + size / reads / BYTES_A_READ
         with self._lock:
             now = self._now()
-            if user.name == RELIEF and len(self._waiting) >= CROWD:
+            if len(self._waiting) >= CROWD and user.kind == URGENT:
                 self._crowded_until = now + LAPSE
+                ahead = (t.work for t in self._running if t.user and t.user.kind != URGENT)
+                self._passed[URGENT] = max(self._passed[URGENT], sum(ahead))
             most = max(self.depth / 2, QUICK_TURN * self._is_favoured(user, now))
             reads = max(1, min(reads, int(most / each)))
             turn = DiskTurn(user, reads, reads * each)
@@ -269,7 +272,7 @@ class DiskQueue:
     def _is_owed(self, turn: DiskTurn) -> bool:
         assert turn.user
         passed = self._passed.get(turn.user.kind, 0.0)
-        share = RELIEF_SHARE if turn.user.name == RELIEF else OWED_SHARE
+        share = URGENT_SHARE if turn.user.kind == URGENT else OWED_SHARE
         return passed > 0 and turn.work <= share * (passed + turn.work)
 
     def _charge(self, user: DiskUser, work: float, now: float) -> None:

@@ -200,4 +200,6 @@ def test_hard_disks_share_a_volumes_fields_and_each_field_keeps_to_one_copy():
 
     assert Counter(takers(30)) == {"n0": 10, "n1": 10, "n2": 10}
     assert takers(31)[:30] == takers(30)
-    assert set(takers(30, frozenset(site.nodes.holding(["n1"])))) == {"n0", "n2"}
+    without = takers(30, frozenset(site.nodes.holding(["n1"])))
+    assert set(without) == {"n0", "n2"}
+    assert all(before in (now, "n1") for before, now in zip(takers(30), without, strict=True))

@@ -25,13 +25,14 @@ from cubelake.gateway.upkeep.sealing.inspection import inspect, sound_shards
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.membership.recognition import hold_same_fields
-from cubelake.node.calls import Delete, Verify
+from cubelake.node.calls import Delete, Unfollow, Verify
 from cubelake.placement import Layout, SealedLayout
 from cubelake.runtime import runtime
 from cubelake.scheduling.rounds import Rounds
+from cubelake.scheduling.tasks import abandon
 
 log = logging.getLogger(__name__)
-CALL_WAIT = 60.0
+CALL_WAIT, USUAL_REQUEST = 60.0, 2.0
 REMEMBERED_DROPS = 4096
 TRUSTED_FOR = 60.0  # a stripe, after every shard of it was read back
 
@@ -181,7 +182,11 @@ class Strays:
     async def _free_replaced(self, number: int) -> bool:
         """The copies of a sealed volume, once no request reads them and its stripe is whole."""
         volume = self._catalog.view.volumes[number]
-        await self._outlast(volume.placed, number, moved=True)
+        unfollowing = asyncio.create_task(self._unfollow(number))
+        try:
+            await self._outlast(volume.placed, number, moved=True)
+        finally:
+            abandon([unfollowing])
         nodes = self._nodes.answering(self.disks_with(number))
         if not nodes:
             return True
@@ -205,6 +210,13 @@ class Strays:
         for disk in nodes:
             self._on_disk[disk].discard(number)
         return True
+
+    async def _unfollow(self, number: int) -> None:
+        """One slow request must not keep a volume in the memory that its successor needs."""
+        await asyncio.sleep(USUAL_REQUEST)
+        nodes = self._nodes.answering(self.disks_with(number)).values()
+        keeping = (node for node in nodes if node.vitals and number in node.vitals.followed)
+        await asyncio.gather(*[node.control.ask(Unfollow(number), CALL_WAIT) for node in keeping])
 
     def _is_leaving(self, node: NodeLink, disk: str, volume: Volume) -> bool:
         """Whether the shard goes for a drain or a move, which no clean-up's brake holds up."""

@@ -22,13 +22,14 @@ from cubelake.node.calls import Read
 from cubelake.node.copies.memory import Demand, FieldMemory, Slot
 from cubelake.node.copies.volume import VolumeCopy, address_keys
 from cubelake.node.table import AT_COLUMN, AT_POSITION, LENGTH, OFFSET
-from cubelake.scheduling.disk_queue import BYTES_A_READ, SLOW_READ, disk_user
+from cubelake.scheduling.disk_queue import BYTES_A_READ, SLOW_READ, disk_user, longest_wait
 
 log = logging.getLogger(__name__)
 
 HALF_LIFE = 300.0  # seconds, of a field's count of cuts
 FOLLOWED_FROM, FORGOTTEN_BELOW = 4.0, 0.5  # cuts
 SEEKS_A_CUT = 2  # to the index, and to the values
+OVERLOADED_FROM = 0.5  # seconds for which small answers wait for a turn
 LOADED_AT_ONCE = 256 << 20  # bytes. A disk that hangs keeps no more than that reserved.
 
 
@@ -43,7 +44,7 @@ class FollowedFields:
     def __init__(self, memory: FieldMemory, counters: Counter[str]) -> None:
         self._memory, self._counters = memory, counters
         self._demands: dict[int, Demand] = {}  # by volume
-        self._is_on = True
+        self._is_on, self._sealed = True, set[int]()
         self.in_demand: list[int] = []  # the volumes with a followed field, as of the last `age`
 
     def cut(
@@ -77,7 +78,8 @@ class FollowedFields:
             return loan
         with self._memory.lock:
             for number in sorted(set(volumes.tolist())):
-                if seeks and self._is_on and number not in self._demands:
+                is_new = number not in self._demands and number not in self._sealed
+                if seeks and self._is_on and is_new:
                     self._demands[number] = Demand(self._counters)
                     self._memory.demands.append(self._demands[number])
                 if demand := self._demands.get(number):
@@ -113,10 +115,16 @@ class FollowedFields:
     def forget(self, number: int, entries: Ints | None = None) -> None:
         """The fields at these entries' addresses, or the whole volume."""
         if entries is None:
+            self._sealed.discard(number)
             self._remove(number, lambda demand: np.ones(len(demand.entries), bool))
         else:
             keys = address_keys(entries[entries[:, LENGTH] > 0])
             self._remove(number, lambda demand: np.isin(address_keys(demand.entries), keys))
+
+    def give_up(self, number: int) -> None:
+        """Leaves a sealed volume's room to the steps that new requests need."""
+        self.forget(number)
+        self._sealed.add(number)
 
     def close(self) -> None:
         with self._memory.lock:
@@ -143,13 +151,18 @@ class FollowedFields:
             self.in_demand = [n for n, one in demands if one.cuts.max(initial=0) >= FOLLOWED_FROM]
 
     def due(self, number: int) -> list[tuple[Ints, Slot]]:
-        """Entries of that volume that are now worth reading whole, and room for each."""
+        """Entries of that volume that are now worth reading whole, and room for each.
+
+        On an overloaded disk every followed one is, since most of its requests are being refused.
+        """
+        is_overloaded = longest_wait() > OVERLOADED_FROM
         with self._memory.lock:
             if not (demand := self._demands.get(number)):
                 return []
             sizes = table.sizes(demand.entries) * self._memory.piece_scale
             enough = np.maximum(FOLLOWED_FROM, sizes / BYTES_A_READ / SEEKS_A_CUT)
-            rows = np.flatnonzero((demand.fds < 0) & (demand.cuts >= enough))
+            is_due = demand.cuts >= (FOLLOWED_FROM if is_overloaded else enough)
+            rows = np.flatnonzero((demand.fds < 0) & is_due)
             if not len(rows):
                 return []
             rows = rows[np.argsort(-demand.cuts[rows] / sizes[rows], kind="stable")]

@@ -5,12 +5,15 @@ import asyncio
 from cubelake.model.arrays import Ints
 from cubelake.node.copies.memory import Slot
 from cubelake.node.storage.disk import Disk
+from cubelake.scheduling.disk_queue import RELIEF, disk_user
 
 LOAD_EVERY, AGE_EVERY = 0.5, 2.0  # seconds
 
 
 async def load_followed(disk: Disk) -> None:
     """A thread has one field at a time, so that the watchdog takes no long queue for a hang."""
+    if user := disk_user.get():
+        disk_user.set(user._replace(name=RELIEF))
     while disk.followed.volumes() and (due := await asyncio.to_thread(_next_due, disk)):
         while due:
             await asyncio.to_thread(_load, disk, *due.pop(0))

@@ -46,6 +46,7 @@ class Aprons:
         self._missed: set[int] = set()  # stripes whose lack of one a read has shown
         self._due: dict[int, FitApron] = {}  # the first is under way
         self._writing = runtime().lock()  # so that the scrub sees no half of one
+        self._turn = asyncio.Lock()  # A thread that waited long for that would pass for hung.
 
     async def fit(self, call: FitApron) -> Zones:
         """A shard does without if its disk is full, or those bytes are lost."""
@@ -61,7 +62,8 @@ class Aprons:
             group = StripeGroup(self._peers, call.holders, info, verify=True, upkeep=True)
             apron = await fetch_apron(group, info, size)
             with contextlib.suppress(StorageFull):
-                await asyncio.to_thread(self._write, shard, apron)
+                async with self._turn:
+                    await asyncio.to_thread(self._write, shard, apron)
         return zones.starts, zones.ends
 
     def check(self, stripe: int) -> None:

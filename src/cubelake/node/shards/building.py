@@ -29,6 +29,7 @@ from cubelake.node.storage.disk import Disk, writing
 from cubelake.node.storage.files import write_at
 from cubelake.node.table import AT_COLUMN, AT_POSITION, DIGEST, INDEX_LENGTH, LENGTH, OFFSET, SEAL
 from cubelake.runtime import runtime
+from cubelake.scheduling.disk_queue import RELIEF, disk_user
 from cubelake.transport.admission import Handler
 
 T = TypeVar("T")
@@ -252,5 +253,11 @@ class _Job(Executor):
         return sound < sum(len(entries) for _, entries in self._own)
 
     def _go_on(self) -> None:
+        """Analysts may have begun to follow its volumes since it was ordered."""
         if self.abandoned:
             raise Unavailable("the caller has left")
+        call, followed = self._call, self._disk.followed.in_demand
+        if followed and any(member.volume in followed for member in call.members):
+            call.is_followed = True
+        if call.is_followed and (user := disk_user.get()) and user.name != RELIEF:
+            disk_user.set(user._replace(name=RELIEF))

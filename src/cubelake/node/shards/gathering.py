@@ -99,6 +99,9 @@ class Peers:
     def to(self, source: SourceNode, *, bulk: bool) -> Callee:
         return self._connections.to(source, "bulk" if bulk else "small")
 
+    def for_shards(self, source: SourceNode) -> Callee:
+        return self._connections.to(source, "shards")
+
     def is_here(self, source: SourceNode) -> bool:
         return bool(self._own_node and source.name in self._own_node.disks)
 

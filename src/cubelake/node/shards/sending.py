@@ -11,17 +11,17 @@ from msgspec.structs import replace
 from cubelake import sealed
 from cubelake.host.buffers import PAGE
 from cubelake.model.arrays import Buffer
-from cubelake.node.calls import BuildStripe, FinishShard, PutShard, ShardInfo, SourceNode
+from cubelake.node.calls import BuildStripe, FinishShard, ListWaits, PutShard, ShardInfo, SourceNode
 from cubelake.node.connections import closing_on_failure
 from cubelake.node.shards import file
 from cubelake.node.shards.file import BLOCK, SUM_BYTES
 from cubelake.node.shards.gathering import Peers, code_of
-from cubelake.scheduling.tasks import all_of
-from cubelake.transport import Call
+from cubelake.scheduling.tasks import abandon, all_of
 from cubelake.transport.admission import Handler
 
 SEND_BYTES = 16 << 20  # of each shard at a time; whole blocks
-CALL_WAIT, LEAST_RATE = 20.0, 10e6
+CALL_WAIT, LOOK_AFTER = 20.0, 10.0  # seconds, for a node that is silent
+LONGEST_WAIT, LEAST_RATE = 300.0, 10e6  # for one that answers
 
 Puts = list[tuple[PutShard, list[Buffer]]]  # one for each shard
 
@@ -74,7 +74,7 @@ class ShardSender:
             windows = await all_of([read(shard, offset) for shard in range(info.data_shards)])
             await self._send_window(infos, body_at, offset, windows)
         pairs = zip(targets, infos, strict=True)
-        await all_of([self._send(to, FinishShard(one), [head], info.length) for to, one in pairs])
+        await all_of([self._send(to, FinishShard(one), [head]) for to, one in pairs])
         return info
 
     async def _send_window(
@@ -124,10 +124,22 @@ class ShardSender:
         ]
 
     async def _send(
-        self, target: SourceNode, call: Call[None], body: list[Buffer], reread: int = 0
+        self, target: SourceNode, call: PutShard | FinishShard, body: list[Buffer]
     ) -> None:
+        """A busy disk is waited for while its node answers, since a new job would be more work.
+
+        That node fails the call itself if the disk hangs.
+        """
+        call.is_followed = self._call.is_followed
         if isinstance(call, PutShard) and target.name == self._peers.own_name:
             return await self._put_own(replace(call, padding=0), memoryview(body[-1]))
-        peer = self._peers.to(target, bulk=True)
-        with closing_on_failure(peer):
-            await peer.call(call, body, CALL_WAIT + reread / LEAST_RATE)
+        peer = self._peers.for_shards(target)
+        limit = LONGEST_WAIT + call.info.length / LEAST_RATE
+        sending = asyncio.create_task(peer.call(call, body, limit))
+        try:
+            with closing_on_failure(peer):
+                while (await asyncio.wait([sending], timeout=LOOK_AFTER))[1]:
+                    await peer.ask(ListWaits(), CALL_WAIT - LOOK_AFTER)
+                sending.result()
+        finally:
+            abandon([sending])

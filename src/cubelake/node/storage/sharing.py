@@ -30,7 +30,7 @@ def user_of(queue: DiskQueue, call: object) -> DiskUser:
             return DiskUser(queue, call.analyst)
         case calls.AppendFields() | calls.AppendDeposit() | calls.Restore():
             return DiskUser(queue, INGEST)
-        case calls.BuildStripe(is_followed=True):
+        case calls.BuildStripe() | calls.PutShard() | calls.FinishShard() if call.is_followed:
             return DiskUser(queue, RELIEF)
     return DiskUser(queue, UPKEEP)
 
@@ -41,11 +41,14 @@ class DiskContext(NamedTuple):
     name: str  # for the log, if the node has several disks
     queue: DiskQueue
     threads: Executor  # for `asyncio.to_thread`
+    sealing_threads: Executor  # apart, since a backlog of shards would keep all the others waiting
 
     def enter(self, call: object = None) -> None:
         disk_name.set(self.name)
-        disk_user.set(user_of(self.queue, call))
-        _disk_threads.set(self.threads)
+        disk_user.set(user := user_of(self.queue, call))
+        is_sealing = isinstance(call, calls.BuildStripe | calls.PutShard | calls.FinishShard)
+        may_wait = is_sealing and user.name == UPKEEP
+        _disk_threads.set(self.sealing_threads if may_wait else self.threads)
 
     def around(self, handler: Handler) -> Handler:
         def handle(call: Any, body: memoryview) -> Any:

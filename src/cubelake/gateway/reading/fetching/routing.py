@@ -108,7 +108,7 @@ def share_among_copies(
 ) -> dict[NodeLink, Ints]:
     """The same routes, but each usable copy of an unsealed volume on hard disks gets an equal part.
 
-    A field always goes to the same copy, so that only one node's cache need hold it.
+    A field goes to the same copy while that is usable, so that only one node's memory need hold it.
     """
     alike = defaultdict[tuple[str, ...], list[int]](list)
     for number, volume in zip(located.numbers, located.volumes, strict=True):
@@ -125,7 +125,10 @@ def share_among_copies(
         fields = expand(located.slices[np.isin(located.slices[:, VOLUME], numbers)])
         usable = _usable(nodes, numbers[0], disks, tried)
         usable = [node for node in usable if node not in slow] or usable
-        takers = (fields.column + fields.position // STEPS_TOGETHER) % len(usable)
+        spread, first = divmod(fields.column + fields.position // STEPS_TOGETHER, len(disks))
+        own_copies = map(nodes.by_disk.get, disks)
+        takers = np.array([usable.index(n) if n in usable else -1 for n in own_copies])[first]
+        takers = np.where(takers < 0, spread % len(usable), takers)
         for at, node in enumerate(usable):
             if len(own := fields[takers == at]):
                 parts[node].append(gather(own))

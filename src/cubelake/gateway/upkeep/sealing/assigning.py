@@ -27,6 +27,7 @@ from cubelake.placement.ring import (
 from cubelake.placement.sealed import StripeCode, site_code
 
 JOBS_A_NODE = 2
+SHARDS_A_HARD_DISK = 3  # that seals write at once, on average. Merges may write as many.
 
 
 class Round:
@@ -65,7 +66,10 @@ class Round:
         waits = is_small and any(job.is_small and job.family == family for job in jobs)
         is_paced, pace = not (self.is_hurried or (self.is_full and will_wait)), self._backlog.pace
         is_followed = any(unit.number in self.followed for unit in units)
-        waits |= is_paced and not (is_followed or pace.allows(by_copying=self.can_copy(units)))
+        by_copying = self.can_copy(units)
+        waits |= is_paced and not (is_followed or pace.allows(by_copying=by_copying))
+        if self._nodes.usual_disk.must_seek and (off_flash or not self.health.flash.disks):
+            waits |= not is_followed and self._are_hard_disks_busy(by_copying=by_copying)
         waits |= are_busy or is_too_large
         if waits or not (job := self._job_for(family, units, off_flash=off_flash)):
             self.waiting.append(volumes[0])
@@ -78,6 +82,13 @@ class Round:
         jobs.append(job)
         self._backlog.busy.update(volumes)
         self.assigned.append(job)
+
+    def _are_hard_disks_busy(self, *, by_copying: bool) -> bool:
+        """More jobs would end no sooner, and their calls would time out on the busiest disk."""
+        jobs = (job for job in self._backlog.jobs if job.by_copying == by_copying)
+        writing = (job.layout.disks for job in jobs if not job.waits_for_readers)
+        shards = sum(len(disks) for disks in writing if not self.health.are_flash(disks))
+        return shards >= SHARDS_A_HARD_DISK * len(self.health.hard.disks)
 
     def grace(self, stripe: Unit) -> float:
         """The seconds for which an expiry is worth waiting, in place of rewriting the stripe."""

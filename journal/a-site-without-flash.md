@@ -1,0 +1,43 @@
+# A site without flash
+
+## The problem
+
+[The flash tier](flash-tier.md) left open whether a site without one recovers from late seals. `benchmarks.timed_disks --late 110 --recover` lets the seals go just as 60,000 requests an hour begin.
+It did not recover. Over 90 s, 97% of the points were missed, and 75 seals failed.
+
+A point then needs about 850 seeks on the six to nine disks of the followed lanes, so those can serve under one a second. The rest is rightly refused. What was wrong is that this state never ended.
+
+## The trace
+
+Each node printed its queues and its followed volumes every 5 s, and its threads' stacks when it took its disk for hung. There were six loops.
+
+| Found | Change |
+| --- | --- |
+| Every stripe has a shard on some crowded disk, where 26 seals shared upkeep's eighth. Their calls timed out after 20 s, and each job began again | A job waits for a disk while its node answers. Seals write about three shards at a time to a hard disk, and so do merges |
+| A followed seal went first only on its builder's disk. Elsewhere its shards waited with all the others, even for a thread | Its calls say that it is followed, and other seals have threads of their own. A job also becomes such a seal while it runs |
+| One late read closed the connection that seals were using | Shards have their own |
+| Threads that waited for the lock of aprons used no processor, so the watchdog called the disk hung | They wait on the event loop |
+| A field was loaded into memory after 38 requests, as upkeep. But refused requests do not count, and upkeep hardly ran | Loading goes with the followed seals, and on an overloaded disk four requests will do |
+| The followed volumes were sealed within 35 s. But old requests kept their copies for 100 s more, and with them the memory that the new volumes needed | The janitor has nodes give up a sealed volume after 2 s. And a copy that is gone round no longer changes which of the others serves a field |
+
+Ingest had an eighth too, so each 4 MB of a step waited for 28 seeks. It now shares the followed seals' part.
+On [a model disk](../tests/scheduling/spindles.py) with 40 analysts, one such stream gets 35%, where a seal got 27% and ingest 12%. The gain for seals comes from counting the reads that are already under way as having gone ahead.
+With a half each, ingest and seals together left analysts nothing, so they are one class.
+
+## What each change gained
+
+These are single runs on a busy machine, of 90 or 120 s. Each row adds to the one above.
+
+| | Points answered | Left unanswered at the end | Failed seals |
+| --- | --- | --- | --- |
+| Before | 3% | 95 | 75 |
+| Patient calls, followed shards first, and ingest's share | 3% | 126 | At least 10 |
+| Few jobs at a time, the aprons' lock, and loading first | 6% | 74 | 11 |
+| Sealed volumes leave memory, steady copies, and connections for shards | 46% | 0 | 5 |
+
+The last two rows began with four shallow stripes in each series, and not 22. The seals that still fail have lost their drafts, which the rig's `abandon_after` of 30 s discards.
+
+## Wrong guesses
+
+- We expected the seals' share of the disk to be the whole cause. The second row shows that it changed nothing by itself.
+- We twice planned to keep open fields' indexes in memory, or to read a field's rounds in one turn. Either would only undo the rig's emptying of the page cache, so neither was built.
