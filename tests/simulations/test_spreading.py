@@ -4,7 +4,7 @@ import asyncio
 from types import SimpleNamespace
 
 from cubelake.catalog.records import Learn
-from cubelake.gateway.runs.spreading import Spreader, TakeNews, encode_record
+from cubelake.gateway.runs.spreading import Spreader, TakeNews
 from cubelake.runs.record import RunName, RunRecord
 from tests.simulations.paper import RUN, Site
 
@@ -18,7 +18,7 @@ def test_a_new_gateway_sends_news_first_and_every_old_record_in_the_end():
         if isinstance(call, TakeNews):
             return [{}] * len(call.news)
         sent.extend(run for run, _ in call.copies)
-        return [(encode_record(RunRecord(run)), False) for run, _ in call.copies]
+        return [(RunRecord(run), False) for run, _ in call.copies]
 
     spreader = Spreader(
         SimpleNamespace(view=site.view, ready=True),

@@ -204,7 +204,7 @@ class Summaries:
         began, own_entry = runtime().monotonic(), self._catalog.view.index
         with contextlib.suppress(Unavailable):
             while more:
-                call = Summarize(heard.generation, heard.index, heard.forgotten, with_projects=True)
+                call = Summarize(heard.generation, heard.index, heard.forgotten)
                 summary = await self._routes.ask(name, call, expected=3.0)
                 heard.take(call, summary)
                 self._note_runs(name, summary.reaches, summary.projects)

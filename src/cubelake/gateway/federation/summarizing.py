@@ -76,7 +76,6 @@ class Summarize(Call[Summary]):
     generation: int
     index: int
     forgotten: int = 0  # bytes of traces
-    with_projects: bool = False  # whether the caller keeps them from outsiders
 
 
 class Summarizer:
@@ -86,7 +85,7 @@ class Summarizer:
         self._catalog, self._site = catalog, site
         self._described: View | None = None
         self._shapes = weakref.WeakKeyDictionary[Schema, Shaped]()
-        self._pages: dict[tuple[int, frozenset[str]], tuple[int, bytes]] = {}
+        self._pages: dict[int, tuple[int, bytes]] = {}
         self._tallies = LRUCache[str, dict[str, Tally]](SIMULATIONS_TALLIED)
         self.handlers: Handlers = {Summarize: self._summarize}
 
@@ -97,7 +96,6 @@ class Summarizer:
             self._shapes.clear()
             self._pages.clear()
             self._tallies.clear()
-        view = view if call.with_projects else view.narrowed(())
         since = call.index if call.generation == view.generation else -1
         streams = [(stream.changed, stream) for stream in view.streams_changed_since(since)]
         pages = [(index, page) for page, index in view.page_changes.items() if index > since]
@@ -108,7 +106,7 @@ class Summarizer:
         summary.has_projects = view.record(ANY_PROJECT).reserves_for_any_project
         pacer = Pacer()
         for index, stream in streams:
-            if index <= summary.index and view.may_see(stream.source):
+            if index <= summary.index:
                 self._add_stream(summary, view, stream)
                 await pacer.rest()
         for name in dict.fromkeys(summary.simulation_of.values()):
@@ -158,9 +156,9 @@ class Summarizer:
         return self._shapes[stream.schema]
 
     def _page(self, view: View, page: int) -> bytes:
-        index, key = view.page_changes[page], (page, view.closed)
-        if key not in self._pages or self._pages[key][0] != index:
+        index = view.page_changes[page]
+        if page not in self._pages or self._pages[page][0] != index:
             knowns = view.page(page).items()
             last_known = {n: LastKnownVariable(one.variable, one.cadence) for n, one in knowns}
-            self._pages[key] = index, zlib.compress(msgspec.msgpack.encode(last_known), 1)
-        return self._pages[key][1]
+            self._pages[page] = index, zlib.compress(msgspec.msgpack.encode(last_known), 1)
+        return self._pages[page][1]

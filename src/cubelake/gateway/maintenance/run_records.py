@@ -2,17 +2,9 @@
 
 from typing import Any
 
-import msgspec
-
 from cubelake.gateway.maintenance.calls import ListRecords
-from cubelake.gateway.runs.spreading import (
-    RECORDS_A_CALL,
-    Ask,
-    FetchNews,
-    encode_record,
-    relay,
-)
-from cubelake.runs.record import RunName, RunRecord, Versions, is_behind, news_until
+from cubelake.gateway.runs.spreading import RECORDS_A_CALL, Ask, FetchNews, relay
+from cubelake.runs.record import RunName, Versions, is_behind, news_until
 from cubelake.transport import Call
 
 
@@ -31,9 +23,8 @@ async def pass_record_until(
         reply = await ask(site, call)
         if not isinstance(call, FetchNews):
             return reply
-        ((encoded, is_unfinished),), ((_, seen),) = reply, call.copies
-        news = msgspec.msgpack.decode(encoded, type=RunRecord)
+        ((news, is_unfinished),), ((_, seen),) = reply, call.copies
         piece = news_until(news, seen, until)
-        return [(encode_record(piece), is_unfinished and is_behind(seen, piece.seen))]
+        return [(piece, is_unfinished and is_behind(seen, piece.seen))]
 
     await relay(without_later_facts, [run], source, target)

@@ -11,8 +11,6 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
 
-import msgspec
-
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import AddFacts, Learn
 from cubelake.errors import Unavailable
@@ -42,18 +40,13 @@ Ask = Callable[[str, Call[Any]], Awaitable[Any]]  # calls a site
 class TakeNews(Call[list[Versions]]):
     """Has a site merge news into its records. Replies with what each has seen by then."""
 
-    news: list[msgspec.Raw]  # as from `encode_record`
+    news: list[RunRecord]
 
 
-class FetchNews(Call[list[tuple[msgspec.Raw, bool]]]):
+class FetchNews(Call[list[tuple[RunRecord, bool]]]):
     """Asks for what copies that have seen so much lack, and whether still more is to come."""
 
     copies: list[tuple[RunName, Versions]]
-
-
-def encode_record(record: RunRecord) -> msgspec.Raw:
-    """Uses the oldest format that holds it, since a site may be running the previous release."""
-    return msgspec.Raw(msgspec.msgpack.encode(record))
 
 
 async def relay(ask: Ask, runs: Sequence[RunName], source: str, target: str) -> None:
@@ -64,13 +57,12 @@ async def relay(ask: Ask, runs: Sequence[RunName], source: str, target: str) -> 
 
 async def offer(ask: Ask, runs: Sequence[RunName], source: str, target: str) -> set[RunName]:
     """Returns the runs whose news the target cannot take yet. They hold up no others."""
-    seen = await ask(target, TakeNews([encode_record(RunRecord(run)) for run in runs]))
+    seen = await ask(target, TakeNews([*map(RunRecord, runs)]))
     copies, untaken = list(zip(runs, seen, strict=True)), set[RunName]()
     while copies:
         fetched, copies = await ask(source, FetchNews(copies)), []
         seen = await ask(target, TakeNews([news for news, _ in fetched]))
-        for (encoded, is_unfinished), own in zip(fetched, seen, strict=True):
-            news = msgspec.msgpack.decode(encoded, type=RunRecord)
+        for (news, is_unfinished), own in zip(fetched, seen, strict=True):
             if is_behind(own, news.seen):
                 untaken.add(news.run)
             elif is_unfinished:
@@ -120,8 +112,7 @@ class Spreader:
         call = FetchNews([(one.run, one.seen) for one in known if not one.run.project])
         asked = self._asker.others if call.copies else []
         answers = await answers_from(asked, lambda site: self._asker.ask(site, call))
-        for answer in answers.values():
-            known += [msgspec.msgpack.decode(news, type=RunRecord) for news, _ in answer]
+        known += [news for answer in answers.values() for news, _ in answer]
         found = {run: RunRecord(run) for run in runs}
         for one in known:
             told = RunRecord(one.run, one.sites, schedule=one.schedule, writers=one.writers)
@@ -159,21 +150,15 @@ class Spreader:
 
     async def _take(self, call: TakeNews, body: memoryview) -> list[Versions]:
         view = await self._catalog.current()
-        told = [msgspec.msgpack.decode(one, type=RunRecord) for one in call.news]
-        told = [first_writers.signed(news, self._nodes.site) for news in told]
+        told = [first_writers.signed(news, self._nodes.site) for news in call.news]
         unknown = [news for news in told if is_news(view.record(news.run), news)]
         await asyncio.gather(*map(self._learn, unknown))
         return [self._catalog.view.record(news.run).seen for news in told]
 
-    async def _fetch(self, call: FetchNews, body: memoryview) -> list[tuple[msgspec.Raw, bool]]:
+    async def _fetch(self, call: FetchNews, body: memoryview) -> list[tuple[RunRecord, bool]]:
         view, found = await self._catalog.current(), []
         for run, seen in call.copies:
             record = view.record(run)
             news = news_since(record, seen, FACTS_A_CALL)
-            found.append(
-                (
-                    encode_record(news),
-                    any(news.seen[site] < record.seen[site] for site in news.seen),
-                )
-            )
+            found.append((news, any(news.seen[site] < record.seen[site] for site in news.seen)))
         return found
