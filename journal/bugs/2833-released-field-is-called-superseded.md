@@ -9,6 +9,7 @@
 **Cause.** A release ranks below every other reason, since another site may have hidden the field since. So the reason of the site's own older version wins too.
 
 **Fix.** A site gives a superseded field the reason of the version that it released later. The rank among sites is as it was.
+The first fix also gave it to a variable that the released step had never had. Seed 3551 of the outside recorder found that.
 
 **Cost.** One pass over the steps of a run that has both a release and a side stream.
 

@@ -201,3 +201,16 @@ def test_a_released_field_is_not_listed_by_the_reason_of_an_older_version(lake):
     lake.copy({"expver": "r900"}, "lynx", "7d")
     lake.release(run.request([0]), site="orca")
     assert lacking(lake, run.request([0], site="orca")) == {("expired", "released at orca")}
+
+
+def test_a_release_gives_its_reason_to_no_field_that_its_step_lacked(lake):
+    old, run = Simulation("r901", seed=1), Simulation("r901")
+    lake.ingest(old.steps([0, 1]), attempt=1)
+    lake.restart({"expver": "r901"}, 2)
+    lake.ingest(run.steps([0], ["2t"]), attempt=2)
+    lake.ingest(run.steps([1]), attempt=2)
+    lake.copy({"expver": "r901"}, "lynx", "7d")
+    lake.release(run.request([0], ["2t"]), site="orca")
+    assert {why for why, _ in lacking(lake, run.request([0], ["msl"], site="orca"))} == {
+        "superseded"
+    }

@@ -191,7 +191,7 @@ class Historian:
         covered = [covers for stream in streams for covers in stream.in_code_arrays(variable)]
         if (kind := (id(streams), *covered)) not in self._copies:
             self._copies[kind] = [_hidden_as_expired(stream, variable) for stream in streams]
-            _follow_releases(self._copies[kind])
+            _follow_releases(self._copies[kind], variable)
         return self._copies[kind]
 
     def note_gone(self, place: int, variable: Variable, stream: Stream, gone: bytes) -> None:
@@ -281,7 +281,7 @@ def _hidden_as_expired(stream: Stream, variable: int) -> Stream:
     return shown
 
 
-def _follow_releases(copies: list[Stream]) -> None:
+def _follow_releases(copies: list[Stream], variable: int) -> None:
     """A superseded field takes the reason of its successor, if that was released here."""
     for later in (one for one in copies if any(own.kind == "released" for own in one.hidings)):
         for older in copies:
@@ -291,17 +291,18 @@ def _follow_releases(copies: list[Stream]) -> None:
             own = older.steps_at(later.moments(theirs))
             codes = older.codes_at(None, np.arange(older.last + 2))
             new = later.codes_at(None, theirs)
-            since = _entries(older, "superseded")[codes[own] // KINDS]
-            is_later = (since > 0) & (_entries(later, "released")[new // KINDS] > since)
+            since = _entries(older, "superseded", variable)[codes[own] // KINDS]
+            is_later = (since > 0) & (_entries(later, "released", variable)[new // KINDS] > since)
             if is_later.any():
                 codes[own[is_later]] = new[is_later] + len(older.hidings) * KINDS
                 older.name, older.hidings = older.name + later.name, older.hidings + later.hidings
                 older.hiding_codes = ((None, codes.astype("<i4").tobytes()),)
 
 
-def _entries(stream: Stream, kind: str) -> Ints:
-    """Of its hidings, by their numbers. It is 0 for those of another kind."""
-    return np.array([0, *(one.entry * (one.kind == kind) for one in stream.hidings)])
+def _entries(stream: Stream, kind: str, variable: int) -> Ints:
+    """Of its hidings, by their numbers. It is 0 for those of another kind or of other variables."""
+    own = [one.kind == kind and variable in (one.variables or ()) for one in stream.hidings]
+    return np.array([0, *(one.entry for one in stream.hidings)]) * [False, *own]
 
 
 def _listed_as_mixed(found: dict[Mixed, list[Moments]]) -> list[Missing]:
