@@ -6,12 +6,13 @@ import re
 import shutil
 import threading
 import time
+from pathlib import Path
 
 import pytest
 
 import cubelake
 from cubelake.catalog.log.log_replicas import LogReplicas
-from cubelake.errors import BadRequest, Conflict, Incomplete
+from cubelake.errors import BadRequest, Conflict, Incomplete, Unavailable
 from tests.lake import BOX, Simulation
 from tests.simulation.scenes import scene_in
 
@@ -382,3 +383,28 @@ def a_step_waits_for_another_sites_slow_catalog_only_as_long_as_that_takes(clust
     LogReplicas.save_entry, began = save_late, time.monotonic()
     kestrel.ingest(RUN.steps([2]))
     assert time.monotonic() - began < 3
+
+
+@scene("once", "twice")
+def a_catalog_is_lost_again_before_the_nodes_have_its_rebuilt_one(cluster, how):
+    (orca,) = start(cluster, ["orca"])
+    orca.ingest(RUN.steps(DAYS))
+    path, save = Path(cluster.config.sites["orca"].sqlite), LogReplicas.save_checkpoint
+    losses = [1, 2] if how == "twice" else [1]
+
+    def lose():
+        for file in path.parent.glob(f"{path.name}*"):
+            file.unlink()
+
+    async def unless_lost(log_replicas, *arguments):
+        if losses and losses.pop():
+            lose()
+            raise Unavailable("the nodes are slow")
+        await save(log_replicas, *arguments)
+
+    LogReplicas.save_checkpoint = unless_lost
+    lose()
+    time.sleep(30)
+    assert not losses
+    RUN.check(point(orca), DAYS)
+    orca.ingest(RUN.steps([4]))

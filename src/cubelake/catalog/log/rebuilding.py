@@ -16,6 +16,7 @@ from cubelake.protocol.formats import FORMAT
 from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
+SKIPPED = 2  # by a rebuild, to pass an entry that was decided and reached only a silent node
 
 
 async def snapshot(state: State) -> Checkpoint:
@@ -53,18 +54,24 @@ def new_generation() -> int:
     return runtime().random.getrandbits(62) + 1
 
 
+def _served(state: State) -> Mark:
+    """Until a rebuilt state is anchored, the nodes know nothing of the entries that it skipped."""
+    is_anchored = state.tables.anchored == state.generation
+    return state.mark() if is_anchored else state.mark(max(0, state.index - SKIPPED))
+
+
 async def rebuild_store(
     store: LogStore,
     page: Page,
     log_replicas: LogReplicas,
-    served: Callable[[], Mark],
+    held: Callable[[], State],
     creation: CreationOrder | None,
 ) -> None:
     """Refills a store that is empty or behind the nodes. A new site starts this way too."""
     recovered = await log_replicas.recover()
     state = await asyncio.to_thread(_replay_what_counts, recovered.checkpoint, recovered.entries)
     log_replicas.require_whole(recovered, state)
-    if not state.has_passed(served()):
+    if not state.has_passed(_served(held())):
         raise Unavailable(
             "the nodes recall less than this gateway has already served."
             " If the whole site was restored on purpose, restart the gateway"
@@ -79,8 +86,7 @@ async def rebuild_store(
             creation.require()
         state.tables.format = FORMAT
         state.tables.is_new = True
-    # Two beyond, to pass an entry that was decided and reached only a silent node.
-    state.generation, state.index = new_generation(), state.index + 2
+    state.generation, state.index = new_generation(), state.index + SKIPPED
     # The store may still work for another gateway, whose commits since then were not recovered.
     if not await store.restore(page.generation, await snapshot(state), page.committed):
         # Either a rival has rebuilt it, or those commits could overtake every further attempt.

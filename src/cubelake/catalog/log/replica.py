@@ -437,7 +437,7 @@ class Replica:
                 self._refuted = page.generation  # Remembered, as others may bring its head here.
             if page.head < logged or page.generation in (0, self._refuted):
                 await rebuild_store(
-                    self.store, page, self.log_replicas, lambda: self.state.mark(), self.creation
+                    self.store, page, self.log_replicas, lambda: self.state, self.creation
                 )
                 continue
             if not page.is_coherent(after if is_same else None):
