@@ -156,6 +156,7 @@ def a_dead_nodes_disk_serves_elsewhere_though_it_missed_writes(cluster):
     cluster.data(ORIGINAL).rename(cluster.data(ORIGINAL).with_name(COPY))
     add_the_copy(cluster)
     assert [disk["name"] for disk in lake.status()["nodes"] if not disk["up"]] == [ORIGINAL]
+    eventually(lambda: COPY in lake.status()["catalog"]["log_holders"], 2)
     cluster.kill("orca-node-2")
     lake.ingest([run.steps([2]) for run in RUNS])
     assert all(is_whole(lake, run, [0, 1, 2]) for run in RUNS)

@@ -1,5 +1,6 @@
 """A drain stays with its disks while the config changes. See scenes.py."""
 
+import asyncio
 import functools
 import shutil
 import threading
@@ -7,6 +8,7 @@ import time
 from pathlib import Path
 
 from cubelake.config import DiskConfig, save_config
+from cubelake.gateway.upkeep.catalog import enrolment
 from tests.simulation.scenes import scene_in
 from tests.simulation.spreading_scenes import RUN, settles, start
 
@@ -78,13 +80,21 @@ def a_new_disk_is_drained_only_if_its_whole_node_is(cluster, how):
     assert drained(lake) == {one.name: 0 for one in node.disks[: 3 if how == "node" else 1]}
 
 
-@scene("one folder", "renamed")
+@scene("one folder", "renamed", "renamed, and drained before it was enrolled")
 def new_disks_are_drained_with_a_node_that_has_changed_its_names(cluster, how):
-    lake, config = start(cluster, nodes=4, disks=2 if how == "renamed" else 1), cluster.config
+    enrol = enrolment._enrol
+
+    async def late(*arguments):
+        await asyncio.sleep(2 * ("enrolled" in how))
+        await enrol(*arguments)
+
+    enrolment._enrol = late
+    lake, config = start(cluster, nodes=4, disks=2 if "renamed" in how else 1), cluster.config
     node = config.sites["orca"].nodes[0]
     lake.drain(node.name)
+    time.sleep(3 * ("enrolled" in how))
     cluster.stop(node.name)
-    if how == "renamed":
+    if "renamed" in how:
         node.name = "orca-node-9"
         for number, disk in enumerate(node.disks):
             disk.name = f"renamed-{number}"

@@ -4,6 +4,7 @@
 
 A scene is a function in the module's `SCENES`. It is given a cluster that has no config yet, and
 fails by raising. The last line that is printed has each scene's failure, if any, as JSON.
+A scene must pass with any SCENE_DICE, a number that chooses how its threads and packets interleave.
 """
 
 import functools
@@ -71,7 +72,7 @@ def main(module, *chosen):
             except BaseException:
                 failures[:] = [traceback.format_exc()]
 
-        world.dice.seed(1)
+        world.dice.seed(int(os.environ.get("SCENE_DICE", 1)))
         world.run(Thread(Process("operator"), operate), until=world.now + LONGEST)
         return Outcome(at, "\n".join(failures + world.crashes), [])
 

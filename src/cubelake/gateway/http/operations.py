@@ -23,7 +23,7 @@ from cubelake.gateway.http.common import (
 from cubelake.gateway.metrics import render_without_catalog
 from cubelake.gateway.operations.access import revocation_name
 from cubelake.gateway.operations.status import project_use
-from cubelake.gateway.upkeep.catalog.drains import ordered_drains
+from cubelake.gateway.upkeep.catalog.drains import ordered_drains, until_enrolled
 from cubelake.gateway.upkeep.catalog.timekeeping import accept_clocks
 from cubelake.gateway.upkeep.sealing.orders import seal_now
 from cubelake.protocol.api import Sites
@@ -156,6 +156,7 @@ async def drain(request: web.Request) -> web.Response:
         kind = "disks" if any(disk.machine for disk in gateway.nodes.all.values()) else "nodes"
         raise BadRequest(f"that would leave {len(left)} {kind} for {copies} copies: add one")
     note(node=order.node, drain=order.drain)
+    await until_enrolled(gateway.catalog, gateway.nodes.named(order.node))
     records = ordered_drains(gateway.nodes, order.node, order.drain)
     await all_of([gateway.catalog.propose(record) for record in records])
     return reply(order)

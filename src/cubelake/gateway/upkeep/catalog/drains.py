@@ -4,11 +4,16 @@ The catalog lists drains by the config's names of disks and nodes. A name that l
 stays drained, since it may be put back. It is free only once another disk takes it.
 """
 
+import asyncio
+import contextlib
+
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Drain, NoteRemoval
 from cubelake.catalog.view import View
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
+
+ENROLMENT_WAIT = 5.0
 
 
 async def note_removals(catalog: Replica, nodes: Nodes) -> None:
@@ -34,6 +39,14 @@ def drains_for(view: View, nodes: Nodes, disk: NodeLink) -> list[Drain]:
     if like:
         return [Drain(disk.name, True, like=like)]
     return [Drain(name, False) for name in sorted(reused)]
+
+
+async def until_enrolled(catalog: Replica, disks: list[NodeLink]) -> None:
+    """The catalog can note that a disk was drained with its node only once it knows the disk."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(ENROLMENT_WAIT):
+            while any(one.up and one.serial not in catalog.view.disks for one in disks):
+                await catalog.changed.wait()
 
 
 def ordered_drains(nodes: Nodes, name: str, drain: bool) -> list[Drain]:
