@@ -1,4 +1,4 @@
-"""A stripe that is to leave out expired fields waits for older requests. See scenes.py."""
+"""What a dead request holds up is no waiting repair. See scenes.py."""
 
 import functools
 import time
@@ -7,7 +7,7 @@ from checks.promises.health import site_complaint
 from tests.lake import Simulation, eventually
 from tests.simulation.freeing_scenes import DAYS, RUN, die_during_a_download
 from tests.simulation.scenes import scene_in
-from tests.simulation.spreading_scenes import empty, start
+from tests.simulation.spreading_scenes import empty, nodes_with, start
 
 SCENES = {}
 scene = functools.partial(scene_in, SCENES)
@@ -44,4 +44,22 @@ def while_a_dead_request_holds_up_a_stripe_a_disk(cluster, how):
     time.sleep(DEADLINE - 140)
     eventually(lambda: not shards(cluster) >= sealed)
     assert how != "is drained" or not list(cluster.data(node).glob("v1/*/*.shard"))
+    DWINDLING.check_readable(lake, [0])
+
+
+@scene()
+def a_copy_that_only_a_dead_request_needs_is_no_waiting_repair(cluster):
+    lake = start(cluster, nodes=4, settings={"request_deadline": DEADLINE, "sealing": False})
+    lake.ingest(DWINDLING.steps(range(8)), expires="40s")
+    lake.extend(DWINDLING.request([0]), "9d")
+    node = min(nodes_with(cluster, DWINDLING.field(0)))
+    lake.ingest(RUN.steps(DAYS), expires=f"{DEADLINE - 10}s")
+    die_during_a_download(cluster, lake)
+    time.sleep(60)
+    lake.drain(node)
+    time.sleep(20)
+    assert not (complaint := site_complaint(lake, repaired=True)), complaint
+    assert len(nodes_with(cluster, DWINDLING.field(1))) == 4
+    time.sleep(DEADLINE - 80)
+    eventually(lambda: not any(d["volumes"] for d in lake.status()["nodes"] if d["draining"]))
     DWINDLING.check_readable(lake, [0])

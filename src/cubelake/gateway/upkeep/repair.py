@@ -127,7 +127,10 @@ class Repairer:
         complete = [one.disk for one, count in zip(refills, lacking, strict=True) if count == 0]
         apart = spread([health.disks[disk] for disk in complete], [], layout.copies)
         if record := decisions.shrinking(call, layout, [disk.name for disk in apart]):
-            if self._has_older_readers(record, layout) or not await self._catalog.propose(record):
+            if self._has_older_readers(record, layout):
+                self._scheduler.repair_after_readers(number)
+                return len(complete) == len(refills)
+            if not await self._catalog.propose(record):
                 return False
             self.short[number] = None  # Those that it keeps may all be in one domain.
             self._strays.left_behind(number, [d for d in layout.disks if d not in record.disks])
