@@ -105,6 +105,7 @@ def reads_that_fail_for_a_while_cost_no_shard_a_byte(cluster):
     lake.ingest([run.steps(range(8)) for run in RUNS])
     lake.seal()
     before = {path: path.read_bytes() for path in cluster.folder.rglob("*.shard")}
+    ends = {path: file.Shard(path, int(path.stem)).end for path in before}
     read, dice = file.read_range, random.Random(1)
     file.read_range = lambda *range_, **how: None if dice.random() < 0.3 else read(*range_, **how)
     for name in 3 * cluster.names(role="node"):  # After each restart, the shards are checked.
@@ -114,7 +115,8 @@ def reads_that_fail_for_a_while_cost_no_shard_a_byte(cluster):
             is_whole(lake, RUNS[0], range(8))
         time.sleep(2)
     file.read_range = read
-    assert all(path.read_bytes() == old for path, old in before.items() if path.exists())
+    for path, old in before.items():  # A shard that was made anew may not have its apron yet.
+        assert not path.exists() or path.read_bytes() in (old, old[: ends[path]])
     eventually(lambda: all(is_whole(lake, run, range(8)) for run in RUNS))
 
 

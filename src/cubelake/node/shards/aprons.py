@@ -49,7 +49,7 @@ class Aprons:
         self._turn = asyncio.Lock()  # A thread that waited long for that would pass for hung.
 
     async def fit(self, call: FitApron) -> Zones:
-        """A shard does without if its disk is full, or those bytes are lost."""
+        """A shard does without if its disk is full, and stays as it is if those bytes are lost."""
         if not (found := await asyncio.to_thread(self._store.head, call.stripe)):
             raise Unavailable(f"the node has no shard of stripe {call.stripe}")
         shard, head = found
@@ -63,7 +63,8 @@ class Aprons:
             apron = await fetch_apron(group, info, size)
             with contextlib.suppress(StorageFull):
                 async with self._turn:
-                    await asyncio.to_thread(self._write, shard, apron)
+                    if len(apron) == size:  # Otherwise the present one may be all that is left.
+                        await asyncio.to_thread(self._write, shard, apron)
         return zones.starts, zones.ends
 
     def check(self, stripe: int) -> None:

@@ -150,14 +150,15 @@ class Shard:
     def write_apron(self, apron: Buffer) -> None:
         """The caller must sync. The last sector of the checksums is written only if it is wrong."""
         ending, gap = self._ending_with(apron), self.apron_at - self.end
-        if os.fstat(self.fd).st_size > self.end:
-            found = read_range(self.fd, self.end, gap, direct=True)
-            os.ftruncate(self.fd, self.apron_at if apron and found == bytes(gap) else self.end)
+        size = os.fstat(self.fd).st_size
+        is_clear = size <= self.end or read_range(self.fd, self.end, gap, direct=True) == bytes(gap)
         try:
-            write_at(self.fd, ending[gap:], self.apron_at)
+            write_at(self.fd, ending[gap * is_clear :], self.end + gap * is_clear)
         except OSError:  # Half of one would count as damage for as long as the disk is full.
-            os.ftruncate(self.fd, self.end)
+            os.ftruncate(self.fd, size)
             raise
+        if size > self.end + len(ending):
+            os.ftruncate(self.fd, self.end + len(ending))
 
     def _ending_with(self, apron: Buffer) -> bytes:
         seed = self.info.mark + (self.info.index << 40) + count_blocks(self.info)
