@@ -11,6 +11,7 @@ from checks.promises import record
 from checks.promises.census import take_census
 from checks.promises.faults import KINDS
 from checks.promises.faults.flash import FLASH_KINDS
+from checks.promises.faults.second_copies import COPY_KINDS
 from checks.promises.judge import History, Verdict, judge
 from checks.promises.local import Plan, check_locally
 from checks.promises.setups import MACHINES, TIMERS, Machines, Setup, Timers
@@ -18,7 +19,7 @@ from checks.promises.workload import run_workload
 from checks.promises.workload.clients import Target
 from checks.promises.workload.sweep import sweep
 
-ALL_KINDS = [*KINDS, *FLASH_KINDS]
+ALL_KINDS = [*KINDS, *FLASH_KINDS, *COPY_KINDS]
 INSIDE = "CHECK_PROMISES_ISOLATED"
 folder_argument = click.argument("folder", type=click.Path(file_okay=False, path_type=Path))
 seed_option = click.option("--seed", default=1, show_default=True)
@@ -48,6 +49,7 @@ def main() -> None:
 @click.option("--cached", is_flag=True, help="Sites keep cached copies of sealed fields.")
 @click.option("--mirrored", is_flag=True, help="The workload of mirrors and maintenance instead.")
 @click.option("--flash", is_flag=True, help="The last disk of each node is flash.")
+@click.option("--popular", is_flag=True, help="A crowd reads, so that shards get second copies.")
 @click.option("--tls", is_flag=True)
 @click.option("--isolate", is_flag=True, help="As root: also full disks and cuts inside a site.")
 def run_command(
@@ -65,6 +67,7 @@ def run_command(
     cached: bool,
     mirrored: bool,
     flash: bool,
+    popular: bool,
     tls: bool,
     isolate: bool,
 ) -> None:
@@ -76,7 +79,7 @@ def run_command(
     shape = {"tls": tls, "catalog": catalog, "nodes": nodes}
     plan = Plan(seed, seconds, analysts, faults or ALL_KINDS, isolate, shape, changes)
     given = {"cached": cached, "mirrored": mirrored, "flash": flash, "has_all_faults": not faults}
-    plan.setup = Setup.draw(seed, machines, timers, disks, **given)
+    plan.setup = Setup.draw(seed, machines, timers, disks, **given, popular=popular)
     plan.workload = plan.setup.workload
     click.echo(plan.setup)
     _conclude(check_locally(folder, plan))

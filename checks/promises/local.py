@@ -58,7 +58,7 @@ def check_locally(folder: Path, plan: Plan) -> Verdict:
     workload = multiprocessing.get_context("spawn").Process(
         target=run_workload,
         args=(target, records, plan.seed, plan.seconds, plan.analysts),
-        kwargs={"workload": plan.workload},
+        kwargs={"workload": plan.workload, "crowd": plan.setup.popular},
         daemon=True,
     )
     shape = {**SHAPE, **plan.shape, "settings": {**plan.setup.settings(), **plan.settings}}
@@ -75,7 +75,8 @@ def check_locally(folder: Path, plan: Plan) -> Verdict:
         rig.up(**shape)
         workload.start()
         time.sleep(HEAD_START)
-        schedule = Schedule(rig, recorder, plan.seed, kinds_for(plan.workload, plan.faults))
+        kinds = kinds_for(plan.workload, plan.faults)
+        schedule = Schedule(rig, recorder, plan.seed, kinds, crowd=plan.setup.popular)
         schedule.run(plan.seconds - 2 * HEAD_START)
         workload.join()
         sweep(target, records)

@@ -38,6 +38,7 @@ CACHED = {"cached_copies": [{"site": "kestrel"}, {"site": "orca"}, {"newest": 8}
 # Lower seeds play one disk, no cache and the plain workload, since the tests have pinned them.
 VARIED_FROM = 100
 FLASH_FROM = 10_000_000  # The journal names seeds below this, which must stay as they were.
+POPULAR_FROM = 20_000_000  # likewise
 
 
 @dataclass(frozen=True)
@@ -48,6 +49,7 @@ class Setup:
     cached: bool = False  # whether sites keep cached copies of the fields that they seal
     workload: Workload = "plain"
     flash: bool = False  # whether the last disk of each node is flash
+    popular: bool = False  # whether so many analysts read each series that it gets second copies
 
     @classmethod
     def draw(
@@ -60,15 +62,16 @@ class Setup:
         cached: bool = False,
         mirrored: bool = False,
         flash: bool = False,
+        popular: bool = False,
         has_all_faults: bool = True,
         is_simulated: bool = False,
     ) -> Self:
         """The seed chooses whatever is None.
 
-        It chooses disks, cached copies, mirrors and flash only if none of them is given, nor
-        machines or faults, which they could rule out.
+        It chooses disks, cached copies, mirrors, flash and a crowd only if none of them is given,
+        nor machines or faults, which they could rule out.
         """
-        is_given = machines or disks or cached or mirrored or flash
+        is_given = machines or disks or cached or mirrored or flash or popular
         if seed >= VARIED_FROM and has_all_faults and not is_given:
             dice = random.Random(f"{seed}/variety")
             disks, mirrored = dice.choice([1, 1, 1, 2]), dice.random() < 1 / 4
@@ -76,6 +79,7 @@ class Setup:
             cached = dice.random() < 1 / 3 and (mirrored or is_simulated)
             flash = seed >= FLASH_FROM and dice.random() < 1 / 3
             disks += flash
+            popular = seed >= POPULAR_FROM and not mirrored and dice.random() < 1 / 2
         disks = max(disks or 1, 1 + flash)
         dice = random.Random(f"{seed}/setup")
         shares = dice.choice([False, True])
@@ -83,7 +87,7 @@ class Setup:
         drawn_machines: Machines = dice.choice(MACHINES[1:]) if shares else "apart"
         machines = "apart" if disks > 1 else machines or drawn_machines
         workload: Workload = "mirrored" if mirrored else "plain"
-        return cls(machines, timers or drawn_timers, disks, cached, workload, flash)
+        return cls(machines, timers or drawn_timers, disks, cached, workload, flash, popular)
 
     def settings(self) -> dict[str, Any]:
         changes: dict[Timers, dict[str, Any]] = {
@@ -97,7 +101,7 @@ class Setup:
     def __str__(self) -> str:
         layout = f"--disks {self.disks}" if self.disks > 1 else f"--machines {self.machines}"
         flags = " --cached" * self.cached + " --mirrored" * (self.workload == "mirrored")
-        flags += " --flash" * self.flash
+        flags += " --flash" * self.flash + " --popular" * self.popular
         return f"{layout} --timers {self.timers}{flags}"
 
 

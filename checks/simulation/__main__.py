@@ -35,6 +35,7 @@ LIBRARIES = ("aiohttp.web", "eccodes", "numpy", "prometheus_client", "pyproj")  
 @click.option("--cached", is_flag=True, help="Sites keep cached copies of sealed fields.")
 @click.option("--mirrored", is_flag=True, help="The workload of mirrors and maintenance instead.")
 @click.option("--flash", is_flag=True, help="The last disk of each node is flash.")
+@click.option("--popular", is_flag=True, help="A crowd reads, so that shards get second copies.")
 @click.option("--bug", help="Take out a fix, by the name of a function in bugs.py.")
 @click.option("--waits", is_flag=True, help="Time points and steps beside silent machines instead.")
 @click.option("--restarts", is_flag=True, help="Start one larger site on harmed disks instead.")
@@ -51,6 +52,7 @@ def main(
     cached: bool,
     mirrored: bool,
     flash: bool,
+    popular: bool,
     bug: str | None,
     waits: bool,
     restarts: bool,
@@ -68,13 +70,14 @@ def main(
         importlib.import_module(library)
     install.install()
     from checks.promises.faults.flash import FLASH_KINDS
+    from checks.promises.faults.second_copies import COPY_KINDS
     from checks.promises.setups import MACHINES, TIMERS, Setup
     from checks.simulation import bugs, run, stand_ins
     from checks.simulation.faults import KINDS
     from checks.simulation.restarts import restart_site
     from checks.simulation.waits import measure
 
-    _require_known("fault", faults, KINDS + FLASH_KINDS)
+    _require_known("fault", faults, KINDS + FLASH_KINDS + COPY_KINDS)
     _require_known("bug", [bug], bugs.BUGS)
     _require_known("layout of machines", [machines], MACHINES)
     _require_known("set of timers", [timers], TIMERS)
@@ -86,7 +89,8 @@ def main(
 
     def draw(seed: int) -> Setup:
         given = {"cached": cached, "mirrored": mirrored, "has_all_faults": not faults}
-        return Setup.draw(seed, machines, timers, disks, **given, flash=flash, is_simulated=True)
+        given |= {"flash": flash, "popular": popular}
+        return Setup.draw(seed, machines, timers, disks, **given, is_simulated=True)
 
     def simulate(seed: int, folder: Path) -> Outcome:
         with contextlib.redirect_stdout(io.StringIO() if seeds > 1 else sys.stdout):

@@ -18,6 +18,7 @@ import xxhash
 from checks.promises import record
 from checks.promises.faults import Schedule, disks, kinds_for
 from checks.promises.faults.flash import FLASH_KINDS
+from checks.promises.faults.second_copies import COPY_KINDS
 from checks.promises.health import RECOVERY
 from checks.promises.judge import History, Verdict, judge
 from checks.promises.local import ANOTHER_LAKE_SECONDS, HEAD_START, inspect_disks
@@ -100,7 +101,7 @@ def _operate(
     workload: record.Workload,
 ) -> tuple[Watch, dict[str, float]]:
     dice = random.Random(f"{seed}/plan")
-    kinds = kinds_for(workload, kinds or draw_kinds(dice) + FLASH_KINDS)
+    kinds = kinds_for(workload, kinds or draw_kinds(dice) + FLASH_KINDS + COPY_KINDS)
     # A slow repair is still under way when the next fault comes.
     settings = setup.settings() | {"repair_rate": dice.choice([200e6, 1e6, 150e3])}
     shape = {"catalog": "embedded", "nodes": dice.choice([4, 4, 5]), "settings": settings}
@@ -108,6 +109,7 @@ def _operate(
 
     def load(target: Target, folder: Path, seed: int, seconds: float) -> None:
         options: dict[str, Any] = {"large_fields": False, "formats": False, "workload": workload}
+        options["crowd"] = setup.popular
         run_workload(target, folder, seed, seconds, ANALYSTS, slowness=SLOWNESS, **options)
 
     def fill(another: LocalCluster) -> None:
@@ -120,7 +122,7 @@ def _operate(
     clients = threading.Thread(target=load, args=(target, records, seed, seconds))
     clients.start()
     time.sleep(HEAD_START)
-    schedule = Schedule(rig, record.Recorder(records, "faults"), seed, kinds)
+    schedule = Schedule(rig, record.Recorder(records, "faults"), seed, kinds, crowd=setup.popular)
     schedule.run(seconds - 2 * HEAD_START)
     clients.join()
     has_operator = seed < VARIED_FROM or random.Random(f"{seed}/operator").random() < 0.5

@@ -59,3 +59,10 @@ def test_disks_that_are_struck_under_a_running_node_break_no_promise(kinds, seco
     status, said = simulate("--disks", 2, "--timers", "short", "--seconds", seconds, *faults)
     assert status == 0, said
     assert "-disk-" in said
+
+
+def test_spoilt_second_copies_break_no_promise():
+    faults = "--fault", "kill-beside-spoilt-copies", "--fault", "power-cut"
+    status, said = simulate("--popular", *PLAIN, "--seconds", 40, *faults)
+    assert status == 0, said
+    assert "kill-beside-spoilt-copies" in said

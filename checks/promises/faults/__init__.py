@@ -15,6 +15,7 @@ from checks.promises.faults.blow import GATEWAYS, MACHINE, MEMBER, NODE, Aim, Bl
 from checks.promises.faults.flash import FLASH_FAULTS
 from checks.promises.faults.kinds import LAST_FAULTS, LINK_FAULTS, SITE_FAULTS
 from checks.promises.faults.rig import Rig
+from checks.promises.faults.second_copies import COPY_FAULTS
 from checks.promises.health import RECOVERY, await_no_complaint
 from checks.promises.record import Fault, Recorder, Workload
 from checks.promises.workload.clients import Clients, Target, expver_of
@@ -32,7 +33,10 @@ def kinds_for(workload: Workload, kinds: Collection[str]) -> list[str]:
 
 
 class Schedule:
-    def __init__(self, rig: Rig, recorder: Recorder, seed: int, kinds: Collection[str]) -> None:
+    def __init__(
+        self, rig: Rig, recorder: Recorder, seed: int, kinds: Collection[str], crowd: bool = False
+    ) -> None:
+        self._crowd = crowd
         self._rig, self._recorder, self._seed, self._kinds = rig, recorder, seed, kinds
         target = Target(str(rig.cluster.folder))
         self._clients = Clients(target, recorder, expver_of(seed), first_stream=FIRST_STREAM)
@@ -58,7 +62,7 @@ class Schedule:
         dice = random.Random(f"{self._seed}/faults/{site}")
         last = "the start"
         in_sites = with_disk_faults(SITE_FAULTS) if self._rig.disks > 1 else SITE_FAULTS
-        in_sites = in_sites + FLASH_FAULTS * self._rig.flash
+        in_sites = in_sites + FLASH_FAULTS * self._rig.flash + COPY_FAULTS * self._crowd
         try:
             for kind in self._shuffled(in_sites if site else LINK_FAULTS, dice):
                 time.sleep(dice.uniform(0.5, 1.5) * (SITE_REST if site else LINK_REST))

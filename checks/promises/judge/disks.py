@@ -6,6 +6,7 @@ The files' names and purposes are those of docs/formats.md.
 import re
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
+from pathlib import Path
 
 from checks.promises import record
 from checks.promises.judge.findings import Finding, Promise
@@ -27,6 +28,7 @@ BYTES_PER_NODE = 1 << 20
 BYTES_PER_LARGE_BYTE = 1.01  # so that there is no room to hide a leak in
 OF_A_VOLUME = re.compile(r"(?:.*/)?v\d+/(?:volumes|series|cached)/(\d+)[.-].*")
 CACHED = re.compile(r"(?:.*/)?v\d+/cached/.*")  # Such a file counts as no copy.
+SECOND_COPY = re.compile(r"(?:.*/)?v\d+/cached/(\d+)-\d+\.second")  # of that stripe
 PAGE = 4096
 PINNED_PAGES = 3  # a file's last, and those of a small field that was damaged past recognition
 
@@ -44,6 +46,7 @@ def judge_disks(history: History, censuses: list[Census]) -> Iterator[Finding]:
         yield from (finding for finding in findings if finding.promise == Promise.SAVED)
         return
     yield from findings
+    yield from _second_copies(censuses)
     yield from _space(history, censuses, COPIES * sum(owed.room.values()))
     for census in censuses:
         sealed = [stripe for stripe in stripes if census.node in stripe.disks]
@@ -147,7 +150,7 @@ def _volumes(owed: _Owed, census: Census) -> Iterator[Finding]:
     """A message that this run did not send counts as live: it may be another run's."""
     volumes: dict[str, list[StoredFile]] = defaultdict(list)
     for file in census.files:
-        if named := OF_A_VOLUME.fullmatch(file.path):
+        if (named := OF_A_VOLUME.fullmatch(file.path)) and not SECOND_COPY.fullmatch(file.path):
             volumes[named[1]].append(file)
         dead = _pages((m.start, m.stop) for m in file.messages if m.digest in owed.dead)
         needed = _pages(_with_index(m) for m in file.messages if m.digest not in owed.dead)
@@ -159,6 +162,18 @@ def _volumes(owed: _Owed, census: Census) -> Iterator[Finding]:
         if is_dead and all(file.shard is None for file in files):
             detail = f"{census.node}: {sorted(file.path for file in files)}"
             yield Finding(Promise.EXPIRY, "files of a volume outlive its fields", detail)
+
+
+def _second_copies(censuses: list[Census]) -> Iterator[Finding]:
+    """Each must be of a stripe that its site still has, and `_shards` judges that one's fields."""
+    files = [(c.node.partition("-node-")[0], c.node, f) for c in censuses for f in c.files]
+    kept = {(site, Path(file.path).stem) for site, _, file in files if file.shard is not None}
+    for site, node, file in files:
+        named = SECOND_COPY.fullmatch(file.path)
+        if (named and (site, named[1]) not in kept) or "/cached-drafts/" in file.path:
+            yield Finding(
+                Promise.EXPIRY, "a second copy outlives its stripe", f"{node}/{file.path}"
+            )
 
 
 def _shards(owed: _Owed, census: Census, sealed: list[Kept]) -> Iterator[Finding]:

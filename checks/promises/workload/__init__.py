@@ -44,6 +44,7 @@ def run_workload(
     formats: bool = True,
     slowness: float = 1.0,
     workload: Workload = "plain",
+    crowd: bool = False,
 ) -> None:
     """Runs that share a lake need different seeds, since the seed becomes their `expver`.
 
@@ -65,6 +66,9 @@ def run_workload(
         writing, reading = mirrored.roles(clients, analysts)
     else:
         writing, reading = _plain_roles(clients, analysts, large_fields, formats)
+    if crowd:
+        people = readers.crowd_of(clients)
+        reading |= {f"crowd-{n}": partial(readers.read_as_a_crowd, people=people) for n in (0, 1)}
 
     threads = [_start(clients, seed, *named, slowness * WRITE_PACE) for named in writing.items()]
     deadline = run.start + seconds

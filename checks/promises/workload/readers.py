@@ -16,6 +16,7 @@ from cubelake.errors import Missing
 
 Verb = Literal["extract", "download", "keys"]
 VERBS: list[Verb] = ["extract", "extract", "extract", "extract", "download", "download", "keys"]
+CROWD = 6
 NO_KEY = Key(0, 0, 0, 0)  # a download's messages are known by their digests
 
 
@@ -23,6 +24,24 @@ def analyse(clients: Clients, dice: random.Random, pace: float) -> None:
     while clients.rest(dice, pace):
         selection = _any_selection(clients, dice)
         read(clients, dice, dice.choice(VERBS), selection, allow_partial=dice.random() < 0.7)
+
+
+def crowd_of(clients: Clients) -> list[Clients]:
+    """Enough analysts to make a series popular. They see all that the others do."""
+    lake, subjects = next(iter(clients.lakes.values())), (f"crowd-{n}" for n in range(CROWD))
+    tokens = {one: lake.issue_token(one, "admin", lifetime="1y")["token"] for one in subjects}
+    return [clients.acting_as(subject, token) for subject, token in tokens.items()]
+
+
+def read_as_a_crowd(
+    clients: Clients, dice: random.Random, pace: float, people: list[Clients]
+) -> None:
+    """Each in turn extracts all that one stream has so far."""
+    while not clients.stopping.is_set():
+        progress = clients.pick_stream(dice)
+        for person in people:
+            if clients.rest(dice, pace / 2) and progress.saved:
+                read(person, dice, "extract", whole_stream(progress, range(1, progress.saved + 1)))
 
 
 def read_json(clients: Clients, dice: random.Random, pace: float) -> None:
