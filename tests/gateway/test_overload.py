@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import contextvars
 import selectors
 from collections import Counter, defaultdict
 from types import SimpleNamespace
@@ -80,7 +81,7 @@ def test_past_its_capacity_the_lake_answers_points_and_refuses_the_rest_at_once(
     assert len(waits["point", "answered"]) > 0.75 * CAPACITY * 30
     assert max(waits["point", "answered"]) < 2
     assert max(waits["point", "refused"]) == 0
-    assert len(waits["area", "answered"]) < len(waits["area", "refused"])
+    assert 0 < len(waits["area", "answered"]) < len(waits["area", "refused"])
 
 
 def test_nothing_is_refused_soon_after_an_overload(run):
@@ -130,6 +131,30 @@ def test_waiting_for_another_site_takes_no_turn(run, round_trip):
             await asyncio.sleep(round_trip)
 
     assert run(points(100, 20, answer)) == [pytest.approx(round_trip + 0.01)] * 2000
+
+
+@pytest.mark.parametrize("round_trip", [0.0, 0.6])
+def test_an_overloaded_site_behind_a_long_link_answers_all_that_it_can(run, round_trip):
+    entry, far, ends = Admission(), Site(6, 4, 1), []
+
+    async def answer(analyst):
+        async with entry.opening(analyst) as opening:
+            opening.await_other_sites()
+            await asyncio.sleep(round_trip / 2)
+            try:
+                await asyncio.create_task(far.ask(analyst), context=contextvars.Context())
+            finally:
+                await asyncio.sleep(round_trip / 2)
+        ends.append(runtime().monotonic())
+
+    for machine in far.machines:
+        machine.slowness = far.capacity / CAPACITY
+    waits = [wait for wait in run(points(5 * CAPACITY, 40, answer))[2000:] if wait]
+    needed = len(ends) * READ * len(far.machines)
+    assert sum(machine.worked for machine in far.machines) < 1.01 * needed
+    assert len(waits) > 0.95 * CAPACITY * 20
+    assert max(waits) < 0.7 + round_trip
+    assert None not in run(points(CAPACITY / 2, 10, answer))
 
 
 def test_those_that_wait_for_other_sites_are_bounded(run):
@@ -241,8 +266,9 @@ def test_machines_that_cannot_keep_up_or_be_gone_round_still_end_in_refusals(run
     assert max(waits) < 4
 
 
-def test_an_overload_is_soon_rationed_and_hedges_do_not_add_to_it(run):
-    site = Site(13, 9, 13)
+@pytest.mark.parametrize("shape", [(6, 4, 2), (13, 9, 13)])
+def test_an_overload_is_soon_rationed_and_hedges_do_not_add_to_it(run, shape):
+    site = Site(*shape)
     waits, _ = run(site.offer(5 * site.capacity, 8))
     needed = len(waits) * READ * len(site.machines)
     assert sum(machine.worked for machine in site.machines) < 1.12 * needed
@@ -364,7 +390,7 @@ def test_sites_that_are_all_full_refuse_mostly_the_same_requests(run):
 
     capacity = sites[0].capacity
     waits = run(points(3 * capacity, 10, answer))
-    assert sum(map(bool, waits[len(waits) // 2 :])) > 0.8 * 5 * capacity
+    assert sum(map(bool, waits[len(waits) // 2 :])) > 0.85 * 5 * capacity
 
 
 def test_a_sites_nodes_recover_within_two_seconds_of_an_overload(run):

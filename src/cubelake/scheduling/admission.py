@@ -19,8 +19,14 @@ from cubelake.scheduling.decay import Decaying
 
 BURST = 0.75  # seconds for which a queue may be full before it refuses anything
 FIRST_LARGE, FIRST_POINT = 0.7, 1.0  # how full it must be to refuse any large answer, or any point
+LARGE_SHARE = (
+    0.1  # of large answers, which are only refused as points are, so that some get through
+)
 ONSET = 1.5  # times that, which it must first have stayed at throughout a burst
 CROWD = 5  # analysts. Fewer fill no queue, since their reads may be slow for reasons of their own.
+TIGHTENING = 0.6  # of its patience, once it refuses
+# Refusals follow mostly the mean of the fill, since its chance ups and downs differ between sites.
+STEADINESS, MEAN_HALF_LIFE = 0.8, 0.5
 LONGEST_LINE = 3  # times its room, to which an overload cuts what was let in as a burst
 HALF_LIFE = 2.5  # times its patience, of the rates at which it serves and refuses
 # Once a request is at its site's machines, their queues count it, and its gateway's does not.
@@ -45,9 +51,10 @@ class Ticket(NamedTuple):
         """A queue that is twice full admits a quarter of the points. A steeper rule would follow
         each site's chance ups and downs, and the sites would disagree.
         """
-        if self.is_large:
-            return FIRST_LARGE + (FIRST_POINT - FIRST_LARGE) * self.lot
-        return FIRST_POINT / math.sqrt(1 - self.lot)
+        above = (1 - self.lot) / (LARGE_SHARE if self.is_large else 1)  # the share with better lots
+        if above > 1:
+            return FIRST_LARGE + (FIRST_POINT - FIRST_LARGE) * self.lot / (1 - LARGE_SHARE)
+        return FIRST_POINT / math.sqrt(above)
 
 
 @dataclass(slots=True)
@@ -59,8 +66,12 @@ class _Overload:
     since: float = math.inf  # the start of its burst
     last: float = -math.inf
 
+    @property
+    def has_begun(self) -> bool:
+        return self.last > self.since + BURST
+
     def note(self, fill: float, now: float) -> None:
-        has_begun = self.last > self.since + BURST
+        has_begun = self.has_begun
         if fill >= (FIRST_LARGE if has_begun else ONSET * self.least):
             self.since, self.last = min(self.since, now), now
         elif not has_begun or now > self.last + self.lull:
@@ -75,6 +86,7 @@ class Load:
         self._waiting = Counter[str]()
         self._counted: dict[str, float] = {}  # when each analyst last was as served, in order
         self._served, self._refused = (Decaying(HALF_LIFE * patience) for _ in range(2))
+        self._mean, self._mean_at = 0.0, -math.inf  # of how full it is
         lull = max(BURST, 2 * patience)
         self._points, self._large = _Overload(FIRST_POINT, lull), _Overload(FIRST_LARGE, lull)
 
@@ -97,9 +109,15 @@ class Load:
         waiting = len(self._waiting)
         if waiting < CROWD and self._large.since == math.inf:
             return False
-        now, fill = runtime().monotonic(), waiting / self._room() if waiting >= CROWD else 0.0
-        self._points.note(fill, now)
-        self._large.note(fill, now)
+        now, waiting = runtime().monotonic(), waiting if waiting >= CROWD else 0
+        # Once it refuses, room for chance arrivals would only add to every wait.
+        fill = waiting / (0.5 + TIGHTENING * self._served.at(now))
+        for overload in self._points, self._large:
+            overload.note(fill if overload.has_begun else waiting / self._room(), now)
+        weight = math.exp2((self._mean_at - now) / MEAN_HALF_LIFE)
+        self._mean, self._mean_at = weight * self._mean + (1 - weight) * fill, now
+        steady = fill ** (1 - STEADINESS) * self._mean**STEADINESS
+        fill = max(fill, steady) if ticket.is_large else steady  # So points meet no sudden rise.
         since = (self._large if ticket.is_large else self._points).since
         if refuses := fill >= ticket.refused_from and ticket.arrived > since + BURST:
             self._count(self._refused, now)
