@@ -127,7 +127,11 @@ def new_stripes_are_copied_unread_and_merged_ones_go(cluster):
 
 @scene(
     *("flipped bits", "cut short", "zeroed", "deleted", "swapped", "of another stripe"),
-    *("swapped, and a restart", "of another stripe, and a restart"),
+    *(
+        "swapped, and a restart",
+        "of another stripe, and a restart",
+        "without its apron, and a restart",
+    ),
 )
 def a_spoilt_copy_changes_no_answer_and_is_made_again(cluster, how):
     site, dice = Site(cluster, RUN, OTHER), random.Random(1)
@@ -143,6 +147,8 @@ def a_spoilt_copy_changes_no_answer_and_is_made_again(cluster, how):
                 content[place] ^= 1
         elif how.startswith("cut short"):
             content = content[: len(content) // 2]
+        elif how.startswith("without its apron"):
+            content = content[:-100]
         elif how.startswith("zeroed"):
             content[len(content) // 4 :] = bytes(len(content) - len(content) // 4)
         elif how.startswith("swapped"):

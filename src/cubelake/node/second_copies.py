@@ -73,8 +73,9 @@ class SecondCopies:
                 raise Unavailable(f"a shard of stripe {call.stripe} cannot be read whole")
             await asyncio.to_thread(self._put, info, body_at, int(blocks[0]), got.data)
             self._disk.counters["cached_copied_bytes"] += len(got.data)
-        zones = await asyncio.to_thread(zones_of, head, info.length, info.data_shards)
-        apron = await fetch_apron(group, info, [*zones.aprons, 0][info.index])
+        size = await asyncio.to_thread(_apron_bytes, info, head)
+        if len(apron := await fetch_apron(group, info, size)) < size:
+            raise Unavailable(f"a shard of stripe {call.stripe} cannot be read whole")
         await asyncio.to_thread(self._finish, number, info, head, apron)
 
     def _put(self, info: ShardInfo, body_at: int, first: int, data: Buffer) -> None:
@@ -94,7 +95,8 @@ class SecondCopies:
         self._context.enter(call)
         for number in numbers - self._disk.opened_shards.keys():
             await asyncio.to_thread(self._disk.cached.open_shard, number)
-        ticket = call.resumes or self._reads.keep(self._reads.cut_alone(call, call.slices, 0.0))
+        if not self._reads.has_kept(ticket := call.resumes):
+            ticket = self._reads.keep(self._reads.cut_alone(call, call.slices, 0.0))
         reply: Reply[Tiles] = await self._reads.handle(replace(call, resumes=ticket), body)
         for number in sorted(_copies_among(reply.value.lacking)):
             await asyncio.to_thread(self._check, number, call)
@@ -106,8 +108,19 @@ class SecondCopies:
             slices, how = table_of(call.slices), Cutting(skipped_shards=call.skipped_shards())
             own, ranges = slices[slices[:, VOLUME] == number], as_ranges(call.ranges)
             wanted = sheets.cut_tile({number: shard.sealed}, own, NO_PATCHES, ranges, how).wanted
-            if wanted[:, FAILURES].any():
+            if wanted[:, FAILURES].any() or (len(wanted) and _lacks_apron(shard)):
                 self._disk.cached.drop_damaged_shard(number)
+
+
+def _apron_bytes(info: ShardInfo, head: bytes) -> int:
+    return [*zones_of(head, info.length, info.data_shards).aprons, 0][info.index]
+
+
+def _lacks_apron(shard: file.Shard) -> bool:
+    try:
+        return len(shard.reread_apron() or b"") < _apron_bytes(shard.info, shard.head())
+    except (file.DamagedShard, OSError):
+        return True
 
 
 def _copies_among(slices: bytes) -> set[int]:

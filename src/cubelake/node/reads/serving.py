@@ -100,6 +100,9 @@ class DiskReads:
         asyncio.get_running_loop().call_later(KEPT_FOR, drop)
         return ticket
 
+    def has_kept(self, ticket: int) -> bool:
+        return ticket in self._late
+
     def count_read(self, *, is_bundled: bool) -> None:
         self.disk.counters["reads"] += 1
         if is_bundled:
