@@ -1,13 +1,15 @@
 """Does a busy site keep answering while its machines are slow, paused or dead, or overloaded?
 
-    python -m benchmarks.storm DIR --load 0.7 --scenarios overload greedy
-    python -m benchmarks.storm DIR --load 0.4 --scenarios slow paused dead
+    python -m benchmarks.storm DIR
+    python -m benchmarks.storm DIR --without-copies --load 0.4 --scenarios slow paused dead
+    python -m benchmarks.storm OTHER_DIR --federation
 
-It starts a site of 14 machines in DIR, and loads it the first time. A probe learns what the busiest
-node needs at --rate. Every node is then held to the share of a core at which that is --load of the
-site's capacity, so cheaper reads do not make the test easier. Faults strike the busier half of the
-nodes, and every answer is checked. It needs 2 GB of disk, ten quiet cores, and the right to make
-cgroups below its own, with the CPU controller of version 1.
+It starts a site of 14 machines in DIR, and loads it the first time. A few seconds of traffic make
+its series popular. A probe then learns what the busiest node needs at --rate. Every node is held to
+the share of a core at which that is --load of the site's capacity, so cheaper reads do not make the
+test easier. Faults strike the busier half of the nodes, and every answer is checked. It needs 2 GB
+of disk, ten quiet cores, and the right to make cgroups below its own, with the CPU controller of
+version 1.
 
 The target is that nothing is refused, and that the p99 of points and of small basins is at most
 twice that of the undisturbed control. An overload must keep 90% of the capacity, and is judged from
@@ -16,10 +18,13 @@ twice that of the undisturbed control. An overload must keep 90% of the capacity
 
 import argparse
 import contextlib
+import itertools
 import math
 import os
 import random
+import re
 import signal
+import ssl
 import subprocess
 import sys
 import time
@@ -29,8 +34,10 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
+from urllib.request import Request, urlopen
 
 import numpy as np
+from msgspec.structs import replace
 
 from cubelake.bench.driving.crew import sleep_until
 from cubelake.bench.driving.target import Target
@@ -41,12 +48,14 @@ from cubelake.bench.workload.oracle import read_oracles
 from cubelake.bench.workload.schedule import Traffic
 from cubelake.errors import BadRequest
 
-SHAPE = "--sites", "site", "--nodes", "14", "--disks", "4", "--gateways", "4"
+SHAPE = "--nodes", "14", "--disks", "4", "--gateways", "4"
+FEDERATION = SideLoad(running=1, lead_in=8, ingest=10)  # beside three sites and TLS
 ARCHIVE = "--nside", "32", "--years", "10"
 ANALYSTS, GREEDY_BASINS = 300, 8
 WEIGHTS = {"point": 1, "small": 4, "full": 10}  # of the classes, by their calls to disks
 SURGE, SURGE_FROM, RECOVERY = 2.0, 1.0, 2.0  # times the capacity; seconds; seconds
 PERIOD, LEAST_QUOTA = 0.02, 0.00101  # seconds over which a share is counted, and that Linux allows
+DETOURS = re.compile(r'cubelake_detours_total{kind="(.*)"} (.*)')
 WARM_UP = 4.0  # seconds
 PAUSED, DEAD = math.inf, -1.0
 SCENARIOS = {
@@ -55,6 +64,7 @@ SCENARIOS = {
     "paused": "one machine after another is paused for 1 to 4 s",
     "dead": "one machine is killed",
     "dead2": "two machines are killed",
+    "gateway": "one gateway has a third of the processor time that it needs",
     "overload": "twice the capacity is asked for, during half of the run",
     "greedy": f"one analyst keeps {GREEDY_BASINS} full basins in flight",
 }
@@ -126,6 +136,7 @@ class Run:
     start: float
     records: list[Measurement]
     cores: dict[str, float]  # that each node used, unless it was killed
+    detours: Counter[str]  # of all gateways, by kind
 
     def p99(self, kind: str, since: float) -> float:
         waits = [one.wait for one in self.since(since) if (one.kind, one.outcome) == (kind, "ok")]
@@ -146,24 +157,27 @@ class Site:
         self._options, folder = options, options.lake
         settings = _cubelake("bench", "settings", *ARCHIVE[:2]).split()
         settings += "--setting", f"cached_share={0 if options.without_copies else 0.05}"
-        _cubelake("up", folder, "--detach", *SHAPE, *settings)
+        sites = ["--tls"] if options.federation else ["--sites", "site"]
+        _cubelake("up", folder, "--detach", *SHAPE, *sites, *settings)
         if not Path(folder, "bench").exists():
             _cubelake("bench", "load", folder, *ARCHIVE)
         self._target, self._oracles = Target(folder), read_oracles(Path(folder, "bench"))
         self.cluster = self._target.local_cluster("this benchmark")
+        self._gateway_cores = 1.0  # that the mean one used, in the last run with no limits
 
     def become_popular(self) -> None:
         """By the same traffic as any other run's."""
         self.run(math.inf, seconds=WARM_UP)
         began = time.time()
-        with self._target.connect() as lake:
-            while (coverage := lake.status()["second_copies"])["waiting"]:
-                time.sleep(0.5)
-        took = WARM_UP + time.time() - began
-        print(f"After {took:.0f} s, {coverage['copied']} shards have a second copy.")
+        for site in self._target.sites():
+            with self._target.connect(site) as lake:
+                while (coverage := lake.status()["second_copies"])["waiting"]:
+                    time.sleep(0.5)
+            took = WARM_UP + time.time() - began
+            print(f"After {took:.0f} s, {site} has copied {coverage['copied']} shards.")
 
-    def pids(self) -> dict[str, int]:
-        names = self.cluster.names(role="node")
+    def pids(self, role: str = "node") -> dict[str, int]:
+        names = self.cluster.names(role=role)
         return {name: pid for name in names if (pid := self.cluster.pid(name))}
 
     def run(
@@ -181,15 +195,22 @@ class Site:
             self.cluster.start(*dead)
         options, pids = self._options, self.pids()
         start, rate = time.time() + options.lead, options.rate
-        side = SideLoad(greedy=GREEDY_BASINS * (scenario == "greedy"))
+        side = FEDERATION if options.federation else SideLoad()
+        side = replace(side, greedy=GREEDY_BASINS * (scenario == "greedy"))
+        gateways, detours = self.pids("gateway"), self._detours()
+        slowed = dict(list(gateways.items())[options.seed % len(gateways) :][:1])
         with ThreadPoolExecutor() as generators:
             offers = [generators.submit(self._offer, rate, start, seconds, side)]
             if scenario == "overload":
                 surge = rate * (SURGE / options.load - 1), start + SURGE_FROM, seconds / 2
-                offers.append(generators.submit(self._offer, *surge, side))
+                offers.append(generators.submit(self._offer, *surge, SideLoad()))
             sleep_until(start - 1)
-            with (throttle := Throttle(pids)).holding(share):
+            with contextlib.ExitStack() as held:
+                held.enter_context((throttle := Throttle(pids)).holding(share))
                 sleep_until(start)
+                if scenario == "gateway":
+                    held.enter_context(Throttle(slowed).holding(self._gateway_cores / 3))
+                used = sum(map(cpu_seconds, gateways.values()))
                 before = {name: cpu_seconds(pid) for name, pid in pids.items()}
                 for at, node, slowness in changes:
                     sleep_until(start + at)
@@ -199,9 +220,23 @@ class Site:
                     else:
                         throttle.hold(node, share / slowness)
                 sleep_until(start + seconds)
-                cores = {n: (cpu_seconds(pids[n]) - used) / seconds for n, used in before.items()}
+                cores = {n: (cpu_seconds(pids[n]) - own) / seconds for n, own in before.items()}
+                if share == math.inf:
+                    used = sum(map(cpu_seconds, gateways.values())) - used
+                    self._gateway_cores = used / seconds / len(gateways)
                 records = [one for offer in offers for one in offer.result()]
-        return Run(start, [one for one in records if one.kind in SHARES], cores)
+        records = [one for one in records if one.kind in SHARES]
+        return Run(start, records, cores, self._detours() - detours)
+
+    def _detours(self) -> Counter[str]:
+        counts, bearer = Counter[str](), {"Authorization": f"Bearer {self.cluster.token}"}
+        authority = self.cluster.folder / "tls" / "ca.pem"
+        trust = ssl.create_default_context(cafile=authority) if authority.exists() else None
+        for url in itertools.chain(*self.cluster.config.urls().values()):
+            with urlopen(Request(f"{url}/metrics", headers=bearer), context=trust) as metrics:
+                found = DETOURS.findall(metrics.read().decode())
+            counts.update({kind: int(float(count)) for kind, count in found})
+        return counts
 
     def _offer(
         self, rate: float, start: float, seconds: float, side: SideLoad
@@ -238,10 +273,18 @@ def judge(scenario: str, run: Run, control: Run, share: float, options: argparse
         "met" if is_met else "missed",
         flush=True,
     )
-    for cause, count in Counter(
-        f"{r.kind}: {r.cause}" for r in records if r.outcome != "ok"
-    ).items():
+    if run.detours:
+        print("  Detours:", ", ".join(f"{count} {kind}" for kind, count in run.detours.items()))
+    causes = Counter(f"{one.kind}: {one.cause}" for one in records if one.outcome != "ok")
+    for cause, count in causes.items():
         print(f"  {count} {cause}")
+    answered = sorted((one for one in records if one.kind in kinds), key=lambda one: -one.wait)
+    for one in answered[: 0 if is_met else options.slowest]:
+        phases = {k: v for k, v in one.timings.items() if "total" not in k}
+        longest = " ".join(f"{k}={phases[k]:.2f}" for k in sorted(phases, key=phases.get)[-2:])
+        print(
+            f"  {one.due - run.start:.1f}s {one.kind} {one.wait:.2f} {one.last_machine} {longest}"
+        )
     return is_met
 
 
@@ -278,6 +321,10 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=16, help="of each run")
     parser.add_argument("--lead", type=float, default=10, help="seconds for generators to start")
     parser.add_argument("--without-copies", action="store_true", help="no second copies are kept")
+    parser.add_argument(
+        "--federation", action="store_true", help="three sites, TLS, ingest and a running run"
+    )
+    parser.add_argument("--slowest", type=int, default=0, help="answers to list after a miss")
     parser.add_argument("--seed", type=int, default=1)
     site = Site(options := parser.parse_args())
     try:

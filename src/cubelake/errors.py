@@ -124,6 +124,12 @@ class Overloaded(CubelakeError):
     status, code = 429, "overloaded"
 
 
+class GatewayBusy(Overloaded):
+    """Only for a client that has offered to try another gateway of the site."""
+
+    code = "gateway_busy"
+
+
 class Unavailable(CubelakeError):
     """A needed process cannot be reached. Sending the same thing again is safe."""
 

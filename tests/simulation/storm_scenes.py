@@ -5,6 +5,8 @@ Code takes no time in the simulator, so here each message costs a node's loop a 
 
 import contextlib
 import functools
+import itertools
+import math
 import random
 import time
 from collections import Counter
@@ -14,6 +16,7 @@ import numpy as np
 
 import cubelake
 from checks.simulation.machine.scheduler import current
+from cubelake.gateway.reading import batches
 from cubelake.protocol.messages import MessageKind
 from cubelake.transport.connection import Connection
 from tests.lake import Simulation, decode
@@ -25,7 +28,8 @@ RUNS = [Simulation(f"{number:04}", nside=16) for number in range(1, 7)]
 DAYS, NODES, ANALYSTS = range(32), 13, 300
 # Seconds of a node, to send each. A rebuilt read then costs 13 plain ones, and real ones 10 to 15.
 A_REPLY, A_CALL, A_BYTE = 10e-3, 3e-3, 1e-7
-CAPACITY = 215  # points a second, at which the busiest node has no time left
+# Evenly over the globe, so that each round of them gives every node the same work.
+PLACES = [[math.degrees(math.asin((n + 0.5) / 60 - 1)), n * 137.5 % 360] for n in range(120)]
 
 
 class Storm:
@@ -44,6 +48,7 @@ class Storm:
         self._analysts = list(map(admin.with_token, tokens))
         self._fields = [np.array([decode(run.field(day)) for day in DAYS]) for run in RUNS]
         self._cluster, self._rng = cluster, random.Random(1)
+        self._places = itertools.cycle(self._rng.sample(PLACES, len(PLACES)))
         if copies:
             waits_of(self.offer(10, 2))
             time.sleep(8)
@@ -60,6 +65,10 @@ class Storm:
             send(connection, kind, call_id, head, body, *more, **named)
 
         Connection.send = charged
+        with ThreadPoolExecutor(3) as threads:
+            list(threads.map(self._ask, self._analysts, PLACES))
+        # Points a second, at which the busiest node has no time left. It depends on the placement.
+        self.capacity = len(PLACES) / max(self.worked.values())
 
     def strike_the_busiest(self, how):
         ((busiest, _),) = self.worked.most_common(1)
@@ -73,11 +82,16 @@ class Storm:
         start, asked = time.time(), []
         with ThreadPoolExecutor(1000) as threads:
             while time.time() < start + seconds:
-                place = [self._rng.uniform(-60, 60), self._rng.uniform(0, 359)]
-                ask = threads.submit(self._ask, self._rng.choice(self._analysts), place)
+                ask = threads.submit(
+                    self._ask, self._rng.choice(self._analysts), next(self._places)
+                )
                 asked.append((time.time() - start, ask))
                 time.sleep(self._rng.expovariate(rate(asked[-1][0]) if callable(rate) else rate))
         return [(sent, ask.result()) for sent, ask in asked]
+
+    def ask_for_all(self, analyst):
+        request = RUNS[0].request(DAYS, ["2t"], area="global", expver=f"1/to/{len(RUNS)}")
+        return self._analysts[analyst].extract(request).series()
 
     def _ask(self, lake, place):
         began, feature = time.time(), {"type": "timeseries", "points": [place]}
@@ -98,30 +112,52 @@ def waits_of(points):
 @scene()
 def a_healthy_site_at_70_percent_refuses_nothing(cluster):
     storm = Storm(cluster)
-    assert max(waits_of(storm.offer(0.7 * CAPACITY, 6))) < 0.5
+    storm.worked.clear()
+    assert max(waits_of(storm.offer(0.7 * storm.capacity, 6))) < 0.5
     assert 0.6 < max(storm.worked.values()) / 6 < 0.8
 
 
 @scene("dead", "paused", "slow")
 def a_site_at_40_percent_refuses_nothing_while_its_busiest_machine_is(cluster, how):
     storm = Storm(cluster)
-    waits_of(storm.offer(0.4 * CAPACITY, 2))
+    waits_of(storm.offer(0.4 * storm.capacity, 2))
     storm.strike_the_busiest(how)
-    assert max(waits_of(storm.offer(0.4 * CAPACITY, 8))) < 2
+    assert max(waits_of(storm.offer(0.4 * storm.capacity, 8))) < 2
 
 
 @scene("dead", "paused", "slow")
-def with_second_copies_a_site_at_70_percent_at_most_doubles_its_p99_while_one_is(cluster, how):
+def with_second_copies_a_site_at_70_percent_stays_quick_while_its_busiest_machine_is(cluster, how):
     storm = Storm(cluster, copies=True)
-    healthy = np.percentile(waits_of(storm.offer(0.7 * CAPACITY, 3)), 99)
     storm.strike_the_busiest(how)
-    assert np.percentile(waits_of(storm.offer(0.7 * CAPACITY, 6)), 99) <= 2 * healthy
+    assert np.percentile(waits_of(storm.offer(0.7 * storm.capacity, 5)), 99) < 0.25
+
+
+@scene()
+def a_starved_gateway_passes_its_requests_to_a_sibling(cluster):
+    """Its half of the requests would take it three times the time that it has."""
+    storm = Storm(cluster)
+    waits_of(storm.offer(50, 2))
+    storm.slowness[cluster.names(role="gateway")[1]] = 5
+    assert max(waits_of(storm.offer(50, 6))[-150:]) < 1
+
+
+@scene()
+def long_answers_that_already_run_leave_a_crowd_its_points(cluster):
+    """Forty analysts' maps are under way, each of dozens of batches, when the crowd comes."""
+    storm, batches.BATCH_BYTES = Storm(cluster), 16 << 10
+    with ThreadPoolExecutor(40) as threads:
+        maps = [threads.submit(storm.ask_for_all, number) for number in range(40)]
+        time.sleep(0.5)
+        waits = waits_of(storm.offer(0.5 * storm.capacity, 4))
+        assert not all(one.done() for one in maps)
+        assert max(waits) < 2
+    assert all(one.result() for one in maps)
 
 
 @scene()
 def an_overload_keeps_90_percent_of_the_capacity_and_is_over_in_two_seconds(cluster):
     storm = Storm(cluster)
-    points = storm.offer(lambda at: (2 if at < 6 else 0.7) * CAPACITY, 10)
+    points = storm.offer(lambda at: (2 if at < 6 else 0.7) * storm.capacity, 10)
     ends = [sent + wait for sent, wait in points if wait]
-    assert sum(2 <= end < 6 for end in ends) >= 0.9 * 4 * CAPACITY
+    assert sum(2 <= end < 6 for end in ends) >= 0.9 * 4 * storm.capacity
     assert np.percentile(waits_of([one for one in points if one[0] >= 8]), 99) < 0.5

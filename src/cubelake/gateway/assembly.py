@@ -86,11 +86,11 @@ from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.sealing.orders import SealNow
 from cubelake.gateway.usage.counting import SAVE_EVERY, Tally
 from cubelake.gateway.usage.reporting import UsageReporter
-from cubelake.host.process import Background, until_tick
+from cubelake.host.process import Background
 from cubelake.membership.gateways import Gateways, Greet, Presence, Recollect
 from cubelake.membership.isolation import Isolation
+from cubelake.membership.lag import LoopLag
 from cubelake.protocol.status import SealProgress, SiteStatus
-from cubelake.runtime import runtime
 from cubelake.scheduling.compute_pool import Workshop
 from cubelake.scheduling.threads import Threads
 from cubelake.security.tokens import Identity
@@ -98,7 +98,6 @@ from cubelake.transport import Credentials
 from cubelake.transport.server import Handlers
 
 log = logging.getLogger(__name__)
-PROBE_PAUSE = 0.5
 
 
 class Gateway:
@@ -128,6 +127,7 @@ class Gateway:
         catalog.lockout = Lockout(catalog.store, catalog.log_replicas, lambda: gateways.siblings)
         gateways.editions.recorded = lambda: catalog.view.editions
         catalog.require_standing = gateways.editions.require_latest
+        self.lag = LoopLag(gateways)
         self.isolation = Isolation(nodes, gateways, settings)
         self._siblings = siblings = Siblings(catalog, gateways)
         if catalog.store.is_remote:
@@ -137,6 +137,7 @@ class Gateway:
         self.routes = routes = Routes(gateways)
         locator = Locator(catalog, nodes, gateways)
         self.reader = reader = FieldReader(catalog, nodes, locator, self.metrics)
+        self.metrics.detours = nodes.waits.detours
         self.summaries = summaries = Summaries(catalog, nodes, gateways, routes, settings)
         self._keeper = SummaryKeeper(summaries, gateways, Path(config.locate(name).section.data))
 
@@ -428,10 +429,7 @@ class Gateway:
         return None if self.is_listening else "starting"
 
     async def _probe_loop(self) -> None:
-        pause = until_tick(PROBE_PAUSE)
-        due = runtime().monotonic() + pause
-        await asyncio.sleep(pause)
-        self.metrics.count_stall(max(0.0, runtime().monotonic() - due))
+        self.metrics.count_stall(await self.lag.probe())
 
     async def _seal_now(self, call: SealNow, body: memoryview) -> SealProgress | None:
         self.ingest.volumes.retire_before(call.before)
@@ -473,6 +471,7 @@ class Gateway:
             applied=(self.catalog.view.generation, self.catalog.view.index),
             losses=None if distant else self._janitor.losses,
             failures=self.background.failures.current(),
+            lag=self.lag.seconds(),
             demand=[] if distant else self.reader.demand.recent,
             coverage=None if distant else self._janitor.coverage,
         )

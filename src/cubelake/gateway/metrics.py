@@ -51,6 +51,7 @@ class Metrics:
             buckets=FAN_OUT_BUCKETS,
         )
         self.selections: dict[str, Mapping[str, int]] = {}  # by stage, each outcome's count
+        self.detours: Mapping[str, int] = {}  # by kind
         registry.register(self)
         self._worst_stall = 0.0
         gauge("loop_worst_stall_seconds", "The latest timer since the last scrape").set_function(
@@ -75,6 +76,11 @@ class Metrics:
         for stage, outcomes in self.selections.items():
             for outcome, count in outcomes.items():
                 counts.add_metric([stage, outcome], count)
+        yield counts
+        meaning = "Reads of a disk that went round another"
+        counts = CounterMetricFamily("cubelake_detours", meaning, labels=["kind"])
+        for kind, count in self.detours.items():
+            counts.add_metric([kind], count)
         yield counts
 
     def render(self, status: SiteStatus) -> bytes:

@@ -43,6 +43,7 @@ class Presence(msgspec.Struct):
     demand: list[
         tuple[str, list[int]]
     ] = []  # analysts, and families of stripes that they just read
+    lag: float = 0.0  # seconds, of its event loop
     coverage: Coverage | None = None  # by second copies, if it is the janitor
     is_sure_of_no_project: bool = False  # None can have begun without its site's knowledge.
 

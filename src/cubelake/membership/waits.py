@@ -8,7 +8,7 @@ than a rebuild from the others would. See journal/going-round-by-waits.md.
 import asyncio
 import functools
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
@@ -24,7 +24,7 @@ IDLE_REBUILD, QUEUES = 0.1, 3  # A rebuild takes so many seconds, and a wait in 
 STUCK = 2  # times that, from which the reads that a disk already has are hedged
 REST = 1.0  # seconds for which a disk keeps the wait of a read that was hedged
 A_READ = 0.002  # seconds that each read which a machine already has is taken to add, at least
-JUDGE_EVERY = 0.01  # seconds
+JUDGE_EVERY, CALM_JUDGE_EVERY = 0.01, 0.25  # seconds. No disk is slow until a read is late.
 # Going round may add this share to the reads of stripes and copies, and so many reads a second.
 EXTRA_SHARE, EXTRA_RATE, MOST_SAVED = 1.0, 200, 2000
 # Of a machine's Load. The site's gateways share the first, but each has at least the second.
@@ -79,6 +79,8 @@ class Waits:
         self._resting: dict[NodeLink, tuple[float, float]] = {}  # its wait, and until when
         self._verdicts: dict[bool, tuple[float, Verdict]] = {}  # by `bulk`, with when it was made
         self._saved, self._saved_at = 0.0, -math.inf
+        self._alarmed, self._unanswered = -math.inf, 0  # when a read was last late; ListWaits
+        self.detours = Counter[str]()  # by kind, for the metrics
 
     def share_among(self, gateways: int) -> None:
         self._fewest = max(FEWEST_EACH, FEWEST // max(1, gateways))
@@ -136,9 +138,14 @@ class Waits:
 
     def verdict(self, *, bulk: bool = False) -> Verdict:
         now, known = runtime().monotonic(), self._verdicts.get(bulk)
-        if not known or now >= known[0] + JUDGE_EVERY:
+        is_calm = now > self._alarmed + 2 * REST and not self._unanswered
+        if not known or now >= known[0] + (CALM_JUDGE_EVERY if is_calm else JUDGE_EVERY):
             known = self._verdicts[bulk] = now, self._judge(now, bulk)
         return known[1]
+
+    def usual(self) -> float:
+        """What small reads wait at the slowest of the machines that a rebuild would need."""
+        return (self.verdict().limit - IDLE_REBUILD) / QUEUES
 
     def look_every(self) -> float:
         """Seconds between looks at a late read. A busy site needs fewer."""
@@ -149,6 +156,7 @@ class Waits:
         whether it is waiting for another, and against the node until it has answered.
         """
         machine, now = self._machines[disk.section.name], runtime().monotonic()
+        self._alarmed = now
         for read in [read for read in machine.uncounted if read.due < now]:
             del machine.uncounted[read]
             self._count(read)
@@ -156,7 +164,7 @@ class Waits:
         if machine.asked is not None or machine.heard > since:
             return
         if at_once or any(read.is_bulk or read.due < since for read in machine.reads):
-            machine.asked = now
+            machine.asked, self._unanswered = now, self._unanswered + 1
             answer = disk.reads.begin(ListWaits())
             answer.add_done_callback(functools.partial(self._hear, disk.section.name, now))
 
@@ -186,7 +194,7 @@ class Waits:
 
     def is_worth_a_hedge(self, late: float) -> bool:
         """To a second copy, which waits in one queue. On a site that is busy all over, none is."""
-        return late > self.verdict().limit - IDLE_REBUILD and self.can_afford()
+        return late > QUEUES * self.usual() and self.can_afford()
 
     def account(self, needed: int, extra: int) -> None:
         """Reads of stripes or copies: those that any route would take, and those of going round."""
@@ -195,6 +203,7 @@ class Waits:
     def _hear(self, name: str, asked: float, answer: asyncio.Future[Reply[list[Awaited]]]) -> None:
         machine = self._machines[name]
         machine.asked, machine.awaited = None, []
+        self._alarmed, self._unanswered = runtime().monotonic(), self._unanswered - 1
         if answer.cancelled() or answer.exception():
             return
         machine.heard, named = runtime().monotonic(), self._site.by_addressee()

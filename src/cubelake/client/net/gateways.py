@@ -23,10 +23,17 @@ from cubelake.client.net.connection import Endpoint, Timeouts
 from cubelake.client.net.exchange import Exchange, GatewayLate, GatewayLost, Untrusted
 from cubelake.client.net.lateness import Lateness
 from cubelake.client.net.login import Login
-from cubelake.errors import BadRequest, CubelakeError, Incomplete, Unauthorized, Unavailable
+from cubelake.errors import (
+    BadRequest,
+    CubelakeError,
+    GatewayBusy,
+    Incomplete,
+    Unauthorized,
+    Unavailable,
+)
 from cubelake.protocol.api import IDEMPOTENCY_KEY, Sites, with_address
 from cubelake.protocol.messages import BULK_PROTOCOL
-from cubelake.protocol.tiles import CALL_HEADER, CHAINED_HEADER, FILLED_IN_HEADER
+from cubelake.protocol.tiles import CALL_HEADER, CHAINED_HEADER, FILLED_IN_HEADER, MAY_MOVE_HEADER
 from cubelake.scheduling.hedging import HedgeBudget
 
 T = TypeVar("T")
@@ -274,18 +281,28 @@ class Endpoints:
 
     def read_frames(self, path: str, query: bytes, read: Callable[[Exchange], T]) -> T:
         """Posts a query, and has `read` take the answer. It starts again if the gateway fails."""
-        headers = self._call or {CALL_HEADER: uuid.uuid4().hex}
+        call, offer = self._call or {CALL_HEADER: uuid.uuid4().hex}, {MAY_MOVE_HEADER: "1"}
 
         def attempt(endpoint: Endpoint) -> T:
+            """Only the first try offers to move on, so a slow gateway serves if no other can."""
+            lateness = self.watch(endpoint)
+            headers = call | offer if lateness else call
+            offer.clear()
             with self.open(
-                endpoint, "POST", path, query, lateness=self.watch(endpoint), headers=headers
+                endpoint, "POST", path, query, lateness=lateness, headers=headers
             ) as exchange:
-                exchange.await_reply()
+                try:
+                    exchange.await_reply()
+                except GatewayBusy:
+                    self._late.add(endpoint)
+                    raise
                 answer = read(exchange)
                 exchange.read_rest()
                 return answer
 
         try:
+            with contextlib.suppress(GatewayBusy):
+                return self.call(attempt)
             return self.call(attempt)
         except Incomplete as error:
             if self.address:

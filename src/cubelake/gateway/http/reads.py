@@ -38,6 +38,7 @@ from cubelake.protocol.tiles import (
     CHAINED_HEADER,
     FILLED_IN_HEADER,
     FIRST_TILES,
+    MAY_MOVE_HEADER,
     NEWEST_TILES,
     STRAYS_HEADER,
     TILES_HEADER,
@@ -104,6 +105,8 @@ async def _open_answer(request: web.Request, want: Want) -> tuple[Answer, OwnPar
     """A request waits unread, so that a crowd of them costs little. It may get a joint answer."""
     reader, gateway = authorize(request, "read"), request.app[GATEWAY]
     gateway.isolation.require_over()
+    if MAY_MOVE_HEADER in request.headers:
+        gateway.lag.require_little(reader.subject)
     async with gateway.admission.opening(reader.subject) as opening:
         lap("admission")
         order = await _read_order(request, reader, want)

@@ -384,7 +384,7 @@ class SiteReads:
         async with turns.turn(snapshot.call.analyst, cost) as turn:
             watch.lap("turn")
             lapses = runtime().monotonic() + patience
-            with turn.for_at_most(patience):
+            with turn.for_at_most(patience + self._reader.crowding()):
                 batch = await self._read(snapshot, call.number, watch)
         return batch.reply(watch, max(0.0, runtime().monotonic() - lapses))
 

@@ -9,7 +9,7 @@ import numpy as np
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.errors import PeerBug, Unavailable
-from cubelake.gateway.locator import Locator
+from cubelake.gateway.locator import Located, Locator
 from cubelake.gateway.metrics import Metrics
 from cubelake.gateway.reading.fetching.routing import route, share_among_copies
 from cubelake.gateway.reading.fetching.second_copies import SecondCopies, in_originals
@@ -74,10 +74,13 @@ class Fanout:
         self._sender = Sender(catalog, nodes, locator, call, cost, bulk)
         self._copies = copies if call.screened and self._sender.is_plain else None
 
-    async def read(self, slices: Ints, asked: Asked = NOBODY) -> Fetched:
+    async def read(
+        self, slices: Ints, asked: Asked = NOBODY, located: Located | None = None
+    ) -> Fetched:
+        """With `located`, the caller has only just found where these slices are."""
         fetched = Fetched()
         try:
-            groups = self._assign(slices, asked)
+            groups = self._assign(slices, asked, located)
         except Unavailable:
             await self._nodes.look_for_restarts()
             await self._nodes.await_names()
@@ -114,8 +117,10 @@ class Fanout:
         except Unavailable:
             return set()
 
-    def _assign(self, slices: Ints, asked: Asked) -> dict[NodeLink, Ints]:
-        nodes, located, call = self._nodes, self._locator.locate(slices), self._call
+    def _assign(
+        self, slices: Ints, asked: Asked, located: Located | None = None
+    ) -> dict[NodeLink, Ints]:
+        nodes, located, call = self._nodes, located or self._locator.locate(slices), self._call
         slow = self._waits.verdict(bulk=self._is_bulk).waits
         pace, copies = self._sender.pace.ratio, self._copies.disks if self._copies else {}
         routes = route(nodes, located, call, self._cost, asked.tried, pace, slow, copies)
@@ -205,6 +210,7 @@ class Fanout:
                 waits.inquire(next(iter(sent.parts)), at_once=True)  # No read need find that out.
                 waits.rest(sent.parts, bulk=sent.pending.is_bulk)
                 waits.account(0, len(sent.volumes))
+                waits.detours["hedge to a copy"] += 1
                 return list(sent.parts)
             waits.inquire(next(iter(sent.parts)))
             stuck = waits.stuck(sent.pending)
@@ -215,6 +221,7 @@ class Fanout:
             if stuck and is_news and waits.can_afford() and self._has_spare(sent):
                 waits.rest(stuck, bulk=sent.pending.is_bulk)
                 waits.account(0, len(sent.volumes))
+                waits.detours["other hedge"] += 1
                 return stuck
             await until_all_end([sent.reply], waits.look_every())
         return []
@@ -280,4 +287,5 @@ class Fanout:
         if copies := self._copies:
             copies.doubt(slices[:, VOLUME].tolist())
         self._copies = None
+        self._waits.detours["from a copy that failed"] += 1
         return await self.read(in_originals(slices), asked)

@@ -21,6 +21,7 @@ from cubelake.query.completeness.gaps import LOST
 from cubelake.scheduling.admission import Ticket, on_reaching_machines
 
 DIGEST_BYTES = 16
+IDLE_WAIT, CROWDED_WAITS = 0.005, 20  # seconds of a small read; times what it waits beyond that
 CHECKED_BYTES = 64 << 20  # of messages, in one read
 
 
@@ -41,6 +42,10 @@ class FieldReader:
                 if not full.isdisjoint(self.fanout(own, cost).machines_for(some)):
                     site = self._nodes.site
                     raise Overloaded(f"the nodes of {site} are too busy", retry_after=2.0)
+
+    def crowding(self) -> float:
+        """The seconds for which a large read may be waiting for other reads, and not for a disk."""
+        return CROWDED_WAITS * max(0.0, self._nodes.waits.usual() - IDLE_WAIT)
 
     def seconds_a_read(self) -> float:
         return self._nodes.usual_disk.seconds_a_read

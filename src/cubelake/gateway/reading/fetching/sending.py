@@ -84,6 +84,8 @@ class Sender:
         machines: dict[tuple[str, bool], dict[NodeLink, Ints]] = {}
         for node, slices in groups.items():
             stands_in = may_rebuild and self.stands_in(node, slices)
+            if stands_in:
+                self._waits.detours["rebuild"] += 1
             if not self.is_plain or (stands_in and self._nodes.usual_disk.must_seek):
                 sent.append(self._to_disk(node, slices, asked))
             else:

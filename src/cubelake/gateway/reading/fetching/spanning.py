@@ -28,7 +28,7 @@ async def read_across(
 ) -> Fetched:
     """As `fanout_of(call).read(slices)`."""
     if len(calls := calls_across(located := locator.locate(slices), call)) == 1:
-        return await fanout_of(call).read(located.slices)
+        return await fanout_of(call).read(located.slices, located=located)
     parts = await all_of([fanout_of(own).read(some) for own, some in calls])
     return _joined(parts, sum(located.fields.values())) or await fanout_of(call).read(slices)
 

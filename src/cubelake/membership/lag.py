@@ -1,0 +1,56 @@
+"""Notices that this gateway lacks processor time which its siblings have.
+
+Clients take a site's gateways in turn, and leave only a silent one. So a starved gateway would keep
+its share of the requests, and its queue would grow. See journal/second-copies.md.
+"""
+
+import asyncio
+import math
+import statistics
+
+from cubelake.errors import GatewayBusy
+from cubelake.host.process import until_tick
+from cubelake.membership.gateways import Gateways
+from cubelake.runtime import runtime
+from cubelake.scheduling.admission import CROWD
+from cubelake.scheduling.decay import Decaying, RecentWait
+
+IDLE_PAUSE, BUSY_PAUSE = 0.5, 0.05  # seconds between probes
+LEAST_LAG, LAG_RATIO = 0.01, 3  # It passes requests on at so many seconds, and times a sibling's.
+LONGEST_LAG = 0.5  # A pause that is over says little of the present.
+SPACING, SPACING_HALF_LIFE = 0.5, 1.0  # seconds between the requests that it takes, after a lag
+CROWD_LASTS = 10.0  # seconds
+
+
+class LoopLag:
+    def __init__(self, gateways: Gateways) -> None:
+        self._gateways, self._recent, self._last = gateways, RecentWait(), 0.0
+        self._analysts, self._crowded_until = set[str](), -math.inf
+        self._spacing, self._taken = Decaying(SPACING_HALF_LIFE), -math.inf
+
+    def seconds(self) -> float:
+        return self._recent.seconds()
+
+    async def probe(self) -> float:
+        """Returns how late the event loop ran a timer. One stall alone is no lag."""
+        now = runtime().monotonic()
+        if len(self._analysts) >= CROWD:
+            self._analysts, self._crowded_until = set(), now + CROWD_LASTS
+        is_crowded = now < self._crowded_until
+        await asyncio.sleep(pause := BUSY_PAUSE if is_crowded else until_tick(IDLE_PAUSE))
+        late = max(0.0, runtime().monotonic() - now - pause)
+        self._recent.note(min(late, self._last, LONGEST_LAG))
+        others = (link for link in self._gateways.siblings if link.serving and not link.is_late())
+        lags = [link.presence.lag for link in others if link.presence] or [math.inf]
+        self._last = late
+        if is_crowded and self.seconds() > LEAST_LAG + LAG_RATIO * statistics.median_low(lags):
+            self._spacing.set(SPACING, runtime().monotonic())
+        return late
+
+    def require_little(self, analyst: str) -> None:
+        """For a read whose client can try another gateway. A few analysts' lag is their own."""
+        self._analysts.add(analyst)
+        if (spacing := self._spacing.at(now := runtime().monotonic())) > LEAST_LAG:
+            if now < self._taken + spacing:
+                raise GatewayBusy("another gateway of this site is less busy", retry_after=0.0)
+            self._taken = now
