@@ -233,6 +233,8 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Believing files](believing-files.md) | A file's evidence is checked against itself, and where the same bytes have two meanings the writer says which |
 | [Importing an archive](import.md) | Listing from headers, resuming from the site's keys, and why files are not attached in place |
 | [Zarr stores and exports](zarr.md) | Why a chunk that fails gets a 200, and what an address holds |
+| [Units, percentages and calendars](units.md) | Where a conversion happens, and which bare thresholds are refused |
+| [Finding and citing runs](finding-runs.md) | Where credits live, and what STAC and intake clients really do |
 | [What timings cost](timings-of-a-request.md) | Under 1.4% of a point, and a point's Python calls in the gateways |
 | [Hard traffic](hard-traffic.md) | Forecast starts as one series, windows that share their inputs, kept geometry, and listing 10,000 runs |
 | [The checks under format 7](checks-under-format-7.md) | Which changes to fault checks are stricter, as strict or weaker, and two that were made strict again |
