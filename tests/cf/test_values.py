@@ -68,6 +68,18 @@ def test_a_range_makes_no_value_missing_unasked(values):
         read(path, valid_range="keep")
 
 
+def test_an_unsigned_code_outside_the_range_is_refused_until_it_is_masked(shared_cluster):
+    lake, keys = shared_cluster.connect("orca"), {"model": "cloudy"}
+    about = {"_Unsigned": "true", "scale_factor": 0.5, "valid_range": np.int8([0, -56])}
+    path = saved(dataset("clt", np.uint8([20, 254, 180]).view("i1"), DAYS, **about))
+    with pytest.raises(BadRequest, match=r"such as 127.*valid_range=mask"):
+        lake.ingest(path, set=keys)
+    assert not lake.simulations("cloudy").simulations
+    lake.ingest(path, set=keys | {"valid_range": "mask"})
+    (series,) = lake.extract(keys | {"date": "all"}, feature=POINT).series()
+    np.testing.assert_array_equal(series.values[:, 0], [10, np.nan, 90])
+
+
 def test_the_choice_for_a_range_is_no_key(shared_cluster):
     lake, keys = shared_cluster.connect("orca"), {"model": "ranged"}
     data = dataset("v", np.array([1.0, 70, 2]), DAYS, valid_max=60.0)

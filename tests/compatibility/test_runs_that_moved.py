@@ -1,8 +1,11 @@
 """In format 4, a daily run went on every six hours at another site."""
 
+import re
+
 import pytest
 
 from checks.upgrade import wait_for_the_format
+from cubelake import Incomplete
 from tests.as_a_user import day, grib, open_bug
 from tests.compatibility.test_earlier_releases import NEW, OLD, lake_of, release, restart
 from tests.lake import eventually
@@ -20,7 +23,7 @@ def gaps(lake, run):
 def upgraded(make_module_cluster, release):
     cluster = lake_of(make_module_cluster, release(4))
     lake = cluster.connect()
-    for run, lost in ("0001", []), ("0002", LOST):
+    for run, lost in ("0001", []), ("0002", LOST), ("0004", []):
         lake.ingest([grib(day(n), expver=run) for n in range(5)], NEW)
         dense = [(n, at) for n in range(5, 10) for at in TIMES if (n, at) not in lost]
         lake.ingest([grib(day(n), at, expver=run) for n, at in dense], OLD)
@@ -37,6 +40,15 @@ def upgraded(make_module_cluster, release):
 @open_bug(1872)
 def test_a_whole_run_stays_whole(upgraded):
     assert gaps(upgraded, "0001") == 0
+
+
+def test_the_declaration_that_its_refusal_names_makes_it_whole(upgraded):
+    request = {"expver": "0004", "param": 167, "date": "all", "time": "all"}
+    with pytest.raises(Incomplete) as refusal:
+        upgraded.download(request)
+    (schedule,) = re.findall(r"cubelake declare \S+ \S+ '(.*)'", str(refusal.value))
+    upgraded.declare({"expver": "0004"}, schedule)
+    assert len(upgraded.download(request).messages()) == 25
 
 
 def test_a_run_that_returned_keeps_its_gaps(upgraded):
