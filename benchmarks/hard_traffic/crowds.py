@@ -4,6 +4,7 @@ import functools
 import multiprocessing
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from datetime import timedelta
 from pathlib import Path
@@ -31,9 +32,12 @@ def runs(trial: Trial) -> None:
     )
 
     def load(lake: Lake) -> None:
-        for part, first in enumerate(range(0, count, 100)):
+        def ingest(first: int) -> None:
             own = (steps.replace(b"zzzz", name.encode()) for name in names[first : first + 100])
-            lake.ingest(b"".join(own), site=list(lake.sites)[part % 3])
+            lake.ingest(b"".join(own), site=list(lake.sites)[first % 3])
+
+        with ThreadPoolExecutor(6) as threads:
+            list(threads.map(ingest, range(0, count, 100)))
 
     def ask(lake: Lake) -> Checked:
         found = [(one.keys["expver"], one.fields) for one in lake.simulations().simulations]

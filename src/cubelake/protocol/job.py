@@ -20,7 +20,9 @@ class JobStep(msgspec.Struct, array_like=True):
 class JobGround(msgspec.Struct, array_like=True):
     columns: int
     areas: bytes  # float64
-    segments: bytes  # of model.regions.SEGMENT
+    counts: bytes  # int32 segments of each region
+    edges: bytes  # uint32 starts of the segments, and then their stops
+    weights: bytes  # float32 if that is exact, else float64
 
 
 class JobBlend(msgspec.Struct, array_like=True):

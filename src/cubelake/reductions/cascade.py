@@ -12,6 +12,7 @@ from cubelake.kernel.sums import Entries
 from cubelake.model.arrays import Flags, Floats, Ints, changes, lengths_from, ramps
 from cubelake.model.reduction import Stage
 from cubelake.model.regions import Segments
+from cubelake.protocol.job import JobGround
 from cubelake.reductions.aggregator import (
     COVER,
     MEAN,
@@ -106,6 +107,7 @@ class Ground:
     columns: int  # all the cells that are read
     areas: Floats  # of each region, before any mask
     segments: Segments  # in columns; only of those that will be folded here
+    packed: dict[Columns, JobGround] = field(default_factory=dict)  # for all columns, once it is
 
 
 @dataclass(frozen=True, slots=True)

@@ -9,7 +9,7 @@ import numpy as np
 from cubelake.geometry.blending import Blender
 from cubelake.model.arrays import Buffer, Ints, distinct
 from cubelake.model.moments import Moments
-from cubelake.model.regions import SEGMENT
+from cubelake.model.regions import segments_of
 from cubelake.protocol.job import Job, JobBlend, JobGround, JobStep, PartialHead
 from cubelake.reductions.aggregator import COVER, MEAN
 from cubelake.reductions.area import within
@@ -87,13 +87,25 @@ def unpack_means(packed: bytes) -> Partial | None:
 
 
 def pack_ground(ground: Ground, columns: Columns) -> JobGround:
-    return JobGround(
-        ground.columns, ground.areas.tobytes(), within(ground.segments, *columns).tobytes()
-    )
+    if not (packed := ground.packed.get(columns)):
+        own = within(ground.segments, *columns)
+        counts = np.bincount(own["region"], minlength=len(ground.areas)).astype("<i4")
+        edges = np.stack([own["start"], own["stop"]]).astype("<u4")
+        narrow = own["weight"].astype("<f4")
+        weights = narrow if (narrow == own["weight"]).all() else own["weight"]
+        arrays = ground.areas, counts, edges, weights
+        packed = JobGround(ground.columns, *(each.tobytes() for each in arrays))
+    if columns == (0, ground.columns):
+        ground.packed[columns] = packed
+    return packed
 
 
 def unpack_ground(sent: JobGround) -> Ground:
-    return Ground(sent.columns, np.frombuffer(sent.areas), np.frombuffer(sent.segments, SEGMENT))
+    counts = np.frombuffer(sent.counts, "<i4")
+    weights = np.frombuffer(sent.weights, "<f8" if len(sent.weights) == len(sent.edges) else "<f4")
+    starts, stops = np.frombuffer(sent.edges, "<u4").reshape(2, -1)
+    segments = segments_of(np.arange(len(counts)).repeat(counts), starts, stops, weights)
+    return Ground(sent.columns, np.frombuffer(sent.areas), segments)
 
 
 def rows_and_inputs(job: Job) -> tuple[Ints, Ints]:

@@ -48,11 +48,11 @@ from cubelake.scheduling.threads import Threads
 
 PORTION_SECONDS = 0.1  # of work, after which other analysts get their turn
 SHORTEST_PORTION = 0.005
-PORTIONS_AT_ONCE = 6  # of one batch of a map, or of a site with few threads
-MOST_PORTIONS_AT_ONCE = 12  # of any other batch. See journal/indices.md.
+PORTIONS_AT_ONCE = 6  # of one batch, at a site with few threads
+MOST_PORTIONS_AT_ONCE = 12  # at any other. See journal/indices.md.
 # Of a portion, however few its steps. Their cubes then take 32 MB, and mostly lie in one shard.
 MOST_SEALED_CELLS = 1 << 19
-MOST_SEGMENTS = 40_000  # of regions, in one call. They take 1 MB, which the event loop encodes.
+MOST_SEGMENTS = 40_000  # of regions, in one call. The event loop encodes their 0.5 MB.
 MOST_BOX_SEGMENTS = 250_000  # More, since narrow bands would read too many cubes twice.
 MOST_BLENDED_CELLS = 1 << 16  # of a band. A layer of their values takes 16 MB.
 MANY_REGIONS = 64  # With fewer, the sums that wait for other cells are little beside the values.
@@ -152,8 +152,7 @@ class Reducer:
         self._threads = threads
         self._plan, self._call, self._reads = plan, call, batches.reads
         self._turns = turns
-        is_map = any(read.places for read in self._reads.values())
-        self._at_once = PORTIONS_AT_ONCE if is_map else int(min(turns.each, MOST_PORTIONS_AT_ONCE))
+        self._at_once = int(min(turns.each, MOST_PORTIONS_AT_ONCE))
         self._unsummed = 0  # values that were read since their fields have no block sums
         self._planned: tuple[ReductionInputs, asyncio.Future[_Work]] | None = None
 
@@ -206,7 +205,7 @@ class Reducer:
     async def _reduce(
         self, flow: _Flow, portion: Portion, at_once: asyncio.Semaphore, batch: Batch
     ) -> None:
-        bands_at_once = asyncio.Semaphore(PORTIONS_AT_ONCE)
+        bands_at_once = asyncio.Semaphore(self._at_once)
 
         async def reduce_band(places: Boxes | Blends, start: int, stop: int) -> list[Partial]:
             async with bands_at_once:

@@ -37,10 +37,10 @@ INLINE double weigh(const double *values, const int32_t *at, const double *weigh
 }
 
 /* False unless `highs[r] + lows[r]` is the exact sum of each region's terms. */
-INLINE bool add_up(const double *terms, const Entries *entries, double bound, double *highs,
-                   double *lows) {
+INLINE bool add_up(const double *terms, const Entries *entries, int headroom, double bound,
+                   double *highs, double *lows) {
     if (!(bound <= LARGEST)) return false;
-    int exponent, headroom = bit_length(entries->bounds[entries->regions] + 1);
+    int exponent;
     frexp(bound, &exponent);
     /* The bound is the sum of magnitudes, so no partial sum passes a quarter of the pivot. */
     double coarse = ldexp(1, exponent + 2), fine = ldexp(coarse, headroom - 53);
@@ -75,17 +75,21 @@ VECTORISED void region_sums(const double *values, size_t rows, size_t width,
     const int32_t *at = entries->columns;
     const double *weights = entries->weights, *whole_area = NULL;
     size_t regions = entries->regions, count = entries->bounds[regions], plane = rows * regions;
+    int64_t longest = 0;
+    for (size_t region = 0; region < regions; region++)
+        longest = MAX(longest, entries->bounds[region + 1] - entries->bounds[region]);
+    const int headroom = bit_length(longest + 1);
     for (size_t row = 0; row < rows; row++, values += width, totals += regions, areas += regions) {
         bool all_present;
         double bound = at ? weigh(values, at, weights, count, false, scratch, &all_present)
                           : weigh(values, NULL, weights, count, false, scratch, &all_present);
-        bool exact = add_up(scratch, entries, bound, totals, totals + plane);
+        bool exact = add_up(scratch, entries, headroom, bound, totals, totals + plane);
         if (all_present && whole_area) {
             memcpy(areas, whole_area, regions * sizeof *areas);
             memcpy(areas + plane, whole_area + plane, regions * sizeof *areas);
         } else {
             bound = weigh(values, at, weights, count, true, scratch, &all_present);
-            exact &= add_up(scratch, entries, bound, areas, areas + plane);
+            exact &= add_up(scratch, entries, headroom, bound, areas, areas + plane);
             if (exact && all_present) whole_area = areas;
         }
         hard[row] = !exact;
