@@ -99,7 +99,9 @@ def herd(trial: Trial) -> None:
         replace(trial, folder=Path(folder)).lake("herd", load, sites, gateways=2) as cluster,
     ):
         lake = cluster.connect()
-        tokens = [lake.issue_token(f"analyst-{n}", "read")["token"] for n in range(count)]
+        with ThreadPoolExecutor(8) as threads:
+            issued = threads.map(lambda n: lake.issue_token(f"analyst-{n}", "read"), range(count))
+            tokens = [own["token"] for own in issued]
         crowds = [
             fork.Process(
                 target=_subscribe,

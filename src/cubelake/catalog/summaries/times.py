@@ -33,7 +33,7 @@ def pack_members(numbers: Ints) -> bytes:
 
 
 def unpack_members(members: bytes) -> Ints:
-    return np.cumsum(np.frombuffer(zlib.decompress(members), "<i4"))
+    return np.frombuffer(zlib.decompress(members), "<i4").cumsum()
 
 
 def is_uniform(stream: Stream, live: Times) -> bool:

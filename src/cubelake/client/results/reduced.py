@@ -223,8 +223,6 @@ class ReducedAssembly:
                     own.cover = np.nan_to_num(placed[0], copy=False)
 
     def _interpolated(self, values: Floats, blend: Blend, track: InputSeries) -> Floats:
-        if blend.corners and not self.basis.reduction.blended:
-            raise Unavailable("the gateway must be upgraded to take statistics between cells")
         blender = Blender.of(blend, track.variable, track.meaning.quantity)
         flat = values.reshape(-1, values.shape[2])
         out = self._budget.matrix(len(flat), blend.places.count)

@@ -152,12 +152,13 @@ def _whole(summary: StreamSummary) -> TimeExtent:
     stream = summary.listing
     groups = _groups(summary.last_known)
     calendar = max((one.calendar for own in groups for one in own.variables), default=GREGORIAN)
-    corners = _moment(stream.first, calendar), _moment(stream.last, calendar)
+    corners = tuple(_moment(calendar, **key) for key in (stream.first, stream.last))
     expiries = stream.first_expiry or 0.0, stream.last_expiry or 0.0
     return TimeExtent(summary.last_known.members, corners, stream.steps, *expiries)
 
 
-def _moment(key: dict[str, str], calendar: Calendar) -> Moment:
+@functools.lru_cache(4096)  # Many runs have the same dates.
+def _moment(calendar: Calendar, **key: str) -> Moment:
     day = key.get("date") or f"{int(key.get('year', 1970)):04}{int(key.get('month', 1)):02}01"
     base = parse_days(day, None, calendar)[0] * DAY
     return base + parse_time(key.get("time", "0000")), parse_step(key.get("step", "0"))

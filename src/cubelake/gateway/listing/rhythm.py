@@ -5,13 +5,14 @@ import functools
 import numpy as np
 
 from cubelake.gateway.listing.parts import GroupSteps, VariableGroup
+from cubelake.model.dating import Dating
 from cubelake.model.moments import DAY
 from cubelake.protocol.simulations import Parameter
 from cubelake.query.completeness.compact import spell_product
 from cubelake.query.completeness.timetable import ANY, Timetable, days_between
 from cubelake.query.match.table import Stock
 from cubelake.query.match.timelines import Timelines
-from cubelake.query.schedules.schedule import LONGEST_MONTH, SHORTEST_MONTH
+from cubelake.query.schedules.schedule import LONGEST_MONTH, SHORTEST_MONTH, Schedule
 from cubelake.query.schedules.steps import least_distance
 from cubelake.query.selection import Axis, column
 
@@ -57,7 +58,6 @@ def describe_rhythm(parameter: Parameter, groups: set[VariableGroup]) -> None:
     parameter.dated_by_end = all(own.has_period and not own.dated_by_start for own in datings)
 
 
-@functools.lru_cache(4096)
 def frequency_of(group: VariableGroup) -> str:
     """Such as `6-hourly` or `daily`. Empty while it has one step."""
     if not (spacing := _spacing(group)):
@@ -93,8 +93,13 @@ def _runs_overlap(group: VariableGroup) -> bool:
 
 def _spacing(group: VariableGroup) -> int:
     """The least time from one field to the next, and 0 while there is one."""
-    *_, (_, _, [rule, *_]) = group.schedule.all_rules(group.variables[0].axes, group.dating)
-    runs = 0 if group.by_run else group.schedule.stride
+    return _spacing_of(group.schedule, group.variables[0].axes, group.dating, group.by_run)
+
+
+@functools.lru_cache(4096)
+def _spacing_of(schedule: Schedule, axes: tuple[str, ...], dating: Dating, by_run: bool) -> int:
+    *_, (_, _, [rule, *_]) = schedule.all_rules(axes, dating)
+    runs = 0 if by_run else schedule.stride
     if rule.months and len(rule.times) == 1:
         runs = rule.months * SHORTEST_MONTH
     least = min(filter(None, [runs, least_distance(rule.steps)]), default=0)
