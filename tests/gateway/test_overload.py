@@ -12,7 +12,7 @@ import pytest
 from cubelake.errors import Overloaded
 from cubelake.gateway.coordinator.admission import AWAITING_SITES, Admission, Quota
 from cubelake.host.process import request_id
-from cubelake.membership.waits import EXTRA_RATE, EXTRA_SHARE, MOST_SAVED, Pending
+from cubelake.membership.waits import EXTRA_RATE, EXTRA_SHARE, HELPER_COST, MOST_SAVED, Pending
 from cubelake.runtime import runtime
 from cubelake.scheduling.admission import Load, Ticket, on_reaching_machines
 from tests.gateway.paper_machines import DISKS, LEND, READ, Site
@@ -324,7 +324,8 @@ def test_going_round_adds_only_its_share_to_the_work(run):
     site.machines[0].stopped, site.machines[0].period = 20.0, 100.0
     waits, _ = run(site.offer(100, 20, stripes=[0], cell=0))
     helping = sum(machine.worked for machine in site.machines[1:]) / (LEND + READ / 10)
-    assert 0.5 < helping / (MOST_SAVED + 20 * EXTRA_RATE + (1 + EXTRA_SHARE) * len(waits)) < 1
+    allowed = (MOST_SAVED + 20 * EXTRA_RATE + EXTRA_SHARE * len(waits)) / HELPER_COST + len(waits)
+    assert 0.5 < helping / allowed < 1
 
 
 def test_a_full_machine_gets_only_the_requests_refused_that_need_it(run):

@@ -26,7 +26,8 @@ REST = 1.0  # seconds for which a disk keeps the wait of a read that was hedged
 A_READ = 0.002  # seconds that each read which a machine already has is taken to add, at least
 JUDGE_EVERY, CALM_JUDGE_EVERY = 0.01, 0.25  # seconds. No disk is slow until a read is late.
 # Going round may add this share to the reads of stripes and copies, and so many reads a second.
-EXTRA_SHARE, EXTRA_RATE, MOST_SAVED = 1.0, 200, 2000
+EXTRA_SHARE, EXTRA_RATE, MOST_SAVED = 1.5, 300, 3000
+HELPER_COST = 1.6  # plain reads, as measured: each helper's whole chunk also goes to the stand-in
 # Of a machine's Load. The site's gateways share the first, but each has at least the second.
 FEWEST, FEWEST_EACH, PATIENCE = 12, 2, 0.25
 LONG_READ = 1.0  # seconds. A read that may rightly take longer is load only once it is late.
@@ -196,8 +197,9 @@ class Waits:
         """To a second copy, which waits in one queue. On a site that is busy all over, none is."""
         return late > QUEUES * self.usual() and self.can_afford()
 
-    def account(self, needed: int, extra: int) -> None:
+    def account(self, needed: int = 0, *, hedged: int = 0, helped: int = 0) -> None:
         """Reads of stripes or copies: those that any route would take, and those of going round."""
+        extra = hedged + HELPER_COST * helped
         self._saved = min(self._saved + EXTRA_SHARE * needed - extra, MOST_SAVED)
 
     def _hear(self, name: str, asked: float, answer: asyncio.Future[Reply[list[Awaited]]]) -> None:

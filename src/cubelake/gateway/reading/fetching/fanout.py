@@ -209,7 +209,7 @@ class Fanout:
             if self._is_quicker_elsewhere(sent):
                 waits.inquire(next(iter(sent.parts)), at_once=True)  # No read need find that out.
                 waits.rest(sent.parts, bulk=sent.pending.is_bulk)
-                waits.account(0, len(sent.volumes))
+                waits.account(hedged=len(sent.volumes))
                 waits.detours["hedge to a copy"] += 1
                 return list(sent.parts)
             waits.inquire(next(iter(sent.parts)))
@@ -220,7 +220,7 @@ class Fanout:
             )
             if stuck and is_news and waits.can_afford() and self._has_spare(sent):
                 waits.rest(stuck, bulk=sent.pending.is_bulk)
-                waits.account(0, len(sent.volumes))
+                waits.account(hedged=len(sent.volumes))
                 waits.detours["other hedge"] += 1
                 return stuck
             await until_all_end([sent.reply], waits.look_every())

@@ -91,7 +91,7 @@ class Sender:
             else:
                 machines.setdefault((node.section.name, stands_in), {})[node] = slices
         sent += [self._to_machine(parts, asked, own[1]) for own, parts in machines.items()]
-        self._waits.account(0 if asked.tried else sum([len(one.volumes) for one in sent]), 0)
+        self._waits.account(0 if asked.tried else sum([len(one.volumes) for one in sent]))
         return sent
 
     def go_on(self, sent: Sent, left: Leftover) -> Sent:
@@ -108,7 +108,7 @@ class Sender:
             holders = self._locator.pack_holders(volumes, asked.tried - asked.lacking)
             for at, (helped, extra) in enumerate(map(self._rebuilds, parts, fields)):
                 costs[at] += self._cost * helped
-                self._waits.account(0, extra)
+                self._waits.account(helped=extra)
         if (usual := self._nodes.usual_disk).must_seek:
             disk_wait = max(map(self._disk_wait, parts, parts.values()))
         else:
@@ -130,7 +130,7 @@ class Sender:
         """With a `ticket`, the disk has had these slices for `waited` seconds."""
         fields = count_fields(slices)
         helped, extra = self._rebuilds(node, fields) if self.avoided() or asked.tried else (0, 0)
-        self._waits.account(0, extra)
+        self._waits.account(helped=extra)
         volume = self._catalog.view.volumes.get(slices.item(0, VOLUME))
         cost, pace, least = self._cost * sum(fields.values()), self.pace.ratio, 0.0
         if volume and volume.stripe and self._is_gathered(slices):
