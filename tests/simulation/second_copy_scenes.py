@@ -25,9 +25,9 @@ field = functools.cache(lambda run, day: decode(run.field(day)))
 
 
 class Site:
-    def __init__(self, cluster, *runs, capacity=None, expires="1y", **settings):
+    def __init__(self, cluster, *runs, capacity=None, disks=1, expires="1y", **settings):
         settings |= {"seal_after": 600}
-        shape = {"gateways": 2, "nodes": NODES, "capacity": capacity}
+        shape = {"gateways": 2, "nodes": NODES, "capacity": capacity, "disks": disks}
         cluster.configure(sites=["orca"], settings=settings, **shape)
         cluster.start(*cluster.names())
         self.cluster, self.lake = cluster, cluster.connect(timeouts=cubelake.Timeouts(retry=0))
@@ -60,8 +60,11 @@ class Site:
     def coverage(self):
         return self.lake.status()["second_copies"]
 
-    def copies(self):
-        return files(self.cluster, kind="second")
+    def copies(self, *nodes):
+        return files(self.cluster, *nodes, kind="second")
+
+    def keepers(self):
+        return [name for name in self.cluster.names(role="node") if self.copies(name)]
 
     def stripes(self, paths=None):
         return {path.stem.partition("-")[0] for path in paths or self.copies()}
@@ -69,7 +72,7 @@ class Site:
     def owner(self):
         """A node that has a data shard, and so keeps no copy."""
         nodes = self.cluster.names(role="node")
-        return next(name for name in nodes if not files(self.cluster, name, kind="second"))
+        return next(name for name in nodes if not self.copies(name))
 
     def rebuilt_bytes(self, reading):
         def count():
@@ -106,9 +109,38 @@ def a_lost_machine_costs_no_rebuild(cluster, how):
     site.make_popular()
     getattr(cluster, how)(site.owner())
     assert not site.rebuilt_bytes(site.read_all)
-    cluster.kill(next(n for n in cluster.names(role="node") if files(cluster, n, kind="second")))
+    cluster.kill(site.keepers()[0])
     site.read_all()
     site.read_all(OTHER)
+
+
+@scene("quick", "paced")
+def a_hung_disk_costs_no_rebuild(cluster, how):
+    site = Site(cluster, disks=2, **{"disk_operations": 150} if how == "paced" else {})
+    site.make_popular()
+    folders = (path.parents[2] for path in sorted(cluster.folder.rglob("*.shard")))
+    keepers = {
+        path.parents[2].name.partition("-disk")[0] for path in cluster.folder.rglob("*.second")
+    }
+    hung = next(one for one in folders if one.name.partition("-disk")[0] not in keepers)
+    cluster.processes.disk(hung).hang(True)
+    began = time.monotonic()
+    assert not site.rebuilt_bytes(site.read_all)
+    assert time.monotonic() - began < 8
+
+
+@scene()
+def copies_are_made_again_only_once_their_machine_is_given_up(cluster):
+    site = Site(cluster, repair_after=60)
+    site.make_popular()
+    cluster.kill(keeper := site.keepers()[0])
+    time.sleep(40)
+    assert len(site.copies()) == DATA_SHARDS > site.coverage()["copied"]
+    time.sleep(60)
+    assert site.coverage()["copied"] == site.coverage()["popular"] > 0
+    cluster.start(keeper)
+    time.sleep(60)
+    assert len(site.copies()) == site.coverage()["popular"]
 
 
 @scene()
@@ -217,7 +249,7 @@ def corrections_and_withdrawals_count_at_once(cluster):
 def a_copy_goes_with_its_fields(cluster, how):
     site = Site(cluster, expires="60s")
     site.make_popular()
-    keepers = [n for n in cluster.names(role="node") if files(cluster, n, kind="second")]
+    keepers = site.keepers()
     old = shutil.copytree(folder := site.copies()[0].parent, cluster.folder / "old")
     if how == "stopped":
         cluster.kill(*keepers)
@@ -244,10 +276,10 @@ def they_outlast_a_restart_of_the_site_and_leave_a_drained_disk(cluster):
     assert not site.rebuilt_bytes(site.read_all)
     cluster.start(owner)
     site.make_popular()
-    keeper = next(n for n in cluster.names(role="node") if files(cluster, n, kind="second"))
+    keeper = site.keepers()[0]
     cluster.call("POST", "/v1/admin/drain", {"node": keeper})
     time.sleep(60)
-    assert not files(cluster, keeper, kind="second") and site.copies()
+    assert not site.copies(keeper) and site.copies()
 
 
 @scene()
@@ -270,13 +302,13 @@ def they_count_as_free_and_leave_a_disk_that_fills(cluster):
     site = Site(cluster)
     site.make_popular()
     assert site.coverage() == covered()
-    keeper = next(n for n in cluster.names(role="node") if files(cluster, n, kind="second"))
+    keeper = site.keepers()[0]
     (node,) = (node for node in site.lake.status()["nodes"] if node["name"] == keeper)
     stored = sum(p.stat().st_blocks * 512 for p in cluster.data(keeper).rglob("*.shard"))
     assert node["used_bytes"] == stored and node["counters"]["cached_bytes"]
     cluster.processes.disk(cluster.data(keeper)).room = 0
     time.sleep(10)
-    assert not files(cluster, keeper, kind="second") and site.coverage() == covered()
+    assert not site.copies(keeper) and site.coverage() == covered()
     site.read_all()
 
 

@@ -107,7 +107,8 @@ class ShardCopier:
                     if is_apart and room[disk] >= shard.size:
                         held[shard.number].remove(disk)
                         room[disk] -= shard.size
-                        copied += family in scores and shard.number in self._listed(disk)
+                        is_ready = health.disks[disk].up and shard.number in self._listed(disk)
+                        copied += family in scores and is_ready
                         break
                 else:
                     may_make = family in scores and owner and owner.up

@@ -42,13 +42,20 @@ class CachedReads:
         self.has_fields, self.shards = False, SecondCopies()
 
     async def refresh(self) -> None:
-        """Asks each disk whose heartbeat shows that its list has changed."""
-        nodes = self._nodes.answering(self._nodes.by_disk)
-        told = {disk: n.vitals.cached for disk, n in nodes.items() if n.vitals and n.vitals.cached}
+        """Asks each disk whose heartbeat shows that its list has changed.
+
+        One that is down keeps its list for `repair_after`, so that a reboot has nothing copied.
+        """
+        nodes = {d: n for d, n in self._nodes.by_disk.items() if n.vitals and n.vitals.cached}
+        if not all(node.up for node in nodes.values()):
+            health = self._nodes.health().disks
+            nodes = {disk: node for disk, node in nodes.items() if not health[disk].overdue}
+        told = {disk: n.vitals.cached for disk, n in nodes.items() if n.vitals}
         known = self.by_disk
         for disk in sorted(known.keys() - told.keys()):
             self.shards.note(disk, known.pop(disk).shards, frozenset())
         stale = [disk for disk in told if disk not in known or known[disk].holdings != told[disk]]
+        stale = list(self._nodes.answering(stale))
         lists = await answers_from(stale, lambda d: nodes[d].control.ask(ListCached(), LIST_WAIT))
         for disk, numbers in lists.items():
             shards = frozenset(number for number in numbers if number >= SECOND_COPIES)

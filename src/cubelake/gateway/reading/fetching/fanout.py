@@ -18,6 +18,7 @@ from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.membership.waits import STUCK
 from cubelake.model.arrays import Ints
+from cubelake.model.ranges import as_ranges, count_cells
 from cubelake.model.slices import POSITION, ROW, SLOT_POSITIONS, VOLUME, table_of
 from cubelake.node.calls import SECOND_COPIES, Read, Tiles
 from cubelake.query.completeness.gaps import LOST, UNREACHABLE
@@ -283,9 +284,12 @@ class Fanout:
         return fetched
 
     async def _without_copies(self, slices: Ints, asked: Asked) -> Fetched:
-        """Second copies have failed. That says nothing of the disks' other bytes, or of a loss."""
-        if copies := self._copies:
-            copies.doubt(slices[:, VOLUME].tolist())
+        """Second copies have failed. That says nothing of the disks' other bytes, or of a loss.
+
+        An area may need chunks of two shards, and so fail at a copy that serves all other reads.
+        """
+        if self._copies and count_cells(as_ranges(self._call.ranges)) == 1:
+            self._copies.doubt(slices[:, VOLUME].tolist())
         self._copies = None
         self._waits.detours["from a copy that failed"] += 1
         return await self.read(in_originals(slices), asked)
