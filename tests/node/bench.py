@@ -1,6 +1,7 @@
 """One node's disk, driven without a process or a clock."""
 
 import contextvars
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -10,7 +11,7 @@ from cubelake.config import Settings
 from cubelake.model.slices import rows_of, table_of
 from cubelake.node import table
 from cubelake.node.calls import Read
-from cubelake.node.reads.cutting import Cutter, DiskSlices
+from cubelake.node.reads.cutting import Cutter
 from cubelake.node.reads.reading import Reading
 from cubelake.node.storage.disk import Disk
 from cubelake.node.storage.removal import Remover
@@ -72,8 +73,13 @@ class Bench:
         ranges = np.array(ranges)
         piece = np.array([VOLUME, column, first, count, stride, 0])
         call = Read("values", piece.tobytes(), ranges.tobytes(), request=request)
-        reply, part = read_alone(self.disk, call), DiskSlices(self.disk, DiskQueue(), call.slices)
-        short, left, _ = contextvars.copy_context().run(Cutter(in_turns=True).cut, call, [part])
+        reply, part = (
+            read_alone(self.disk, call),
+            SimpleNamespace(disk=self.disk, queue=DiskQueue()),
+        )
+        short, left, _ = contextvars.copy_context().run(
+            Cutter(in_turns=True).cut, call, [part], [call.slices]
+        )
         assert short.value.tiles == reply.value.tiles and short.buffers == reply.buffers
         assert left == [reply.value.lacking]
         values = np.full((count, int(np.diff(ranges).sum())), -1.0)

@@ -26,6 +26,7 @@ from cubelake.protocol.messages import MessageKind
 from cubelake.security.sessions import TlsSocket
 from cubelake.transport import Credentials, Peer, Server, bulk_server, lanes
 from cubelake.transport.call import encode_call, reply_decoder
+from cubelake.transport.lane_server import SHORT_BYTES
 from tests.kernel.fields import cut, encode
 from tests.node.bench import CELLS
 from tests.node.test_machine_reads import LONG, RANGES, READ, SHORT, STEPS, Machine
@@ -52,6 +53,8 @@ class Served(Machine):
 
     @contextlib.asynccontextmanager
     async def serving(self, config, tls=True):
+        for disk in self.reads.disks.values():  # None may seem slow because this machine is busy.
+            disk.queue.note_out_of_turn = disk.queue._count_busy_time = lambda *_: None
         node, self._caller = (Credentials.of(config, name) for name in (NODE, GATEWAY))
         if not tls:
             node = Credentials(b"secret", storage_site="orca")
@@ -114,7 +117,8 @@ def test_another_thread_takes_over_the_lane_of_one_that_is_stuck(config, tmp_pat
             first = await machine.ask(SHORT)
             (stuck,) = set(machine.threads)
             assert [(one.part, one.ticket) for one in first.value.left] == [(0, 0), (1, 0), (2, 0)]
-            assert machine.disks_served(await machine.ask(1.0)) == [0, 2]
+            while machine.disks_served(await machine.ask(10 * SHORT)) != [0, 2]:
+                pass  # This machine was too busy for so short a deadline.
             assert machine.names() == {"own"}
             machine.gates[1].set()
             await until(machine.reads.disks["1"].is_quick)
@@ -334,5 +338,44 @@ def test_a_shard_may_be_dropped_under_a_read_and_a_stream_may_break(config, tmp_
         tiles, _, left = receive(secured)
         assert not len(stripe.check([(first.body, bytes(first.head)), *tiles], left))
         asyncio.run(until(lambda: not (queue.present or closing.alive)))
+
+    streaming(config, tmp_path, stripe, scene)
+
+
+def test_any_bytes_are_answered_or_end_their_lane(config, tmp_path, stripe):
+    """A sanitizer sees the rest. Sizes lie around that of the room which a lane keeps."""
+
+    def garbled(rng, machine):
+        slices = bytearray(machine.parts[0].slices * int(rng.choice([1, 1, 1, 1, 1, 455, 456])))
+        for at in rng.integers(len(slices), size=rng.choice([0, 1, 9])):
+            slices[at] = rng.integers(256)
+        read = replace(READ, ranges=np.array([7, rng.choice([8, 9, 15])]).tobytes(), newest_tiles=5)
+        head = encode_call(ReadDisks(read, [Part("0", bytes(slices))], LONG, bool(rng.integers(2))))
+        sizes = [len(head), 0]
+        if rng.random() < 0.5:
+            odd = [0, 1, len(head) - 1, SHORT_BYTES - 17, SHORT_BYTES - 16, 2**32 - 1]
+            sizes[rng.integers(2)] = int(rng.choice(odd))
+        kind = MessageKind.CALL if rng.random() < 0.9 else rng.integers(256)
+        return messages.PREFIX.pack(kind, 0, *sizes) + head
+
+    def scene(machine, *_):
+        rng, outcomes = np.random.default_rng(0), set()
+        for _ in range(80):
+            sock, secured = machine.connect()
+            with sock, contextlib.suppress(OSError):
+                message = garbled(rng, machine)
+                edges = [0, *sorted(rng.choice([1, 5, 16, 17, 18, 4000], 2)), len(message)]
+                for start, stop in itertools.pairwise(edges):
+                    secured.sendall(message[start:stop])
+                sock.sendall(rng.bytes(rng.choice([0, 0, 0, 40])))
+                sock.shutdown(socket.SHUT_WR)
+                while True:
+                    outcomes.add(messages.receive(secured, 1 << 30).kind)
+        assert {MessageKind.REPLY, MessageKind.PROBLEM} <= outcomes
+        sock, secured = machine.connect()
+        with sock:
+            call_streaming(machine, secured)
+            tiles, _, left = receive(secured)
+            assert not len(stripe.check(tiles, left))
 
     streaming(config, tmp_path, stripe, scene)

@@ -17,7 +17,7 @@ from cubelake.kernel import files, sheets
 from cubelake.model.slices import table_of
 from cubelake.node.calls import Part, Read, ReadDisks
 from cubelake.node.reads import cutting
-from cubelake.node.reads.cutting import Cutter, DiskSlices
+from cubelake.node.reads.cutting import Cutter
 from cubelake.node.reads.machine import MachineReads
 from cubelake.node.reads.serving import DiskReads, Pools
 from cubelake.node.storage.sharing import DiskContext
@@ -203,5 +203,5 @@ def test_the_page_cache_is_filled_only_as_far_as_that_pays(monkeypatch, is_kept)
     monkeypatch.setattr(sheets, "cut_disks", cut_disks)
     disk, cutter = SimpleNamespace(counters=Counter(), opened_shards={}), Cutter(in_turns=False)
     for _ in range(1000):
-        cutter.cut(READ, [DiskSlices(disk, DiskQueue(), b"")])
+        cutter.cut(READ, [SimpleNamespace(disk=disk, queue=DiskQueue())], [b""])
     assert sum(fills) == 500 if is_kept else 20 < sum(fills) < 50

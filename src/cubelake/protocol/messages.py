@@ -14,7 +14,6 @@ PREFIX = struct.Struct("<BIIQ")  # kind, call id, bytes of head, bytes of body
 BULK_PROTOCOL = "cubelake-bulk"
 LANE = 1  # Without TLS, such a caller gives this as its greeting's call id.
 LANE_GREETING = PREFIX.pack(0, LANE, 0, 0)[:5]
-JOINED_BYTES = 128 << 10  # are quicker to copy than to send apart from their head
 
 
 class MessageKind(IntEnum):
@@ -50,21 +49,24 @@ class Blocking(Protocol):
 
 
 def send(sock: Blocking, kind: MessageKind, head: bytes, body: Sequence[Buffer] = ()) -> None:
-    prefix = PREFIX.pack(kind, 0, len(head), size := sum(map(len, body)))
-    if size <= JOINED_BYTES:
-        return sock.sendall(b"".join([prefix, head, *body]))
     _cork(sock, True)
-    for part in (prefix + head, *body):
+    for part in (PREFIX.pack(kind, 0, len(head), sum(map(len, body))) + head, *body):
         sock.sendall(part)
     _cork(sock, False)
 
 
-def receive(sock: Blocking, size_limit: int) -> Message:
-    """A large body starts a page of memory. Raises OSError."""
-    kind, _, head, body = PREFIX.unpack(_fill(sock, memoryview(bytearray(PREFIX.size))))
+def receive(sock: Blocking, size_limit: int, start: Buffer = b"") -> Message:
+    """A large body starts a page of memory. `start` has been taken already. Raises OSError."""
+    if (lacking := PREFIX.size - len(start)) > 0:
+        start = bytes(start) + _fill(sock, memoryview(bytearray(lacking)))
+    kind, _, head, body = PREFIX.unpack_from(start)
     if head + body > size_limit:
         raise ConnectionAbortedError("the message is too large")
-    whole = _fill(sock, buffers.take(head + body, page_at=head))
+    whole = start = memoryview(start)[PREFIX.size :]
+    if len(start) < head + body:
+        whole = buffers.take(head + body, page_at=head)
+        whole[: len(start)] = start
+        _fill(sock, whole[len(start) :])
     return Message(kind, whole[:head], whole[head:])
 
 

@@ -116,10 +116,14 @@ class FairQueue:
         line = self._lines.get(subject) or self._lines.setdefault(subject, _Line())
         start = max(self._clock, line.served_until)
         line.served_until = start + cost
-        line.waiting.append(turn := Turn(self, subject, start, start + cost, weight))
+        turn = Turn(self, subject, start, start + cost, weight)
         line.present += weight
         self.present += weight
-        self._advance(line)
+        if self._next or line.waiting or self._free <= 0 or line.running >= self.each:
+            line.waiting.append(turn)
+            self._advance(line)
+        else:
+            self._start(turn, line)
         return turn
 
     def leave(self, turn: Turn) -> None:
@@ -134,7 +138,8 @@ class FairQueue:
         self.present -= turn.weight
         if not line.present:
             del self._lines[turn.subject]
-        self._advance(line)
+        if self._next or line.waiting:
+            self._advance(line)
 
     def _advance(self, changed: _Line) -> None:
         self._list(changed)
@@ -145,12 +150,14 @@ class FairQueue:
             line = heapq.heappop(self._next)[2]
             line.listed = False
             if line.waiting:
-                turn = line.waiting.popleft()
-                line.running += turn.weight
-                self._free -= turn.weight
-                self._clock = max(self._clock, turn.start)
-                turn.begin()
+                self._start(line.waiting.popleft(), line)
                 self._list(line)
+
+    def _start(self, turn: Turn, line: _Line) -> None:
+        line.running += turn.weight
+        self._free -= turn.weight
+        self._clock = max(self._clock, turn.start)
+        turn.begin()
 
     def _list(self, line: _Line) -> None:
         if line.waiting and line.running < self.each and not line.listed:

@@ -25,6 +25,7 @@ from cubelake.transport.admission import GREETING_BYTES, GREETING_WAIT, Answered
 from cubelake.transport.call import Reply
 from cubelake.transport.congestion import stop_pacing
 
+SHORT_BYTES = 128 << 10  # of a call or a reply, up to which the GIL is not needed between them
 MOST_THREADS = 256  # All but one of a lane's are stuck, and each of those keeps a disk from others.
 
 
@@ -106,42 +107,51 @@ class Lane:
                 self._answering.cancel()
 
     def _answer_calls(self, given_up: Watch | None = None) -> None:
-        self._progress, is_replaced = runtime().thread_progress(), False
+        self._progress, room = runtime().thread_progress(), memoryview(bytearray(SHORT_BYTES))
+        owed: bytes | None
         current_lane.set(self)
         try:
-            if given_up:
-                self._send(MessageKind.REPLY, given_up.instead(given_up))
-            while not (is_replaced := not self._answer_one()):
-                pass
-        finally:  # An OSError or a cancellation stays in the future, which nobody reads.
+            owed = self._packed(MessageKind.REPLY, given_up.instead(given_up)) if given_up else b""
+            while owed is not None:
+                owed = self._answer_next(owed, room)
+        except BaseException:  # It stays in the future, which nobody reads.
             with contextlib.suppress(RuntimeError):  # The loop has closed.
-                if not is_replaced:
-                    self._loop.call_soon_threadsafe(self._ended.set)
+                self._loop.call_soon_threadsafe(self._ended.set)
+            raise
 
-    def _answer_one(self) -> bool:
-        """False if another thread has taken over meanwhile."""
-        kind, head, body = messages.receive(self._channel, self._grant.size_limit)
+    def _answer_next(self, owed: bytes, room: memoryview) -> bytes | None:
+        """Sends those first. Returns what is to be sent next, unless another thread took over."""
+        if isinstance(channel := self._channel, TlsSocket):
+            taken = channel.exchange(owed, room)
+        else:
+            taken = 0
+            channel.sendall(owed)
+        kind, head, body = messages.receive(channel, self._grant.size_limit, room[:taken])
         if kind != MessageKind.CALL:
             raise ConnectionAbortedError
         context = contextvars.copy_context()
         begun = context.run(self._dispatcher.begin, self._grant, head, body)
-        with self._lock:
-            if watch := context.get(_watch):
+        if watch := context.get(_watch):
+            with self._lock:
                 watch.is_over = True
                 if watch.is_given_up:
-                    return False
+                    return None
                 self._watch = None
                 self._alarm.stop()
         if not isinstance(begun, tuple):
             begun = asyncio.run_coroutine_threadsafe(self._on_loop(begun), self._loop).result()
-        self._send(*begun)
-        return True
+        return self._packed(*begun)
 
-    def _send(self, kind: MessageKind, reply: Reply[Any]) -> None:
+    def _packed(self, kind: MessageKind, reply: Reply[Any]) -> bytes:
+        """A long reply is sent at once, so that an idle lane holds none."""
         if stream := self._stream:
             self._stream = None
             self._socket.sendall(stream.close().unsent)
-        messages.send(self._channel, kind, msgspec.msgpack.encode(reply.value), reply.buffers)
+        head, size = msgspec.msgpack.encode(reply.value), sum(map(len, reply.buffers))
+        if size <= SHORT_BYTES:
+            return b"".join([messages.PREFIX.pack(kind, 0, len(head), size), head, *reply.buffers])
+        messages.send(self._channel, kind, head, reply.buffers)
+        return b""
 
     async def _on_loop(self, work: Callable[[], Awaitable[Answered]]) -> Answered:
         """A caller sends nothing during its call, so the socket stirs only if it has left."""

@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable
 from cubelake.protocol.messages import MessageKind
 from cubelake.transport.connection import Connection, Outcome, is_worn
 
-MOST_LANES = 8  # to one process. Further calls share the usual connection.
+MOST_LANES = 16  # to one process. Further calls share the usual connection.
 
 
 class CallingLane(Connection):

@@ -7,8 +7,9 @@ Each line here takes the GIL from the whole node, so none runs for each stripe.
 import contextlib
 import struct
 from collections.abc import Sequence
-from operator import itemgetter
-from typing import NamedTuple
+from itertools import compress
+from operator import attrgetter, itemgetter
+from typing import NamedTuple, Protocol
 
 import numpy as np
 
@@ -31,12 +32,12 @@ MOST_SHARED_COPIES = 256  # unsealed fields. More take so long that each disk sh
 # Filling the page cache costs several direct reads. On a quick disk, a call that finds its bytes
 # there pays for another to fill it, and one that does not pays this share. So many can be saved up.
 FILL_SHARE, MOST_FILLS = 1 / 32, 8.0
+_OPENED_SHARDS = attrgetter("disk.opened_shards")
 
 
-class DiskSlices(NamedTuple):
+class QueuedDisk(Protocol):
     disk: Disk
     queue: DiskQueue
-    slices: bytes
 
 
 class Cut(NamedTuple):
@@ -61,49 +62,57 @@ class Cutter:
     def __init__(self, *, in_turns: bool) -> None:
         self._in_turns, self._fills = in_turns, MOST_FILLS
 
-    def cut(self, call: Read, parts: Sequence[DiskSlices], stream: Stream | None = None) -> Cut:
-        began = runtime().thread_time()
+    def cut(
+        self,
+        call: Read,
+        disks: Sequence[QueuedDisk],
+        slices: Sequence[bytes],
+        stream: Stream | None = None,
+    ) -> Cut:
+        """Of each disk, its slices."""
+        began, spent, tiles = (clock := runtime().thread_time)(), spending.get(), Tiles([])
         try:
-            done = self._cut_sealed(call, parts, stream)
+            cut = sheets.cut_disks(
+                tuple(zip(map(_OPENED_SHARDS, disks), slices, strict=True)),
+                call.ranges,
+                call.skipped_shards(),
+                spares_cache=self._fills < 1 and disks[0].queue.seconds_a_read < SLOW_READ,
+                in_turns=self._in_turns,
+                newest_tiles=call.newest_tiles,
+                stream=stream,
+            )
         except ValueError:  # The Read will say what is wrong with the call.
-            return Cut(Reply(Tiles([]), []), [part.slices for part in parts])
-        rests = {at: rest for at, rest in enumerate(done.left) if rest}
-        if rests and not self._in_turns and _cut_sound_copies(call, parts, rests, done.reply):
-            done.left[:], rests = [b""] * len(parts), {}
-        for at, rest in rests.items():
-            done.left[at] = self._cut_copies(call, parts[at], rest, done.reply)
-        seconds = runtime().thread_time() - began
-        parts[0].disk.counters["read_cpu_microseconds"] += round(seconds * 1e6)
-        spending.get().computing += seconds
-        return done
-
-    def _cut_sealed(self, call: Read, parts: Sequence[DiskSlices], stream: Stream | None) -> Cut:
-        reply: Reply[Tiles] = Reply(Tiles([]), [])
-        cut = sheets.cut_disks(
-            tuple([(part.disk.opened_shards, part.slices) for part in parts]),
-            call.ranges,
-            call.skipped_shards(),
-            spares_cache=self._fills < 1 and parts[0].queue.seconds_a_read < SLOW_READ,
-            in_turns=self._in_turns,
-            newest_tiles=call.newest_tiles,
-            stream=stream,
-        )
-        spending.get().disk += cut.disk_seconds
-        for (disk, queue, _), (_, fields, size, reads) in zip(parts, cut.disks, strict=True):
+            return Cut(Reply(tiles, []), list(slices))
+        reply, left = Reply(tiles, [cut.tile] if cut.spans else []), []
+        tiles.tiles += [Tile(cut.spans, len(cut.tile))] if cut.spans else []
+        for own, (rest, fields, size, reads) in zip(disks, cut.disks, strict=True):
+            left.append(rest)
             if size:
-                disk.counters["sealed_fields"] += fields
-                disk.counters["read_bytes"] += size
-                reply.value.read_bytes += size
+                counters = own.disk.counters
+                counters["sealed_fields"] += fields
+                counters["read_bytes"] += size
+                tiles.read_bytes += size
             if reads and not self._in_turns:
-                queue.note_out_of_turn(reads, size, cut.disk_seconds)
-        if reply.value.read_bytes:
+                own.queue.note_out_of_turn(reads, size, cut.disk_seconds)
+        if tiles.read_bytes:
             earned = -1 if cut.has_filled and self._fills >= 1 else FILL_SHARE if cut.is_cold else 1
             self._fills = min(self._fills + earned, MOST_FILLS)
-        if cut.spans:
-            reply.value.tiles, reply.buffers = [Tile(cut.spans, len(cut.tile))], [cut.tile]
-        return Cut(reply, [own[0] for own in cut.disks], cut.is_cold)
+        if any(left):
+            left = self._cut_all_copies(call, disks, left, reply)
+        disks[0].disk.counters["read_cpu_microseconds"] += round((seconds := clock() - began) * 1e6)
+        spent.disk += cut.disk_seconds
+        spent.computing += seconds
+        return Cut(reply, left, cut.is_cold)
 
-    def _cut_copies(self, call: Read, part: DiskSlices, rest: bytes, reply: Reply[Tiles]) -> bytes:
+    def _cut_all_copies(
+        self, call: Read, disks: Sequence[QueuedDisk], left: list[bytes], reply: Reply[Tiles]
+    ) -> list[bytes]:
+        rests = list(zip(disks, left, strict=True))
+        if not self._in_turns and _cut_sound_copies(call, rests, reply):
+            return [b""] * len(left)
+        return [rest and self._cut_copies(call, own, rest, reply) for own, rest in rests]
+
+    def _cut_copies(self, call: Read, part: QueuedDisk, rest: bytes, reply: Reply[Tiles]) -> bytes:
         """Of the slices that the shards have left. Returns those that are left even so."""
         slices = sorted(table_of(rest).tolist(), key=itemgetter(ROW))
         copies = [one for one in slices if not part.disk.has_shard(one[VOLUME])]
@@ -117,21 +126,20 @@ class Cutter:
 
 
 def _cut_sound_copies(
-    call: Read, parts: Sequence[DiskSlices], rests: dict[int, bytes], reply: Reply[Tiles]
+    call: Read, rests: list[tuple[QueuedDisk, bytes]], reply: Reply[Tiles]
 ) -> bool:
     """Adds all these slices as one tile, if they are a few unsealed fields with nothing unusual.
 
     A running simulation gives most calls some. `Reading` takes four times as long over them.
     """
-    volumes, entries, spans, counts = [], [], list[int](), dict.fromkeys(rests, 0)
+    volumes, entries, spans, counts = [], [], list[int](), [0] * len(rests)
     try:
-        for at, rest in rests.items():
+        for at, (own, rest) in enumerate(rests):
             for number, column, first, count, stride, row in SLICE.iter_unpack(rest):
                 counts[at] += count
-                disk = parts[at].disk
-                if counts[at] > MOST_SHARED_COPIES or disk.followed.volumes():
+                if counts[at] > MOST_SHARED_COPIES or own.disk.followed.volumes():
                     return False
-                if not (volume := disk.volume(number)):
+                if not (volume := own.disk.volume(number)):
                     return False
                 volumes.append(volume)
                 entries.append(volume.entries_at(column, first, count, stride))
@@ -148,8 +156,8 @@ def _cut_sound_copies(
         return False
     tile, (_, size, reads, seconds) = kernel.compact_tile(done[0], call.newest_tiles), done
     spending.get().disk += seconds
-    for at, count in counts.items():
-        (disk, queue, _), share = parts[at], count / len(fds)
+    for (own, _), count in compress(zip(rests, counts, strict=True), counts):
+        disk, queue, share = own.disk, own.queue, count / len(fds)
         disk.counters["indexed_fields"] += count
         disk.counters["read_bytes"] += round(size * share)
         if reads:

@@ -12,6 +12,7 @@ import contextlib
 import math
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
+from itertools import repeat
 from typing import Any, TypeVar
 
 import numpy as np
@@ -21,7 +22,7 @@ from cubelake.kernel.streams import Stream
 from cubelake.model.slices import expand, gather, rows_of, table_of
 from cubelake.node.calls import Leftover, ReadDisks, ReadRanges, Tiles
 from cubelake.node.reads.counting import CpuCounter
-from cubelake.node.reads.cutting import Cut, Cutter, DiskSlices, extend
+from cubelake.node.reads.cutting import Cut, Cutter, extend
 from cubelake.node.reads.ranges import copy_ranges
 from cubelake.node.reads.serving import SLOW_CALL, DiskReads
 from cubelake.node.reads.standing_in import stand_in
@@ -61,7 +62,9 @@ class MachineReads:
 
     def _begin(self, call: ReadDisks) -> Reply[Tiles] | Callable[[], Awaitable[Any]]:
         lane = current_lane.get()
-        reply = self._read_here(call, lane) if lane and not call.read.holders else None
+        reply = (
+            self._read_here(call, lane) if lane and call.parts and not call.read.holders else None
+        )
         return reply or partial(self.handle, call, memoryview(b""))
 
     def _read_here(self, call: ReadDisks, lane: Lane) -> Reply[Tiles] | None:
@@ -72,29 +75,28 @@ class MachineReads:
             spending.set(Spent())
             for disk in disks:  # Nothing tells which of them it waits for.
                 disk.stuck = stuck
-            return _completed(call, disks, *_nothing_but(call, stream), began)
+            return _completed(disks, Reply(Tiles([]), []), _not_sent(slices, stream), began)
 
         spending.set(Spent())
-        request_id.set((read := call.read).request)
-        began, found = runtime().monotonic(), self._disks_of(call)
-        disks = [
-            disk
-            for disk, (_, slices) in zip(found, call.parts, strict=True)
-            if disk and disk.is_quick() and disk.may_cut(read, slices)
-        ]
-        if len(disks) < len(found):
+        began, read = runtime().monotonic(), call.read
+        names, slices = zip(*call.parts, strict=True)
+        disks: list[DiskReads] = list(filter(None, map(self.disks.get, names)))
+        if len(disks) < len(names) or not all(map(DiskReads.is_quick, disks)):
+            return None
+        if not (read.screened or all(map(DiskReads.may_cut, disks, repeat(read), slices))):
             return None
         with (turn := SharedTurn(self._cuts[read.bulk], read.analyst)) as has_waited:
             if has_waited and (lane.is_abandoned() or any(map(DiskReads.is_stuck, disks))):
                 return None
             stream = lane.open_stream() if call.streams else None
             lane.watch(call.hold, instead)
-            reply, left = self._cut(call, dict(enumerate(disks)), stream)
-        if disks != self._disks_of(call):  # What was found is void.
-            reply, left = _nothing_but(call, stream)
-        if (seconds := runtime().monotonic() - began) >= SLOW_CALL:
+            request_id.set(read.request)
+            reply, left, _ = self._cutter.cut(read, disks, slices, stream)
+        if disks != list(map(self.disks.get, names)):  # What was found is void.
+            reply, left = Reply(Tiles([]), []), _not_sent(slices, stream)
+        if (seconds := _completed(disks, reply, left, began).value.spent.inside) >= SLOW_CALL:
             log_call({"call": "ReadDisks", "outcome": "ok"}, seconds)
-        return _completed(call, disks, reply, left, began)
+        return reply
 
     async def _read(self, call: ReadDisks, body: memoryview) -> Reply[Tiles]:
         spending.set(Spent())
@@ -124,21 +126,21 @@ class MachineReads:
                 extend(reply, own)
             elif disk := disks[at]:
                 tickets[at] = disk.keep(cutting)
-        return _completed(call, disks, reply, left, began, tickets)
+        _completed(disks, reply, [left.get(at, n) for at, (_, n) in enumerate(call.parts)], began)
+        reply.value.left = [n._replace(ticket=tickets.get(n.part, 0)) for n in reply.value.left]
+        return reply
 
     def _disks_of(self, call: ReadDisks) -> list[DiskReads | None]:
         return [self.disks.get(name) for name, _ in call.parts]
 
-    def _cut(
-        self, call: ReadDisks, disks: dict[int, DiskReads], stream: Stream | None = None
-    ) -> Done:
-        parts = [DiskSlices(d.disk, d.queue, call.parts[at].slices) for at, d in disks.items()]
-        reply, left, _ = self._cutter.cut(call.read, parts, stream)
-        return reply, dict(zip(disks, left, strict=True))
-
     async def _cut_together(self, call: ReadDisks, disks: dict[int, DiskReads]) -> Done:
+        def cut(free: dict[int, DiskReads]) -> Done:
+            slices = [call.parts[at].slices for at in free]
+            reply, left, _ = self._cutter.cut(call.read, [*free.values()], slices)
+            return reply, dict(zip(free, left, strict=True))
+
         terms = disks, self._cuts[call.read.bulk], call.read.analyst, call.hold
-        done = await self._together(partial(self._cut, call), *terms)
+        done = await self._together(cut, *terms)
         reply, left = done or (Reply(Tiles([]), []), {})
         rest = {at: disks[at] for at, own in left.items() if own and call.read.holders}
         if rest and (done := await self._stand_in(call, rest, left)):
@@ -215,29 +217,23 @@ class MachineReads:
         return None
 
 
-def _nothing_but(call: ReadDisks, stream: Stream | None) -> Done:
-    """All is left that has not been sent."""
-    sent, left = rows_of(stream.close().spans if stream else b""), {}
-    for at, (_, slices) in enumerate(call.parts if len(sent) else ()):
-        fields = expand(table_of(slices))
-        rest = fields[~np.isin(fields.row, sent)]
-        left[at] = gather(rest).tobytes() if len(rest) else b""
-    return Reply(Tiles([]), []), left
+def _not_sent(slices: Sequence[bytes], stream: Stream | None) -> list[bytes]:
+    if not len(sent := rows_of(stream.close().spans if stream else b"")):
+        return list(slices)
+    fields = [expand(table_of(own)) for own in slices]
+    rests = [own[~np.isin(own.row, sent)] for own in fields]
+    return [gather(rest).tobytes() if len(rest) else b"" for rest in rests]
 
 
 def _completed(
-    call: ReadDisks,
-    disks: Sequence[DiskReads | None],
-    reply: Reply[Tiles],
-    left: dict[int, bytes],
-    began: float,
-    tickets: dict[int, int] | None = None,
+    disks: Sequence[DiskReads | None], reply: Reply[Tiles], left: list[bytes], began: float
 ) -> Reply[Tiles]:
-    for at, (disk, (_, slices)) in enumerate(zip(disks, call.parts, strict=True)):
-        if slices := left.get(at, slices):
-            reply.value.left.append(Leftover(at, slices, tickets.get(at, 0) if tickets else 0))
-        if disk:
-            disk.count_read(is_bundled=at > 0)
+    if any(left):
+        reply.value.left = [Leftover(at, own, 0) for at, own in enumerate(left) if own]
+    for at, own in enumerate(disks):
+        if own:
+            own.disk.counters["reads"] += 1
+            own.disk.counters["bundled_reads"] += at > 0
     reply.value.spent = spent = spending.get()
     spent.inside = runtime().monotonic() - began
     return reply

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from cubelake.model.slices import COUNT, table_of
 from cubelake.node.calls import Read, Tiles
 from cubelake.node.reads.counting import CpuCounter
-from cubelake.node.reads.cutting import Cut, Cutter, DiskSlices, extend
+from cubelake.node.reads.cutting import Cut, Cutter, extend
 from cubelake.node.reads.reading import Reading
 from cubelake.node.reads.reducing import Reducing
 from cubelake.node.reads.screening import Screen
@@ -64,21 +64,22 @@ class DiskReads:
         return call.screened or not self._screen.is_needed(replace(call, slices=slices))
 
     def is_stuck(self) -> bool:
-        return (stuck := self.stuck) is not None and not stuck.done()
+        if (stuck := self.stuck) and stuck.done():
+            self.stuck = stuck = None
+        return stuck is not None
 
     def is_quick(self) -> bool:
         """Whether it may be read with others, and out of turn."""
-        return (
-            not (self.queue.is_paced or self.is_stuck())
-            and self.queue.seconds_a_read < 2 * SLOW_READ
-        )
+        if self.queue.is_paced or (self.stuck and self.is_stuck()):
+            return False
+        return self.queue.seconds_a_read < 2 * SLOW_READ
 
     def cut_alone(self, call: Read, slices: bytes, due_in: float) -> asyncio.Future[Cut]:
         async def cut() -> Cut:
             self._context.enter(call)
-            began, parts = runtime().monotonic(), [DiskSlices(self.disk, self.queue, slices)]
+            began = runtime().monotonic()
             with self._as_a_user(call):
-                done = await self._pool_for(call).run(self._cutter.cut, call, parts)
+                done = await self._pool_for(call).run(self._cutter.cut, call, [self], [slices])
             if done.was_cold and runtime().monotonic() < began + due_in:
                 self.stuck = None
             return done
@@ -103,11 +104,6 @@ class DiskReads:
     def has_kept(self, ticket: int) -> bool:
         return ticket in self._late
 
-    def count_read(self, *, is_bundled: bool) -> None:
-        self.disk.counters["reads"] += 1
-        if is_bundled:
-            self.disk.counters["bundled_reads"] += 1
-
     async def _read(self, call: Read, body: memoryview) -> Reply[Tiles]:
         spending.set(spent := Spent())
         began, cut = runtime().monotonic(), None
@@ -118,7 +114,8 @@ class DiskReads:
         if cut:
             extend(reply, cut)
         else:
-            self.count_read(is_bundled=is_bundled.get())
+            self.disk.counters["reads"] += 1
+            self.disk.counters["bundled_reads"] += is_bundled.get()
         reply.value.spent, spent.inside = spent, runtime().monotonic() - began
         return reply
 

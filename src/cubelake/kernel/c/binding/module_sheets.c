@@ -240,13 +240,15 @@ static PyObject *served_spans(const Reading *reading) {
     return bytes_of(&spans, !reading->out_of_memory && list_served(reading, &spans));
 }
 
+static bool is_left(const Part *part) { return part->fate != SERVED && part->fate < SKIPPED; }
+
 /* The first columns of the parts that a disk has yet to serve. */
 static PyObject *parts_left(const Reading *reading, size_t disk, size_t columns) {
     Growing others = {0};
     bool room = true;
     const Part *part = reading->parts.at;
     for (size_t left = COUNT_OF(reading->parts, Part); room && left--; part++)
-        if (part->disk == disk && part->fate != SERVED && part->fate < SKIPPED)
+        if (part->disk == disk && is_left(part))
             room = push(&others, part, columns * sizeof(int64_t));
     return bytes_of(&others, room);
 }
@@ -344,6 +346,9 @@ static bool add_disks(Growing *located, PyObject *disks, PyObject *kept) {
 /* As Cut.disks in sheets.py. */
 static PyObject *outcomes_by_disk(const Reading *reading, size_t disks) {
     PyObject *outcomes = PyList_New(disks);
+    bool are_any_left = false;
+    for (size_t i = 0; i < COUNT_OF(reading->parts, Part); i++)
+        are_any_left |= is_left((Part *)reading->parts.at + i);
     for (size_t disk = 0; outcomes && disk < disks; disk++) {
         unsigned long long fields = 0, bytes = 0, reads = 0;
         const Job *job = reading->jobs.at;
@@ -351,8 +356,8 @@ static PyObject *outcomes_by_disk(const Reading *reading, size_t disks) {
             if (job->parts->disk == disk)
                 fields += !job->waiting * job->row_count, bytes += job->read_bytes,
                     reads += job->disk_reads;
-        PyObject *own =
-            Py_BuildValue("NKKK", parts_left(reading, disk, PIECE_WIDTH), fields, bytes, reads);
+        PyObject *left = are_any_left ? parts_left(reading, disk, PIECE_WIDTH) : PyBytes_FromString("");
+        PyObject *own = Py_BuildValue("NKKK", left, fields, bytes, reads);
         if (!own) return Py_DECREF(outcomes), NULL;
         PyList_SET_ITEM(outcomes, disk, own);
     }
