@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from cubelake import kernel, sealed
 from cubelake.errors import Unavailable
+from cubelake.gateway.reading.fetching.spanning import tiles_of
 from cubelake.local import LocalCluster
 from cubelake.local.ports import reserve_port
 from cubelake.model.slices import expand, rows_of, table_of
@@ -271,6 +272,18 @@ def test_a_long_answer_comes_in_pieces_and_no_cut_waits_for_its_reader(config, t
     streaming(config, tmp_path, stripe, scene)
 
 
+def test_a_gateway_takes_the_pieces_with_the_reply(config, tmp_path, stripe):
+    async def scene():
+        async with Served(tmp_path).serving(config) as machine:
+            stripe.add_to(machine)
+            for _ in range(3):
+                reply = await machine.peer.begin(ReadDisks(READ, machine.parts, LONG, streams=True))
+                assert reply.pieces and not len(stripe.check([*tiles_of(reply)], reply.value.left))
+            assert len(machine.peer._lanes.open) == 1
+
+    uvloop.run(scene())
+
+
 @pytest.mark.parametrize("trouble", ["stuck", "taken out"])
 def test_rows_that_have_been_sent_are_not_left_as_well(config, tmp_path, stripe, trouble):
     def scene(machine, sock, secured):
@@ -311,7 +324,7 @@ def test_two_shards_stream_their_own_strips(config, tmp_path, stripe):
             tiles, pieces, left = receive(secured)
             assert not left and (pieces or own)
             found += tiles
-        parts, spans = kernel.join_tiles(found)
+        [(parts, spans)] = kernel.join_tiles(found)
         tile = b"".join(parts)
         kernel.decode_tile(tile, values := np.empty((FIRST_ROW + ROWS, 661)), table_of(spans, 2))
         assert values[FIRST_ROW:].tobytes() == stripe.values.tobytes()

@@ -71,7 +71,7 @@ def test_shards_that_cut_their_own_strips_give_the_whole_between_them(tmp_path, 
         how = Cutting(skipped_shards=0b111 ^ 1 << shard)
         (part,) = site.serve(sealed.values, list(fields), ranges, how).parts
         parts.append((part.buffers[0], part.spans))
-    pieces, spans = kernel.join_tiles(parts)
+    [(pieces, spans)] = kernel.join_tiles(parts)
     found = np.empty((len(fields), cells - 14))
     kernel.decode_tile(b"".join(pieces), found, [0, len(fields)])
     assert site.wrong_values(list(fields), ranges, dict(zip(rows_of(spans), found))) == []  # noqa: B905

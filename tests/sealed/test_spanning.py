@@ -36,7 +36,7 @@ def tiles_of(site, addresses, shards):
 @pytest.mark.parametrize("shards", [(0, 1, 2, 3), (1, 3), (2,), (0, 2, 5)])
 def test_any_choice_of_shards_makes_the_whole(site, shards):
     addresses = [(c, at) for c in (2, 0, 1) for at in range(7 * c, 300, c + 1)]
-    pieces, spans = kernel.join_tiles(tiles_of(site, addresses, shards))
+    [(pieces, spans)] = kernel.join_tiles(tiles_of(site, addresses, shards))
     tile, rows = b"".join(pieces), rows_of(spans).tolist()
     assert sorted(rows) == list(range(len(addresses)))
     found = dict(zip(rows, decoded(tile, len(rows), int(np.diff(RANGES).sum())), strict=True))
@@ -78,9 +78,20 @@ def test_one_call_gives_what_a_read_would(site, steps):
     assert [own[:3] for own in cut.disks] == [(b"", len(steps), served.read_bytes)]
 
 
+def test_joined_tiles_end_at_about_the_size_asked_for(site):
+    addresses = list(site.fields)
+    joined, found = kernel.join_tiles(tiles_of(site, addresses, (0, 1, 2, 3)), 1), {}
+    for pieces, spans in joined:
+        rows = rows_of(spans).tolist()
+        values = decoded(b"".join(pieces), len(rows), int(np.diff(RANGES).sum()))
+        found |= zip(rows, values, strict=True)
+    assert len(joined) > 1 and sum(len(rows_of(spans)) for _, spans in joined) == len(found) == 900
+    assert site.wrong_values(addresses, RANGES, found) == []
+
+
 def test_a_join_copies_few_bytes(site):
     tiles = tiles_of(site, list(site.fields), (0, 1, 2, 3))
-    pieces, _ = kernel.join_tiles(tiles)
+    [(pieces, _)] = kernel.join_tiles(tiles)
     borrowed = [one for one in pieces if isinstance(one, memoryview)]
     assert all(any(one.obj is tile for tile, _ in tiles) for one in borrowed)
     assert sum(map(len, borrowed)) > 0.9 * sum(map(len, pieces))
@@ -95,5 +106,6 @@ def test_damaged_tiles_are_refused_or_joined_from_their_own_bytes(site):
             harmed = tiles[rng.integers(len(tiles))][int(rng.random() < 0.2)]
             at = rng.integers(min(len(harmed), rng.choice([16, 600, 1 << 30])) + 1)
             harmed[at : at + rng.choice([1, 1, 1, 99])] = [rng.choice([0, 255, rng.integers(256)])]
-        if joined := kernel.join_tiles([(bytes(tile), bytes(spans)) for tile, spans in tiles]):
-            assert sum(map(len, joined[0])) <= sum(len(tile) for tile, _ in tiles)
+        joined = kernel.join_tiles([(bytes(tile), bytes(spans)) for tile, spans in tiles], 50_000)
+        for pieces, _ in joined or ():
+            assert sum(map(len, pieces)) <= sum(len(tile) for tile, _ in tiles)

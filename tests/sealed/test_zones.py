@@ -43,7 +43,7 @@ class Zoned(Site):
             tiles += [(bytes(cut.tile), cut.spans)] * bool(cut.spans)
         if len(shards) > 1 and stop - start > 1:
             joined = kernel.join_tiles(tiles)
-            tiles = [(b"".join(joined[0]), joined[1])] if joined else []
+            tiles = [(b"".join(pieces), spans) for pieces, spans in joined or ()]
         found = {}
         for tile, spans in tiles:
             rows = rows_of(spans).tolist()

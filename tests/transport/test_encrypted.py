@@ -15,7 +15,7 @@ import uvloop
 from aiohttp import web
 
 from cubelake.errors import BadRequest, Unavailable
-from cubelake.gateway.http.app import close_if_worn
+from cubelake.gateway.http.app import before_headers
 from cubelake.gateway.http.listening import listen
 from cubelake.local import LocalCluster
 from cubelake.local.ports import reserve_port
@@ -375,7 +375,7 @@ def test_an_http_connection_ends_between_answers_once_it_is_worn(config, monkeyp
     async def scenario():
         app = web.Application()
         app.router.add_get("/", answer)
-        app.on_response_prepare.append(close_if_worn)
+        app.on_response_prepare.append(before_headers)
         await (runner := web.AppRunner(app)).setup()
         protocol, port = behind(Tls(files), runner.server, mutual=False), reserve_port()
         listener = await asyncio.get_running_loop().create_server(protocol, "127.0.0.1", port)

@@ -76,18 +76,25 @@ def has_strips(tile: Buffer) -> bool:
     return tile[0] & ~_WITH_FLOATS == _STRIPS
 
 
-def join_tiles(tiles: Sequence[tuple[Buffer, bytes]]) -> tuple[list[Buffer], bytes] | None:
-    """One tile and its spans, from those that each have some strips. None if they make no whole.
+def join_tiles(
+    tiles: Sequence[tuple[Buffer, bytes]], most_bytes: int = 1 << 31
+) -> list[tuple[list[Buffer], bytes]] | None:
+    """Tiles of about that size and their spans, from those that may each have only some strips.
 
-    The tile is in pieces, of which the long ones are not copied.
+    Each is in pieces, of which the long ones are not copied. None if the strips make no whole.
     """
-    if not (joined := _native.join_tiles(tuple(tiles))):
+    if not (outcome := _native.join_tiles(tuple(tiles), most_bytes)):
         return None
-    (copied, excerpts, spans), pieces, at = joined, list[Buffer](), 0
-    for after, tile, start, stop in struct.iter_unpack("4N", excerpts):
-        pieces += [copied[at:after], memoryview(tiles[tile][0])[start:stop]]
+    (copied, excerpts, spans), pieces, at, joined = outcome, list[Buffer](), 0, []
+    for after, tile, start, stop in struct.iter_unpack("Nn2N", excerpts):
+        pieces.append(copied[at:after])
         at = after
-    return [*pieces, copied[at:]], spans
+        if tile >= 0:
+            pieces.append(memoryview(tiles[tile][0])[start:stop])
+        else:
+            joined.append((pieces, spans[start:stop]))
+            pieces = []
+    return joined
 
 
 def side_by_side(tiles: Sequence[Buffer]) -> Buffer:

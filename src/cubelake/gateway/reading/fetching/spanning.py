@@ -22,13 +22,17 @@ from cubelake.scheduling.tasks import all_of
 from cubelake.sealed.head import WHOLE_GRID
 from cubelake.transport import Reply
 
+JOINED_BYTES = 1 << 20  # The client decodes one tile while the next arrives, but pays for each.
+
 
 async def read_across(
     locator: Locator, slices: Ints, call: Read, fanout_of: Callable[[Read], Fanout]
 ) -> Fetched:
     """As `fanout_of(call).read(slices)`."""
     if len(calls := calls_across(located := locator.locate(slices), call)) == 1:
-        return await fanout_of(call).read(located.slices, located=located)
+        fetched = await fanout_of(call).read(located.slices, located=located)
+        is_streamed = any(reply.pieces for reply in fetched.replies)
+        return (is_streamed and _joined([fetched], sum(located.fields.values()))) or fetched
     parts = await all_of([fanout_of(own).read(some) for own, some in calls])
     return _joined(parts, sum(located.fields.values())) or await fanout_of(call).read(slices)
 
@@ -83,9 +87,10 @@ def _joined(parts: list[Fetched], rows: int) -> Fetched | None:
     tiles = [tile for reply in replies for tile in tiles_of(reply)]
     whole = [([tile], own) for tile, own in tiles if not kernel.has_strips(tile)]
     if len(whole) < len(tiles):
-        if not (joined := kernel.join_tiles([one for one in tiles if kernel.has_strips(one[0])])):
+        in_strips = [one for one in tiles if kernel.has_strips(one[0])]
+        if not (joined := kernel.join_tiles(in_strips, JOINED_BYTES)):
             return None
-        whole.append(joined)
+        whole += joined
     spans = table_of(b"".join([own for _, own in whole]), 2)
     firsts, ends = np.sort(spans[:, 0]), np.sort(spans.sum(axis=1))
     if spans[:, 1].sum() != rows or (firsts[1:] < ends[:-1]).any():
@@ -98,6 +103,8 @@ def _joined(parts: list[Fetched], rows: int) -> Fetched | None:
 def pieces_of(reply: Reply[Tiles]) -> Iterator[tuple[Tile, Sequence[Buffer]]]:
     """A joined tile has a reply to itself, whose buffers are its pieces."""
     at = 0
+    for spans, body in reply.pieces:
+        yield Tile(bytes(spans), len(body)), [body]
     for tile in reply.value.tiles:
         is_alone = len(reply.value.tiles) == 1
         yield tile, reply.buffers if is_alone else [reply.body[at : at + tile.length]]

@@ -184,7 +184,8 @@ static PyObject *bytes_of(Growing array) { return PyBytes_FromStringAndSize(arra
 /* Of a tuple of pairs: a tile, and its spans. Gives a Joined as bytes, or None. */
 static PyObject *py_join_tiles(PyObject *module, PyObject *args) {
     PyObject *pairs, *outcome = NULL;
-    if (!PyArg_ParseTuple(args, "O!", &PyTuple_Type, &pairs)) return NULL;
+    Py_ssize_t most;
+    if (!PyArg_ParseTuple(args, "O!n", &PyTuple_Type, &pairs, &most)) return NULL;
     size_t count = PyTuple_GET_SIZE(pairs), held = 0;
     Py_buffer *buffers = PyMem_New(Py_buffer, 2 * count);
     PlacedTile *tiles = PyMem_New(PlacedTile, count);
@@ -194,7 +195,7 @@ static PyObject *py_join_tiles(PyObject *module, PyObject *args) {
             tiles[held++] = (PlacedTile){own->buf, own->len, own[1].buf, own[1].len / sizeof(Span)};
     if (!PyErr_Occurred()) {
         Joined joined = {0};
-        bool is_whole = join_tiles(tiles, count, &joined);
+        bool is_whole = join_tiles(tiles, count, most, &joined);
         outcome = !is_whole ? Py_NewRef(Py_None)
                             : Py_BuildValue("NNN", bytes_of(joined.copied),
                                             bytes_of(joined.excerpts), bytes_of(joined.spans));

@@ -96,15 +96,16 @@ typedef struct {
 
 /* Bytes of a joined tile that stay where they are. They follow so many of the copied ones. */
 typedef struct {
-    size_t after, tile, start, stop;
+    size_t after, tile, start, stop; /* With a `tile` of SIZE_MAX it ends one, and has its spans. */
 } Excerpt;
 
 typedef struct {
     Growing copied, excerpts, spans;
+    size_t bytes, spans_at; /* of the present tile */
 } Joined;
 
-/* Returns false unless the tiles make a whole. */
-bool join_tiles(const PlacedTile *tiles, size_t count, Joined *joined);
+/* Returns false unless the tiles make a whole. A joined one ends once it has `most` bytes. */
+bool join_tiles(const PlacedTile *tiles, size_t count, size_t most, Joined *joined);
 
 void strips_init(void);
 

@@ -67,7 +67,7 @@ static TilePart *owner_of(TilePart *parts, size_t count, size_t strip) {
 static bool add_strips(const PlacedTile *tiles, TilePart *part, size_t length, Joined *joined) {
     size_t start = part->strips - part->tile->bytes;
     Excerpt excerpt = {joined->copied.length, part->tile - tiles, start, start + length};
-    part->strips += length;
+    part->strips += length, joined->bytes += length;
     return length < LEAST_EXCERPT ? push(&joined->copied, part->tile->bytes + start, length)
                                   : push(&joined->excerpts, &excerpt, sizeof excerpt);
 }
@@ -98,7 +98,7 @@ static bool join_parts(const PlacedTile *tiles, TilePart *parts, size_t count, s
             if (other.first != span.first || other.count != span.count) return false;
         }
         if (!next) return false;
-        if (spans->length && next[-1].first + next[-1].count == span.first)
+        if (spans->length > joined->spans_at && next[-1].first + next[-1].count == span.first)
             next[-1].count += span.count;
         else
             *next = span, spans->length += sizeof span;
@@ -106,28 +106,41 @@ static bool join_parts(const PlacedTile *tiles, TilePart *parts, size_t count, s
     return true;
 }
 
-bool join_tiles(const PlacedTile *tiles, size_t count, Joined *joined) {
-    const size_t fixed = sizeof(TileHeader) + sizeof(uint32_t);
+/* `header` is its place among the copied bytes. */
+static bool end_tile(Joined *joined, size_t header, uint8_t encoding, uint32_t rows) {
+    uint8_t *at = (uint8_t *)joined->copied.at + header;
+    *at = encoding, memcpy(at + offsetof(TileHeader, rows), &rows, sizeof rows);
+    if (!push(&joined->copied, (uint8_t[STRIPS_PADDING]){0}, STRIPS_PADDING)) return false;
+    Excerpt end = {joined->copied.length, SIZE_MAX, joined->spans_at, joined->spans.length};
+    joined->bytes = 0, joined->spans_at = joined->spans.length;
+    return push(&joined->excerpts, &end, sizeof end);
+}
+
+bool join_tiles(const PlacedTile *tiles, size_t count, size_t most, Joined *joined) {
+    const size_t fixed = sizeof(TileHeader) + sizeof(uint32_t), cells_at = offsetof(TileHeader, cells);
     if (!count || tiles->length < fixed) return false;
     size_t strips = load_little(tiles->bytes + sizeof(TileHeader), 4), head = fixed + strips;
     Growing list = {0};
     bool valid = true;
     for (const PlacedTile *tile = tiles; valid && tile < tiles + count; tile++)
         valid = tile->length >= head + STRIPS_PADDING &&
-                (*tile->bytes & ~WITH_FLOATS) == TILE_STRIPS && list_parts(tile, head, strips, &list);
+                (*tile->bytes & ~WITH_FLOATS) == TILE_STRIPS &&
+                !memcmp(tile->bytes + cells_at, tiles->bytes + cells_at, head - cells_at) &&
+                list_parts(tile, head, strips, &list);
     TilePart *parts = list.at, *end = parts + COUNT_OF(list, TilePart);
     if (parts) qsort(parts, end - parts, sizeof *parts, compare_parts);
-    valid = valid && push(&joined->copied, tiles->bytes, head);
-    uint32_t rows = 0;
-    for (TilePart *first = parts, *stop; valid && first < end; first = stop) {
-        for (stop = first; stop < end && stop->first_row == first->first_row;) stop++;
-        rows += first->rows;
-        valid = join_parts(tiles, first, stop - first, strips, joined);
+    uint8_t encoding = 0;
+    for (size_t i = 0; valid && i < count; i++) encoding |= *tiles[i].bytes;
+    for (TilePart *first = parts, *stop; valid && first < end;) {
+        size_t header = joined->copied.length, rows = 0;
+        valid = push(&joined->copied, tiles->bytes, head);
+        for (; valid && first < end && (!rows || joined->bytes < most); first = stop) {
+            for (stop = first; stop < end && stop->first_row == first->first_row;) stop++;
+            rows += first->rows;
+            valid = join_parts(tiles, first, stop - first, strips, joined);
+        }
+        valid = valid && end_tile(joined, header, encoding, rows);
     }
     free(list.at);
-    if (!valid) return false;
-    uint8_t *header = joined->copied.at;
-    for (size_t i = 0; i < count; i++) *header |= *tiles[i].bytes;
-    memcpy(header + offsetof(TileHeader, rows), &rows, sizeof rows);
-    return push(&joined->copied, (uint8_t[STRIPS_PADDING]){0}, STRIPS_PADDING);
+    return valid;
 }
