@@ -56,6 +56,10 @@ class Session:
         # Gives the bytes put in the room, and whether the peer has ended. It keeps the rest.
         self.decrypt = functools.partial(_native.tls_decrypt, self.addresses)
 
+    def keep_buffers(self) -> None:
+        """For long messages. Else each record takes one from the heap, whose lock threads share."""
+        _lib.SSL_clear_mode(self._connection._ssl, SSL.MODE_RELEASE_BUFFERS)
+
     def send(self, fd: int, parts: tuple[Buffer, ...], seconds: float) -> tuple[int, bytes]:
         """For about so long at most. Gives the bytes used, and records that the socket refused."""
         return _native.tls_send(self.addresses, fd, parts, seconds)
@@ -105,6 +109,7 @@ class TlsSocket:
 
     def __init__(self, session: Session, sock: socket.socket) -> None:
         self._session, self._socket, self.setsockopt = session, sock, sock.setsockopt
+        session.keep_buffers()
 
     def shake_hands(self) -> None:
         received = b""

@@ -338,7 +338,9 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
         if self._loop not in _workers:
             _workers[self._loop] = runtime().workers(MOST_THREADS, "tls")
         try:
-            self._spare = self._spare or _Descriptor(self._socket)
+            if not self._spare:
+                self._spare = _Descriptor(self._socket)
+                self._session.keep_buffers()
             own = self._spare
             _workers[self._loop].start(lambda: move(own.fd, *terms), then)
         except (OSError, RuntimeError):  # No descriptor or thread is to be had.
