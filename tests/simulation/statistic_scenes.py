@@ -73,6 +73,8 @@ def an_anomaly_in_two_passes_is_the_clients(cluster):
     for more, reduce in [
         ({}, [ANOMALY, "area-mean/area-max"]),
         ({}, [ANOMALY, count]),
+        ({}, ["zonal-mean", ANOMALY, count]),
+        ({}, ["10d-max", "zonal-min/zonal-mean", ANOMALY | {"period": "all"}, "overall-max"]),
         ({}, [ANOMALY, "running-5-mean/overall-p90"]),
         ({}, ["10d-min/10d-max", ANOMALY | {"period": "all"}, "area-min"]),
         ({}, [ANOMALY, "monthly-max", ANOMALY | {"period": "all"}]),
@@ -130,6 +132,11 @@ def bands_of_regions_give_each_its_own_result(cluster):
         with in_("bands of regions"), mock.patch.object(RegionBands, "of", wraps=RegionBands.of):
             assert bits(lake.extract(request, reduce=reduce, partial=True)) == bits(whole), reduce
             assert RegionBands.of.called
+    reduce = [by_id | {"mask": mask}, ANOMALY, "monthly-max"]
+    whole = lake.extract(request, reduce=reduce, partial=True)
+    with in_("bands of regions"), in_("two passes"):
+        twice = lake.extract(request, reduce=reduce, partial=True)
+    assert twice.basis.bands == 1 and bits(twice) == bits(whole)
 
 
 @scene()

@@ -1,6 +1,7 @@
 """Programs and partial results as they travel between processes."""
 
 from collections.abc import Iterable, Iterator
+from itertools import takewhile
 from math import prod
 
 import msgspec
@@ -29,9 +30,7 @@ def job_for(program: Program, rows: Ints, inputs: Ints, columns: Columns) -> Job
         )
     ground = pack_ground(program.ground, columns) if program.ground else None
     job = Job(steps, program.direction, ground, _pack(rows, inputs), columns[0])
-    if means := program.means:
-        is_of_places = program.blender or program.steps[0].stage.makes_boxes
-        job.means = means_for(program, inputs, means.columns if is_of_places else columns)
+    job.means = means_for(program, inputs, None if program.blender else columns)
     if own := program.blender:
         job.blend = JobBlend(
             own.nearest.tobytes(), own.corners.tobytes(), own.weights.tobytes(), own.quantity
@@ -39,12 +38,16 @@ def job_for(program: Program, rows: Ints, inputs: Ints, columns: Columns) -> Job
     return job
 
 
-def means_for(program: Program, inputs: Ints, columns: Columns) -> bytes:
-    """Those that an anomaly may take from what these first inputs go into."""
-    assert program.means
+def means_for(program: Program, inputs: Ints, cells: Columns | None) -> bytes:
+    """Those that an anomaly may take from what these cells of these first inputs go into."""
+    if not (means := program.means):
+        return b""
+    before = takewhile(lambda step: not step.stage.baseline, program.steps)
+    if cells and all(step.stage.over != "area" for step in before):
+        means = means.narrowed(*cells)
     step, (first, last), _ = next(own for own in _reached(program, inputs) if own[0].stage.baseline)
     numbers = distinct(step.factors[MEAN][first : last + 1].astype(np.int64))
-    return pack_means(program.means.narrowed(*columns).take(numbers))
+    return pack_means(means.take(numbers))
 
 
 def _reached(program: Program, inputs: Ints) -> Iterator[tuple[GroupedStage, list[int], list[int]]]:

@@ -363,6 +363,7 @@ def _merged_means(packed_basis: bytes, sums: Collector) -> dict[int, bytes]:
     for frame, body in sums.frames():
         assert isinstance(frame, Partials)
         cascade = cascades.setdefault(frame.flow, Cascade(flows[frame.flow].program))
+        cascade.ground = wire.unpack_ground(frame.ground) if frame.ground else cascade.ground
         for partial in wire.decode(frame.heads, body):
             cascade.add(partial)
     return {flow: wire.pack_means(side_by_side(own.drain())) for flow, own in cascades.items()}

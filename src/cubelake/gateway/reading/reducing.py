@@ -24,6 +24,7 @@ from cubelake.kernel.layers import LAYER_ROWS
 from cubelake.model.arrays import Buffer, Ints, distinct
 from cubelake.model.field import Variable
 from cubelake.model.ranges import as_ranges, count_cells, ranges_between
+from cubelake.model.reduction import POOLED
 from cubelake.model.slices import expand, picked, rows_of
 from cubelake.node.calls import Read
 from cubelake.protocol.answer import Partials, frame_head
@@ -88,7 +89,9 @@ class _Flow:
             seconds = way.seconds * cells / self.columns
             return msgspec.structs.replace(way, seconds=seconds, by_blocks=summed)
 
-        means = self.program.means and self.program.means.narrowed(start, stop).moved(-start)
+        if (means := self.program.means) and self.bands:
+            means = side_by_side([means], self.bands.order.argsort())
+        means = means and means.narrowed(start, stop).moved(-start)
         program = replace(self.program, ground=ground, means=means, blender=blender)
         return _Flow(self.grid, program, ranges, cells, self.variable, scaled(self.reads))
 
@@ -102,7 +105,13 @@ class _Flow:
         regions = len(self.program.ground.areas) if self.program.ground else 0
         seconds = way.seconds * min(rows, SHEET_STEPS // 4)
         is_narrow = self.columns <= self.most_columns(way) and seconds <= PORTION_SECONDS
-        return regions >= MANY_REGIONS and is_narrow
+        return regions >= MANY_REGIONS and is_narrow and bool(self.program.steps)
+
+    @property
+    def pools_regions(self) -> bool:
+        """Whether it joins such as all Januaries of its areas. Those have no cubes in common."""
+        first, *later = (step.stage for step in self.program.steps)
+        return first.over == "area" and any(stage.period in POOLED for stage in later[:1])
 
     def run(self, rows: Ints) -> int:
         """The inputs that one call should take."""
@@ -185,14 +194,15 @@ class Reducer:
         program = replace(flow.program, means=wire.unpack_means(means))
         ranges, variable = as_ranges(read.call.ranges), flow.inputs[0].variable
         own = _Flow(flow.grid, program, ranges, read.values, variable, read)
-        if read.places or not (regions := read.regions) or of_means:
+        if read.places or not (regions := read.regions) or (of_means and not flow.over_area):
             return own
         mask = unpack_ranges(inputs.masks[flow.grid]) if flow.grid in inputs.masks else None
         ground = ground_of(regions.segments, regions.areas, mask)[1]
         own = replace(own, program=replace(program, ground=ground))
         sends_cells = flow.holdings[self._site_name].unfinished[0] or not flow.over_area
         is_zonal = any(step.stage.zonal for step in program.steps)  # Rows share their cubes.
-        if len(regions.areas) < MANY_REGIONS or sends_cells or flow.baseline or is_zonal:
+        takes_cells = flow.baseline and not flow.baseline.over_area  # Its means are of all cells.
+        if len(regions.areas) < MANY_REGIONS or sends_cells or takes_cells or is_zonal:
             return own
         way = read.by_blocks or read
         steps = min(len(first.rows), SHEET_STEPS) if read.sealed > 0.5 else 1
@@ -239,12 +249,13 @@ class Reducer:
         most = min(max(most, SHORTEST_PORTION), PORTION_SECONDS)
 
         def cut(part: Portion, way: GridRead) -> Iterator[Portion]:
-            if read.places:  # A place needs all its cells in one call.
+            is_narrow = flow.fits_one_call(way, len(part.rows))
+            if read.places or (is_narrow and flow.pools_regions):  # A call has all their cells.
                 rows = int(PORTION_SECONDS / way.seconds)
                 return _by_layers(part, self._plan.slices[flow.grid], rows, read.sealed > 0)
             part = part._replace(band=min(part.band, flow.most_columns(way)))
             pace = flow.a_value(way), most, flow.run(part.rows)
-            if flow.fits_one_call(way, len(part.rows)):
+            if is_narrow:
                 pace = flow.a_value(way), PORTION_SECONDS, 1
             return (own for one in _stretches(part, flow.program) for own in _smaller(one, *pace))
 

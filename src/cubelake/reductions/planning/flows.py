@@ -59,7 +59,6 @@ from cubelake.reductions.planning.wholeness import Range
 # A stage's result, with `takes` that count through all the tracks before the stage.
 Made = tuple[InputSeries, Grouping]
 NO_STARTS = np.zeros(0, np.int64)
-MEANS = Stage("time", ("mean",))
 
 
 class SiteInputs(NamedTuple):
@@ -130,13 +129,13 @@ def _phase_starts(reduction: Reduction, *, several_grids: bool) -> list[int]:
 
 
 def anomaly_at_sites(reduction: Reduction) -> int | None:
-    """The stage of an anomaly of cells or places, if the stages after it may leave less to send."""
+    """The stage of the first anomaly, if the stages after it may leave less to send."""
     if reduction.blended and not reduction.at_sites:
         return None
     for at, stage in enumerate(reduction.stages[:-1]):
         if stage.baseline:
             return at
-        if stage.percentiles or stage is reduction.area:
+        if stage.percentiles:
             break
     return None
 
@@ -272,7 +271,8 @@ class _Planner:
                 break
             if stage.baseline:
                 means = self._baseline(tracks, at)
-                leaves, steps = _numbered([*levels, _level(MEANS, means)])
+                level = _level(Stage("time", ("mean",), period=stage.period), means)
+                leaves, steps = _numbered([*levels, level])
                 outputs = [track for track, _ in means]
                 baseline = Flow(inputs, leaves, Program(steps, earlier, direction), outputs)
             made = self._anomalies(tracks, at) if stage.baseline else self._group(tracks, at)

@@ -15,6 +15,7 @@ from cubelake.reductions.planning.kept import plan_reduction
 from cubelake.reductions.planning.portions import Work, means_bytes, work_of
 
 BAND_BYTES = 4 << 20  # of means
+MOST_REGION_BYTES = 16 << 20  # of those of regions, which cannot be taken in bands of cells
 LEAST_SAVED = 2 << 20  # bytes, which take about as long as another round trip between sites
 BYTES_A_SECOND = 10e6  # that must be saved for each second of the nodes' further work
 
@@ -38,11 +39,17 @@ def passes_of(plan: ReductionPlan, basis: Basis) -> list[Pass]:
 
 def may_take_two_passes(basis: Basis) -> bool:
     """Without planning."""
+    if (at := anomaly_at_sites(basis.reduction)) is None:
+        return False
+    of_regions = basis.reduction.area in basis.reduction.stages[:at]
     reaches = (
         (own, grid, reach) for own in basis.site_results for grid, reach in own.reach.items()
     )
-    values = sum(own.rows[grid] * reach.columns for own, grid, reach in reaches)
-    return anomaly_at_sites(basis.reduction) is not None and 8 * values > LEAST_SAVED
+    values = sum(
+        own.rows[grid] * (reach.regions if of_regions else reach.columns)
+        for own, grid, reach in reaches
+    )
+    return 8 * values > LEAST_SAVED
 
 
 def with_cheaper_passes(basis: Basis) -> Basis:
@@ -51,9 +58,14 @@ def with_cheaper_passes(basis: Basis) -> Basis:
         return basis
     reach = {grid: own for result in basis.site_results for grid, own in result.reach.items()}
     flows = plan_reduction(msgspec.structs.replace(basis, bands=1)).distributed
-    if not (means := sum(means_bytes(flow, reach[flow.grid].columns) for flow in flows)):
+    means = sum(means_bytes(own, reach[own.grid].columns, reach[own.grid].regions) for own in flows)
+    needs_all_cells = not basis.reduction.is_mapped and any(
+        own.baseline.over_area for own in flows if own.baseline
+    )
+    if not 0 < means <= (MOST_REGION_BYTES if needs_all_cells else math.inf):
         return basis
-    banded = msgspec.structs.replace(basis, bands=math.ceil(means / BAND_BYTES))
+    bands = 1 if needs_all_cells else math.ceil(means / BAND_BYTES)
+    banded = msgspec.structs.replace(basis, bands=bands)
     again = sum(len(own.leaves) * reach[own.grid].seconds for f in flows if (own := f.baseline))
     price = LEAST_SAVED + BYTES_A_SECOND * again + means * len(basis.site_results)
     return banded if _bytes_sent(banded) + price < _bytes_sent(basis) else basis

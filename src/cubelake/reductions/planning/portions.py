@@ -63,7 +63,10 @@ def work_of(
         answer_bytes += (sent := int(each @ numbers.sum(axis=1)))
         unfinished_bytes += 8 * int(width * unfinished[0] + regions * unfinished[1])
         held, work = band_of(flow, width), reach.seconds * width / reach.columns / BATCH_SECONDS
-        most, wide = max(BATCH_BYTES, means_bytes(flow, width)), width if over_area else held
+        most, wide = (
+            max(BATCH_BYTES, means_bytes(flow, width, regions)),
+            width if over_area else held,
+        )
         if reach.is_sealed and max(sent / most, work * len(rows)) > 1:
             run = run_of(rows)
             batches_a_run = max(sent / len(rows) / most, work) * run
@@ -95,12 +98,13 @@ def columns_in(plan: ReductionPlan, reach: Reach, band: int) -> Columns:
     return reach.columns * band // count, reach.columns * (band + 1) // count
 
 
-def means_bytes(flow: Flow, columns: int) -> int:
+def means_bytes(flow: Flow, columns: int, regions: int) -> int:
     """Of those that its anomaly takes."""
     if not (means := flow.baseline):
         return 0
     stages = *means.program.earlier, *(step.stage for step in means.program.steps)
     branches = math.prod(len(stage.statistics) for stage in stages)
+    columns = regions if means.over_area else columns
     return 8 * columns * branches * sum(len(track.times) for track in means.outputs)
 
 
