@@ -117,6 +117,17 @@ def test_chains_take_the_fields_of_their_streams(seed):
         assert gone == {key for key, own in asked.items() if not own[2]}
 
 
+def test_what_is_known_of_the_starts_ends_when_one_changes():
+    site, request = Site(), {"date": f"{date(0)}/to/{date(19)}", "time": 0, "step": 1}
+    for day in range(20):
+        site.save(start(day * DAY), [((day * DAY, HOUR), [0])], 5 if day == 7 else 1e9)
+    assert len(taken(site.plan(request | {"date": f"{date(2)}/to/{date(11)}"}))[0]) == 10
+    assert len(taken(site.plan(request))[0]) == 20
+    site.apply(records.Expire(10))
+    live, gone = taken(site.plan(request))
+    assert (len(live), gone) == (19, {(0, (7 * DAY, HOUR))})
+
+
 def test_one_lead_of_many_starts_is_one_series_and_counts_only_its_own_fields():
     site = Site()
     for base in range(0, 200 * DAY, DAY):

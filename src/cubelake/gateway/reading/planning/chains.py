@@ -3,15 +3,18 @@
 A chain is a Stream that only a plan knows. Streams with a past to tell stay as they are.
 """
 
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from functools import lru_cache
 from itertools import compress
-from operator import attrgetter
+from operator import attrgetter, not_
 
 import numpy as np
 
 from cubelake.catalog.state.extents import AT, EXTENT, FIRST, LENGTH, SPACING
 from cubelake.catalog.state.schema import Schema
+from cubelake.catalog.state.spans import Bound, Streams
 from cubelake.catalog.state.stream import EXPIRED, STRETCH, STRETCH_ROW, Stream
 from cubelake.model.arrays import Ints
 from cubelake.model.run_names import EACH_START, run_name
@@ -20,7 +23,8 @@ from cubelake.model.slices import table_of
 FEWEST_LINKS = 8  # Fewer streams are quicker to cut one by one.
 MOST_STEPS = 1 << 18  # in a chain, which is cut without a pause
 _LIVE = np.float64(np.inf).tobytes()
-_NAME, _LAST, _BEGINS = map(attrgetter, ("name", "last", "begins"))
+_NAME, _LAST, _BEGINS, _ENDS = map(attrgetter, ("name", "last", "begins", "ends"))
+Ends = tuple[Bound, Bound]
 
 
 def announced_name(stream: Stream) -> str:
@@ -31,27 +35,55 @@ def announced_name(stream: Stream) -> str:
 
 
 def chained(
-    streams: list[Stream], variables: Iterable[int], leads: tuple[int, int] | None, most_steps: int
+    streams: Streams, ends: Ends, variables: Iterable[int], leads: tuple[int, int] | None, most: int
 ) -> tuple[list[Stream], dict[str, list[str]]]:
-    """Returns chains and the streams that are in none, and the names of each chain's links.
+    """Between the ends: chains, the streams that are in none, and the names of each chain's links.
 
-    A chain has only the tracks of these variables. It may lack steps outside `leads`.
+    A chain has at most so many steps, and only the tracks of these variables. It may lack steps
+    outside `leads`.
     """
-    if len(streams) < FEWEST_LINKS:
-        return streams, {}
-    alike = defaultdict[tuple[str, Schema], list[Stream]](list)
-    for stream in sorted(_without_a_past(streams), key=_BEGINS):
-        alike[announced_name(stream), stream.schema].append(stream)
-    chains, links, linked = [], {}, set[str]()
-    for (name, schema), own in alike.items():
-        for row in _rows(own, min(most_steps, MOST_STEPS)):
-            if len(row) >= FEWEST_LINKS:
-                tracks = {place.track for place in map(schema.column_of, variables) if place}
-                linked.update(names := list(map(_NAME, row)))
-                if chain := _joined(row, name, tracks, leads):
-                    chains.append(chain)
-                    links[chain.name] = names
-    return chains + [one for one in streams if one.name not in linked], links
+    if len(near := streams.reaching(*ends)) < FEWEST_LINKS:
+        return near, {}
+    chains, links, linked = [], {}, []
+    for name, row, names in _known(streams, streams.last_changed, min(most, MOST_STEPS)).rows(
+        *ends
+    ):
+        own = slice(bisect_left(row, ends[0], key=_ENDS), bisect_right(row, ends[1], key=_BEGINS))
+        if own.stop - own.start >= FEWEST_LINKS:
+            tracks = {place.track for place in map(row[0].schema.column_of, variables) if place}
+            linked += names[own]
+            if chain := _joined(row[own], name, tracks, leads):
+                chains.append(chain)
+                links[chain.name] = names[own]
+    is_linked = set(linked).__contains__
+    return chains + list(compress(near, map(not_, map(is_linked, map(_NAME, near))))), links
+
+
+class _KnownRows:
+    """Which streams follow each other, at the dates that have been asked for."""
+
+    def __init__(self, streams: Streams, changed: int, most_steps: int) -> None:
+        self._streams, self._most_steps = streams, most_steps
+        self._ends: Ends | None = None
+        self._rows: list[tuple[str, list[Stream], list[str]]] = []
+
+    def rows(self, first: Bound, last: Bound) -> list[tuple[str, list[Stream], list[str]]]:
+        """Each with the name that it is announced under, and its streams' own."""
+        if (known := self._ends) and first <= known[1] and known[0] <= last:
+            first, last = min(first, known[0]), max(last, known[1])
+        if (first, last) != known:
+            alike = defaultdict[tuple[str, Schema], list[Stream]](list)
+            for one in sorted(_without_a_past(self._streams.reaching(first, last)), key=_BEGINS):
+                alike[announced_name(one), one.schema].append(one)
+            rows = (
+                (n, row) for (n, _), own in alike.items() for row in _rows(own, self._most_steps)
+            )
+            self._ends = first, last
+            self._rows = [(name, row, list(map(_NAME, row))) for name, row in rows]
+        return self._rows
+
+
+_known = lru_cache(8)(_KnownRows)  # until any of the streams has changed
 
 
 def _without_a_past(streams: list[Stream]) -> Iterator[Stream]:

@@ -112,8 +112,7 @@ class Planner:
         ends = (low, -math.inf), (high, math.inf)
         steps = self._request.axes.get("step") if "step" in group.timing.axes else None
         leads = steps.bounds if steps and not steps.every else None
-        near = group.streams.reaching(*ends)
-        near, links = chained(near, group.variables, leads, self._most_fields)
+        near, links = chained(group.streams, ends, group.variables, leads, self._most_fields)
         self._links |= links
         return Cutter(self._request, group, [*map(copy.copy, near)], ends, self._most_fields)
 
