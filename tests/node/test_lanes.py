@@ -22,6 +22,7 @@ from cubelake.local import LocalCluster
 from cubelake.local.ports import reserve_port
 from cubelake.model.slices import expand, rows_of, table_of
 from cubelake.node.calls import Part, ReadDisks, Tiles
+from cubelake.node.reads import cutting
 from cubelake.protocol import messages
 from cubelake.protocol.messages import MessageKind
 from cubelake.security.sessions import TlsSocket
@@ -282,6 +283,16 @@ def test_a_gateway_takes_the_pieces_with_the_reply(config, tmp_path, stripe):
             assert len(machine.peer._lanes.open) == 1
 
     uvloop.run(scene())
+
+
+def test_many_unsealed_fields_need_no_second_call(config, tmp_path, stripe, monkeypatch):
+    def scene(machine, sock, secured):
+        call_streaming(machine, secured)
+        tiles, pieces, left = receive(secured)
+        assert pieces and not len(stripe.check(tiles, left)) and machine.names() == {"own"}
+
+    monkeypatch.setattr(cutting, "MOST_SHARED_COPIES", STEPS - 1)
+    streaming(config, tmp_path, stripe, scene)
 
 
 @pytest.mark.parametrize("trouble", ["stuck", "taken out"])

@@ -156,12 +156,11 @@ def test_nothing_counts_that_was_read_while_a_disk_was_taken_out(tmp_path):
     asyncio.run(scene())
 
 
-def test_a_disk_leaves_many_unsealed_fields_to_a_core_of_its_own(tmp_path, monkeypatch):
+def test_a_disk_cuts_many_unsealed_fields_on_a_core_of_its_own(tmp_path, monkeypatch):
     async def scene():
         reply = await (machine := Machine(tmp_path, paced=[1])).call(LONG)
-        assert machine.disks_served(reply) == [1]
-        rest = await asyncio.gather(*map(machine.resume, reply.value.left))
-        assert machine.disks_served(reply, *rest) == [0, 1, 2]
+        assert machine.disks_served(reply) == [0, 1, 2] and not reply.value.left
+        assert {thread.name for thread in machine.threads} == {"own"}
 
     monkeypatch.setattr(cutting, "MOST_SHARED_COPIES", STEPS - 1)
     asyncio.run(scene())

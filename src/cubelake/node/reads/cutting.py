@@ -53,6 +53,13 @@ def extend(reply: Reply[Tiles], other: Reply[Tiles]) -> None:
     reply.buffers = [*reply.buffers, *other.buffers]
 
 
+def has_many_copies(part: QueuedDisk, slices: bytes) -> bool:
+    """Whether a shared Cutter leaves them to the disk's own."""
+    rows, disk = SLICE.iter_unpack(slices), part.disk
+    counts = [n[COUNT] for n in rows if disk.holds(n[VOLUME]) and not disk.has_shard(n[VOLUME])]
+    return sum(counts) > MOST_SHARED_COPIES
+
+
 class Cutter:
     """With `in_turns`, it is one disk's, and waits in that disk's queue.
 
@@ -116,7 +123,7 @@ class Cutter:
         """Of the slices that the shards have left. Returns those that are left even so."""
         slices = sorted(table_of(rest).tolist(), key=itemgetter(ROW))
         copies = [one for one in slices if not part.disk.has_shard(one[VOLUME])]
-        if copies and (self._in_turns or sum([one[COUNT] for one in copies]) <= MOST_SHARED_COPIES):
+        if copies and (self._in_turns or not has_many_copies(part, rest)):
             disk_user.set(DiskUser(part.queue, call.analyst, quick=not call.bulk))
             with contextlib.suppress(OSError):
                 extend(reply, own := Reading(part.disk, call).of_copies(np.array(copies)))

@@ -16,13 +16,14 @@ from itertools import repeat
 from typing import Any, TypeVar
 
 import numpy as np
+from msgspec.structs import replace
 
 from cubelake.host.process import request_id
 from cubelake.kernel.streams import Stream
 from cubelake.model.slices import expand, gather, rows_of, table_of
-from cubelake.node.calls import Leftover, ReadDisks, ReadRanges, Tiles
+from cubelake.node.calls import Leftover, Part, ReadDisks, ReadRanges, Tiles
 from cubelake.node.reads.counting import CpuCounter
-from cubelake.node.reads.cutting import Cut, Cutter, extend
+from cubelake.node.reads.cutting import Cut, Cutter, extend, has_many_copies
 from cubelake.node.reads.ranges import copy_ranges
 from cubelake.node.reads.serving import SLOW_CALL, DiskReads
 from cubelake.node.reads.standing_in import stand_in
@@ -41,6 +42,7 @@ from cubelake.transport.tracing import log_call, traced
 
 T = TypeVar("T")
 Done = tuple[Reply[Tiles], dict[int, bytes]]  # with what is left of each part that was tried
+Begun = Reply[Tiles] | Callable[[], Awaitable[Any]]  # or what the event loop is to do
 USERS = 4  # that can each have all their threads at once
 MOST_THREADS = 512  # with those that a hung disk keeps
 
@@ -60,14 +62,14 @@ class MachineReads:
     def handlers(self) -> Handlers:
         return {ReadDisks: Prompt(self._begin), ReadRanges: self.read_ranges}
 
-    def _begin(self, call: ReadDisks) -> Reply[Tiles] | Callable[[], Awaitable[Any]]:
+    def _begin(self, call: ReadDisks) -> Begun:
         lane = current_lane.get()
         reply = (
             self._read_here(call, lane) if lane and call.parts and not call.read.holders else None
         )
         return reply or partial(self.handle, call, memoryview(b""))
 
-    def _read_here(self, call: ReadDisks, lane: Lane) -> Reply[Tiles] | None:
+    def _read_here(self, call: ReadDisks, lane: Lane) -> Begun | None:
         """None unless all the disks are quick."""
 
         def instead(stuck: Watch) -> Reply[Tiles]:
@@ -94,8 +96,15 @@ class MachineReads:
             reply, left, _ = self._cutter.cut(read, disks, slices, stream)
         if disks != list(map(self.disks.get, names)):  # What was found is void.
             reply, left = Reply(Tiles([]), []), _not_sent(slices, stream)
+        elif any(left) and any(map(has_many_copies, disks, left)):
+            rest = replace(call, parts=list(map(Part, names, left)))
+            return partial(self._read_rest, rest, reply)
         if (seconds := _completed(disks, reply, left, began).value.spent.inside) >= SLOW_CALL:
             log_call({"call": "ReadDisks", "outcome": "ok"}, seconds)
+        return reply
+
+    async def _read_rest(self, call: ReadDisks, first: Reply[Tiles]) -> Reply[Tiles]:
+        extend(reply := await self.handle(call, memoryview(b"")), first)
         return reply
 
     async def _read(self, call: ReadDisks, body: memoryview) -> Reply[Tiles]:
@@ -111,6 +120,9 @@ class MachineReads:
                     apart[at] = disk.cut_alone(read, slices, call.hold)
         try:
             reply, left = await self._cut_together(call, together)
+            for at, rest in left.items():
+                if rest and has_many_copies(together[at], rest):
+                    apart[at] = together[at].cut_alone(read, rest, call.hold)
             if apart:
                 await until_all_end(apart.values(), began + call.hold - runtime().monotonic())
         except BaseException:
