@@ -248,7 +248,7 @@ class SiteReads:
             await self._begin_early(opening)
             if await round is catalog.view:
                 return catalog.view
-        return await self._view(None)
+        return await self._view_for(None, None)
 
     def _admit(self, snapshot: Snapshot) -> None:
         call, slices, reads = snapshot.call, snapshot.plan.slices, snapshot.batches.reads.items()
