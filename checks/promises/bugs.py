@@ -42,7 +42,7 @@ def read_a_stale_catalog() -> None:
         pass
 
     SiteReads._open, Replica.current = open_hastily, current_unless_reading
-    Access.catch_up = check_token_hastily
+    Access.catch_up, Replica.catch_up_meanwhile = check_token_hastily, lambda catalog: None
 
 
 def repeat_an_event() -> None:
