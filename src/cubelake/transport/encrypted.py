@@ -328,7 +328,7 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
     def _start_shift(
         self, end: Callable[[T | None], None], move: Callable[..., T], *terms: object
     ) -> None:
-        def then(outcome: T | None, error: BaseException | None) -> None:
+        def then(outcome: Any, error: object) -> None:
             try:
                 self._context.run(end, outcome)
             except BaseException:
