@@ -17,7 +17,6 @@ from msgspec.structs import replace
 
 from cubelake import kernel, sealed
 from cubelake.errors import Unavailable
-from cubelake.gateway.reading.fetching.spanning import tiles_of
 from cubelake.local import LocalCluster
 from cubelake.local.ports import reserve_port
 from cubelake.model.slices import expand, rows_of, table_of
@@ -271,18 +270,6 @@ def test_a_long_answer_comes_in_pieces_and_no_cut_waits_for_its_reader(config, t
             assert pieces and not len(stripe.check(tiles, left))
 
     streaming(config, tmp_path, stripe, scene)
-
-
-def test_a_gateway_takes_the_pieces_with_the_reply(config, tmp_path, stripe):
-    async def scene():
-        async with Served(tmp_path).serving(config) as machine:
-            stripe.add_to(machine)
-            for _ in range(3):
-                reply = await machine.peer.begin(ReadDisks(READ, machine.parts, LONG, streams=True))
-                assert reply.pieces and not len(stripe.check([*tiles_of(reply)], reply.value.left))
-            assert len(machine.peer._lanes.open) == 1
-
-    uvloop.run(scene())
 
 
 def test_many_unsealed_fields_need_no_second_call(config, tmp_path, stripe, monkeypatch):

@@ -6,11 +6,9 @@ import socket
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 
-import numpy as np
 import pytest
 
 from cubelake.local import LocalCluster
-from cubelake.protocol.messages import PREFIX, MessageKind
 from cubelake.security.sessions import TlsSocket
 from cubelake.transport import Credentials
 from tests.properties import ROUNDS
@@ -68,30 +66,6 @@ def test_any_damage_and_any_division_give_a_true_start_of_what_was_sent(tmp_path
         arrived = damaged(wire, rng) if rng.random() < 0.8 else wire
         got = received(receiver, arrived, rng)
         assert got == sent[: len(got)] and (got == sent) >= (arrived == wire)
-
-
-@pytest.mark.parametrize("seed", range(2))
-def test_pieces_are_taken_only_as_far_as_they_fit_whatever_their_prefixes_say(tmp_path, seed):
-    rng = random.Random(seed)
-    tls = Credentials.of(LocalCluster(tmp_path).configure(tls=True).config, "orca-node-1").tls
-    for _ in range(4 * ROUNDS):
-        (sender, receiver), size = shaken_pair(tls), rng.randrange(PREFIX.size + 1, 3000)
-        sent, due, goes_on = b"", PREFIX.size, True
-        for _ in range(9):
-            kind = rng.choice([MessageKind.REPLY, *[MessageKind.PIECE] * 6])
-            head, body = (
-                rng.choice([0, *rng.sample(range(400), 9), n - 1]) for n in (2**32, 2**64)
-            )
-            sent += PREFIX.pack(kind, 0, head, body) + rng.randbytes(min(head + body, 3000))
-            more = head + body + PREFIX.size * (kind == MessageKind.PIECE)
-            due += more * (goes_on := goes_on and due + more <= size)
-            goes_on &= kind == MessageKind.PIECE
-        near, far = socket.socketpair()
-        with near, far:
-            near.sendall(sender.encrypt(sent + PREFIX.pack(MessageKind.REPLY, 0, 0, 0)))
-            room = np.empty(size, np.uint8).data  # A bytearray has a byte to spare.
-            assert receiver.receive(far.fileno(), room, 60.0, PREFIX.size) == (due, False)
-            assert room[: min(due, len(sent))] == sent[:due]
 
 
 def shaken_pair(tls):

@@ -13,9 +13,9 @@ class Streamed(NamedTuple):
 class Stream:
     """It never waits for the socket. What that has no room for stays in the last tile."""
 
-    def __init__(self, session: bytearray, fd: int) -> None:
-        """The caller keeps both open."""
-        self.handle = _native.open_stream(session, fd)
+    def __init__(self, session: bytearray, fd: int, kind: int) -> None:
+        """Each piece is a message of that `kind`. The caller keeps the other two open."""
+        self.handle = _native.open_stream(session, fd, kind)
 
     def close(self) -> Streamed:
         """From any thread, and again at will. Raises ConnectionError if a piece was spoilt."""

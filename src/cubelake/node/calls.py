@@ -10,8 +10,7 @@ import msgspec
 import xxhash
 
 from cubelake.model.arrays import Buffer, Ints
-from cubelake.model.ranges import as_ranges, count_cells
-from cubelake.model.slices import COUNT, table_of
+from cubelake.model.slices import table_of
 from cubelake.node.table import FieldSummary
 from cubelake.protocol.formats import FIRST_FORMAT
 from cubelake.protocol.job import Job
@@ -226,18 +225,11 @@ class ReadDisks(Call[Tiles]):
     read: Read  # without slices
     parts: list[Part]
     hold: float  # seconds for which the reply waits for a disk, or twice that if it is a quick one
-    streams: bool = False  # On a lane, tiles may come before the reply, as PIECEs.
+    streams: bool = False  # On a bulk connection, tiles may come before the reply, as PIECEs.
 
     @property
     def suits_a_lane(self) -> bool:
         return not self.read.holders
-
-    @property
-    def piece_bytes(self) -> int:
-        if not self.streams:
-            return 0
-        rows = sum(int(table_of(part.slices)[:, COUNT].sum()) for part in self.parts)
-        return 1 + rows * (2 * count_cells(as_ranges(self.read.ranges)) + 16)
 
 
 class Fetch(Call[bytes]):

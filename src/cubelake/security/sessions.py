@@ -64,15 +64,9 @@ class Session:
         """For about so long at most. Gives the bytes used, and records that the socket refused."""
         return _native.tls_send(self.addresses, fd, parts, seconds)
 
-    def receive(
-        self, fd: int, room: memoryview, seconds: float, coming: int = 0
-    ) -> tuple[int, bool]:
-        """As `decrypt`, until the room is full or so many seconds have passed.
-
-        If only so many bytes are known to be `coming`, those end with a message's prefix. It then
-        takes whole messages while they fit, up to the first that is no PIECE.
-        """
-        return _native.tls_receive(self.addresses, fd, room, seconds, coming)
+    def receive(self, fd: int, room: memoryview, seconds: float) -> tuple[int, bool]:
+        """As `decrypt`, until the room is full or so many seconds have passed."""
+        return _native.tls_receive(self.addresses, fd, room, seconds)
 
     def shake_hands(self, received: Buffer = b"") -> bool:
         """Whether the handshake is done. Either way, send what is then `outgoing`."""

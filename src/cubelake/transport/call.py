@@ -16,7 +16,6 @@ from cubelake.security.sessions import Tls
 from cubelake.security.tls import TlsFiles
 
 R = TypeVar("R")
-Pieces = list[tuple[memoryview, memoryview]]  # the head and body of each
 ADDRESSED = 0  # No format has this number.
 ADDRESS = struct.Struct("<BH")  # that, and the length of the name that follows
 
@@ -28,11 +27,6 @@ class Call(msgspec.Struct, Generic[R], tag=True, forbid_unknown_fields=True, omi
     def suits_a_lane(self) -> bool:
         """Whether it mostly needs no event loop, and soon ends by itself: see lanes.py."""
         return False
-
-    @property
-    def piece_bytes(self) -> int:
-        """About the most that may come before its reply, on a lane. 0 if nothing may."""
-        return 0
 
 
 def encode_call(call: Call[Any], address: bytes = b"") -> bytes:
@@ -69,7 +63,6 @@ class Reply(Generic[R]):
     value: R
     buffers: Sequence[Buffer] = ()
     held: float = 0.0  # seconds for which it waited for the others of its bundle
-    pieces: Sequence[tuple[memoryview, memoryview]] = ()  # that came before it
 
     @property
     def body(self) -> memoryview:

@@ -125,11 +125,6 @@ class Connection(asyncio.BufferedProtocol):
             kind, call_id, head = self._large_prefix
             self.on_message(kind, call_id, message[:head], message[head:])
 
-    def long_rest(self, least: int) -> tuple[memoryview, int] | None:
-        """The room for what is coming, if that is worth a thread, as `Session.receive` takes it."""
-        is_long = self._large is not None and len(self._large) - self._large_filled > least
-        return (self.get_buffer(-1), 0) if is_long else None
-
     def _cut_staged(self, staged: int) -> None:
         at, self._unfinished = 0, b""
         while staged - at >= PREFIX.size:

@@ -18,7 +18,7 @@ from cubelake.model.arrays import Buffer
 from cubelake.runtime import runtime
 from cubelake.runtime.workers import Workers
 from cubelake.security.sessions import Session, Tls
-from cubelake.transport.connection import Connection, is_worn
+from cubelake.transport.connection import is_worn
 
 T = TypeVar("T")
 RECORD_BYTES = 16 << 10
@@ -70,7 +70,7 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
 
     def __init__(self, session: Session, protocol: asyncio.BaseProtocol) -> None:
         self._session, self._protocol = session, protocol
-        self._buffered = isinstance(protocol, Connection)
+        self._buffered = isinstance(protocol, asyncio.BufferedProtocol)
         self._records, self._plain = _scratch.records, _scratch.plain
         self._loop = asyncio.get_running_loop()
         self._context = contextvars.copy_context()
@@ -130,7 +130,7 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
         if self._read_unanswered >= SLICE_BYTES:
             self._answer_key_changes()
         if rest:
-            self._receive_on_thread(*rest)
+            self._receive_on_thread(rest)
         elif is_full and not self._socket.is_closing():
             # The loop would read 8 MB from each socket in a turn, and a point needs a dozen turns.
             self._records = _scratch.records
@@ -222,7 +222,7 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
             self._protocol.connection_made(self)
             self._deliver(b"")
 
-    def _deliver(self, records: Buffer) -> tuple[memoryview, int] | None:
+    def _deliver(self, records: Buffer) -> memoryview | None:
         """Gives the room for the rest of a message, if that is worth a thread."""
         protocol: Any = self._protocol
         while not self._closing:
@@ -234,29 +234,29 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
                 protocol.data_received(bytes(room[:count]))
             if ended:
                 self.close()
+            elif self._buffered and len(room) - count > SLICE_BYTES:
+                return cast(memoryview, room[count:])
             elif count < len(room):
-                return protocol.long_rest(SLICE_BYTES) if self._buffered else None
+                break
             records = b""
         return None
 
-    def _receive_on_thread(self, room: memoryview, coming: int) -> None:
+    def _receive_on_thread(self, room: memoryview) -> None:
         if not self.is_closing():
             self._is_receiving = True
             self._records = _scratch.first_record  # The next message is likely to be long too.
             self._socket.pause_reading()
-            self._start_shift(self._end_receiving, self._session.receive, room, SHIFT, coming)
+            self._start_shift(self._session.receive, room, self._end_receiving)
 
     def _end_receiving(self, outcome: tuple[int, bool] | None) -> None:
         (count, ended), self._is_receiving = outcome or (0, True), False
         self._carried += count
         if count and not self._closing:
-            cast(Connection, self._protocol).buffer_updated(count)
+            cast(asyncio.BufferedProtocol, self._protocol).buffer_updated(count)
         if ended or self._closing:
             return self.close()
-        rest = self._deliver(b"")
+        self._deliver(b"")
         self._answer_key_changes()
-        if rest and count:
-            self._receive_on_thread(*rest)
         self._read_on()
 
     def _answer_key_changes(self) -> None:
@@ -296,7 +296,7 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
             self._socket.set_write_buffer_limits(0)
         else:
             self._is_sending = True
-            self._start_shift(self._end_sending, self._session.send, tuple(self._unsent), SHIFT)
+            self._start_shift(self._session.send, tuple(self._unsent), self._end_sending)
 
     def _end_sending(self, outcome: tuple[int, bytes] | None) -> None:
         self._is_sending = False
@@ -326,7 +326,7 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
             self.abort()
 
     def _start_shift(
-        self, end: Callable[[T | None], None], move: Callable[..., T], *terms: object
+        self, move: Callable[[int, Any, float], T], bytes_: object, end: Callable[[T | None], None]
     ) -> None:
         def then(outcome: Any, error: object) -> None:
             try:
@@ -342,6 +342,6 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
                 self._spare = _Descriptor(self._socket)
                 self._session.keep_buffers()
             own = self._spare
-            _workers[self._loop].start(lambda: move(own.fd, *terms), then)
+            _workers[self._loop].start(lambda: move(own.fd, bytes_, SHIFT), then)
         except (OSError, RuntimeError):  # No descriptor or thread is to be had.
             self.abort()

@@ -82,7 +82,7 @@ class Lane:
     def open_stream(self) -> Stream | None:
         """For pieces that go before the reply."""
         if self._tls:
-            self._stream = Stream(self._tls.addresses, self._socket.fileno())
+            self._stream = Stream(self._tls.addresses, self._socket.fileno(), MessageKind.PIECE)
         return self._stream
 
     def is_abandoned(self) -> bool:

@@ -19,7 +19,6 @@ from cubelake.transport.bundles import Bundle, Bundling, split_replies
 from cubelake.transport.call import (
     Call,
     Credentials,
-    Pieces,
     Reply,
     encode_address,
     encode_call,
@@ -65,19 +64,13 @@ class Awaited(msgspec.Struct, Generic[R]):
     sections: Sections | None = None
     is_answered: bool = False
 
-    def settle(
-        self,
-        outcome: Outcome,
-        held: float = 0.0,
-        buffers: Sequence[Buffer] = (),
-        pieces: Pieces | None = None,
-    ) -> None:
+    def settle(self, outcome: Outcome, held: float = 0.0, buffers: Sequence[Buffer] = ()) -> None:
         """`buffers` are its body, if that came in several."""
         if not self.reply.done():
             self.is_answered = outcome is not None
             try:
                 reply = _reply_to(self.call, self.callee.name, outcome, held)
-                reply.buffers, reply.pieces = buffers or reply.buffers, pieces or ()
+                reply.buffers = buffers or reply.buffers
                 self.reply.set_result(reply)
             except Exception as error:
                 self.reply.set_exception(error.with_traceback(None))
@@ -260,7 +253,7 @@ class Peer(Callee):
         """None if it would have to wait for a connection."""
         if callee is self and call.suits_a_lane and (lane := self._lanes.take()):
             awaited = Awaited(call, self, lane.loop.create_future())
-            lane.call(encode_call(call), awaited.settle, call.piece_bytes)
+            lane.call(encode_call(call), awaited.settle)
             return awaited.reply
         line = min(self._lines, key=_CALLS)
         if not (line.connection and line.connection.transport) or line.connection.is_full:

@@ -118,7 +118,7 @@ class Sender:
         read = msgspec.structs.replace(self._call, bulk=self._bulk, holders=holders)
         node = next(iter(parts))
         line = (node.bulk if self._bulk else node.reads).peer
-        reply = line.begin(ReadDisks(read, named, self._hold(alone), streams=self._bulk))
+        reply = line.begin(ReadDisks(read, named, self._hold(alone)))
         pending = Pending(node.section.name, parts, runtime().monotonic() + queued, self._bulk)
         if stands_in:
             pending.may_gather, pending.stands_in_for = True, self.machine_needed(node, parts[node])

@@ -23,6 +23,7 @@ from cubelake.sealed.head import WHOLE_GRID
 from cubelake.transport import Reply
 
 JOINED_BYTES = 1 << 20  # The client decodes one tile while the next arrives, but pays for each.
+LONGEST_TILE = 5 << 20  # A longer one is divided, though it needs no join.
 
 
 async def read_across(
@@ -31,8 +32,8 @@ async def read_across(
     """As `fanout_of(call).read(slices)`."""
     if len(calls := calls_across(located := locator.locate(slices), call)) == 1:
         fetched = await fanout_of(call).read(located.slices, located=located)
-        is_streamed = any(reply.pieces for reply in fetched.replies)
-        return (is_streamed and _joined([fetched], sum(located.fields.values()))) or fetched
+        is_long = call.ranges and any(len(one.body) > LONGEST_TILE for one in fetched.replies)
+        return (is_long and _joined([fetched], sum(located.fields.values()))) or fetched
     parts = await all_of([fanout_of(own).read(some) for own, some in calls])
     return _joined(parts, sum(located.fields.values())) or await fanout_of(call).read(slices)
 
@@ -103,8 +104,6 @@ def _joined(parts: list[Fetched], rows: int) -> Fetched | None:
 def pieces_of(reply: Reply[Tiles]) -> Iterator[tuple[Tile, Sequence[Buffer]]]:
     """A joined tile has a reply to itself, whose buffers are its pieces."""
     at = 0
-    for spans, body in reply.pieces:
-        yield Tile(bytes(spans), len(body)), [body]
     for tile in reply.value.tiles:
         is_alone = len(reply.value.tiles) == 1
         yield tile, reply.buffers if is_alone else [reply.body[at : at + tile.length]]

@@ -6,10 +6,17 @@
 
 #define SENT_AT_ONCE (256 << 10) /* which stay in the processor's cache */
 
+typedef struct __attribute__((packed)) {
+    uint8_t kind;
+    uint32_t call, head;
+    uint64_t body;
+} Prefix;
+
 typedef struct {
     pthread_mutex_t lock;
     Tls *tls;
     int fd;
+    uint8_t kind;
     bool is_closed, is_broken;
     Growing spans, records;
     size_t sent; /* of the records */
@@ -41,7 +48,7 @@ bool send_piece(void *stream, Bytes spans, Bytes tile) {
     pthread_mutex_lock(&own->lock);
     const bool takes = !own->is_closed && flush(own) && push(&own->spans, spans.at, spans.length);
     if (takes) {
-        add_bytes(own, &(Prefix){PIECE, 0, spans.length, tile.length}, sizeof(Prefix));
+        add_bytes(own, &(Prefix){own->kind, 0, spans.length, tile.length}, sizeof(Prefix));
         add_bytes(own, spans.at, spans.length);
         add_bytes(own, tile.at, tile.length);
         flush(own);
@@ -62,7 +69,8 @@ static void release_stream(PyObject *capsule) {
 
 static PyObject *py_open_stream(PyObject *module, PyObject *args) {
     Stream stream = {PTHREAD_MUTEX_INITIALIZER}, *own;
-    if (!PyArg_ParseTuple(args, "O&i", session_in, &stream.tls, &stream.fd)) return NULL;
+    if (!PyArg_ParseTuple(args, "O&ib", session_in, &stream.tls, &stream.fd, &stream.kind))
+        return NULL;
     if (!(own = malloc(sizeof stream))) return PyErr_NoMemory();
     return *own = stream, PyCapsule_New(own, "stream", release_stream);
 }

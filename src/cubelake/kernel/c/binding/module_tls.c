@@ -193,42 +193,24 @@ static bool receive_into(const Shift *shift, Cursor *room) {
     return false;
 }
 
-/* The room ends with a message's prefix. Takes each further message that fits before `end`, up to
- * the first that is no piece. */
-static bool receive_pieces(const Shift *shift, Cursor *room, const char *end) {
-    for (Prefix next = {PIECE}; receive_into(shift, room);) {
-        if (room->left || next.kind != PIECE) return true;
-        memcpy(&next, room->at - sizeof next, sizeof next);
-        uint64_t space = end - room->at, more = next.head + (next.kind == PIECE) * sizeof next;
-        if (more > space || next.body > space - more) return true;
-        room->left = more + next.body;
-    }
-    return false;
-}
-
-/* As `decrypt`, with the records that the socket brings. Room beyond those `coming` is for pieces. */
+/* As `decrypt`, with the records that the socket brings. */
 static PyObject *py_receive(PyObject *module, PyObject *args) {
     Shift shift = {0};
     Py_buffer given;
-    Py_ssize_t coming;
     double seconds;
-    if (!PyArg_ParseTuple(args, "O&iw*dn", session_in, &shift.tls, &shift.fd, &given, &seconds,
-                          &coming))
+    if (!PyArg_ParseTuple(args, "O&iw*d", session_in, &shift.tls, &shift.fd, &given, &seconds))
         return NULL;
-    const bool has_pieces = coming >= (Py_ssize_t)sizeof(Prefix) && coming < given.len;
     PyObject *outcome = NULL;
     if (begin_shift(&shift, seconds)) {
-        Cursor room = {given.buf, has_pieces ? coming : given.len};
+        Cursor room = {given.buf, given.len};
         /* The rest of a short message has mostly come with its start. */
-        bool goes_on = has_pieces || room.left > 4 * RECORD_BYTES ||
-                       decrypt_all(shift.tls, (Cursor){0}, &room);
+        bool goes_on = room.left > 4 * RECORD_BYTES || decrypt_all(shift.tls, (Cursor){0}, &room);
         if (goes_on && room.left) {
             Py_BEGIN_ALLOW_THREADS
-            goes_on = has_pieces ? receive_pieces(&shift, &room, room.at + given.len)
-                                 : receive_into(&shift, &room);
+            goes_on = receive_into(&shift, &room);
             Py_END_ALLOW_THREADS
         }
-        outcome = Py_BuildValue("nN", room.at - (char *)given.buf, PyBool_FromLong(!goes_on));
+        outcome = Py_BuildValue("nN", given.len - room.left, PyBool_FromLong(!goes_on));
     }
     free(shift.batch);
     PyBuffer_Release(&given);

@@ -27,11 +27,3 @@ typedef struct {
 /* As far as the room allows. Each record is taken out before the next is made, while it is hot.
  * The first may follow any number of answers to the peer. Returns false after a failure. */
 bool encrypt_some(Tls *tls, Cursor *plain, Cursor *room);
-
-/* As in protocol/messages.py. */
-#define PIECE 11
-typedef struct __attribute__((packed)) {
-    uint8_t kind;
-    uint32_t call, head;
-    uint64_t body;
-} Prefix;
