@@ -17,7 +17,7 @@ from cubelake.bench.layout import true_size_settings
 from cubelake.config import save_config
 from cubelake.local import LocalCluster
 
-NSIDE, STEPS, NODES = 128, 1024, 6
+NSIDE, STEPS, NODES = 256, 1024, 6
 os.environ["PYTHONPATH"] = str(Path("benchmarks/timed_disks/tracer").resolve())
 
 

@@ -41,22 +41,21 @@ def is_served(swept, shard, layer, every=1):
     return data is not None
 
 
-def test_from_the_second_layer_on_the_hard_disk_is_read_once(tmp_path, hard, shard):
+def test_the_hard_disk_is_read_once_for_all_layers(tmp_path, hard, shard):
     swept = flash(tmp_path)
-    assert not is_served(swept, shard, 0)
-    assert is_served(swept, shard, 1) and is_served(swept, shard, 9)
+    assert is_served(swept, shard, 0) and is_served(swept, shard, 9)
     reads = hard.reads
     assert all(is_served(swept, shard, layer) for layer in range(32))
     assert 0 < reads == hard.reads
     swept.trim(kept_for=0)
-    assert not is_served(swept, shard, 2)
+    assert is_served(swept, shard, 2) and hard.reads > reads
 
 
 def test_another_history_of_the_stripe_is_not_served_its_bytes(tmp_path, hard, shard):
     swept = flash(tmp_path)
-    assert [is_served(swept, shard, layer) for layer in (0, 1)] == [False, True]
-    shard.info.mark += 1
-    assert not is_served(swept, shard, 2)
+    assert is_served(swept, shard, 0)
+    shard.info.mark, reads = shard.info.mark + 1, hard.reads
+    assert is_served(swept, shard, 0) and hard.reads == 2 * reads
 
 
 @pytest.mark.parametrize("how", ["a check", "a quick disk", "a few places", "no room"])

@@ -1,9 +1,8 @@
 """Keeps on flash those parts of deep shards through which analysts go step by step.
 
-A layer has a kilobyte in each chunk, so a hard disk reads its whole sheet for any 32 steps. Bytes
-that are swept a second time are copied to flash, which can skip. Readers check them as they do any
-others, and then ask the hard disk. The files have no names, so a crash leaves nothing.
-See journal/flash-tier.md.
+A layer has a kilobyte in each chunk, so a hard disk reads its whole sheet for any 32 steps. What it
+sweeps is copied to flash, which can skip. Readers check those bytes as they do any others, and then
+ask the hard disk. The files have no names, so a crash leaves nothing. See journal/flash-tier.md.
 """
 
 import contextlib
@@ -39,7 +38,6 @@ class _Copy:
     """Of some stretches of one shard, at the same offsets."""
 
     used: float
-    swept: set[int] = field(default_factory=set)
     kept: set[int] = field(default_factory=set)
     file: IO[bytes] | None = None
 
@@ -61,17 +59,16 @@ class SweptShards:
         """
         starts, lengths = ranges.T
         stretches = set(np.union1d(starts // STRETCH, (starts + lengths - 1) // STRETCH).tolist())
-        is_dense = len(ranges) * BYTES_A_READ > len(stretches) * STRETCH
+        is_sweep = len(ranges) * BYTES_A_READ > len(stretches) * STRETCH
+        is_sweep &= 2 * int(lengths.sum()) < np.ptp(starts)  # Else it leaves little for later.
         now = runtime().monotonic()
-        if not (is_dense and analyst() and seek_seconds()) or now < self._avoided_until:
+        if not (is_sweep and analyst() and seek_seconds()) or now < self._avoided_until:
             return None
         with self._lock:
             key = shard.info.stripe, shard.info.mark, shard.info.index
             copy = self._copies.setdefault(key, _Copy(now))
-            is_again = 2 * len(stretches & copy.swept) > len(stretches)
             copy.used, lacking = now, sorted(stretches - copy.kept)
-            copy.swept |= stretches
-            if lacking and not (is_again and len(lacking) * STRETCH <= self._room()):
+            if lacking and len(lacking) * STRETCH > self._room():
                 return None
         try:
             if not all(self._keep(copy, shard, stretch) for stretch in lacking):
