@@ -81,6 +81,16 @@ def bench(cluster: LocalCluster, command: str, *options: object) -> str:
     return done.stdout + done.stderr
 
 
+def await_second_copies(cluster: LocalCluster) -> None:
+    """Of the archive, as at a site where its series have long been popular."""
+    lake, give_up = cluster.connect(), time.monotonic() + 120
+    while (copies := lake.status()["second_copies"])["copied"] < 0.95 * copies["popular"]:
+        if time.monotonic() > give_up:
+            break
+        time.sleep(1)
+    print("Second copies:", copies, flush=True)
+
+
 def progress(cluster: LocalCluster) -> tuple[float, int, int]:
     """The time, and the bytes that have been saved and that are not yet sealed, at true size."""
     status = cluster.connect().status()
@@ -115,6 +125,7 @@ def report(disks: Disks, before: tuple[float, int, int], after: tuple[float, int
 @click.option("--seconds", default=60.0, help="Of each mix.")
 @click.option("--late", default=0.0, help="Hold each seal back for so many seconds.")
 @click.option("--recover", is_flag=True, help="Let the late seals go as the first mix begins.")
+@click.option("--new", is_flag=True, help="The series become popular only as the mix begins.")
 @click.option("--kill", is_flag=True, help="End one machine just before the first mix.")
 @click.option("--shallow", default=22, help="Stripes of each running series, at the start.")
 @click.option("--keep", type=Path, help="Keep the archive's GRIB files here, for later runs.")
@@ -126,6 +137,7 @@ def main(
     seconds: float,
     late: float,
     recover: bool,
+    new: bool,
     kill: bool,
     shallow: int,
     keep: Path | None,
@@ -141,7 +153,9 @@ def main(
         stack.enter_context(other_writers(cluster, top / "fields"))
         archive = "--nside", NSIDE, "--years", 3, "--days", 1024, "--processes", 5
         print(bench(cluster, "load", *archive, *(["--keep", keep] if keep else [])), flush=True)
-        bench(cluster, "mix", *mix, "--lead-in", 32 * shallow, "--seconds", 1, "--rate", 3600)
+        warm_up = ("--seconds", 1, "--rate", 3600) if new else ("--seconds", 10, "--rate", 10_000)
+        bench(cluster, "mix", *mix, "--lead-in", 32 * shallow, *warm_up)
+        await_second_copies(cluster)
         (top / "late").write_text(str(late))
         if late:  # The running simulation begins with the backlog that it would come to have.
             bench(cluster, "mix", *mix, "--lead-in", int(late / 2), "--seconds", 1, "--rate", 3600)
