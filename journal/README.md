@@ -222,7 +222,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [One rule of admission](one-admission-rule.md) | Each queue refuses by what it has just served. It **replaces** [overload](overload.md), [admission by work](admission-by-work-done-here.md) and [refusing only the excess](refusing-only-the-excess.md) |
 | [Second copies](second-copies.md) | A design for copies of popular shards, which is not built |
 | [One call for each machine](one-call-a-machine.md) | A node reads all its disks for a request in one call. It **replaces** the tasks of [reads without the GIL](reads-without-the-gil.md) |
-| [Reading on the thread that received the call](reading-on-lanes.md) | Lanes halve the nodes' CPU for a point. The GIL still holds a node far below 3,500 calls a second |
+| [Reading on the thread that received the call](reading-on-tracks.md) | Tracks halve the nodes' CPU for a point. The GIL still holds a node far below 3,500 calls a second |
 | [Zones and aprons](zones-and-aprons.md) | No point or basin of a sound site needs a second machine's chunk |
 | [Reading during the round](reading-during-the-round.md) | Freshness no longer makes a read wait, and what it costs with many gateways |
 | [A flash tier](flash-tier.md) | Why open volumes and shallow stripes lie on flash, and how they leave it |

@@ -23,7 +23,7 @@ A batch is still passed on whole or not at all. So a broken stream fails its cal
 | One C thread that passes frames from the nodes' sockets to the client's | A throwaway trial took 0.55 of the gateways' CPU for a full basin, and 0.73 for a small one, without delay. Not built: a frame that has left cannot be hedged or asked for again, one connection cannot cross the lossy link, and the simulator would run other code |
 | A pool of C threads on `epoll` | Not built. It would save the hand-overs' Python, which is 4% of the threads' time, for some 300 lines of C with lifetimes of their own |
 | TLS in the kernel, with `splice` | This kernel has no TLS module |
-| Receiving [a node's tiles as it cuts them](reading-on-lanes.md), all on one thread | Built, and removed: [the patch](bytes-off-the-loop/pieces.patch). In three alternations on a busy machine, a full basin took the gateways 397, 470 and 482 ms without, and 398, 434 and 515 with. The nodes took 289, 354 and 356, and then 292, 336 and 401 |
+| Receiving [a node's tiles as it cuts them](reading-on-tracks.md), all on one thread | Built, and removed: [the patch](bytes-off-the-loop/pieces.patch). In three alternations on a busy machine, a full basin took the gateways 397, 470 and 482 ms without, and 398, 434 and 515 with. The nodes took 289, 354 and 356, and then 292, 336 and 401 |
 | The client places partial strips | Not built. Older clients need the join anyway, and the gateway could no longer tell that a row is whole |
 | Prefetching the next record, or libc's copy without `rep movsb` | Tried. Sending 132 MB took 73 to 82 ms without the first, and 73 to 87 with it. The second changed nothing either |
 | One shared read for a small basin's four batches | Not built. A batch that is asked for again must have the same rows, and a node's tile does not divide by rows |

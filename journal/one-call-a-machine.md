@@ -98,7 +98,7 @@ Stand-ins on hard disks, statistics and large areas still go disk by disk. `memb
 
 ## What stands in the way
 
-[Lanes](reading-on-lanes.md) have since taken the call off the event loop.
+[Tracks](reading-on-tracks.md) have since taken the call off the event loop.
 
 **The calls a second.** A call for 29,000 fields takes 2 ms, and the node stops at 1.8 cores. By a profile, 37% is our kernel, 32% the system and 21% the interpreter, whose caches the cutting has just emptied.
 Under that load a call makes 22 futex calls and 11 context switches, and we suspected the hand-over to a thread. **But the GIL is held for 0.89 ms of processor time a call, which alone allows only 1,100 calls a second.**

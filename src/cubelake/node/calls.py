@@ -228,7 +228,7 @@ class ReadDisks(Call[Tiles]):
     streams: bool = False  # On a bulk connection, tiles may come before the reply, as PIECEs.
 
     @property
-    def suits_a_lane(self) -> bool:
+    def suits_a_track(self) -> bool:
         return not self.read.holders
 
 

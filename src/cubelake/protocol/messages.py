@@ -12,8 +12,8 @@ from cubelake.model.arrays import Buffer
 PREFIX = struct.Struct("<BIIQ")  # kind, call id, bytes of head, bytes of body
 # Offered in a TLS handshake (ALPN) by a caller that makes one call at a time.
 BULK_PROTOCOL = "cubelake-bulk"
-LANE = 1  # Without TLS, such a caller gives this as its greeting's call id.
-LANE_GREETING = PREFIX.pack(0, LANE, 0, 0)[:5]
+TRACK = 1  # Without TLS, such a caller gives this as its greeting's call id.
+TRACK_GREETING = PREFIX.pack(0, TRACK, 0, 0)[:5]
 
 
 class MessageKind(IntEnum):

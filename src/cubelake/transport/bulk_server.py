@@ -1,4 +1,4 @@
-"""A node's listener. Lanes get threads, and other connections the event loop."""
+"""A node's listener. Tracks get threads, and other connections the event loop."""
 
 import asyncio
 import contextlib
@@ -10,7 +10,7 @@ from cubelake.protocol import messages
 from cubelake.scheduling.tasks import abandon
 from cubelake.security.sessions import Tls
 from cubelake.transport.admission import GREETING_WAIT, Dispatcher
-from cubelake.transport.lane_server import Lane
+from cubelake.transport.track_server import Track
 
 HELLO_BYTES = 4096  # of a TLS handshake's first message, which names the protocols in the clear
 
@@ -42,9 +42,9 @@ class Sorter:
         with sock, contextlib.suppress(OSError):
             first = await _peek(sock)
             if self._tls and messages.BULK_PROTOCOL.encode() in first:
-                await Lane(self._dispatcher, sock.dup(), self._tls.answering()).serve()
-            elif not self._tls and first.startswith(messages.LANE_GREETING):
-                await Lane(self._dispatcher, sock.dup(), None).serve()
+                await Track(self._dispatcher, sock.dup(), self._tls.answering()).serve()
+            elif not self._tls and first.startswith(messages.TRACK_GREETING):
+                await Track(self._dispatcher, sock.dup(), None).serve()
             else:
                 await loop.connect_accepted_socket(self._on_loop, sock.dup())
 

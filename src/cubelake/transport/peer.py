@@ -11,7 +11,7 @@ import msgspec
 
 from cubelake.errors import CubelakeError, PeerBug, Problem, Unavailable
 from cubelake.model.arrays import Buffer
-from cubelake.protocol.messages import LANE, MessageKind
+from cubelake.protocol.messages import TRACK, MessageKind
 from cubelake.runtime import runtime
 from cubelake.scheduling.tasks import note_seen
 from cubelake.transport.bulk_channel import LEAST_BYTES, BulkChannel, Carriers, Destination
@@ -26,8 +26,8 @@ from cubelake.transport.call import (
 )
 from cubelake.transport.connection import CONNECT_WAIT, Connection, Outcome, framed, is_worn
 from cubelake.transport.encrypted import Encrypted, HandshakeRefused
-from cubelake.transport.lanes import Lanes
 from cubelake.transport.spreading import NAME_BYTES, PARTS, Gathering, Sections
+from cubelake.transport.tracks import Tracks
 
 R = TypeVar("R")
 RUNS_ANOTHER_RELEASE = "runs another release"
@@ -233,7 +233,7 @@ class Peer(Callee):
         self._certified_as = certified_as or host
         self._distant, self._spread = distant, spread
         self._lines = [Line() for _ in range(lines)]
-        self._lanes, self._window = Lanes(functools.partial(self._open, is_lane=True)), window
+        self._tracks, self._window = Tracks(functools.partial(self._open, is_track=True)), window
         self._destination = Destination(name, host, port, credentials, self._certified_as, distant)
         self.carriers = Carriers(self._destination)
         self._replaced: set[Asking] = set()  # worn connections that still have calls
@@ -251,9 +251,9 @@ class Peer(Callee):
         self, callee: Callee, call: Call[R], bundling: Bundling | None
     ) -> asyncio.Future[Reply[R]] | None:
         """None if it would have to wait for a connection."""
-        if callee is self and call.suits_a_lane and (lane := self._lanes.take()):
-            awaited = Awaited(call, self, lane.loop.create_future())
-            lane.call(encode_call(call), awaited.settle)
+        if callee is self and call.suits_a_track and (track := self._tracks.take()):
+            awaited = Awaited(call, self, track.loop.create_future())
+            track.call(encode_call(call), awaited.settle)
             return awaited.reply
         line = min(self._lines, key=_CALLS)
         if not (line.connection and line.connection.transport) or line.connection.is_full:
@@ -284,7 +284,7 @@ class Peer(Callee):
         """Fail every running call, and drop the connections. A later call dials again."""
         self.bulk_channel.close()
         self.carriers.drop_idle()
-        self._lanes.close()
+        self._tracks.close()
         for connection in self._connections():
             connection.abort()
 
@@ -385,9 +385,9 @@ class Peer(Callee):
             line.dialling = asyncio.create_task(self._connect(line))
         return line.dialling
 
-    async def _open(self, connection: Connection, *, is_lane: bool = False) -> bool:
+    async def _open(self, connection: Connection, *, is_track: bool = False) -> bool:
         tls = self._credentials.tls
-        session = tls.calling(self._certified_as, bulk=is_lane) if tls else None
+        session = tls.calling(self._certified_as, bulk=is_track) if tls else None
         secured = session and Encrypted(session, connection)
         try:
             async with asyncio.timeout(CONNECT_WAIT):
@@ -402,7 +402,7 @@ class Peer(Callee):
         self.refused, self.distrust = False, None
         self.certificate_end = session.peer_end() if session else None
         greeting = self._credentials.greeting(self._destination.name)
-        connection.send(MessageKind.GREETING, LANE * is_lane, greeting)
+        connection.send(MessageKind.GREETING, TRACK * is_track, greeting)
         return True
 
     async def _connect(self, line: Line) -> Asking | None:

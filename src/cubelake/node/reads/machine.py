@@ -1,6 +1,6 @@
 """Answers a request's one call to a node, for all its disks. See journal/one-call-a-machine.md.
 
-Quick disks are read together on one thread, which on a lane is the one that received the call. Any
+Quick disks are read together on one thread, which on a track is the one that received the call. Any
 other is read on one of its own, where it waits for its turns.
 A disk that is late holds up no other: its part goes on as an ordinary Read.
 A node that stands in for another gathers once for all its quick disks, and its helpers read their
@@ -36,9 +36,9 @@ from cubelake.scheduling.tasks import abandon, note_seen, until_all_end
 from cubelake.scheduling.threads import Threads
 from cubelake.transport import Reply
 from cubelake.transport.admission import Prompt
-from cubelake.transport.lane_server import Lane, Watch, current_lane
 from cubelake.transport.server import Handlers
 from cubelake.transport.tracing import log_call, traced
+from cubelake.transport.track_server import Track, Watch, current_track
 
 T = TypeVar("T")
 Done = tuple[Reply[Tiles], dict[int, bytes]]  # with what is left of each part that was tried
@@ -63,13 +63,13 @@ class MachineReads:
         return {ReadDisks: Prompt(self._begin), ReadRanges: self.read_ranges}
 
     def _begin(self, call: ReadDisks) -> Begun:
-        lane = current_lane.get()
+        track = current_track.get()
         reply = (
-            self._read_here(call, lane) if lane and call.parts and not call.read.holders else None
+            self._read_here(call, track) if track and call.parts and not call.read.holders else None
         )
         return reply or partial(self.handle, call, memoryview(b""))
 
-    def _read_here(self, call: ReadDisks, lane: Lane) -> Begun | None:
+    def _read_here(self, call: ReadDisks, track: Track) -> Begun | None:
         """None unless all the disks are quick."""
 
         def instead(stuck: Watch) -> Reply[Tiles]:
@@ -88,10 +88,10 @@ class MachineReads:
         if not (read.screened or all(map(DiskReads.may_cut, disks, repeat(read), slices))):
             return None
         with (turn := SharedTurn(self._cuts[read.bulk], read.analyst)) as has_waited:
-            if has_waited and (lane.is_abandoned() or any(map(DiskReads.is_stuck, disks))):
+            if has_waited and (track.is_abandoned() or any(map(DiskReads.is_stuck, disks))):
                 return None
-            stream = lane.open_stream() if call.streams else None
-            lane.watch(call.hold, instead)
+            stream = track.open_stream() if call.streams else None
+            track.watch(call.hold, instead)
             request_id.set(read.request)
             reply, left, _ = self._cutter.cut(read, disks, slices, stream)
         if disks != list(map(self.disks.get, names)):  # What was found is void.

@@ -27,8 +27,8 @@ from cubelake.scheduling.tasks import abandon
 from cubelake.scheduling.threads import Threads
 from cubelake.transport import Reply
 from cubelake.transport.bundles import is_bundled
-from cubelake.transport.lane_server import Watch
 from cubelake.transport.tracing import traced
+from cubelake.transport.track_server import Watch
 
 log = logging.getLogger(__name__)
 SLOW_CALL = 0.25  # seconds, from which a read is logged

@@ -8,24 +8,24 @@ After [the one call](one-call-a-machine.md#what-stands-in-the-way), the event lo
 
 ## The design
 
-A **lane** is a connection that carries one call at a time. A gateway makes up to 16 to a node as it needs them, and any further call takes the shared connection as before.
+A **track** is a connection that carries one call at a time. A gateway makes up to 16 to a node as it needs them, and any further call takes the shared connection as before.
 
-- **The lane's thread receives the call, takes its turn, has the kernel cut, counts and replies.** It takes the GIL twice: one call of the kernel cuts, and one sends the reply and waits for the next call.
+- **The track's thread receives the call, takes its turn, has the kernel cut, counts and replies.** It takes the GIL twice: one call of the kernel cuts, and one sends the reply and waits for the next call.
 - **Threads and the event loop wait in one fair queue,** so the shared connection is no way round it.
-- **A timer watches for a stuck disk.** The thread sets and stops a `timerfd`, which wakes nobody unless it rings. If the thread has stood still between two rings, a new thread takes over the lane and replies that all is left.
-- **Anything else goes to the event loop, while the lane waits:** hard disks, disks that were stuck, stand-ins, and a disk's many unsealed fields. Those last needed a second call before.
-- **A cancelled call keeps its lane until its reply has come.** The thread is not listening, so the next call would otherwise wait behind it.
+- **A timer watches for a stuck disk.** The thread sets and stops a `timerfd`, which wakes nobody unless it rings. If the thread has stood still between two rings, a new thread takes over the track and replies that all is left.
+- **Anything else goes to the event loop, while the track waits:** hard disks, disks that were stuck, stand-ins, and a disk's many unsealed fields. Those last needed a second call before.
+- **A cancelled call keeps its track until its reply has come.** The thread is not listening, so the next call would otherwise wait behind it.
 - **A long answer leaves in pieces of 256 kB or more.** The kernel never waits for the socket. What does not fit stays in the last tile, which is sent after the turn has ended. So a paused gateway holds no turn and no shard, and never looks like a stuck disk.
 
 Large deposits and ranges use the same server, which replaces one with two threads a connection.
-The simulator's nodes have no descriptors to hand to a thread, so they take a lane's calls on the loop. They share the test for quick disks, the queue, the cut and the reply with real nodes, but not the timer or the pieces. `tests/node/test_lanes.py` has those.
+The simulator's nodes have no descriptors to hand to a thread, so they take a track's calls on the loop. They share the test for quick disks, the queue, the cut and the reply with real nodes, but not the timer or the pieces. `tests/node/test_tracks.py` has those.
 
 ## The options
 
 | Option | Verdict |
 | --- | --- |
 | Threads that take turns at reading one shared connection | Not built. It needs no pool in the gateway, but wakes a second thread for each call, and three locks round one TLS session |
-| Several calls in a row on one lane | Not built. A greedy analyst's calls would then stand before the fair queue |
+| Several calls in a row on one track | Not built. A greedy analyst's calls would then stand before the fair queue |
 | A watcher on the loop that ticks | Not built. By arithmetic, a tick every 20 ms costs 0.5 ms a point at 20 points a second |
 | Closing a stuck thread's connection | Not built. The gateway would go round the whole machine, and not round one disk |
 | One call for a machine that has both shards of a zone | Not built. With one machine a site, a point makes 3.7 calls where 3 would do |
@@ -37,13 +37,13 @@ The lakes and commands are those of [the one call](one-call-a-machine.md#measure
 | | Point | Small basin | Full basin | Calls a second |
 | --- | --- | --- | --- | --- |
 | 8d14093c | 18.5, 17.5, 18.2 | 119, 105, 120 | 681, 738, 727 | 999, 984, 867 |
-| Lanes, without pieces (bf46069d2) | 8.7, 8.1, 10.0 | 105, 105, 122 | 657, 614, 635 | 1,060, 1,344, 987 |
+| Tracks, without pieces (bf46069d2) | 8.7, 8.1, 10.0 | 105, 105, 122 | 657, 614, 635 | 1,060, 1,344, 987 |
 
 The single changes were measured only on a machine with three to five times as many runnable threads as cores, in one or two runs each. They are threads' CPU clocks round each function.
 
 | Change | Before | After |
 | --- | --- | --- |
-| Lanes, and packing a point's series without the GIL: ms a point | 18.3, 13.0, 14.3 | 10.4, 11.1, 11.9 |
+| Tracks, and packing a point's series without the GIL: ms a point | 18.3, 13.0, 14.3 | 10.4, 11.1, 11.9 |
 | All disks' unsealed fields in one batch, out of turn and with six calls of NumPy: their ms a point | 2.5 | 1.15 |
 | Those, and finding parts without the GIL: ms of the GIL a call | 0.89 | 0.50 |
 | Replying and receiving in one call of the kernel, and fewer loops over disks: likewise | 0.50 | 0.39 |
@@ -53,7 +53,7 @@ The single changes were measured only on a machine with three to five times as m
 | On that crowded machine, ms | Small | Full |
 | --- | --- | --- |
 | The kernel alone, with one call a site | 26 | 158 |
-| Lanes, with 27 calls for a small basin | 73, 74 | |
+| Tracks, with 27 calls for a small basin | 73, 74 | |
 | With one batch a site, so 7 calls. A full basin has about 135 | 67, 60 | 508, 467 |
 | That, in pieces | 64, 69 | 491, 476 |
 
@@ -68,4 +68,4 @@ The interpreter is never warm here, since each cut passes 2 MB through the cache
 
 ## Checks
 
-`test_any_bytes_are_answered_or_end_their_lane` sends garbled calls and prefixes in odd segments. It ran with 3,000 of them under the address and undefined-behaviour sanitizers, beside the tests of pieces, partial strips, damaged blocks, dropped shards and broken streams.
+`test_any_bytes_are_answered_or_end_their_track` sends garbled calls and prefixes in odd segments. It ran with 3,000 of them under the address and undefined-behaviour sanitizers, beside the tests of pieces, partial strips, damaged blocks, dropped shards and broken streams.

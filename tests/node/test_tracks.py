@@ -25,9 +25,9 @@ from cubelake.node.reads import cutting
 from cubelake.protocol import messages
 from cubelake.protocol.messages import MessageKind
 from cubelake.security.sessions import TlsSocket
-from cubelake.transport import Credentials, Peer, Server, bulk_server, lanes
+from cubelake.transport import Credentials, Peer, Server, bulk_server, tracks
 from cubelake.transport.call import encode_call, reply_decoder
-from cubelake.transport.lane_server import SHORT_BYTES
+from cubelake.transport.track_server import SHORT_BYTES
 from tests.kernel.fields import cut, encode
 from tests.node.bench import CELLS
 from tests.node.test_machine_reads import LONG, RANGES, READ, SHORT, STEPS, Machine
@@ -65,7 +65,7 @@ class Served(Machine):
         await server.start("127.0.0.1", self._port)
         try:
             await self.peer.begin(ReadDisks(READ, [], LONG))
-            await until(lambda: self.peer._lanes.idle)
+            await until(lambda: self.peer._tracks.idle)
             yield self
         finally:
             for gate in self.gates:
@@ -99,19 +99,19 @@ class Served(Machine):
 
 
 @pytest.mark.parametrize("tls", [False, True])
-def test_quick_disks_are_read_by_the_lanes_thread_and_any_other_as_before(config, tmp_path, tls):
+def test_quick_disks_are_read_by_the_tracks_thread_and_any_other_as_before(config, tmp_path, tls):
     async def scene():
         async with Served(tmp_path, paced=[2]).serving(config, tls) as machine:
             assert machine.disks_served(await machine.ask()) == [0, 1, 2]
             assert machine.names() == {"read", "own"}
             machine.parts.pop()
             assert machine.disks_served(await machine.ask()) == [0, 1]
-            assert machine.names() == {"lane"}
+            assert machine.names() == {"track"}
 
     uvloop.run(scene())
 
 
-def test_another_thread_takes_over_the_lane_of_one_that_is_stuck(config, tmp_path):
+def test_another_thread_takes_over_the_track_of_one_that_is_stuck(config, tmp_path):
     async def scene():
         async with Served(tmp_path).serving(config) as machine:
             machine.gates[1].clear()
@@ -124,40 +124,40 @@ def test_another_thread_takes_over_the_lane_of_one_that_is_stuck(config, tmp_pat
             machine.gates[1].set()
             await until(machine.reads.disks["1"].is_quick)
             assert machine.disks_served(await machine.ask()) == [0, 1, 2]
-            assert machine.names() == {"lane"} and stuck not in machine.threads
-            assert len(machine.peer._lanes.open) == 1
+            assert machine.names() == {"track"} and stuck not in machine.threads
+            assert len(machine.peer._tracks.open) == 1
 
     uvloop.run(scene())
 
 
-def test_lanes_and_the_shared_connection_wait_in_one_fair_queue(config, tmp_path, monkeypatch):
+def test_tracks_and_the_shared_connection_wait_in_one_fair_queue(config, tmp_path, monkeypatch):
     async def scene():
         async with Served(tmp_path).serving(config) as machine:
-            queue, pool = machine.reads._cuts[False].queue, machine.peer._lanes
-            while len(pool.idle) < lanes.MOST_LANES:
-                await asyncio.gather(*[machine.ask() for _ in range(lanes.MOST_LANES)])
+            queue, pool = machine.reads._cuts[False].queue, machine.peer._tracks
+            while len(pool.idle) < tracks.MOST_TRACKS:
+                await asyncio.gather(*[machine.ask() for _ in range(tracks.MOST_TRACKS)])
             machine.gates[1].clear()
             greedy = [machine.ask(analyst="greedy") for _ in range(6)]
             await until(lambda: queue.present == 6)
             assert queue.waiting == 4
-            greedy.pop(0).cancel()  # It keeps its lane, so nobody else gets its reply.
+            greedy.pop(0).cancel()  # It keeps its track, so nobody else gets its reply.
             machine.parts = machine.parts[:1]
             assert machine.disks_served(await machine.ask(analyst="modest")) == [0]
             machine.gates[1].set()
             for reply in await asyncio.gather(*greedy):
                 assert machine.disks_served(reply) == [0, 1, 2]
-            await until(lambda: len(pool.idle) == lanes.MOST_LANES and not queue.present)
+            await until(lambda: len(pool.idle) == tracks.MOST_TRACKS and not queue.present)
 
-    monkeypatch.setattr(lanes, "MOST_LANES", 4)
+    monkeypatch.setattr(tracks, "MOST_TRACKS", 4)
     uvloop.run(scene())
 
 
-def test_closing_fails_a_lanes_call_and_leaves_nothing_at_the_node(config, tmp_path, monkeypatch):
+def test_closing_fails_a_tracks_call_and_leaves_nothing_at_the_node(config, tmp_path, monkeypatch):
     made = weakref.WeakSet()
 
-    def noted(*arguments, plain=bulk_server.Lane):
-        made.add(lane := plain(*arguments))
-        return lane
+    def noted(*arguments, plain=bulk_server.Track):
+        made.add(track := plain(*arguments))
+        return track
 
     async def scene():
         async with Served(tmp_path).serving(config) as machine:
@@ -170,7 +170,7 @@ def test_closing_fails_a_lanes_call_and_leaves_nothing_at_the_node(config, tmp_p
             machine.gates[1].set()
             await until(lambda: gc.collect() >= 0 and not made)
 
-    monkeypatch.setattr(bulk_server, "Lane", noted)
+    monkeypatch.setattr(bulk_server, "Track", noted)
     uvloop.run(scene())
 
 
@@ -252,7 +252,7 @@ def streaming(config, folder, stripe, scene):
 
 
 def reached(machine, disk):
-    """Stops the lane's thread at that disk's unsealed fields, which come after all sealed ones."""
+    """Stops the track's thread at that disk's unsealed fields, which come after all sealed ones."""
     there, own = threading.Event(), machine.reads.disks[str(disk)].disk
     own.volume = partial(lambda plain, number: there.set() or plain(number), own.volume)
     machine.gates[disk].clear()
@@ -353,8 +353,8 @@ def test_a_shard_may_be_dropped_under_a_read_and_a_stream_may_break(config, tmp_
     streaming(config, tmp_path, stripe, scene)
 
 
-def test_any_bytes_are_answered_or_end_their_lane(config, tmp_path, stripe):
-    """A sanitizer sees the rest. Sizes lie around that of the room which a lane keeps."""
+def test_any_bytes_are_answered_or_end_their_track(config, tmp_path, stripe):
+    """A sanitizer sees the rest. Sizes lie around that of the room which a track keeps."""
 
     def garbled(rng, machine):
         slices = bytearray(machine.parts[0].slices * int(rng.choice([1, 1, 1, 1, 1, 455, 456])))

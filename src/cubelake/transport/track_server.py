@@ -1,4 +1,4 @@
-"""A node's end of a connection that carries one call at a time. See journal/reading-on-lanes.md.
+"""A node's end of a connection that carries one call at a time. See journal/reading-on-tracks.md.
 
 One thread receives each call and sends its reply. A `Prompt` handler also runs on that thread, so
 the event loop takes no part. Any other handler runs on the loop while the thread waits.
@@ -7,9 +7,11 @@ the event loop takes no part. Any other handler runs on the loop while the threa
 import asyncio
 import contextlib
 import contextvars
+import logging
 import math
 import socket
 from collections.abc import Awaitable, Callable
+from concurrent.futures import CancelledError, Future
 from typing import Any
 
 import msgspec
@@ -25,8 +27,9 @@ from cubelake.transport.admission import GREETING_BYTES, GREETING_WAIT, Answered
 from cubelake.transport.call import Reply
 from cubelake.transport.congestion import stop_pacing
 
+log = logging.getLogger(__name__)
 SHORT_BYTES = 128 << 10  # of a call or a reply, up to which the GIL is not needed between them
-MOST_THREADS = 256  # All but one of a lane's are stuck, and each of those keeps a disk from others.
+MOST_THREADS = 256  # of one track. All but one are stuck, each on another disk.
 
 
 class Watch:
@@ -40,15 +43,15 @@ class Watch:
         return self.is_over
 
 
-class Lane:
+class Track:
     def __init__(self, dispatcher: Dispatcher, sock: socket.socket, tls: Session | None) -> None:
         self._socket, self._dispatcher, self._tls = sock, dispatcher, tls
         self._channel: messages.Blocking = TlsSocket(tls, sock) if tls else sock
         self._loop = asyncio.get_running_loop()
-        self._threads, self._ended = runtime().thread_pool(MOST_THREADS, "lane"), asyncio.Event()
-        self._answering: asyncio.Future[Answered] | None = None  # on the loop
+        self._threads, self._ended = runtime().thread_pool(MOST_THREADS, "track"), asyncio.Event()
+        self._answering: Future[Answered] | None = None  # on the loop
         self._watch: Watch | None = None
-        self._lock = runtime().lock()  # for ending a watch
+        self._lock = runtime().lock()  # for ending a watch, or the connection
         self._stream: Stream | None = None
 
     def __del__(self) -> None:
@@ -68,7 +71,7 @@ class Lane:
                 self._socket.shutdown(socket.SHUT_RDWR)  # which wakes the thread
             self._threads.shutdown(wait=False)
 
-    # For a handler that runs on the lane's thread
+    # For a handler that runs on the track's thread
 
     def watch(self, seconds: float, instead: Callable[[Watch], Reply[Any]]) -> None:
         """If it is stuck from one look to the next, a new thread replies with `instead`.
@@ -101,23 +104,25 @@ class Lane:
             async with asyncio.timeout(grant.lasts):
                 await self._ended.wait()
         finally:
-            self._ended.set()
             self._loop.remove_reader(self._alarm.fd)
-            if self._answering:
-                self._answering.cancel()
+            with self._lock:  # A thread that waited for a loop which has stopped would never end.
+                self._ended.set()
+                if answering := self._answering:
+                    answering.cancel()
 
     def _answer_calls(self, given_up: Watch | None = None) -> None:
         self._progress, room = runtime().thread_progress(), memoryview(bytearray(SHORT_BYTES))
         owed: bytes | None
-        current_lane.set(self)
+        current_track.set(self)
         try:
             owed = self._packed(MessageKind.REPLY, given_up.instead(given_up)) if given_up else b""
             while owed is not None:
                 owed = self._answer_next(owed, room)
-        except BaseException:  # It stays in the future, which nobody reads.
+        except Exception as error:
+            if not isinstance(error, OSError | CancelledError):
+                log.exception("a track failed")
             with contextlib.suppress(RuntimeError):  # The loop has closed.
                 self._loop.call_soon_threadsafe(self._ended.set)
-            raise
 
     def _answer_next(self, owed: bytes, room: memoryview) -> bytes | None:
         """Sends those first. Returns what is to be sent next, unless another thread took over."""
@@ -138,12 +143,20 @@ class Lane:
                     return None
                 self._watch = None
                 self._alarm.stop()
-        if not isinstance(begun, tuple):
-            begun = asyncio.run_coroutine_threadsafe(self._on_loop(begun), self._loop).result()
-        return self._packed(*begun)
+        return self._packed(*(begun if isinstance(begun, tuple) else self._wait_for_loop(begun)))
+
+    def _wait_for_loop(self, work: Callable[[], Awaitable[Answered]]) -> Answered:
+        with self._lock:
+            if self._ended.is_set():
+                raise ConnectionAbortedError
+            self._answering = asyncio.run_coroutine_threadsafe(self._on_loop(work), self._loop)
+        try:
+            return self._answering.result()
+        finally:
+            self._answering = None
 
     def _packed(self, kind: MessageKind, reply: Reply[Any]) -> bytes:
-        """A long reply is sent at once, so that an idle lane holds none."""
+        """A long reply is sent at once, so that an idle track holds none."""
         if stream := self._stream:
             self._stream = None
             self._socket.sendall(stream.close().unsent)
@@ -155,16 +168,11 @@ class Lane:
 
     async def _on_loop(self, work: Callable[[], Awaitable[Answered]]) -> Answered:
         """A caller sends nothing during its call, so the socket stirs only if it has left."""
-        if self._ended.is_set():
-            raise ConnectionAbortedError
-        current_lane.set(None)
-        self._answering = task = asyncio.current_task()
-        assert task
+        current_track.set(None)
         self._loop.add_reader(self._socket.fileno(), self._ended.set)
         try:
             return await work()
         finally:
-            self._answering = None
             self._loop.remove_reader(self._socket.fileno())
             self._socket.setblocking(True)  # The loop has changed that.
 
@@ -180,7 +188,7 @@ class Lane:
         self._threads.submit(self._answer_calls, watch)
 
 
-current_lane = contextvars.ContextVar[Lane | None]("current_lane", default=None)
+current_track = contextvars.ContextVar[Track | None]("current_track", default=None)
 _watch = contextvars.ContextVar[Watch]("watch")  # of the present call
 
 
