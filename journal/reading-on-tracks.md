@@ -1,6 +1,6 @@
 # Reading on the thread that received the call
 
-**A point now takes the nodes 0.48 of the released CPU, where the aim is 0.4. The aim of 3,500 calls a second is missed by far.** Basins gained only once they came in [fewer calls](#basins). Sending their tiles in pieces gains the nodes nothing that we could measure.
+**A point now takes the nodes 0.48 of the released CPU, where the aim is 0.4. The aim of 3,500 calls a second is missed by far.** Basins gained only once they came in [fewer calls](#basins). Sending their tiles in pieces gained nothing that we could measure, and is removed.
 
 ## The problem
 
@@ -15,15 +15,16 @@ A **track** is a connection that carries one call at a time. A gateway makes up 
 - **A timer watches for a stuck disk.** The thread sets and stops a `timerfd`, which wakes nobody unless it rings. If the thread has stood still between two rings, a new thread takes over the track and replies that all is left.
 - **Anything else goes to the event loop, while the track waits:** hard disks, disks that were stuck, stand-ins, and a disk's many unsealed fields. Those last needed a second call before.
 - **A cancelled call keeps its track until its reply has come.** The thread is not listening, so the next call would otherwise wait behind it.
-- **A long answer leaves in pieces of 256 kB or more.** The kernel never waits for the socket. What does not fit stays in the last tile, which is sent after the turn has ended. So a paused gateway holds no turn and no shard, and never looks like a stuck disk.
+- **The reply is encrypted and sent without the GIL, after the turn has ended.** So a paused gateway holds no turn and no shard, and never looks like a stuck disk.
 
 Large deposits and ranges use the same server, which replaces one with two threads a connection.
-The simulator's nodes have no descriptors to hand to a thread, so they take a track's calls on the loop. They share the test for quick disks, the queue, the cut and the reply with real nodes, but not the timer or the pieces. `tests/node/test_tracks.py` has those.
+The simulator's nodes have no descriptors to hand to a thread, so they take a track's calls on the loop. They share the test for quick disks, the queue, the cut and the reply with real nodes, but not the timer. `tests/node/test_tracks.py` has that.
 
 ## The options
 
 | Option | Verdict |
 | --- | --- |
+| Sending a basin's tiles in pieces of 256 kB from within the kernel's cut | Built, and [removed for no gain](#basins): [the patch](reading-on-tracks/pieces.patch), and [the gateway's side](bytes-off-the-loop.md). The kernel never waited for the socket, and what did not fit stayed in the last tile |
 | Threads that take turns at reading one shared connection | Not built. It needs no pool in the gateway, but wakes a second thread for each call, and three locks round one TLS session |
 | Several calls in a row on one track | Not built. A greedy analyst's calls would then stand before the fair queue |
 | A watcher on the loop that ticks | Not built. By arithmetic, a tick every 20 ms costs 0.5 ms a point at 20 points a second |
@@ -37,7 +38,7 @@ The lakes and commands are those of [the one call](one-call-a-machine.md#measure
 | | Point | Small basin | Full basin | Calls a second |
 | --- | --- | --- | --- | --- |
 | 8d14093c | 18.5, 17.5, 18.2 | 119, 105, 120 | 681, 738, 727 | 999, 984, 867 |
-| Tracks, without pieces (bf46069d2) | 8.7, 8.1, 10.0 | 105, 105, 122 | 657, 614, 635 | 1,060, 1,344, 987 |
+| Tracks (bf46069d2) | 8.7, 8.1, 10.0 | 105, 105, 122 | 657, 614, 635 | 1,060, 1,344, 987 |
 
 The single changes were measured only on a machine with three to five times as many runnable threads as cores, in one or two runs each. They are threads' CPU clocks round each function.
 
@@ -68,4 +69,4 @@ The interpreter is never warm here, since each cut passes 2 MB through the cache
 
 ## Checks
 
-`test_any_bytes_are_answered_or_end_their_track` sends garbled calls and prefixes in odd segments. It ran with 3,000 of them under the address and undefined-behaviour sanitizers, beside the tests of pieces, partial strips, damaged blocks, dropped shards and broken streams.
+`test_any_bytes_are_answered_or_end_their_track` sends garbled calls and prefixes in odd segments. It ran with 3,000 of them under the address and undefined-behaviour sanitizers, beside the tests of partial strips, damaged blocks, dropped shards and broken replies. That was before the pieces were removed.

@@ -1,4 +1,4 @@
-"""A node answers on the thread that received the call, and streams a long answer as it cuts it."""
+"""A node answers on the thread that received the call."""
 
 import asyncio
 import contextlib
@@ -20,7 +20,7 @@ from cubelake.errors import Unavailable
 from cubelake.local import LocalCluster
 from cubelake.local.ports import reserve_port
 from cubelake.model.slices import expand, rows_of, table_of
-from cubelake.node.calls import Part, ReadDisks, Tiles
+from cubelake.node.calls import Part, ReadDisks
 from cubelake.node.reads import cutting
 from cubelake.protocol import messages
 from cubelake.protocol.messages import MessageKind
@@ -217,25 +217,22 @@ def stripe(tmp_path_factory):
     return Stripe(tmp_path_factory.mktemp("stripe"))
 
 
-def call_streaming(machine, secured, hold=LONG, read=READ):
-    call = ReadDisks(read, machine.parts, hold, streams=True)
+def send_call(machine, secured, hold=LONG, read=READ):
+    call = ReadDisks(read, machine.parts, hold)
     messages.send(secured, MessageKind.CALL, encode_call(call))
 
 
 def receive(secured):
-    """The tiles with their spans, how many of them were pieces, and what is left."""
-    tiles = []
-    while (message := messages.receive(secured, 1 << 30)).kind == MessageKind.PIECE:
-        tiles.append((message.body, bytes(message.head)))
-    reply: Tiles = reply_decoder(ReadDisks).decode(message.head)
-    pieces, rest = len(tiles), message.body
+    """The tiles with their spans, and what is left."""
+    _, head, rest = messages.receive(secured, 1 << 30)
+    reply, tiles = reply_decoder(ReadDisks).decode(head), []
     for tile in reply.tiles:
         tiles.append((rest[: tile.length], tile.spans))
         rest = rest[tile.length :]
-    return tiles, pieces, reply.left
+    return tiles, reply.left
 
 
-def streaming(config, folder, stripe, scene):
+def on_a_socket(config, folder, stripe, scene):
     """Runs `scene(machine, socket, secured)` on a thread."""
 
     def connected(machine):
@@ -259,98 +256,107 @@ def reached(machine, disk):
     return there
 
 
-def test_a_long_answer_comes_in_pieces_and_no_cut_waits_for_its_reader(config, tmp_path, stripe):
+def test_a_caller_that_does_not_read_holds_no_turn(config, tmp_path, stripe):
     def scene(machine, sock, secured):
-        for reads_at_once in True, False, True:
-            there = reached(machine, 1)
-            call_streaming(machine, secured)
-            assert reads_at_once or there.wait(120)
-            machine.gates[1].set()
-            tiles, pieces, left = receive(secured)
-            assert pieces and not len(stripe.check(tiles, left))
+        there = reached(machine, 1)
+        send_call(machine, secured)
+        assert there.wait(120)
+        machine.gates[1].set()
+        asyncio.run(until(lambda: not machine.reads._cuts[False].queue.present))
+        assert not len(stripe.check(*receive(secured)))
 
-    streaming(config, tmp_path, stripe, scene)
+    on_a_socket(config, tmp_path, stripe, scene)
 
 
 def test_many_unsealed_fields_need_no_second_call(config, tmp_path, stripe, monkeypatch):
     def scene(machine, sock, secured):
-        call_streaming(machine, secured)
-        tiles, pieces, left = receive(secured)
-        assert pieces and not len(stripe.check(tiles, left)) and machine.names() == {"own"}
+        send_call(machine, secured)
+        tiles, left = receive(secured)
+        assert not len(stripe.check(tiles, left)) and machine.names() == {"own"}
 
     monkeypatch.setattr(cutting, "MOST_SHARED_COPIES", STEPS - 1)
-    streaming(config, tmp_path, stripe, scene)
+    on_a_socket(config, tmp_path, stripe, scene)
 
 
 @pytest.mark.parametrize("trouble", ["stuck", "taken out"])
-def test_rows_that_have_been_sent_are_not_left_as_well(config, tmp_path, stripe, trouble):
+def test_all_is_left_after_trouble_with_one_disk(config, tmp_path, stripe, trouble):
     def scene(machine, sock, secured):
         there = reached(machine, 1)
-        call_streaming(machine, secured, SHORT if trouble == "stuck" else LONG)
+        send_call(machine, secured, SHORT if trouble == "stuck" else LONG)
         if trouble == "taken out":
             assert there.wait(120)
             del machine.reads.disks["1"]
             machine.gates[1].set()
-        tiles, pieces, left = receive(secured)
-        assert len(tiles) == pieces and len(stripe.check(tiles, left)) >= 2 * STEPS
+        tiles, left = receive(secured)
+        assert len(stripe.check(tiles, left)) == ROWS + 2 * STEPS
 
-    streaming(config, tmp_path, stripe, scene)
+    on_a_socket(config, tmp_path, stripe, scene)
 
 
-def test_a_damaged_block_is_left_and_the_rest_is_streamed(config, tmp_path, stripe):
+def test_a_damaged_block_is_left_and_the_rest_is_served(config, tmp_path, stripe):
     def scene(machine, sock, secured):
         site, rng, counts = stripe.whole, np.random.default_rng(0), []
         for at in rng.integers(site.length // 2, size=4).tolist():
             fd, at = site.file.fileno(), site.volumes[NUMBER].offset + at
             sound = os.pread(fd, 1, at)
             os.pwrite(fd, bytes([sound[0] ^ 1]), at)
-            call_streaming(machine, secured)
-            tiles, _, left = receive(secured)
+            send_call(machine, secured)
+            tiles, left = receive(secured)
             os.pwrite(fd, sound, at)
             counts.append(len(stripe.check(tiles, left)))
         assert 0 < max(counts) < ROWS
 
-    streaming(config, tmp_path, stripe, scene)
+    on_a_socket(config, tmp_path, stripe, scene)
 
 
-def test_two_shards_stream_their_own_strips(config, tmp_path, stripe):
+def test_two_shards_give_their_own_strips(config, tmp_path, stripe):
     def scene(machine, sock, secured):
         found, machine.parts[1:] = [], []
         for own, site in enumerate(stripe.halves):
             stripe.add_to(machine, site)
-            call_streaming(machine, secured, read=replace(READ, shards=(own, 1 - own)))
-            tiles, pieces, left = receive(secured)
-            assert not left and (pieces or own)
+            send_call(machine, secured, read=replace(READ, shards=(own, 1 - own)))
+            tiles, left = receive(secured)
+            assert not left
             found += tiles
         [(parts, spans)] = kernel.join_tiles(found)
         tile = b"".join(parts)
         kernel.decode_tile(tile, values := np.empty((FIRST_ROW + ROWS, 661)), table_of(spans, 2))
         assert values[FIRST_ROW:].tobytes() == stripe.values.tobytes()
 
-    streaming(config, tmp_path, stripe, scene)
+    on_a_socket(config, tmp_path, stripe, scene)
 
 
-def test_a_shard_may_be_dropped_under_a_read_and_a_stream_may_break(config, tmp_path, stripe):
+class Dropping:
+    """Leaves the disk's open shards just as the kernel has found it there."""
+
+    def __init__(self, opened, volume):
+        self._opened, self._volume = opened, volume
+
+    @property
+    def handle(self):
+        del self._opened[STRIPE]
+        return self._volume.handle
+
+
+def test_a_shard_may_be_dropped_under_a_read_and_a_reply_may_break_off(config, tmp_path, stripe):
     def scene(machine, sock, secured):
         queue, rng = machine.reads._cuts[False].queue, np.random.default_rng(0)
-        for pieces in range(3):
+        for parts in range(3):
             broken, own = machine.connect()
             with broken:
-                call_streaming(machine, own)
-                for _ in range(pieces):
+                send_call(machine, own)
+                for _ in range(1 + parts):
                     own.recv_into(memoryview(bytearray(int(rng.integers(1, 300_000)))))
         site, opened = stripe.whole, machine.reads.disks["0"].disk.opened_shards
         span = 0, site.length, site.volumes[NUMBER].offset
         opened[STRIPE] = sealed.Sealed(site.head, fd := os.dup(site.file.fileno()), *span)
         closing = weakref.finalize(opened[STRIPE], os.close, fd)  # as a shard's file does
-        call_streaming(machine, secured)
-        first = messages.receive(secured, 1 << 30)
-        del opened[STRIPE]
-        tiles, _, left = receive(secured)
-        assert not len(stripe.check([(first.body, bytes(first.head)), *tiles], left))
+        opened[STRIPE] = Dropping(opened, opened[STRIPE])
+        send_call(machine, secured)
+        assert not len(stripe.check(*receive(secured))) and STRIPE not in opened
         asyncio.run(until(lambda: not (queue.present or closing.alive)))
 
-    streaming(config, tmp_path, stripe, scene)
+    on_a_socket(config, tmp_path, stripe, scene)
 
 
 def test_any_bytes_are_answered_or_end_their_track(config, tmp_path, stripe):
@@ -361,7 +367,7 @@ def test_any_bytes_are_answered_or_end_their_track(config, tmp_path, stripe):
         for at in rng.integers(len(slices), size=rng.choice([0, 1, 9])):
             slices[at] = rng.integers(256)
         read = replace(READ, ranges=np.array([7, rng.choice([8, 9, 15])]).tobytes(), newest_tiles=5)
-        head = encode_call(ReadDisks(read, [Part("0", bytes(slices))], LONG, bool(rng.integers(2))))
+        head = encode_call(ReadDisks(read, [Part("0", bytes(slices))], LONG))
         sizes = [len(head), 0]
         if rng.random() < 0.5:
             odd = [0, 1, len(head) - 1, SHORT_BYTES - 17, SHORT_BYTES - 16, 2**32 - 1]
@@ -385,8 +391,8 @@ def test_any_bytes_are_answered_or_end_their_track(config, tmp_path, stripe):
         assert {MessageKind.REPLY, MessageKind.PROBLEM} <= outcomes
         sock, secured = machine.connect()
         with sock:
-            call_streaming(machine, secured)
-            tiles, _, left = receive(secured)
+            send_call(machine, secured)
+            tiles, left = receive(secured)
             assert not len(stripe.check(tiles, left))
 
-    streaming(config, tmp_path, stripe, scene)
+    on_a_socket(config, tmp_path, stripe, scene)

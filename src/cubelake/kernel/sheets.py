@@ -10,7 +10,6 @@ from cubelake.host import buffers
 from cubelake.kernel import _native
 from cubelake.kernel.chunk_table import HeldChunks
 from cubelake.kernel.extraction import StoredFields
-from cubelake.kernel.streams import Stream
 from cubelake.kernel.tiles import SERIES, room_for_floats
 from cubelake.model.arrays import Buffer, Ints
 
@@ -178,15 +177,13 @@ def cut_disks(
     spares_cache: bool,
     in_turns: bool,
     newest_tiles: int = 0,
-    stream: Stream | None = None,
 ) -> Cut:
     """One tile from each disk's volumes and slices. The disks are all given their reads at once.
 
     It leaves whatever is absent, damaged, or in part in another shard. With `spares_cache`, not
-    even a second read of a chunk fills the page cache. The tile is as from `compact_tile`, and
-    lacks the rows that have gone into the `stream`.
+    even a second read of a chunk fills the page cache. The tile is as from `compact_tile`.
     """
-    how = skipped_shards, spares_cache, in_turns, newest_tiles >= SERIES, stream and stream.handle
+    how = skipped_shards, spares_cache, in_turns, newest_tiles >= SERIES
     return Cut._make(_native.cut_disks(disks, ranges, *how, buffers.take))
 
 

@@ -225,7 +225,6 @@ class ReadDisks(Call[Tiles]):
     read: Read  # without slices
     parts: list[Part]
     hold: float  # seconds for which the reply waits for a disk, or twice that if it is a quick one
-    streams: bool = False  # On a bulk connection, tiles may come before the reply, as PIECEs.
 
     @property
     def suits_a_track(self) -> bool:

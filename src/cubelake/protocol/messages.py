@@ -30,7 +30,6 @@ class MessageKind(IntEnum):
     PART = 8
     BUNDLE = 9  # of calls. For these two, see transport/bundles.py.
     REPLIES = 10
-    PIECE = 11  # before a reply that `streams`: its head is spans of rows, and its body their tile
     SECTION = 12  # of a long reply that comes over several connections
 
 

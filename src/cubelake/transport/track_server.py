@@ -18,7 +18,6 @@ import msgspec
 
 from cubelake.host.alarm import Alarm
 from cubelake.host.sockets import was_closed
-from cubelake.kernel.streams import Stream
 from cubelake.protocol import messages
 from cubelake.protocol.messages import MessageKind
 from cubelake.runtime import runtime
@@ -45,14 +44,13 @@ class Watch:
 
 class Track:
     def __init__(self, dispatcher: Dispatcher, sock: socket.socket, tls: Session | None) -> None:
-        self._socket, self._dispatcher, self._tls = sock, dispatcher, tls
+        self._socket, self._dispatcher = sock, dispatcher
         self._channel: messages.Blocking = TlsSocket(tls, sock) if tls else sock
         self._loop = asyncio.get_running_loop()
         self._threads, self._ended = runtime().thread_pool(MOST_THREADS, "track"), asyncio.Event()
         self._answering: Future[Answered] | None = None  # on the loop
         self._watch: Watch | None = None
         self._lock = runtime().lock()  # for ending a watch, or the connection
-        self._stream: Stream | None = None
 
     def __del__(self) -> None:
         """Only now is no thread using the descriptor."""
@@ -81,12 +79,6 @@ class Track:
         self._watch = watch = Watch(instead)
         _watch.set(watch)
         self._alarm.ring_every(seconds)
-
-    def open_stream(self) -> Stream | None:
-        """For pieces that go before the reply."""
-        if self._tls:
-            self._stream = Stream(self._tls.addresses, self._socket.fileno(), MessageKind.PIECE)
-        return self._stream
 
     def is_abandoned(self) -> bool:
         return was_closed(self._socket)
@@ -157,9 +149,6 @@ class Track:
 
     def _packed(self, kind: MessageKind, reply: Reply[Any]) -> bytes:
         """A long reply is sent at once, so that an idle track holds none."""
-        if stream := self._stream:
-            self._stream = None
-            self._socket.sendall(stream.close().unsent)
         head, size = msgspec.msgpack.encode(reply.value), sum(map(len, reply.buffers))
         if size <= SHORT_BYTES:
             return b"".join([messages.PREFIX.pack(kind, 0, len(head), size), head, *reply.buffers])

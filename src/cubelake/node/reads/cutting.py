@@ -16,7 +16,6 @@ import numpy as np
 from cubelake import kernel
 from cubelake.kernel import sheets
 from cubelake.kernel.extraction import StoredFields, extract_all
-from cubelake.kernel.streams import Stream
 from cubelake.model.slices import COUNT, ROW, VOLUME, table_of
 from cubelake.node.calls import Read, Tile, Tiles
 from cubelake.node.reads.reading import Reading
@@ -74,7 +73,6 @@ class Cutter:
         call: Read,
         disks: Sequence[QueuedDisk],
         slices: Sequence[bytes],
-        stream: Stream | None = None,
     ) -> Cut:
         """Of each disk, its slices."""
         began, spent, tiles = (clock := runtime().thread_time)(), spending.get(), Tiles([])
@@ -86,7 +84,6 @@ class Cutter:
                 spares_cache=self._fills < 1 and disks[0].queue.seconds_a_read < SLOW_READ,
                 in_turns=self._in_turns,
                 newest_tiles=call.newest_tiles,
-                stream=stream,
             )
         except ValueError:  # The Read will say what is wrong with the call.
             return Cut(Reply(tiles, []), list(slices))

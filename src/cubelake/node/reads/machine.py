@@ -15,12 +15,9 @@ from functools import partial
 from itertools import repeat
 from typing import Any, TypeVar
 
-import numpy as np
 from msgspec.structs import replace
 
 from cubelake.host.process import request_id
-from cubelake.kernel.streams import Stream
-from cubelake.model.slices import expand, gather, rows_of, table_of
 from cubelake.node.calls import Leftover, Part, ReadDisks, ReadRanges, Tiles
 from cubelake.node.reads.counting import CpuCounter
 from cubelake.node.reads.cutting import Cut, Cutter, extend, has_many_copies
@@ -77,7 +74,7 @@ class MachineReads:
             spending.set(Spent())
             for disk in disks:  # Nothing tells which of them it waits for.
                 disk.stuck = stuck
-            return _completed(disks, Reply(Tiles([]), []), _not_sent(slices, stream), began)
+            return _completed(disks, Reply(Tiles([]), []), list(slices), began)
 
         spending.set(Spent())
         began, read = runtime().monotonic(), call.read
@@ -90,12 +87,11 @@ class MachineReads:
         with (turn := SharedTurn(self._cuts[read.bulk], read.analyst)) as has_waited:
             if has_waited and (track.is_abandoned() or any(map(DiskReads.is_stuck, disks))):
                 return None
-            stream = track.open_stream() if call.streams else None
             track.watch(call.hold, instead)
             request_id.set(read.request)
-            reply, left, _ = self._cutter.cut(read, disks, slices, stream)
+            reply, left, _ = self._cutter.cut(read, disks, slices)
         if disks != list(map(self.disks.get, names)):  # What was found is void.
-            reply, left = Reply(Tiles([]), []), _not_sent(slices, stream)
+            reply, left = Reply(Tiles([]), []), list(slices)
         elif any(left) and any(map(has_many_copies, disks, left)):
             rest = replace(call, parts=list(map(Part, names, left)))
             return partial(self._read_rest, rest, reply)
@@ -227,14 +223,6 @@ class MachineReads:
         for disk in disks.values():  # Nothing tells which of them it waits for.
             disk.stuck = running
         return None
-
-
-def _not_sent(slices: Sequence[bytes], stream: Stream | None) -> list[bytes]:
-    if not len(sent := rows_of(stream.close().spans if stream else b"")):
-        return list(slices)
-    fields = [expand(table_of(own)) for own in slices]
-    rests = [own[~np.isin(own.row, sent)] for own in fields]
-    return [gather(rest).tobytes() if len(rest) else b"" for rest in rests]
 
 
 def _completed(

@@ -5,9 +5,8 @@
 #include <Python.h>
 
 #include "fields/extract.h"
-#include "sheets/sheet_record.h"
 
-extern PyMethodDef coder_methods[], sheet_methods[], tls_methods[], stream_methods[];
+extern PyMethodDef coder_methods[], sheet_methods[], tls_methods[];
 extern PyMethodDef layer_methods[], disk_methods[], slice_methods[], range_methods[];
 
 /* With the GIL. See kernel/files.py. */
@@ -15,12 +14,6 @@ void close_file(int fd);
 
 /* For "O&": the emptied memory of a capsule from new_workspace(). */
 int workspace_in(PyObject *capsule, Growing **records);
-
-/* For "O&": a capsule from open_stream(), or None for NULL. */
-int stream_in(PyObject *capsule, void **stream);
-
-/* Without the GIL. Returns false, and does nothing, while the stream's socket is full. */
-bool send_piece(void *stream, Bytes spans, Bytes tile);
 
 static inline PyObject *fail(const char *cause) {
     PyErr_SetString(PyExc_ValueError, cause);

@@ -233,6 +233,5 @@ PyMODINIT_FUNC PyInit__native(void) {
     if (module && PyModule_AddFunctions(module, range_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, tls_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, slice_methods) < 0) Py_CLEAR(module);
-    if (module && PyModule_AddFunctions(module, stream_methods) < 0) Py_CLEAR(module);
     return module;
 }

@@ -240,7 +240,7 @@ static PyObject *served_spans(const Reading *reading) {
     return bytes_of(&spans, !reading->out_of_memory && list_served(reading, &spans));
 }
 
-static bool is_left(const Part *part) { return part->fate != SERVED && part->fate < SKIPPED; }
+static bool is_left(const Part *part) { return part->fate != SERVED && part->fate != SKIPPED; }
 
 /* The first columns of the parts that a disk has yet to serve. */
 static PyObject *parts_left(const Reading *reading, size_t disk, size_t columns) {
@@ -369,12 +369,11 @@ static PyObject *py_cut_disks(PyObject *module, PyObject *args) {
     Py_buffer ranges;
     unsigned long long skipped;
     int spares_cache, in_turns, as_series;
-    void *stream;
-    if (!PyArg_ParseTuple(args, "O!y*KpppO&O", &PyTuple_Type, &disks, &ranges, &skipped,
-                          &spares_cache, &in_turns, &as_series, stream_in, &stream, &take))
+    if (!PyArg_ParseTuple(args, "O!y*KpppO", &PyTuple_Type, &disks, &ranges, &skipped,
+                          &spares_cache, &in_turns, &as_series, &take))
         return NULL;
     Tiling tiling = {{.skipped_shards = skipped, .is_alone = true, .spares_cache = spares_cache},
-                     .as_series = as_series, .send = send_piece, .stream = stream};
+                     .as_series = as_series};
     Reading *reading = &tiling.reading;
     PyObject *kept = PyList_New(0);
     Growing located = {0};

@@ -28,9 +28,17 @@ static PyObject *py_session(PyObject *module, PyObject *pointers) {
     return PyByteArray_FromStringAndSize((char *)&tls, sizeof tls);
 }
 
+/* Bytes that are being used up, or room that is being filled. */
+typedef struct {
+    char *at;
+    Py_ssize_t left;
+} Cursor;
+
 static void advance(Cursor *cursor, Py_ssize_t count) { cursor->at += count, cursor->left -= count; }
 
-bool encrypt_some(Tls *tls, Cursor *plain, Cursor *room) {
+/* As far as the room allows. Each record is taken out before the next is made, while it is hot.
+ * The first may follow any number of answers to the peer. Returns false after a failure. */
+static bool encrypt_some(Tls *tls, Cursor *plain, Cursor *room) {
     bool sound = true;
     pthread_mutex_lock(&tls->lock);
     do {

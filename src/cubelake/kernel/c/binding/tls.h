@@ -17,13 +17,3 @@ typedef struct {
 
 /* For "O&", of a session's `addresses`. */
 int session_in(PyObject *addresses, Tls **tls);
-
-/* Bytes that are being used up, or room that is being filled. */
-typedef struct {
-    char *at;
-    Py_ssize_t left;
-} Cursor;
-
-/* As far as the room allows. Each record is taken out before the next is made, while it is hot.
- * The first may follow any number of answers to the peer. Returns false after a failure. */
-bool encrypt_some(Tls *tls, Cursor *plain, Cursor *room);

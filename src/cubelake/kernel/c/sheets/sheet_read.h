@@ -26,9 +26,8 @@ typedef struct {
     int64_t apron_offset, apron_length; /* in the file, of the bytes that follow `stop` */
 } SealedVolume;
 
-/* What is SKIPPED lies wholly in shards that are left to other calls. What is SENT was served,
- * and has gone ahead in a tile of its own. */
-typedef enum { SERVED, ABSENT, WAITING, ONLY_WHOLE, SKIPPED, SENT } Fate;
+/* What is SKIPPED lies wholly in shards that are left to other calls. */
+typedef enum { SERVED, ABSENT, WAITING, ONLY_WHOLE, SKIPPED } Fate;
 
 /* A row of model/slices.py, and what became of it. */
 typedef struct {

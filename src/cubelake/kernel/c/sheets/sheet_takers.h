@@ -13,12 +13,9 @@ typedef struct {
     bool words;  /* The cells are words of doubles, which are otherwise ONLY_WHOLE. */
     bool has_floats; /* Some row has been of KIND_FLOATS. */
     bool as_series;  /* A tile of float64 becomes one of series, if that is shorter. */
-    /* Is offered the tile so far, and its spans, whenever that has grown long. */
-    bool (*send)(void *stream, Bytes spans, Bytes tile);
-    void *stream;
     Growing strips, lanes;
     size_t cells;
-    uint8_t *tile, *first_part, *at;
+    uint8_t *at;
     uint8_t *part, *lengths; /* where the job's rows start, and its strips' lengths */
     size_t strip, column;    /* the next ones */
     uint32_t rows;

@@ -3,7 +3,6 @@
 
 #define FEWEST_STRIP_CELLS 8 /* in a row of a tile; fewer travel as float64 */
 #define FEWEST_SERIES_ROWS 8
-#define SENT_FROM (256 << 10) /* bytes of a tile */
 #define NAN_BITS (0xFFFll << 51)
 
 static const WantedStrip *strips_of(const Tiling *tiling) { return tiling->strips.at; }
@@ -289,48 +288,30 @@ static bool take_cubes(Reading *reading, const Job *job, size_t piece, const Byt
     return cut_cubes(&((Tiling *)reading)->cubes, reading, job, piece, runs, take_columns);
 }
 
-/* More rows can still be added to it. */
-static Bytes tile_so_far(Tiling *tiling) {
-    const size_t padding = as_floats(tiling) ? 0 : STRIPS_PADDING;
-    memset(tiling->at, 0, padding);
-    const uint8_t strips = TILE_STRIPS + tiling->has_floats * WITH_FLOATS;
-    TileHeader header = {as_floats(tiling) ? TILE_FLOAT : strips, tiling->rows, tiling->cells};
-    append(tiling->tile, &header, sizeof header);
-    return (Bytes){tiling->tile, tiling->at + padding - tiling->tile};
-}
-
-static void offer_tile(Tiling *tiling) {
-    Growing spans = {0};
-    if (list_served(&tiling->reading, &spans) &&
-        tiling->send(tiling->stream, (Bytes){spans.at, spans.length}, tile_so_far(tiling))) {
-        Part *part = tiling->reading.parts.at;
-        for (size_t left = COUNT_OF(tiling->reading.parts, Part); left--; part++)
-            if (part->fate == SERVED) part->fate = SENT;
-        tiling->at = tiling->first_part, tiling->rows = 0;
-    }
-    free(spans.at);
-}
-
 static void close_job(Reading *reading, const Job *job, bool served) {
     Tiling *tiling = (Tiling *)reading;
-    if (!served) return (void)(tiling->at = tiling->part);
-    tiling->rows += job->row_count;
-    if (tiling->stream && !as_floats(tiling) && tiling->at - tiling->tile >= SENT_FROM)
-        offer_tile(tiling);
+    if (served)
+        tiling->rows += job->row_count;
+    else
+        tiling->at = tiling->part;
 }
 
 Bytes make_tile(Tiling *tiling, uint8_t *room) {
-    tiling->tile = room, tiling->at = room + sizeof(TileHeader);
+    tiling->at = room + sizeof(TileHeader);
     if (!as_floats(tiling)) {
         tiling->at = append(tiling->at, &(uint32_t){strip_count(tiling)}, sizeof(uint32_t));
         for (size_t i = 0; i < strip_count(tiling); i++)
             *tiling->at++ = __builtin_popcount(strips_of(tiling)[i].cells);
     }
-    tiling->first_part = tiling->at;
     const bool drops = as_floats(tiling);
     run_jobs(&tiling->reading, &(Taker){next_wanted_piece, open_job, take_piece, close_job, drops},
              &(Taker){next_wanted_piece, open_job, take_cubes, close_job, drops});
-    const Bytes tile = tile_so_far(tiling);
+    if (!as_floats(tiling))
+        tiling->at = (uint8_t *)memset(tiling->at, 0, STRIPS_PADDING) + STRIPS_PADDING;
+    const uint8_t strips = TILE_STRIPS + tiling->has_floats * WITH_FLOATS;
+    TileHeader header = {as_floats(tiling) ? TILE_FLOAT : strips, tiling->rows, tiling->cells};
+    append(room, &header, sizeof header);
+    const Bytes tile = {room, tiling->at - room};
     if (!tiling->as_series || tiling->rows < FEWEST_SERIES_ROWS) return tile;
     const Bytes series = {tiling->at, write_series(room, tiling->at)};
     return series.length < tile.length ? series : tile;
