@@ -237,6 +237,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Units, percentages and calendars](units.md) | Where a conversion happens, and which bare thresholds are refused |
 | [Finding and citing runs](finding-runs.md) | Where credits live, and what STAC and intake clients really do |
 | [What timings cost](timings-of-a-request.md) | Under 1.4% of a point, and a point's Python calls in the gateways |
-| [Hard traffic](hard-traffic.md) | Forecast starts as one series, windows that share their inputs, kept geometry, and listing 10,000 runs |
+| [Hard traffic](hard-traffic.md) | Forecast starts as one series, hourly series, windows that share their inputs, kept geometry, listing 10,000 runs, and a crowd's points |
+| [Statistics at the data](statistics-at-the-data.md) | Anomalies in two passes, the tails of percentiles, bands of regions, and batches that read each cube once |
 | [The checks under format 7](checks-under-format-7.md) | Which changes to fault checks are stricter, as strict or weaker, and two that were made strict again |
 | [Breaking format 7](breaking-format-7.md) | Aprons, flash, early reads, resuming, imports and Zarr under faults, on real processes |

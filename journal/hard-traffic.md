@@ -1,7 +1,6 @@
 # Requests beside the main job
 
-**Problem.** What was timed was fast, and its neighbours were not. Thirteen kinds of request that analysts really send were tried against the least that they could cost. This page has the five that were worked on.
-Each broke a rule: no Python for each start, window or run; what follows from a grid and a target is worked out once; memory is returned when a request ends.
+**Problem.** What was timed was fast, and its neighbours were not. Thirteen kinds of request that analysts really send were tried against the least that they could cost. Most broke a rule: no Python for each start, window or run; a statistic is [computed at the data, and each cube read once](statistics-at-the-data.md); what follows from a grid and a target is worked out once; memory is returned when a request ends.
 
 ## Where they stand
 
@@ -37,14 +36,23 @@ All starts of a forecast are announced under one name, chained or not. A step is
 
 The old fast path for short streams went. That made 1,000 whole forecasts with names of their own take 67 to 89 ms to plan, where they took 16. A plainer check brought them back to 17.
 
-**What is left.** Building a chain still takes 3 µs of Python for each start. A forecast that has copies at another site still has its versions listed start by start, which was not timed. Forty-eight requests at once are 48 turns of the loop before the bystander's.
+Finding which starts follow each other was then 30% of a request, and is now kept until one of them changes: 13.5 ms became 9.0. I first kept it with the prepared selection, and gained little, since each `step` is a selection of its own.
+
+**What is left.** Joining a chain still takes 1 µs for each start. A forecast that has copies at another site still has its versions listed start by start, which was not timed. Forty-eight requests at once are 48 turns of the loop before the bystander's.
 
 ## Daily means
 
 The planner's caches were closures over the planner, so each plan's working arrays waited for a full collection, which a gateway seldom makes.
 Half of the planning was `without` and `distinct`, which sorted and searched arrays that were in order and equal. Planning alone went from 39 to 26 ms.
 
-What is left is flat: some sixty passes over arrays with one number for each hour, at the gateway and again in the client. To reach 15 ms, a plan would have to describe evenly spaced rows without listing them.
+What was left was flat: some sixty passes over arrays with one number for each hour, at the gateway and again in the client.
+An evenly spaced series now has its periods, their lengths and their due instants worked out for each period, and the schedule is asked only about its two ends. That took planning from 29 to 9 ms, and the client's CPU from 52 to 11 ms.
+A site and the entry gateway also made the same plan side by side, and now one waits for the other. Neither that nor dropping the 32-bit copies of a plan showed in the CPU by itself.
+
+The gateway still lists the inputs once, and makes a dozen calls for a point. To reach 15 ms, a plan would have to describe evenly spaced rows without listing them.
+
+**The limit.** At true size a point's 30 hourly years are 257 chunks and 11.8 MB, against 88 chunks for the main job. The hourly values themselves read just those, so they are the limit for any way that reads every hour.
+Exact daily partial results were not built. On flash, the daily means are within the main job's target. On hard disks they would take three times its reads, which was not timed, unless the series has [second copies](second-copies.md).
 
 ## Running windows
 
@@ -68,7 +76,8 @@ Over 500 cells and 10,957 days, the old and the new cascade gave the same bits:
 | `running-5-max/yearly-min` | 73 | 58 |
 | `running-5-sum` | 51 | 57 |
 
-A node still adds each value once for each window. Exact running sums would end that.
+A long window over few columns now takes differences of exact running sums, and windows are counted and not searched. Together they took the nodes' CPU for 24 hours at a point from 167 to 66 ms, and the gateway's from 98 to 63.
+A window over missing values, or with uneven steps, still adds each value once for each window.
 
 ## Frames
 
@@ -80,13 +89,38 @@ A node still adds each value once for each window. Exact running sums would end 
 | Bands are kept too, and segments that all lie within a call are not copied | 0.17 s | 0.67 s |
 
 The limits of four steps and of 16 cells a segment are estimates from that one frame. A linear frame went from 0.22 to 0.03 s of gateway CPU. Many polygons use the same store, but were not timed.
+Three later changes were timed together, and took the wait from 0.39 to 0.24 s. Segments travel in 12 bytes and not 32. Twelve bands go at once, and not six. The kernel sums slivers, which it had left to NumPy because it allowed for all regions' cells in each sum.
 Each frame still sends its million segments to the nodes, which read 32 steps to decode one. Nodes could keep the segments by their digest.
 
 ## Listing
 
 Each stream decoded a page of 256 variables twice, and each call looked for every run's gaps with a dozen NumPy calls. Recent pages are now kept, evenly spaced steps need no search, and a run's summary is kept until its parts, its sites or the reader's access change.
-A first listing still costs 0.2 ms for each run, with a flat profile.
+A first listing still costs 0.2 to 0.3 ms for each run, with a flat profile. Parsing equal dates only once made no difference that a busy machine could show.
+
+## A crowd's points
+
+Each of 2,000 subscribers made a whole request to three sites for one value.
+
+| Option | Outcome |
+| --- | --- |
+| Attach the values to the events | Not built. It needs the same joint request, and does nothing for those who ask after they have heard |
+| Let a request wait for any like it that is under way | Not built. The main job's points would then wait behind a slow one |
+| **Once three analysts have just had the same few fields, gather the next for 30 ms and ask for all their points** | Chosen |
+
+The joint request begins after its members have arrived, and takes its own snapshot. Readers of different projects never share one. If it is refused, each member asks by itself and gets its own verdict.
+Reading is now a twentieth of a gateway's profile. The rest is two HTTP calls for each subscriber, one to hear and one to ask, and the turnstile that gives subscribers at most half of the loop.
+
+## Text formats
+
+A small basin's four series are 6 million values.
+
+| Format | The wait | Where it goes |
+| --- | --- | --- |
+| Polytope, 156 MB | 9.7 s | 6.9 s in `polytope-client`, which parses every answer that is not GRIB and drops the result. 0.7 s in its loop of 1 kB reads. The lake writes the file in 0.4 s |
+| CSV, 636 MB | 1.7 s of CPU | 0.5 s to write and 0.2 s to spell the values, which are the limit. The rest joins the rows |
+
+Nothing was changed. Calling the JSON GRIB would spare the parse, but the client names its file by that type. Filling a list of a row's texts in place might save a quarter of the CSV's time.
 
 ## Not begun
 
-Anomalies, percentiles and interpolation at the data; reading each cube once for whole steps and for `day-of-year-mean`; merging the sums of 5,000 polygons; 2,000 subscribers' points; and random steps for training.
+Random steps for training, and the medians in [the other page](statistics-at-the-data.md#percentiles).
