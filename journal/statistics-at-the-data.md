@@ -41,7 +41,7 @@ A call may carry 40,000 segments. With 5,000 polygons there were more, so the ce
 
 | Change | Gateway CPU, with the geometry known |
 | --- | --- |
-| None | About 9.5 s, and 2.8 GB |
+| None | 11.4 s and 2.8 GB, of which about 1.5 s was new geometry |
 | Regions are ordered by their first cell, and go in bands like a map's boxes | 2.8 s. A band just over the limit was still cut in two |
 | A band is never cut by cells, and a child collects no garbage while it decodes 15 MB of JSON | 0.73 s, and 230 MB |
 

@@ -30,8 +30,8 @@ LIMITS = {
         "reductions.planning.passes.BAND_BYTES": 1500,
     },
     "bands of regions": {
-        "gateway.reading.reducing.MANY_REGIONS": 2,
-        "gateway.reading.reducing.MOST_SEGMENTS": 30,
+        "gateway.reading.site_flow.MANY_REGIONS": 2,
+        "gateway.reading.site_flow.MOST_SEGMENTS": 30,
     },
     "bands of cells": {"gateway.reading.batches.BATCH_BYTES": 8000},
 }
@@ -88,17 +88,21 @@ def an_anomaly_in_two_passes_is_the_clients(cluster):
         assert bits(once) == bits(twice), reduce
 
 
-@scene(5, 70)
-def a_field_that_either_pass_finds_lost_starts_another_round(cluster, how):
+def with_a_lost_field(cluster, how):
     orca, _ = start(cluster, ["orca", "lynx"], settings=COPIES)
     for first in range(0, 90, 10):  # Short streams are read through their byte indexes.
         fields = (field(day, 8) for day in range(first, first + 10))
         orca.ingest(fields, "lynx" if first else "orca", stream=f"from{first}")
     for node in cluster.names(role="node"):
         for path in volume_files(cluster, node):
-            if (at := (content := path.read_bytes()).find(lost := field(how, 8))) >= 0:
+            if (at := (content := path.read_bytes()).find(field(how, 8))) >= 0:
                 path.write_bytes(content[: at + 200] + bytes(99) + content[at + 299 :])
-    assert lost
+    return orca
+
+
+@scene(5, 70)
+def a_field_that_either_pass_finds_lost_starts_another_round(cluster, how):
+    orca = with_a_lost_field(cluster, how)
     reduce = [ANOMALY | {"baseline": "19900101/to/19900131", "period": "all"}, "area-mean"]
     with in_("two passes"):
         with pytest.raises(Incomplete):
@@ -108,9 +112,9 @@ def a_field_that_either_pass_finds_lost_starts_another_round(cluster, how):
     assert bits(twice) == bits(orca.extract(ALL, reduce=reduce, partial=True))
 
 
-@scene()
-def bands_of_regions_give_each_its_own_result(cluster):
-    lake, random = spread_over_sites(cluster), np.random.default_rng(0)
+def boxes():
+    """A request for fifty, of which some are large."""
+    random = np.random.default_rng(0)
 
     def box(number, size):
         west, south = random.uniform([-170, -80], [170 - size, 80 - size]).tolist()
@@ -118,15 +122,35 @@ def bands_of_regions_give_each_its_own_result(cluster):
         shape = {"type": "Polygon", "coordinates": [[*ring, ring[0]]]}
         return {"type": "Feature", "properties": {"id": number}, "geometry": shape}
 
-    boxes = [box(number, 30 if number % 9 else 120) for number in range(50)]
-    request = {"param": "2t", "date": "all"}
-    request["feature"] = {"type": "FeatureCollection", "features": boxes}
+    every = [box(number, 30 if number % 9 else 120) for number in range(50)]
+    return {
+        "param": "2t",
+        "date": "all",
+        "feature": {"type": "FeatureCollection", "features": every},
+    }
+
+
+@scene()
+def a_field_that_bands_of_regions_find_lost_starts_another_round(cluster):
+    lake = with_a_lost_field(cluster, 25)
+    reduce = ["10d-max", {"area": "mean", "by": "id", "weights": "centre"}]
+    with in_("bands of regions"):
+        banded = lake.extract(boxes(), reduce=reduce, partial=True)
+    assert banded.partial and bits(banded) == bits(
+        lake.extract(boxes(), reduce=reduce, partial=True)
+    )
+
+
+@scene()
+def bands_of_regions_give_each_its_own_result(cluster):
+    lake, request = spread_over_sites(cluster), boxes()
     mask = {"param": "2t", "date": f"{when(0) + timedelta(3):%Y%m%d}", "above": 285}
     by_id = {"area": ["mean", "max"], "by": "id", "weights": "centre"}
     for reduce in [
         [by_id, "monthly-std/monthly-p90"],
         [by_id | {"mask": mask}, "running-3-mean"],
         [by_id],
+        [by_id | {"mask": mask}, "overall-p90"],
     ]:
         whole = lake.extract(request, reduce=reduce, partial=True)
         with in_("bands of regions"), mock.patch.object(RegionBands, "of", wraps=RegionBands.of):

@@ -99,6 +99,8 @@ class Aggregator:
         if self.stage.over == "area":
             self.ingredients = {"weighted" if i == "sum" else i for i in self.ingredients}
             self.ingredients.add("weight")
+        # Their bands are put side by side, so all must keep the same inputs.
+        self._is_of_regions = any(own.over == "area" and not own.makes_boxes for own in stages)
         self._are_means = are_means(stages[:-1])[:, None]
         self._are_rates = _free_of(_NO_LONGER_RATES, stages[:-1])[:, None]
 
@@ -112,7 +114,7 @@ class Aggregator:
         quantiles = [quantile_of(name) for name in self.stage.statistics]
         least, greatest = np.zeros((2, len(inputs)), np.int64)
         for quantile in quantiles:
-            if quantile is None or self.stage.uneven:
+            if quantile is None or self.stage.uneven or self._is_of_regions:
                 return inputs, inputs
             below = ((inputs - 1) * quantile).astype(np.int64)
             if quantile < 0.5:

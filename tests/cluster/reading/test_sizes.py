@@ -10,7 +10,7 @@ import pytest
 from cubelake.errors import Outgrown, TooLarge
 from cubelake.gateway.http.bodies import parse_query
 from cubelake.gateway.reading.cells import select_cells
-from cubelake.gateway.reading.reducing import MOST_SEGMENTS, _Flow
+from cubelake.gateway.reading.site_flow import MOST_SEGMENTS, SiteFlow
 from cubelake.geometry.regions import selection
 from cubelake.geometry.regions.selection import select_regions
 from cubelake.model.field import GridSpec
@@ -119,4 +119,4 @@ def test_many_cells_are_selected_by_a_child_and_cross_between_sites_once(make_cl
 )
 def test_a_call_to_a_node_carries_a_bounded_share_of_many_regions(segments, calls):
     program = SimpleNamespace(ground=SimpleNamespace(segments=range(segments)))
-    assert _Flow("fine", program, None, 10_000_000, None, None).widest == 10_000_000 // calls
+    assert SiteFlow("fine", program, None, 10_000_000, None, None).widest == 10_000_000 // calls

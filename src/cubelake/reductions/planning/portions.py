@@ -191,7 +191,7 @@ def _numbers_sent(
             whole = held == (due := step.starts[groups + 1] - step.starts[groups])
             numbers: Ints | int = aggregator.usual_terms
             if aggregator.keeps_inputs:
-                numbers = np.minimum(held, sum(aggregator.tails(due)))[~whole]
+                numbers = np.minimum(held, sum(aggregator.tails(due)) if kind[0] else due)[~whole]
             send(places[first[~whole]], numbers)
             opens = first[whole]
             if RESULT in step.factors:
