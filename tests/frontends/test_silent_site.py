@@ -15,6 +15,7 @@ def cluster(make_module_cluster):
     cluster = make_module_cluster(**SHAPE)
     load(cluster.connect())
     cluster.kill(*cluster.names(site="orca"), "kestrel-gateway-1")
+    (cluster.data("kestrel-gateway-1") / "summary-of-orca").unlink(missing_ok=True)
     cluster.start("kestrel-gateway-1")
     return cluster
 
