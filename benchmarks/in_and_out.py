@@ -1,5 +1,6 @@
 """Bringing an archive in and reading it out: `import` beside `ingest`, Zarr beside `extract`, and
 `export` beside `download`. Every value is checked. It starts a lake of its own.
+It needs the extra `dev`, and about 12 times the archive in TMPDIR.
 """
 
 import argparse

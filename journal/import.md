@@ -21,3 +21,20 @@ But a point then needs 87,656 reads where the sealed form needs about 100, which
 | S3 | boto3 | It reads the profiles and variables that users have already. Each read names the listed version, so an object that is replaced cannot mix two |
 
 A first version asked the site for keys that no stored field had, and took the `BadRequest` for a failure. Only the test of the FDB recipe, whose lake held other runs, showed that.
+
+## Where its time went
+
+All of this was traced on a machine with a load of 20 to 120 on 32 cores, so trust the CPU seconds and not the waits. **The targets have not been timed on an idle machine.**
+
+| Source | Client, CPU s | Lake, CPU s | Wait, s |
+| --- | --- | --- | --- |
+| 546 MB in fields of 1 MB, by `ingest` | 1.0 | 11.4 | 6.6 |
+| The same by `import`, at first | 1.1 | 10.8 | 5.1 |
+| 43,828 fields of 1.6 kB, by `ingest` | 4.0 | 13.4 | 13.1 |
+| The same by `import`, at first | 11.9 | 15.0 | 21.3 |
+| The same by `import`, now | 4.2 | 15.0 | 13.8 |
+
+- **The guess that `ingest` loses by reading twice was wrong for files in the page cache.** The lake spends ten times the client's CPU, and one upload goes at the pace of one gateway, 200 MB/s. So a long run now goes as two halves to two gateways. For each CPU second, the import is no faster than `ingest`.
+- **Four workers were no faster than one** on a disk that synced 330 MB/s, of which three copies leave 110. A start also takes 1.8 s, most of it for ecCodes, so four workers can give 3.5 times one only where one takes 40 s.
+- **Small fields were listed at 250 µs each,** by 16 threads that passed the GIL at every read. Runs of small messages are now read whole, at 47 µs on one thread.
+- **Workers at one gateway shared its volumes,** so their fields alternated, and by the catalog's rule each would have been an extent. An upload now names its `share`.

@@ -33,3 +33,16 @@ The store in the process, the address and the export all use one function from a
 
 An export reads blocks of 16 million values: all of a small grid or 16,384 cells of a large one, by as many steps as fit. The view does not know where the lake's cubes begin, so a block's two ends may each read a cube again.
 Anemoi's statistics come from a second pass over the written chunks. That needs no saved state to resume, and describes the rounded values that a training reads.
+
+## Where the time went
+
+These are single runs on a busy machine, as for [the import](import.md#where-its-time-went).
+
+| | At first | Now | Why |
+| --- | --- | --- | --- |
+| `cf` export of 546 MB, client's CPU s | 19 | 8.9 | Each block built and decoded a Python list for each of its 16,384 cells, and was copied into an array of NaN |
+| `anemoi` export, nodes' CPU s for a GB | 65 | 6.6 | A wide answer was cut into batches of a few steps, each of which read the same cubes. It now comes in bands of cells |
+| A 30-year series by the address, over `extract` | 3.2 to 3.5 | 2.5 and 3.0 | A chunk went through a file, and had 8 cells where it now has 4 |
+
+Of 390 MB, a download took 3.6 s, a `cf` export 9.1 s and one for Anemoi 11.6 s, under a profiler. That is 0.4 and 0.3 of the download's rate, and misses the target of a half.
+An export writes 1.6 times the bytes, syncs each chunk, and first loads xarray for a second or more.

@@ -15,6 +15,7 @@ from cubelake.frontends import missing
 from cubelake.frontends.edr import routes as edr
 from cubelake.frontends.openapi import routes as openapi
 from cubelake.frontends.polytope import routes as polytope
+from cubelake.frontends.stac import routes as stac
 from cubelake.frontends.web import routes as page
 from cubelake.gateway.federation.summarizing import Summarize
 from cubelake.gateway.http.app import make_app
@@ -56,7 +57,7 @@ def fetch(url, token, method, path, body=None):
 
 def every_route():
     app = make_app(None)
-    for module in polytope, edr, openapi, page, missing:
+    for module in polytope, edr, openapi, page, missing, stac:
         app.add_routes(module.routes)
     routes = (route for route in app.router.routes() if route.method != "HEAD")
     return {
@@ -134,6 +135,12 @@ def probes(collection, job):
         ("POST", "/v1/schedules"): bodies(
             "/v1/schedules", [{"simulation": one, "schedule": "1d"} for one in (NAME, *selectors)]
         ),
+        ("POST", "/v1/descriptions"): bodies(
+            "/v1/descriptions", [{"simulation": one, "credits": {}} for one in (NAME, *selectors)]
+        ),
+        ("GET", "/stac/collections/{id}"): [
+            (f"/stac/collections/{one}", None) for one in (NAME, collection)
+        ],
         ("POST", "/v1/publications"): bodies(
             "/v1/publications", [{"simulation": one} for one in (NAME, *selectors)]
         ),
@@ -201,6 +208,7 @@ def test_no_route_at_any_site_shows_an_outsider_anything(make_cluster):
     admin.ingest(SECRET.steps([1]), "orca", stream=NAME)
     admin.ingest(SECRET.steps([3]), "lynx", stream=NAME)
     admin.ingest(SECRET.steps([4]), "lynx", stream=NAME, part=0, of=2, attempt=0)
+    admin.describe(NAME, title=f"A run of {PROJECT}")
     admin.set_quota(PROJECT, 10**9)
     admin.mirror({"expver": EXPVER, "date": "19910101"}, "lynx")
     listed = admin.with_token(member).call("GET", "/edr/collections")["collections"]

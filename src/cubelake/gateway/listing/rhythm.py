@@ -59,8 +59,8 @@ def describe_rhythm(parameter: Parameter, groups: set[VariableGroup]) -> None:
 
 
 def frequency_of(group: VariableGroup) -> str:
-    """Such as `6-hourly` or `daily`. Empty while it has one step."""
-    if not (spacing := _spacing(group)):
+    """Such as `6-hourly` or `daily`. Empty while it has one step, or if its steps interleave."""
+    if (spacing := _spacing(group)) < 1:
         return ""
     unit, word = next(pair for pair in _ADVERBS.items() if spacing >= pair[0])
     if spacing % unit and unit < SHORTEST_MONTH:
