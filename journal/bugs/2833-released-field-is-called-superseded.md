@@ -9,8 +9,8 @@
 **Cause.** A release ranks below every other reason, since another site may have hidden the field since. So the reason of the site's own older version wins too.
 
 **Fix.** A site gives a superseded field the reason of the version that it released later. The rank among sites is as it was.
-The first fix also gave it to a variable that the released step had never had. Seed 3551 of the outside recorder found that.
+The first fix also gave it to a variable that the released step had never had. Seed 3551 of the outside recorder found that. It also looked at every hiding of a run on each read, which `test_long_histories.py` caught.
 
-**Cost.** One pass over the steps of a run that has both a release and a side stream.
+**Cost.** None, unless a result lacks both released and superseded fields.
 
 **Tests.** `test_a_released_field_is_not_listed_by_the_reason_of_an_older_version` in `tests/cluster/simulations/test_release.py`.

@@ -22,7 +22,7 @@ from cubelake.catalog.view import View
 from cubelake.errors import Missing, Unavailable
 from cubelake.gateway.reading.calls import ClosedRun, Orders, ResultHistory, RunHistory
 from cubelake.model.arrays import Ints
-from cubelake.model.field import SOFT_KEYS, Variable
+from cubelake.model.field import SOFT_KEYS, Identity, Variable
 from cubelake.model.moments import Moment, Moments, time_key
 from cubelake.model.run_names import simulation_keys, simulation_name
 from cubelake.protocol.answer import SeriesRows, SiteResult
@@ -185,19 +185,20 @@ class Historian:
         self._copies: dict[tuple[int, ...], list[Stream]] = {}
         self._gone: dict[tuple[str, str], Gone] = {}
         self._splits: dict[tuple[str, bytes], list[tuple[Gone, bytes]]] = {}
+        self._series: dict[int, tuple[Variable, Stream]] = {}  # that lack some, by place
 
     def with_hidden_as_expired(self, streams: list[Stream], variable: int) -> list[Stream]:
         """Returns copies in which the steps that are hidden for this variable have expired."""
         covered = [covers for stream in streams for covers in stream.in_code_arrays(variable)]
         if (kind := (id(streams), *covered)) not in self._copies:
             self._copies[kind] = [_hidden_as_expired(stream, variable) for stream in streams]
-            _follow_releases(self._copies[kind], variable)
         return self._copies[kind]
 
     def note_gone(self, place: int, variable: Variable, stream: Stream, gone: bytes) -> None:
         """Notes why the series at that place in the result lacks the moments `gone`."""
         if not self.is_needed:
             return self.note_entry(stream.expired_at)
+        self._series[place] = variable, stream
         if (stream.name, gone) not in self._splits:
             self._splits[stream.name, gone] = self._split(stream, gone)
         for reason, moments in self._splits[stream.name, gone]:
@@ -225,7 +226,27 @@ class Historian:
         if self._mixed:
             self._past.mixed += _listed_as_mixed(self._mixed)
         if self._gone.keys() - {("expired", "")}:
-            self._past.gone = list(self._gone.values())
+            self._past.gone = gone = list(self._gone.values())
+            for release in (one for one in gone if one.reason == "expired" and one.note):
+                self._follow_release(release, [one for one in gone if one.reason == "superseded"])
+
+    def _follow_release(self, release: Gone, superseded: list[Gone]) -> None:
+        """A superseded field takes the reason of its successor, if that was released here."""
+        successors = defaultdict[Identity, list[tuple[Stream, Moments]]](list)
+        for place, packed in release.series.items() if superseded else ():
+            variable, stream = self._series[place]
+            successors[variable.identity].append((stream, Moments.unpack(packed)))
+        for series, place in [(one.series, place) for one in superseded for place in one.series]:
+            variable, older = self._series[place]
+            for later, released in successors[variable.identity]:
+                own = Moments.unpack(series[place])
+                if len(both := own[among(own, released)]):
+                    moved = [both[_hidden_at(later, both) > _hidden_at(older, both)]]
+                    series[place] = own[~among(own, moved[0])].pack()
+                    moved += (
+                        [Moments.unpack(release.series[place])] if place in release.series else []
+                    )
+                    release.series[place] = united(moved, sort=True).pack()
 
     def _holds_everywhere(self, hiding: Hiding) -> bool:
         """Whether all results get its order, and no other site can have the fields instead."""
@@ -281,28 +302,10 @@ def _hidden_as_expired(stream: Stream, variable: int) -> Stream:
     return shown
 
 
-def _follow_releases(copies: list[Stream], variable: int) -> None:
-    """A superseded field takes the reason of its successor, if that was released here."""
-    for later in (one for one in copies if any(own.kind == "released" for own in one.hidings)):
-        for older in copies:
-            if older is later or older.source != later.source or not older.hiding_codes:
-                continue
-            theirs = later.steps_at(older.moments(np.arange(older.first_kept, older.last + 1)))
-            own = older.steps_at(later.moments(theirs))
-            codes = older.codes_at(None, np.arange(older.last + 2))
-            new = later.codes_at(None, theirs)
-            since = _entries(older, "superseded", variable)[codes[own] // KINDS]
-            is_later = (since > 0) & (_entries(later, "released", variable)[new // KINDS] > since)
-            if is_later.any():
-                codes[own[is_later]] = new[is_later] + len(older.hidings) * KINDS
-                older.name, older.hidings = older.name + later.name, older.hidings + later.hidings
-                older.hiding_codes = ((None, codes.astype("<i4").tobytes()),)
-
-
-def _entries(stream: Stream, kind: str, variable: int) -> Ints:
-    """Of its hidings, by their numbers. It is 0 for those of another kind or of other variables."""
-    own = [one.kind == kind and variable in (one.variables or ()) for one in stream.hidings]
-    return np.array([0, *(one.entry for one in stream.hidings)]) * [False, *own]
+def _hidden_at(stream: Stream, moments: Moments) -> Ints:
+    """The entry that hid each of these steps of such a copy."""
+    codes, places = np.unique(stream.codes_at(None, stream.steps_at(moments)), return_inverse=True)
+    return np.array([stream.hidings[code // KINDS - 1].entry for code in codes.tolist()])[places]
 
 
 def _listed_as_mixed(found: dict[Mixed, list[Moments]]) -> list[Missing]:
