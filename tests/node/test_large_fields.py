@@ -36,7 +36,7 @@ def test_they_share_a_volume_with_small_ones_through_release_and_restart(tmp_pat
     bench.append(fields[60:80], first=60)
     bench.release(10, 20)
     held = bench.held
-    del bench
+    bench.disk.close()
     bench = Bench(tmp_path)
     bench.held = held
     bench.append(fields[80:], first=80)

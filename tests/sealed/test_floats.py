@@ -72,9 +72,9 @@ def test_an_older_client_gets_float64_and_an_older_site_no_new_index(tmp_path):
     fields = {(0, at): field for at, field in enumerate(series(np.random.default_rng(1), 4))}
     site, ranges = Site(tmp_path, fields), np.array([[3, 90]])
     ((_, (tile,), _),) = site.serve(sealed.values, list(fields), ranges).parts
-    assert kernel.readable_tile(tile, 5) is tile
+    assert kernel.readable_tile([tile], 5) == [tile]
     expected = np.array([field.values[cells_in(ranges)] for field in fields.values()])
-    assert kernel.readable_tile(tile, 4) == kernel.float_tile(expected)
+    assert kernel.readable_tile([tile], 4) == [kernel.float_tile(expected)]
     message, packing, _ = fields[0, 0]
     assert table.index_field(message, packing)[0][1] == sheets.FLOATS
 

@@ -4,7 +4,6 @@ import asyncio
 import json
 import urllib.error
 import urllib.request
-import zlib
 from urllib.parse import urlencode
 
 import pytest
@@ -17,7 +16,6 @@ from cubelake.frontends.openapi import routes as openapi
 from cubelake.frontends.polytope import routes as polytope
 from cubelake.frontends.stac import routes as stac
 from cubelake.frontends.web import routes as page
-from cubelake.gateway.federation.summarizing import Summarize
 from cubelake.gateway.http.app import make_app
 from cubelake.gateway.reading.calls import OpenResult
 from cubelake.gateway.subscriptions.calls import Followed, Look
@@ -222,22 +220,20 @@ def test_no_route_at_any_site_shows_an_outsider_anything(make_cluster):
     assert (counts["streams"], counts["live_steps"], counts["pending_steps"]) == (1, 3, 0)
     assert len(leaks(walk(url, member, collection, nobody))) > 20  # The walk can tell.
 
-    async def as_a_gateway_of_the_first_release():
+    async def as_a_gateway_that_names_no_project():
         (gateway,) = cluster.config.sites["orca"].gateways
         credentials = Credentials.of(cluster.config, gateway.name)
         peer = Peer(gateway.name, gateway.host, gateway.peer_port, credentials)
         try:
-            summary = await peer.ask(Summarize(0, 0))
             opened = await peer.ask(
                 OpenResult("t", parse_request({"expver": "all"}), "keys", "a", "r")
             )
-            return summary, opened, await peer.ask(Look(Followed(NAME), (), {}, "", 9))
+            return opened, await peer.ask(Look(Followed(NAME), (), {}, "", 9))
         finally:
             peer.close()
 
-    summary, opened, events = asyncio.run(as_a_gateway_of_the_first_release())
-    pages = b"".join(map(zlib.decompress, summary.last_known.values()))
-    assert EXPVER not in f"{summary}{opened}{pages}" and "0001" in str(pages) and not events.sources
+    opened, events = asyncio.run(as_a_gateway_that_names_no_project())
+    assert EXPVER not in str(opened) and "0001" in str(opened) and not events.sources
 
     cluster.kill(*cluster.names("orca", "gateway"))
     assert leaks(walk(url, outsider, collection, job)) == []
