@@ -69,4 +69,4 @@ The interpreter is never warm here, since each cut passes 2 MB through the cache
 
 ## Checks
 
-`test_any_bytes_are_answered_or_end_their_track` sends garbled calls and prefixes in odd segments. It ran with 3,000 of them under the address and undefined-behaviour sanitizers, beside the tests of partial strips, damaged blocks, dropped shards and broken replies. That was before the pieces were removed.
+`test_any_bytes_are_answered_or_end_their_track` sends garbled calls and prefixes in odd segments. It ran with 3,000 of them under the address and undefined-behaviour sanitizers, beside the tests of partial strips, damaged blocks, dropped shards and broken replies. It found no error in C. A later run was killed for its memory: a slice that named 2³⁰ fields of an absent volume had each looked up, since the change for many unsealed fields had loosened a bound. That is restored.

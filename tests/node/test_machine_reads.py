@@ -166,6 +166,16 @@ def test_a_disk_cuts_many_unsealed_fields_on_a_core_of_its_own(tmp_path, monkeyp
     asyncio.run(scene())
 
 
+def test_many_fields_of_an_absent_volume_are_left_without_a_look_at_each(tmp_path):
+    async def scene():
+        machine, count = Machine(tmp_path), cutting.MOST_SHARED_COPIES + 1
+        machine.parts = [Part("0", np.array([VOLUME + 1, 0, 0, count, 1, 0]).tobytes())]
+        (left,) = (await machine.call(LONG)).value.left
+        assert left.slices == machine.parts[0].slices and not machine.threads
+
+    asyncio.run(scene())
+
+
 def test_the_event_loop_does_not_wait_for_a_close():
     """A socket that lingers over unread bytes stands in for a deleted file on a hung disk."""
 

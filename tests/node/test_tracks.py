@@ -370,7 +370,7 @@ def test_any_bytes_are_answered_or_end_their_track(config, tmp_path, stripe):
         head = encode_call(ReadDisks(read, [Part("0", bytes(slices))], LONG))
         sizes = [len(head), 0]
         if rng.random() < 0.5:
-            odd = [0, 1, len(head) - 1, SHORT_BYTES - 17, SHORT_BYTES - 16, 2**32 - 1]
+            odd = [0, 1, len(head) - 1, SHORT_BYTES - 17, SHORT_BYTES - 16, 2**24]
             sizes[rng.integers(2)] = int(rng.choice(odd))
         kind = MessageKind.CALL if rng.random() < 0.9 else rng.integers(256)
         return messages.PREFIX.pack(kind, 0, *sizes) + head

@@ -120,7 +120,7 @@ class Cutter:
         """Of the slices that the shards have left. Returns those that are left even so."""
         slices = sorted(table_of(rest).tolist(), key=itemgetter(ROW))
         copies = [one for one in slices if not part.disk.has_shard(one[VOLUME])]
-        if copies and (self._in_turns or not has_many_copies(part, rest)):
+        if copies and (self._in_turns or sum([one[COUNT] for one in copies]) <= MOST_SHARED_COPIES):
             disk_user.set(DiskUser(part.queue, call.analyst, quick=not call.bulk))
             with contextlib.suppress(OSError):
                 extend(reply, own := Reading(part.disk, call).of_copies(np.array(copies)))
