@@ -119,6 +119,14 @@ def reads_that_fail_for_a_while_cost_no_shard_a_byte(cluster):
         assert not path.exists() or path.read_bytes() in (old, old[: ends[path]])
     eventually(lambda: all(is_whole(lake, run, range(8)) for run in RUNS))
 
+    def are_as_before_once_read():
+        places = [[north, east] for north in range(-80, 90, 20) for east in range(0, 360, 20)]
+        for run in RUNS:
+            lake.extract(run.request(range(8), feature={"type": "timeseries", "points": places}))
+        return all(path.read_bytes() == old for path, old in before.items() if path.exists())
+
+    eventually(are_as_before_once_read)
+
 
 @scene()
 def a_stale_copy_is_refused_by_a_gateway_that_never_heard_the_original(cluster):
