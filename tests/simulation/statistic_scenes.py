@@ -88,7 +88,7 @@ def an_anomaly_in_two_passes_is_the_clients(cluster):
         assert bits(once) == bits(twice), reduce
 
 
-def with_a_lost_field(cluster, how):
+def with_a_lost_field(cluster, how, size=99):
     orca, _ = start(cluster, ["orca", "lynx"], settings=COPIES)
     for first in range(0, 90, 10):  # Short streams are read through their byte indexes.
         fields = (field(day, 8) for day in range(first, first + 10))
@@ -96,7 +96,7 @@ def with_a_lost_field(cluster, how):
     for node in cluster.names(role="node"):
         for path in volume_files(cluster, node):
             if (at := (content := path.read_bytes()).find(field(how, 8))) >= 0:
-                path.write_bytes(content[: at + 200] + bytes(99) + content[at + 299 :])
+                path.write_bytes(content[: at + 200] + bytes(size) + content[at + 200 + size :])
     return orca
 
 
@@ -132,7 +132,7 @@ def boxes():
 
 @scene()
 def a_field_that_bands_of_regions_find_lost_starts_another_round(cluster):
-    lake = with_a_lost_field(cluster, 25)
+    lake = with_a_lost_field(cluster, 25, len(field(25, 8)) - 200)
     reduce = ["10d-max", {"area": "mean", "by": "id", "weights": "centre"}]
     with in_("bands of regions"):
         banded = lake.extract(boxes(), reduce=reduce, partial=True)
@@ -150,7 +150,7 @@ def bands_of_regions_give_each_its_own_result(cluster):
         [by_id, "monthly-std/monthly-p90"],
         [by_id | {"mask": mask}, "running-3-mean"],
         [by_id],
-        [by_id | {"mask": mask}, "overall-p90"],
+        [by_id | {"mask": mask | {"above": 255}}, "overall-p90"],
     ]:
         whole = lake.extract(request, reduce=reduce, partial=True)
         with in_("bands of regions"), mock.patch.object(RegionBands, "of", wraps=RegionBands.of):
