@@ -4,23 +4,41 @@
 
 ## Where they stand
 
-`python -m benchmarks.hard_traffic` gave the third column, in one run, but for the ensemble. The second is from one run of earlier scripts for the same requests, with simple packing. Both ran on a 32-core VM with a load of 50 to 90, which stretches CPU time by about half and waits by more.
-No alternating runs on an idle machine were made.
+These are from `python -m benchmarks.hard_traffic`, with 7f0f612b and the new code in turn, three times each. A cell has the best and the worst run.
+The machine was a 32-core VM with a load of 60 to 190, which stretches CPU time by about half and waits by more. **No run on an idle machine was made**, so a near miss may be none. The release's figures are single runs of earlier scripts for the same requests, with simple packing.
 
-| Case | Before | After | Target |
-| --- | --- | --- | --- |
-| A lead time along 1,460 starts: gateway CPU | 288 ms | **21 ms** | 20 ms |
-| A bystander's longest wait beside 48 of those | 4.2 s | **0.63 s** | 0.25 s |
-| The same with 50 members and 360 starts, by the earlier script | 866 ms | 15 ms; **0.50 s** | 20 ms; 0.25 s |
-| Daily means of 30 hourly years: the gateway's memory | 1.5 GB after 50 requests | 288 MiB after 100 | 500 MB |
-| Their gateway CPU | 81 to 134 ms | **47 ms** | 15 ms |
-| A running mean of them: the wait; all CPU | 2.2 s; 4.7 s | **0.23 s**; 0.35 s | 0.1 s |
-| A conservative 1° frame after the first: the wait; the lake's CPU | 5.0 s; 5.5 s | **0.59 s**; 0.79 s | 0.25 s |
-| Listing 10,000 runs for the first time | 22 s | **2.8 s** | 1 s |
-| Listing them again | 3.7 s | 0.75 s | 1 s |
-| Listing them straight after a restart | 39 s | **5.5 s** | 1 s |
+| Case | The release | 7f0f612b | Now | Target |
+| --- | --- | --- | --- | --- |
+| A lead time along 1,460 starts: gateway CPU | 288 ms | 12 to 21 ms | 12 to 15 ms | 20 ms |
+| A bystander's longest wait beside 48 of those | 4.2 s | 0.37 to 0.54 s | **0.34 to 0.41 s** | 0.25 s |
+| Global daily anomalies: MB to the client and between sites | 1,795 | 1,795 | 4.9 | 10 |
+| Their wait | 7.6 s | 6.6 to 11.8 s | 0.38 to 0.91 s | |
+| `overall-p99`: the same MB | | 1,797 | 56 | |
+| 32 whole steps: MB read, of 114 | 32 times | 3,678 | 114 | 1.5 times |
+| `day-of-year-mean`: MB read, of 170 | 28 times | 5,354 | 170 | 1.5 times |
+| A conservative 1° frame after the first | 5.0 s | 0.22 to 0.32 s | 0.13 to 0.17 s | 0.25 s |
+| Monthly means of 5,000 new polygons: gateway CPU | 11.8 s | 10.2 to 13.1 s | **1.75 to 2.0 s** | 1.2 s |
+| The same polygons again | | 7.6 to 9.9 s | 0.55 to 0.67 s | 1.2 s |
+| 10,000 interpolated stations | 6.3 s | 5.6 to 43 s | 0.84 to 1.35 s | 2 s |
+| 2,000 subscribers' points, over three steps a run, and in only two new runs | 6.5 s | 3.0 to 4.2 s | **2.0 to 3.7 s**, and none refused | 1 s |
+| Their gateway CPU | | 13 to 18 s | 6 to 11 s | |
 
-After a restart the gateway is still comparing its runs' records with the other sites', which took about half of its time. Asked 45 s later, it listed them in 2.5 s.
+These lakes take long to load, so each has one run. The hourly ones are cold, and at true size.
+
+| Case | The release | Before the planning by periods | Now | Target |
+| --- | --- | --- | --- | --- |
+| 30 hourly years at a point: the values, which are the limit | | 53 ms | 37 ms | |
+| Their daily means | | 116 ms | 52 ms | |
+| The gateway's CPU for those | 81 to 134 ms | 62 ms | **28 ms** | 15 ms |
+| The gateway's memory afterwards | 1.5 GB | 289 MiB | 203 MiB | 500 MB |
+| A running mean of them | 2.2 s | 0.30 s | **0.12 s** | 0.1 s |
+| Over 125 cells: the values; daily means; those of the area | | 280; 304; 257 ms | 152; 185; 142 ms | |
+
+Listing 10,000 runs took 22 s in the release, and **2.8 s** at 7f0f612b. Listing them again took 0.75 s, and straight after a restart **5.5 s**, against a target of 1 s. They were not timed again at that size, but 3,124 runs now take 1.4 to 1.7 s.
+After a restart the gateway is still comparing its runs' records with the other sites', which took about half of its time.
+With 50 members and 360 starts, an earlier script gave 15 ms and a bystander's wait of **0.50 s** at 7f0f612b.
+
+With `--scale 0.1 --seed 2` every value was right too. Ten times the size cost about ten times the CPU or less, and the polygons have no cliff: 0.17 s for 500, and 0.6 s for 5,000.
 
 ## Forecast starts
 
