@@ -5,7 +5,6 @@ calls end much sooner, so no call waits for a particular child. One thread tends
 """
 
 import atexit
-import gc
 import math
 import os
 import pickle
@@ -272,7 +271,6 @@ def serve() -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is the parent's to act on.
     replies = os.fdopen(os.dup(1), "wb")
     os.dup2(2, 1)  # What a library prints must not pass for a reply.
-    gc.set_threshold(1_000_000)  # Collecting took most of the time to decode a million vertices.
     calls: queue.SimpleQueue[Invocation] = queue.SimpleQueue()
     threading.Thread(target=_listen, args=[calls], daemon=True).start()
     while True:

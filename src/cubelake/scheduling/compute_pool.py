@@ -6,6 +6,7 @@ gateway's, gives way to it, has a cap on its memory, and is killed when its call
 
 import asyncio
 import contextlib
+import gc
 import math
 import os
 import resource
@@ -143,6 +144,7 @@ def _set_up(most_bytes: int) -> None:
 
 
 def _capped(allowance: float, work: Callable[..., T], *arguments: Any) -> T:
+    gc.disable()  # Collecting took most of the time to decode a million vertices.
     try:
         return within(allowance, work, *arguments)
     except Exception as error:
@@ -150,3 +152,5 @@ def _capped(allowance: float, work: Callable[..., T], *arguments: Any) -> T:
             end_after_this_call()
             raise MemoryError from None
         raise
+    finally:
+        gc.enable()
