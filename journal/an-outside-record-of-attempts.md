@@ -53,3 +53,13 @@ The judge was then changed for 804 and 814, and two more seeds ran on the lake w
 One history of seed 812 stays open. A field was reinstated whose only copy was at a closed site, and its bytes were then uploaded to two other sites. The subscriber heard nothing, since a reinstatement is told from the log of the site that holds the field, and copies are no news. A higher attempt hid the field before that site returned, so it was never told, as in [1880](bugs/1880-a-gone-rival-is-never-announced.md). The version that stayed was told once. We traced this by reading, and tried no fix.
 
 [The changes to its judge](an-outside-record-of-attempts/judge.patch) are kept as a patch.
+
+## Ten more seeds
+
+Seeds 3551 to 3560 ran with that judge unchanged, each on the newest commit, the first five with faults of links and the rest with maintenances. Seven passed, so the aim was missed again. None lost a field or gave a wrong value.
+
+| Seed | Rule | Whose mistake |
+| --- | --- | --- |
+| 3551 | `reason` | The lake's, in the first fix of [2833](bugs/2833-released-field-is-called-superseded.md). It is mended |
+| 3556, 3559 | `once` | The judge's, as in seed 822. A takeover's site was killed before its receipt, and the retry was called replayed. The judge then holds both versions possible, and counts no withdrawal. Subscribers got the old bytes, their withdrawal and the new ones, once each |
+| 3559 | `never` | The lake's: [3552](bugs/3552-a-reinstatement-as-a-site-closes-is-not-told.md), which is open |

@@ -7,6 +7,8 @@ No full seed had run since uploads without a project are refused. These ran with
 | Seeds | Rule | Whose mistake | Now |
 | --- | --- | --- | --- |
 | 6, of 60 s | A site does not recover | The lake's: [3501](bugs/3501-a-repair-that-never-ends.md) | Fixed |
+| 10695005 | The same | The lake's: the rest of 3501, for volumes with a spare copy | Fixed |
+| 10701001 | A drain does not end in 120 s | The lake's: [3553](bugs/3553-a-drain-waits-for-a-dead-request.md) | Open |
 | 10692005 | An unexpected `Conflict` | The lake's: [3550](bugs/3550-a-request-outlasts-the-account-that-it-compares.md) | Fixed |
 | 10692005 | Failing jobs | The simulator's. The fix of 3501 gave a function that it wraps another argument, and no seal worked for eight minutes' commits | Fixed |
 | 10691003 | A step and its withdrawal are out of turn | The judge's: [3802](bugs/3802-one-withdrawal-for-two-rivals.md) | Fixed |
@@ -15,3 +17,37 @@ No full seed had run since uploads without a project are refused. These ran with
 | 10695001 | A site asks for the project of a run that it has saved | The workload's. It took a job's run and the one that is joined to it for one, though their keys differ | They are two |
 
 The last three change the workload and no rule. An excuse for such a wait was not added. The judge now sees every refusal that lasts 2 s, where it saw only those that lasted 20, and writers behind a cut stand still for less of it.
+Seeds 10695001 and 10697001 passed when they were run again, but that is another history.
+
+In all, 54 seeds ended, with 1,311 faults, and 9 broke a rule. Of the 24 that had the mended workload, 2 did. None lost a field or gave a wrong value. The last ran on 65368f76, and later changes were not tried.
+
+## Tests that need luck
+
+A change to the lake's timing gives each simulated test another history. To imitate that, we kept each test's seed, which fixes its workload and faults, and changed only the dice that interleave threads and packets. `SCENE_DICE` now does that for scenes.
+
+| Run | Result |
+| --- | --- |
+| `tests/simulation` and the simulated tests of mirrors, at 7f0f612b, with three other dice. The test of repeats and [that of the last copy](checks-under-format-7.md#the-planted-deletion-of-a-last-copy) were left out | Every planted bug was found all three times. Two scenes failed once |
+| Every scene that should pass, on later commits | 881 plays, with two whole sets of dice and part of a third. One failed, through a bug in aprons that 5fa90bdd has since fixed |
+
+- `new_disks_are_drained_with_a_node_that_has_changed_its_names` had met a race in the lake, [3551](bugs/3551-a-drain-before-enrolment-forgets-its-node.md).
+- `a_dead_nodes_disk_serves_elsewhere_though_it_missed_writes` killed a second of the log's three holders in the very instant in which the first got its successor. The site may then refuse writes. **The scene now waits up to 2 s for that successor,** which is a new wait in a fault check. Its faults and assertions are as they were.
+
+Three dice cannot rule out a test that fails one time in twenty. The tests on real processes were not tried in this way.
+
+## The scripts of earlier testers
+
+Of 35 scripts of bugs that were open at 8d14093c, 32 pass, and all 35 controls do. Of 383 that passed then, 380 pass. Their controls were not run, but for the two refused files, whose controls are refused too.
+
+| Script | What it gets | The test of the refusal and its way round |
+| --- | --- | --- |
+| `mirror_passes_a_run_that_was_in_doubt` | Its upload must [name a project](no-project-in-doubt.md) | `tests/simulation/project_scenes.py` |
+| `upgrade_hides_moved_run` | Sites of two releases [save nothing](one-release-at-a-time.md) | `test_nothing_is_saved_or_answered_with_a_site_of_another_release` |
+| `upgrade_refuses_run_that_moved` | False gaps, which are bug [1872](bugs/1872-an-upgrade-misjudges-a-run-that-moved.md) | `test_the_declaration_that_its_refusal_names_makes_it_whole` |
+| `era5_netcdf_has_no_daily_total` | Its rain is 0, 1, 2 and so on in every cell, which is a running total byte for byte | `test_both_ways_that_a_running_totals_refusal_names_give_its_total` |
+| `unsigned_ignores_valid_range` | A value outside the range needs `valid_range=mask` | `test_an_unsigned_code_outside_the_range_is_refused_until_it_is_masked` |
+| `unit_ignores_catalog_mount` | It imports a module that has moved. With the new name it passes | `test_a_gateway_waits_for_the_disk_of_its_catalog` |
+
+**Do the two refused files cost users anything?** Real hourly amounts [almost never](bugs/3007-running-totals-in-netcdf.md) look like a running total, so the first refusal meets only made-up rain.
+The second does cost them. A sound file that marks unknown cells only by its valid range was saved rightly at 8d14093c, and now needs an option, which the error and the changelog name.
+That is the price of [1113](bugs/1113-valid-range-leaves-only-nan.md): such a code is byte for byte a storm beyond a stale range, which that release turned into NaN.
