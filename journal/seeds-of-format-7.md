@@ -28,7 +28,7 @@ A change to the lake's timing gives each simulated test another history. To imit
 | Run | Result |
 | --- | --- |
 | `tests/simulation` and the simulated tests of mirrors, at 7f0f612b, with three other dice. The test of repeats and [that of the last copy](checks-under-format-7.md#the-planted-deletion-of-a-last-copy) were left out | Every planted bug was found all three times. Two scenes failed once |
-| Every scene that should pass, on later commits | 881 plays, with two whole sets of dice and part of a third. One failed, through a bug in aprons that 5fa90bdd has since fixed |
+| Every scene that should pass, on later commits | 881 plays, with two other dice, and both sets were stopped before their end. One failed, through a bug in aprons that 5fa90bdd has since fixed |
 
 - `new_disks_are_drained_with_a_node_that_has_changed_its_names` had met a race in the lake, [3551](bugs/3551-a-drain-before-enrolment-forgets-its-node.md).
 - `a_dead_nodes_disk_serves_elsewhere_though_it_missed_writes` killed a second of the log's three holders in the very instant in which the first got its successor. The site may then refuse writes. **The scene now waits up to 2 s for that successor,** which is a new wait in a fault check. Its faults and assertions are as they were.
