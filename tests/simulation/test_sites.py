@@ -11,7 +11,6 @@ from tests.simulation.scenes import failures_of
         "site_scenes",
         "copy_scenes",
         "arrival_scenes",
-        "sentinel_scenes",
         "expiry_scenes",
         "one_call_scenes",
         "twin_scenes",

@@ -65,12 +65,6 @@ class ListGateways(Record):
     known: int = 0  # Every reader has by now heard of those that this entry added.
 
 
-class NameSentinels(Record):
-    """Those of a large site's gateways that a read asks. See log/sentinels.py."""
-
-    identities: list[str]
-
-
 class NoteEdition(Record):
     """Which config a gateway runs on, for a sibling that starts with an older one."""
 
@@ -789,7 +783,6 @@ AnyRecord = (
     | Anchor
     | Identify
     | ListGateways
-    | NameSentinels
     | NoteEdition
     | EndNewness
     | Retire

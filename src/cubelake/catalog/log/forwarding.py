@@ -56,16 +56,9 @@ class Forwarder:
             self._usual_wait += (runtime().monotonic() - began - self._usual_wait) / 4
 
     def _sequencer(self) -> GatewayLink | None:
-        """The last by name that serves, since the first has upkeep to do. None for this one.
-
-        If there are sentinels it is one of those, which need tell nobody of their entries.
-        """
+        """The last by name that serves, since the first has upkeep to do. None for this one."""
         gateways, lately = self._gateways, runtime().monotonic() - AVOID_FOR
-        later = [link for link in gateways.siblings if link.serving]
-        if named := self._catalog.state.tables.sentinels:
-            later = [link for link in later if link.identity in named]
-        if not named or gateways.identity in named:
-            later = [link for link in later if link.name > gateways.name]
+        later = [link for link in gateways.siblings if link.name > gateways.name and link.serving]
         prompt = [one for one in later if self._failed_at[one.name] < lately and not one.is_late()]
         return max(prompt, key=lambda link: link.name, default=None)
 

@@ -67,10 +67,6 @@ class Shortcut(Protocol):
 
     def hold_for(self) -> float: ...
 
-    def before_appending(self, state: State) -> None: ...
-
-    async def before_committing(self, state: State, index: int) -> None: ...
-
     def is_alone(self) -> bool: ...
 
 
@@ -369,8 +365,6 @@ class Replica:
         """Returns whether the entry is now applied. Otherwise it may or may not be in the log."""
         index = state.index + 1
         taken = self.log_replicas.highest() >= index  # even if the store has forgotten that
-        if self.shortcut:
-            self.shortcut.before_appending(state)
         appended = self.ready and not taken and await self._append(state, index, entry, batches)
         if appended and not self._doubt_if_restarted():
             return await self._commit(state, index, entry)
@@ -399,8 +393,6 @@ class Replica:
             if page.generation == state.generation and page.committed < index:
                 self._refute(state.generation, str(error))
             return False  # Another gateway finished it long ago, and a checkpoint covers it.
-        if self.shortcut and state.index < index:
-            await self.shortcut.before_committing(state, index)
         if is_committed := await self.store.commit(state.generation, index):
             self._apply(state, index, [entry])
         return is_committed

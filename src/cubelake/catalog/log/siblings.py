@@ -5,25 +5,19 @@ gateways, so whoever has all that those have applied has every change that they 
 A reader relies on the list only for STORE_READ_WITHIN after it last read the store. So a gateway
 that is not listed, or only just, delays its acknowledgements for longer than that. It then notes
 in the list that the time has passed, so that it need not wait again after a restart.
-
-A large site's readers ask only three of its gateways: see sentinels.py.
 """
 
 import asyncio
-import contextlib
 from collections import deque
-from collections.abc import Awaitable, Callable
 from functools import partial
 
 import msgspec
 
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.log.sentinels import Sentinels
 from cubelake.catalog.records import ListGateways
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
-from cubelake.errors import Unavailable
 from cubelake.membership.gateways import GatewayLink, Gateways
 from cubelake.runtime import runtime
 from cubelake.transport import Call, Reply
@@ -44,7 +38,6 @@ class AskNews(Call[list[bytes] | None]):
     mark: Mark
 
 
-News = Reply[list[bytes] | None]
 Readers = dict[asyncio.Future[View], asyncio.TimerHandle]  # each with its turn to the store
 
 
@@ -54,9 +47,8 @@ class _Round(msgspec.Struct):
     readers: Readers
     state: State
     mark: Mark
-    sentinels: tuple[str, ...]  # as of that
     began: float
-    replies: list[asyncio.Future[News]]  # that are yet to be looked at
+    replies: list[asyncio.Future[Reply[list[bytes] | None]]]  # that are yet to be looked at
 
 
 class Siblings:
@@ -67,9 +59,7 @@ class Siblings:
         self._listed_config: int | None = None  # the fingerprint of the last one
         self._listed_by, self._listed_at = 0, 0.0  # the entry that added this gateway, and when
         self._recent: deque[tuple[int, int, bytes]] = deque(maxlen=RECENT_ENTRIES)
-        self._sentinels = sentinels = Sentinels(catalog, gateways)
-        self.before_appending, self.before_committing = sentinels.require_one, sentinels.foretell
-        self.handlers: Handlers = {AskNews: Prompt(self._tell), **sentinels.handlers}
+        self.handlers: Handlers = {AskNews: Prompt(self._tell)}
 
     async def keep_listed(self) -> None:
         """Adds this gateway to the list. It removes others only once for each new config.
@@ -90,7 +80,6 @@ class Siblings:
             listed_now = catalog.state.tables.gateways
             if added := listed_now.get(gateways.identity):
                 await catalog.propose(ListGateways(sorted(listed_now), known=added))
-        await self._sentinels.keep_named()
 
     def note_applied(self, generation: int, index: int, entry: bytes) -> None:
         if len(entry) <= RECENT_ENTRY_BYTES:
@@ -98,11 +87,8 @@ class Siblings:
 
     def hold_for(self) -> float:
         """The seconds until every read will see what this gateway has applied by now."""
-        state, own, now = self._catalog.state, self._gateways.identity, runtime().monotonic()
-        listed, named = state.tables.gateways, state.tables.sentinels
-        if named and own not in named and not self._sentinels.to_tell(state):
-            return HELD_BACK
-        added = listed.get(own)
+        listed, now = self._catalog.state.tables.gateways, runtime().monotonic()
+        added = listed.get(self._gateways.identity)
         if not listed or added == 0:
             return 0.0
         if added is None:
@@ -124,32 +110,28 @@ class Siblings:
         return reader
 
     def _to_ask(self, now: float) -> list[GatewayLink] | None:
-        """The other sentinels or listed gateways. None if the list may be old, or one is down."""
-        catalog, tables, own = self._catalog, self._catalog.state.tables, self._gateways.identity
-        asked = tables.sentinels or tables.gateways
-        links = [link for link in self._gateways.siblings if link.identity in asked and link.up]
-        is_whole = len(links) + (own in asked) == len(asked) and own in tables.gateways
+        """The other listed gateways. None if the list may be old, or one of them is down."""
+        catalog, listed = self._catalog, self._catalog.state.tables.gateways
+        links = [link for link in self._gateways.siblings if link.up and link.identity in listed]
+        is_whole = len(links) + 1 == len(listed) and self._gateways.identity in listed
         is_recent = now - catalog.store_read_at < STORE_READ_WITHIN
         return links if is_whole and is_recent and catalog.ready else None
 
     def _begin_round(self) -> None:
         state, now = self._catalog.state, runtime().monotonic()
-        readers, self._readers = self._readers, {}
-        self._round = own = _Round(readers, state, state.mark(), state.tables.sentinels, now, [])
+        self._round = own = _Round(self._readers, state, state.mark(), now, [])
+        self._readers = {}
         self.hold_for()  # A new listing is timed from when it is seen.
         if (links := self._to_ask(now)) is None:
             return self._end_round(is_vouched_for=False)
         call = AskNews(state.generation, own.mark)
         for link in links:
-            own.replies.append(link.control.begin(call))
-        if own.sentinels and not isinstance(telling := self._tell(call), Reply):
-            own.replies.append(asyncio.ensure_future(telling()))  # This one is a sentinel too.
-        for reply in own.replies:
+            own.replies.append(reply := link.control.begin(call))
             reply.add_done_callback(self._hear)
-        if not own.replies:
+        if not links:
             self._end_round(is_vouched_for=True)
 
-    def _hear(self, reply: asyncio.Future[News]) -> None:
+    def _hear(self, reply: asyncio.Future[Reply[list[bytes] | None]]) -> None:
         catalog, own, is_sound = self._catalog, self._round, False
         news = None if reply.cancelled() or reply.exception() else reply.result().value
         if not (own and reply in own.replies):
@@ -171,7 +153,6 @@ class Siblings:
             reply.cancel()
         logged = catalog.log_replicas.highest() - 1  # The last may not be committed yet.
         is_vouched_for &= max(logged, catalog.committed_elsewhere) <= catalog.state.index
-        is_vouched_for &= own.sentinels == catalog.state.tables.sentinels
         if is_vouched_for:
             catalog.note_current(own.began)
         for reader, turn in own.readers.items():
@@ -190,23 +171,8 @@ class Siblings:
             syncing.add_done_callback(partial(_pass_on, reader))
             reader.add_done_callback(lambda _: (syncing.cancel(), self._readers.pop(reader, None)))
 
-    def _tell(self, call: AskNews) -> News | Callable[[], Awaitable[News]]:
-        if (awaited := self._sentinels.awaited(call.generation)) > self._catalog.state.index:
-            return partial(self._tell_after, awaited, call)
+    def _tell(self, call: AskNews) -> Reply[list[bytes] | None]:
         return Reply(self.news_after(call.generation, call.mark))
-
-    async def _tell_after(self, awaited: float, call: AskNews) -> News:
-        """Mostly this gateway is committing that entry itself."""
-        catalog = self._catalog
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(STORE_AFTER):
-                while catalog.state.index < awaited:
-                    await catalog.changed.wait()
-        if catalog.state.index < awaited:
-            with contextlib.suppress(Unavailable):
-                await catalog.sync()
-        is_sure = catalog.state.index >= awaited
-        return Reply(self.news_after(call.generation, call.mark) if is_sure else None)
 
     def news_after(self, generation: int, mark: Mark) -> list[bytes] | None:
         """Only a ready gateway answers, since one that has just started may lack entries."""

@@ -151,11 +151,6 @@ def apply(state: State, record: r.AnyRecord) -> int:
             added = state.index if tables.gateways else 0
             since = {one: tables.gateways.get(one, added) for one in record.identities}
             tables.gateways = {one: 0 if at == record.known else at for one, at in since.items()}
-            if tables.sentinels and since.keys().isdisjoint(tables.sentinels):
-                # None may have heard of this, so every gateway counts as added.
-                tables.sentinels, tables.gateways = (), dict.fromkeys(since, state.index)
-        case r.NameSentinels():
-            tables.sentinels = tuple(filter(tables.gateways.__contains__, record.identities))
         case r.NoteEdition():
             tables.editions[record.gateway] = record.edition
         case r.EndNewness():

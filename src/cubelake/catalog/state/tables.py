@@ -122,7 +122,6 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     # How far each record with attempts had come when the site left format 5.
     seen_in_format_5: dict[RunName, Versions] = {}
     awaits_eras: bool = False  # Since a migration, some disk may never have noted one.
-    sentinels: tuple[str, ...] = ()  # gateways: see log/sentinels.py
 
     def snapshot(self) -> "Tables":
         """A copy that later entries leave alone."""
