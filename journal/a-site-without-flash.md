@@ -37,6 +37,14 @@ These are single runs on a busy machine, of 90 or 120 s. Each row adds to the on
 
 The last two rows began with four shallow stripes in each series, and not 22. The seals that still fail have lost their drafts, which the rig's `abandon_after` of 30 s discards.
 
+## It still does not recover with little memory
+
+The last row did not hold. With 22 shallow stripes, second copies and a [stricter line for overloaded machines](one-admission-rule.md), three runs of 120 s each answered only 2 to 3% of the points, with no upward trend.
+Few were left unanswered, ingest rose from 102 to 134 to 140 MB/s, a step took 1.2 s and not 2.9, and each byte was written 4.4 to 4.6 times and not 6.5. The busiest disk stayed at 95 to 97%.
+We did not trace it. The followed series need 12.8 GB, and their machines have 12 to 18 in all, so a few misses may keep one disk full. And far fewer requests are now let in, from which the nodes learn what to keep.
+
+With 14 GiB a machine, and before that line, one run on an idle machine refused 168, 210, 228, 32, 0 and 0 requests in its spans of 15 s. Two more ran into the script's time limit.
+
 ## Wrong guesses
 
 - We expected the seals' share of the disk to be the whole cause. The second row shows that it changed nothing by itself.

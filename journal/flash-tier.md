@@ -59,7 +59,7 @@ Owing that class half of the disk gave it only 12% on a model disk: a seal asks 
 
 A layer has about a kilobyte in each chunk, so a hard disk reads the whole sheet for any 32 steps. By the model, ten whole fields a second take 26% of the site's disk time.
 The plan was to unpack a sheet onto flash for all its steps. But flash can skip, so a plain copy of the shard's bytes does as well. It needs no decoding that may never be asked for, and no new form.
-Bytes are copied on their second sweep. Copying on the first would save one pass, but a stray download of one field would then write 100 GB to flash.
+Bytes were at first copied on their second sweep, since a stray download of one field would otherwise write 100 GB to flash.
 
 [One analyst went through 1,024 steps of 0.4 MB](flash-tier/through_time.py) on six timed disks, one run each:
 
@@ -68,7 +68,10 @@ Bytes are copied on their second sweep. Copying on the first would save one pass
 | Without the copies, over 256 steps | 28.2 | 584 |
 | With them | 1.8 | 52 |
 
-Most of the 52 are seeks to tables, which fields of 100 MB would spread over 250 times the bytes. By bytes alone, and with a quarter added for seeks, ten such fields a second would take 1.6% of 720 disks. That was not measured.
+Most of the 52 are seeks to tables, which fields of 100 MB would spread over 250 times the bytes. By bytes alone, and with a quarter added for seeks, ten such fields a second would take 1.6% of 720 disks. That was wrong: with fields of 1 MB, the disks read 3.6 and 3.9 times the bytes, and took 57 and 60 s a GB, which is 8%. The first sweep tries small reads and goes through the page cache.
+So bytes are now copied on the first sweep, in long direct reads. That took 1.1 times the bytes, and 13 to 14 s a GB, in four runs. Two more took 101 and 104 s, while other trials were loading their lakes.
+Both lasted about a minute longer, which is how long a node avoids flash that once takes 2 s. Their logs were not kept, so that is a guess.
+A stray download now wears flash, but by no more than the hard disks have to read for it.
 A site without flash has no such copies.
 
 ## The first requests
@@ -93,7 +96,11 @@ That is 205 modules and 0.2 s of CPU on its own, and several generators did so a
 | 60,000, late seals | With flash | 0.062 | 0.27, 0.39, 0.37 | 170 | 0.19 | 15%; 19% |
 
 With flash, points' p99 in the first 15 s was 0.07 to 0.08 s where seals were prompt and no machine was dead, so the first requests no longer stand out.
-With late seals, points read 55 to 85 open steps of four series from flash, three reads each, and miss the target. That was not traced further.
+With late seals, points read 55 to 85 open steps of four series from flash, three reads each, and miss the target.
+That is mostly the rig: each of those 14,000 reads a second passes through FUSE. In two later runs side by side, the p99 was 0.34 and 0.31 s through FUSE, and 0.10 both times on plain loop devices, which are not timed.
+
+In those later runs the hard disks were 35 to 48% busy, and written 2.2 to 4 times, since the whole archive had just become popular and was getting [second copies](second-copies.md). A dead machine then gave points 0.18 and 0.19 s.
+The first of the three runs, whose host stole a tenth of the cores, refused up to 9% in four of its five trials with flash. The rig now makes the copies first, and [the manual](../docs/capacity.md#hard-disks) has those runs.
 
 **Without flash, today's code shows no gain over 8d14093c.** At 60,000 an hour both had their worst waits in the first 15 s, and p99s of 0.4 to 0.5 s in the last 30 s.
 The trials with late seals and no flash ran into the script's limit of 240 s, in both versions. One more ran on a busy machine, with today's code. It missed 94% of the points at 60,000 an hour, and 78% in the next minute at 20,000.
