@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 import cubelake
-from cubelake.errors import Incomplete
+from cubelake.errors import Incomplete, StorageFull
 from cubelake.gateway.upkeep.popularity import POPULAR_FROM
 from cubelake.node.second_copies import DRAFTS, SecondCopies
 from tests.lake import Simulation, decode
@@ -310,6 +310,22 @@ def they_count_as_free_and_leave_a_disk_that_fills(cluster):
     time.sleep(10)
     assert not site.copies(keeper) and site.coverage() == covered()
     site.read_all()
+
+
+@scene()
+def they_take_no_room_from_ingest(cluster):
+    site = Site(cluster, capacity=(capacity := 3_000_000), cached_share=0.5)
+    site.make_popular()
+    assert site.coverage() == covered()
+    site.lake = cluster.connect()
+    with pytest.raises(StorageFull):
+        for first in range(32, 6400, 32):
+            site.save(range(first, first + 32))
+            for node in site.lake.status()["nodes"]:
+                assert node["used_bytes"] + node["counters"].get("cached_bytes", 0) < capacity
+    coverage = site.coverage()
+    assert coverage["copied"] < coverage["popular"] / 2
+    site.read_all(days=range(first))
 
 
 @scene()

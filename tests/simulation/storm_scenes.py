@@ -69,6 +69,7 @@ class Storm:
             list(threads.map(self._ask, self._analysts, PLACES))
         # Points a second, at which the busiest node has no time left. It depends on the placement.
         self.capacity = len(PLACES) / max(self.worked.values())
+        assert self.worked.total() / len(PLACES) < 0.055  # So costlier reads cannot lower the load.
 
     def strike_the_busiest(self, how):
         ((busiest, _),) = self.worked.most_common(1)
@@ -126,10 +127,12 @@ def a_site_at_40_percent_refuses_nothing_while_its_busiest_machine_is(cluster, h
 
 
 @scene("dead", "paused", "slow")
-def with_second_copies_a_site_at_70_percent_stays_quick_while_its_busiest_machine_is(cluster, how):
+def with_second_copies_a_site_at_70_percent_at_most_doubles_its_p99_while_one_is(cluster, how):
     storm = Storm(cluster, copies=True)
+    healthy = np.percentile(waits_of(storm.offer(0.7 * storm.capacity, 3)), 99)
     storm.strike_the_busiest(how)
-    assert np.percentile(waits_of(storm.offer(0.7 * storm.capacity, 5)), 99) < 0.25
+    struck = np.percentile(waits_of(storm.offer(0.7 * storm.capacity, 6)), 99)
+    assert struck <= 2 * healthy
 
 
 @scene()
@@ -154,9 +157,9 @@ def long_answers_that_already_run_leave_a_crowd_its_points(cluster):
     assert all(one.result() for one in maps)
 
 
-@scene()
-def an_overload_keeps_90_percent_of_the_capacity_and_is_over_in_two_seconds(cluster):
-    storm = Storm(cluster)
+@scene("with copies", "without")
+def an_overload_keeps_90_percent_of_the_capacity_and_is_over_in_two_seconds(cluster, how):
+    storm = Storm(cluster, copies=how == "with copies")
     points = storm.offer(lambda at: (2 if at < 6 else 0.7) * storm.capacity, 10)
     ends = [sent + wait for sent, wait in points if wait]
     assert sum(2 <= end < 6 for end in ends) >= 0.9 * 4 * storm.capacity

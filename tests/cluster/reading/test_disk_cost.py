@@ -1,6 +1,7 @@
 """What a cold request takes of the disks, and that `cost` says so beforehand."""
 
 import asyncio
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -93,7 +94,8 @@ def test_batches_that_wait_for_disks_hold_up_no_others_and_say_how_long_they_wai
     count = 2 * BATCH_TURNS
 
     async def main():
-        reads = SiteReads("orca", SiteConfig(gateways=[], nodes=[]), None, None, Settings(), None)
+        site, idle = SiteConfig(gateways=[], nodes=[]), SimpleNamespace(crowding=lambda: 0.0)
+        reads = SiteReads("orca", site, None, idle, Settings(), None)
         all_began = asyncio.Barrier(count)
 
         async def read_slowly(snapshot, number, watch):
