@@ -220,7 +220,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Where a step waits](where-a-step-waits.md) | Seven hand-offs in a row, a distant commit for a shared run, and five round trips for a run's first step |
 | [Going round a disk by its wait](going-round-by-waits.md) | Only a gateway goes round a disk, by comparing waits, within a budget. It **replaces** [one slow machine](one-slow-machine.md) |
 | [One rule of admission](one-admission-rule.md) | Each queue refuses by what it has just served. It **replaces** [overload](overload.md), [admission by work](admission-by-work-done-here.md) and [refusing only the excess](refusing-only-the-excess.md) |
-| [Second copies](second-copies.md) | A design for copies of popular shards, which is not built |
+| [Second copies](second-copies.md) | Popular series get a droppable copy of each data shard, and a read takes the less busy place. A starved gateway passes reads on |
 | [One call for each machine](one-call-a-machine.md) | A node reads all its disks for a request in one call. It **replaces** the tasks of [reads without the GIL](reads-without-the-gil.md) |
 | [Reading on the thread that received the call](reading-on-tracks.md) | Tracks halve the nodes' CPU for a point. The GIL still holds a node far below 3,500 calls a second |
 | [Zones and aprons](zones-and-aprons.md) | No point or basin of a sound site needs a second machine's chunk |

@@ -9,15 +9,15 @@ A model that wrote none of the code read every change to a fault check from cda0
 | --- | --- |
 | `checks/promises/stripes.py` passed over whatever follows a shard's checksums. So any bytes would do for an apron | The judge demands nothing there, or else zeros, exactly the bytes that the last chunk needs, and their checksum. No fault excuses anything else, since the scrub mends aprons |
 | `test_ration.py` was deleted. It demanded 95% of the capacity at five times the load, behind 13 gateways. Its successors ask 90% at twice, and 80% of three sites at three times | The test at five times the load has that bound again. By hand, 2 and 13 gateways gave 103 and 100% |
+| At five times the capacity, no area needed to be answered, and none of 149 was | [The rule has changed](one-admission-rule.md#some-large-answers-shorter-waits-and-answers-that-already-run), and the test demands some again |
+| At five times the load, waits behind 2 gateways reached 1.18 s, where the deleted test allowed 1 | The test has that bound for 2 gateways and for 13 |
+| `test_a_busy_site_is_sent_only_what_it_can_do` had no successor | `test_an_overloaded_site_behind_a_long_link_answers_all_that_it_can` has its capacity, load, round trips and bounds. The site is still sent every request, so the test demands that its machines work only for those that are answered |
+| `test_fewer_large_answers_run_while_a_crowd_is_slow` had no successor | The scene `long_answers_that_already_run_leave_a_crowd_its_points` judges the points, and not the number of places. It failed until batches kept their turns |
 
 ## Still weaker
 
 | Change | Why it stays |
 | --- | --- |
-| **At five times the capacity, no area need be answered.** The test demanded some, and [an earlier review](checks-at-the-full-site.md) had put that demand back. Now none of 149 is | The rule was changed on purpose, and [the limits](../docs/limits.md) say so. While points alone exceed the capacity, an analyst of basins gets nothing. Restoring the demand needs a change of the rule |
-| At five times the load, the deleted test kept waits under 1 s behind 2 gateways too | They now reach 1.18 s in the model of machines, which is another model than the deleted one |
-| `test_a_busy_site_is_sent_only_what_it_can_do` was deleted with its rule, and has no successor | Nothing tests an overloaded site behind a long round trip. Such a site is now sent every request, and refuses its share |
-| `test_fewer_large_answers_run_while_a_crowd_is_slow` was deleted, and has no successor | That rule is gone. A new test has large answers refused before points, but none limits those that already run |
 | **An upload without a project may be refused** (`Unnamed`), and is then sent with one | This is the new rule. The excuse holds only for a run that the site has not acknowledged, while a fault may part it from another site. A run names its project from then on, so its later uploads no longer try the default |
 | Scenes of runs in doubt make their entries with a patched rule, and two whose doubt ended during a call are gone | No upload can begin a doubt now, and a stored one refuses those calls. A scene tests that |
 | `test_a_backup_from_before_the_upgrade_opens_no_private_run` and two tests of `test_out_of_step.py` expect a refusal, where the step was saved privately | The same rule. Each still checks that no outsider reads the run |

@@ -75,8 +75,18 @@ Neither miss is traced. We suspect that a rebuild now costs over 20 plain reads,
 The healthy site's nodes were 73 to 75% busy on average at 70%, where their 34% at 40% would give 60. So it probably still goes round its busiest machine, on a budget that is too large.
 Next: count the rebuilds in such a run, make a rebuild one call to each machine, and charge the budget its measured cost.
 
+## Some large answers, shorter waits, and answers that already run
+
+Three checks had become [weaker](checks-under-format-7.md) with this rule, and making them strict again changed it. The figures are from `tests/gateway/paper_machines.py`.
+
+- **A tenth of large answers are refused only as points are.** So an analyst of basins gets something in any overload. At five times the capacity, that takes about a tenth of it from points.
+- **Once a queue refuses, its room is only what it serves in 0.6 of its patience.** A site that does 20 points a second, behind a long link and at five times that load, kept them waiting 2.5 s with two gateways. With one, as in the deleted test, it was 0.91 s with the whole patience and is now 0.66, where that test allowed 0.7.
+  Using the smaller room only while points are refused had 13% of them refused in place of areas, since gateways then disagreed.
+- **Refusals follow mostly the mean of the fill.** The smaller room alone took three full sites from 82% of their capacity to 80%. With the mean weighing a half they answer 86%, and at 0.75 to 0.85 they answer 90%. The mean alone gave 85 to 89%, and longer waits.
+- **A batch keeps its turn for longer while small reads wait.** A turn lapses when its batch seems to wait for a disk, so a busy site ran ever more batches at once. In the simulator, forty maps that were under way had 40% of a crowd's points refused. Now none is.
+
 ## What it costs
 
-- While points alone exceed the capacity, no large answer is admitted. The old rules always ran one.
+- While points alone exceed the capacity, few large answers are admitted. The old rules always ran one.
 - A gateway no longer stops calling a site that refuses. The other sites plan, and may read, for requests that it then refuses.
 - A burst and an overload look alike for 0.75 s. Those let in meanwhile wait longest: up to 3.5 s at ten times the capacity.

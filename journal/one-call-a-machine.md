@@ -94,7 +94,7 @@ The last row suggests that basins gain on the ordinary connection, and points lo
 
 **A wrong guess.** At first `ReadRanges` shared the fair queue of the node's cuts. In the simulated overload, a stand-in then took 0.6 to 0.8 s where it had taken 0.3, gateways went round about three times as often, and the scene failed. A rebuild's reads now have a queue of their own.
 
-Stand-ins on hard disks, statistics and large areas still go disk by disk. `membership/waits.py` still charges a rebuild by its number of helpers.
+Stand-ins on hard disks, statistics and large areas still go disk by disk.
 
 ## What stands in the way
 

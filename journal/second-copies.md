@@ -1,36 +1,119 @@
 # Second copies of popular shards
 
-**This is a design, and none of it is built.**
+**In the simulator, a site at 70% now refuses nothing with one or two machines slow or dead, or one paused. On throttled real processes the storm's targets are still missed,** and even its healthy control mostly refuses. [The cause that we found](#on-real-processes) is in the nodes' threads.
 
 ## The problem
 
-[Going round a machine](going-round-by-waits.md) costs 10 to 15 reads for each one moved, and a site at 70% can afford five. In trials, only a cheap second place for each read ended the refusals.
+[Going round a machine](going-round-by-waits.md) costs about 15 reads for each one moved, and a site at 70% can afford five. In trials, only a cheap second place for each read ended the refusals.
 A 1+1 code stood in for it, on 14 machines at 70%. With one machine dead, paused or two slow, it refused nothing in nine runs, even under the old rules, where a 10+3 code refused 49 to 77%.
-That code also needed no neighbour's chunk, which reads have since stopped needing. So the gain of the copy alone has still to be measured.
-
-Eight of 256 variables take 3.1% more data for 20 runs. By Zipf's law, the top ten runs take 1.6% and get 81% of those reads.
+That code also needed no neighbour's chunk, which reads have since stopped needing. So the gain of the copy alone was still to be measured.
 
 ## The design
 
-| Part | Choice | Why |
+[The manual](../docs/cached-copies.md#second-copies-of-popular-series) has the rules. These were the choices.
+
+| Part | Choice | Why, and what else was weighed |
 | --- | --- | --- |
-| What is copied | A data shard's whole file, with its head and apron | It is served by the same code, and checked by the same checksums. `ShardInfo.mark` ties it to one stripe of one history. |
-| Where | A disk on a machine that has no data shard of the stripe, if there is one, and otherwise the machine half way round the ring. Spread one machine's copies over many others | A disk keys its shards by stripe, so it can hold only one of each. If one neighbour took all of a lost machine's reads, it would be at 140%. |
-| Who knows | Not the catalog. A heartbeat has a digest of each disk's copies, and gateways list them when that changes | This is how [cached copies](cached-copies.md) work. A stale list costs one call that comes back lacking. |
-| Popularity | Each gateway counts, for each variable of a run, the different analysts who have read it, fading over hours. The janitor adds those up | One analyst's scan makes nothing popular. A running simulation's new stripes inherit it. |
-| Making one | The janitor orders it at the priority of upkeep, after sealing or a merge | A stripe that is about to be merged is not worth copying from hard disks. |
-| Room | Inside `cached_share`, the least popular going first | It counts as free, so it gives way to ingest. |
-| Freeing | With its stripe, and at once when a stripe is sealed again | A read names its slices by the catalog, so withdrawn fields are never asked for. |
+| What is copied | A data shard's whole file, with its head and apron | The same code cuts it, and the same checksums cover it. |
+| Its name | A number made of the stripe, the shard and 26 bits of the stripe's mark, which the gateway puts in the slices | The kernel and the node's reads did not change, and a disk can have a stripe's parity and a copy of its data. A stale list or another history's file gives nothing. The first design keyed it by stripe, and so allowed one shard of a stripe on a disk. |
+| Who knows | Not the catalog. Disks list it with their [cached copies](cached-copies.md), under the same digest in the heartbeat | One list, one budget and one call to drop serve both kinds. |
+| Where | One other machine for each machine and region, by preference one with no data of that stripe | That machine has none of the simulation's load, so it can take one shard's worth. The first design spread a machine's copies over many others. Then a read that turns to them makes several calls for one, and any two lost machines share some shard. We did not measure that. |
+| Popularity | Different analysts, for each family of stripes. Heartbeats carry a sample of eight a second | No call is added, and every gateway learns it, so a new janitor knows at once. A site that restarts forgets it, so a copy stays until its room is wanted. |
+| Choosing | The place whose recent wait and unanswered reads are less, by 4 ms | An idle site looks up no copy, and keeps one cache warm. |
+| Hedging | When a read is late by twice the other place's expected wait, and by three times the site's usual one | A site that is busy everywhere hedges little. |
+| Damage | The node checks a copy that has left values, and drops it if a checksum fails | Dropping every such copy would copy 10 GB again for an area that only crosses a shard's edge. Copies are not scrubbed. |
 
-## What reading needs
+## What the copies gain by themselves
 
-In `routing._bundles`, a stripe's owner takes its reads unless it is slow. With a copy, the stripe becomes a bundle that both disks hold, at the plain cost, and `_cover` already prefers the disk with the shorter recent wait.
-`routing.rebuilt` must not count that disk as a stand-in, so that its part travels in the machine's one call and spends one read of the budget. A disk that lacks the copy must answer so, and not rebuild.
+These are single runs of the model in `tests/simulation/storm_scenes.py`, at 70% of what its busiest machine can do, with and without `cached_share: 0`. Faults strike the busiest machines for 6 s. Each cell has the share refused and the p99 in seconds.
 
-A hedge to a copy costs one read, so it should go when the wait passes the limit, and not twice that. Admission needs no change, since it judges a request by the machines that routing picks.
+| | Healthy | One 10 times slower | And one 3 times | Paused | Dead | Two dead |
+| --- | --- | --- | --- | --- | --- | --- |
+| Without copies | 0, 0.10 | 19%, 2.7 | 32%, 2.9 | 14%, 1.5 | 8%, 1.2 | 43%, 2.9 |
+| **With them** | 0, 0.11 | 0, 0.14 | 0, 0.22 | 0, 0.12 | 0, 0.10 | 0, 0.45 |
 
-## Open questions
+## On real processes
 
-- On 14 machines, a 10+3 stripe leaves four without a data shard, and three of those have parity. With one disk a machine, a disk must then be able to hold two shards of a stripe.
-- Reading both places halves each one's cache hits. Preferring the owner until it waits may be better on hard disks.
-- The promise check and the simulator must draw copies that are stale, damaged or half made.
+`python -m benchmarks.storm` was run at three times, and no answer was wrong. Each cell has the share unanswered, and then the points' p99 in seconds.
+
+**Before the nodes answered reads on a thread for each connection,** it ran on a crowded machine, at 70% and with copies, for 10 s. Two runs on a lake whose aprons were out of date refused 8 to 19%, and are left out.
+
+| Healthy | Dead | Paused | One slow | Two slow |
+| --- | --- | --- | --- | --- |
+| 0, 0.32 | 0, 1.30 | 0, 0.49 | 0, 1.01 | |
+| 0, 0.77 | 0, 0.44 | 0, 0.78 | | 3.2%, 2.2 |
+
+**With those threads,** one run without copies at 40% refused 0, 0.1% and 0 with a machine slow, paused or dead, at a p99 of 0.42, 1.05 and 0.48 for a healthy 0.26.
+
+**The measurement that was meant to decide** ran four lakes side by side on 32 vCPUs, for 12 s a scenario, three times with copies and three times without, in turn. These are the shares unanswered, in %.
+
+| At 70% | Without copies | With them |
+| --- | --- | --- |
+| Healthy | 53, 55, 15, 23, 51, 52 | 53, 54, 57, 50, 0, 0, 9, 13, 2 |
+| One slow | 90, 43, 69 | 7, 18 |
+| Two slow | | 82, 45 |
+| Paused | 69, 39, 75 | 66, 85, 32 |
+| Dead | 69 | 7 |
+| A slow gateway | | 58, 0 |
+| A greedy analyst | | 61 |
+| Goodput in an overload, % of the capacity | 9 | 43 |
+
+Without copies at 40%, the healthy site refused 0.6 to 26%, and one with a fault 0.3 to 57%. Most lakes ran out of time before their last scenario, and the host took CPU from four of the six rounds. The first round with copies met cgroups that a stopped run had left.
+So these say little about faults. **They do show that a healthy control collapses,** with no rebuild and its nodes 92 to 97% busy, whenever its share was under 0.12 of a core.
+
+We traced that on one lake, whose nodes needed at most 0.10 of a core for 100 requests a second and were then held to 0.147. The counts are of all nodes, over one run of 8 s.
+
+| | Refused, of 786 | p99, s | The mean node's cores | Context switches, outside the event loops |
+| --- | --- | --- | --- | --- |
+| Not held | 0 | 0.04 | 0.073 | 30,000 |
+| **Held** | **62** | **2.7** | 0.105 | **217,000** |
+| Held, with a switch interval of 5 ms for 0.5 | 0, 0 | 0.55, 0.38 | 0.099, 0.092 | 98,000, 91,000 |
+| Held, with 2 tracks from a gateway for 16 | 0, 0 | 0.28, 0.48 | 0.088, 0.090 | 77,000, 81,000 |
+
+A late node has up to 64 calls on threads of their own. Each thread that waits for the GIL wakes once in each switch interval, so a node that falls behind spends its share on waking, and falls further behind.
+Either change ended the refusals in both its runs. Neither is made, since neither has been timed beside ingest, for which [the short interval](many-disks.md) was chosen. Two tracks also doubled the p99 when nothing was held.
+Even then a held node's request costs a quarter more than the probe's, so the storm's 70% is nearer 85%.
+
+One run with `--federation`, at 30 requests a second on the crowded machine, refused 15% when healthy and 30% with a machine dead. All refusals were at one site, whose busiest nodes were 97% busy. We did not trace it.
+
+## At the full site
+
+This is arithmetic, and none of it was measured at that size. The site has 10 PB of GRIB on 14.4 PB of hard disks, takes 4 GB/s from 20 runs, and 8 of each run's 256 variables are popular. We count no gain from sealing's compression.
+
+| | If the eight share two lanes | If each is in a lane of its own |
+| --- | --- | --- |
+| Copies for all 20 runs | 310 TB, or 2.2% of the disks | 1,250 TB, or 8.7% |
+| Runs that fit into the default 720 TB, and their share of the reads by Zipf's law | All | 11, with 84% |
+| At a site so full that it refuses ingest, where about 170 TB fit | 10, with 81% | 2, with 42% |
+| Copying new stripes, once shallow and once merged | 250 MB/s, or 6% of the ingest | 580 MB/s for those 11, or 14% |
+| A newly popular run of 500 TB | 16 TB, in 2 hours or more | 62 TB, in 8 hours or more |
+
+Each of 60 machines takes one shard at a time, at about 35 MB/s from hard disks that are in use. A run's copies go only to the machines that have none of a stripe's data, which at this size may be any.
+On a paper site of 720 disks with 32,000 popular shards, one look took the janitor 0.8 to 1.1 s of processor time, and gave the machines equal shares. It looks for a 50th of its time, so there about every 80 s.
+A series is popular about 2 s after its fifth analyst, and its newest stripes come first. The storm's 230 shards, of 0.45 GB, were all copied within 4 to 6 s of its first request.
+
+**The design's 3% is missed, by up to four times.** It assumed a stripe for each variable, but [four large variables share a lane](merging-by-copying.md), and lanes are dealt before anybody reads.
+A shard has each variable's chunks apart, so a copy could leave holes for the others. Its list would then have to name its columns, and a read be divided by column. That is not built.
+
+## A slow gateway
+
+With one gateway of four held to a third of the processor time that it needed, the p99 was 11 s and 0.6% got no answer. Clients take gateways in turn and leave only a silent one, and a starved one still answers its health checks.
+A client cannot learn this by itself, since an analyst may send one request an hour. So the gateway compares the lag of its event loop with its siblings', and answers `gateway_busy` to a first try that offers to move on.
+
+It first passed on everything until its lag had faded, and then took its whole share again. Each such burst waited over a second in the model. It now spaces the requests that it takes, and halves that spacing each second. The longest wait fell to 0.56 s. On real processes, the one run with a sound control refused nothing, at a p99 of 0.95 s for points and 3.7 s for small basins, where the control had 0.53 and 0.81.
+Only the Python client makes the offer. A load balancer in front of other clients must notice a slow gateway by itself.
+
+## Wrong guesses
+
+- **Only the one call to a machine need know about copies.** A node that is short of processor time gives that call up, and the read goes on as a call to the disk, which then lacked the copy. The gateway doubted a sound copy and rebuilt. In the model that doubled the p99 with a paused machine.
+- **A hedge shows that a machine is paused.** The hedge came before the gateway had asked whether the node runs, so users' reads kept finding out. Asking at once took the model's p99 from 0.110 s to 0.083.
+- **A copy that is out of reach should be made again at once.** That adds copying to a site that has just lost a machine, and a reboot would start terabytes of it. It now waits for `repair_after`.
+- **A rebuild costs a read of each helper.** With one machine of 14 dead and no copies, the others went from 24% busy to 59%, which makes it about 15 reads. The budget now charges 1.6 for each helper, and is half as large again, so it allows about what it did.
+
+## What is left
+
+- Keep a starved node from waking its threads, and then run the storm again, on one lake at a time and five seeds.
+- Two slow or dead machines may be a shard's two places. Its reads are then rebuilt, as without copies.
+- Statistics and large areas still rebuild. So does a site from before format 5, whose fields must be screened.
+- The storm has no slow disk. The simulator has a hung one.
+- None of these runs was on hard disks or on separate machines.
