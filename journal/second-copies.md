@@ -1,6 +1,6 @@
 # Second copies of popular shards
 
-**In the simulator, a site at 70% now refuses nothing with one or two machines slow or dead, or one paused. On throttled real processes the storm's targets are still missed,** and even its healthy control mostly refuses. [The cause that we found](#on-real-processes) is in the nodes' threads.
+**In the simulator, a site at 70% now refuses nothing with one or two machines slow or dead, or one paused. On throttled real processes the storm's targets are still missed,** and even its healthy control mostly refuses. [The cause that we found](bugs/3210-a-starved-node-spends-its-time-waking-threads.md) is in the nodes' threads.
 
 ## The problem
 
@@ -34,7 +34,7 @@ These are single runs of the model in `tests/simulation/storm_scenes.py`, at 70%
 
 ## On real processes
 
-`python -m benchmarks.storm` was run at three times, and no answer was wrong. Each cell has the share unanswered, and then the points' p99 in seconds.
+`python -m benchmarks.storm` gave no wrong answer in any run. Each cell has the share unanswered, and then the points' p99 in seconds.
 
 **Before the nodes answered reads on a thread for each connection,** it ran on a crowded machine, at 70% and with copies, for 10 s. Two runs on a lake whose aprons were out of date refused 8 to 19%, and are left out.
 
@@ -43,7 +43,7 @@ These are single runs of the model in `tests/simulation/storm_scenes.py`, at 70%
 | 0, 0.32 | 0, 1.30 | 0, 0.49 | 0, 1.01 | |
 | 0, 0.77 | 0, 0.44 | 0, 0.78 | | 3.2%, 2.2 |
 
-**With those threads,** one run without copies at 40% refused 0, 0.1% and 0 with a machine slow, paused or dead, at a p99 of 0.42, 1.05 and 0.48 for a healthy 0.26.
+**With those threads,** one run without copies at 40% refused 0, 0.1% and 0 with a machine slow, paused or dead, at a p99 of 0.42, 1.05 and 0.48 for a healthy 0.26. A run with copies at 70% refused 2.5% when healthy, and 5.7% with a slow gateway.
 
 **The measurement that was meant to decide** ran four lakes side by side on 32 vCPUs, for 12 s a scenario, three times with copies and three times without, in turn. These are the shares unanswered, in %.
 
@@ -89,7 +89,7 @@ This is arithmetic, and none of it was measured at that size. The site has 10 PB
 | A newly popular run of 500 TB | 16 TB, in 2 hours or more | 62 TB, in 8 hours or more |
 
 Each of 60 machines takes one shard at a time, at about 35 MB/s from hard disks that are in use. A run's copies go only to the machines that have none of a stripe's data, which at this size may be any.
-On a paper site of 720 disks with 32,000 popular shards, one look took the janitor 0.8 to 1.1 s of processor time, and gave the machines equal shares. It looks for a 50th of its time, so there about every 80 s.
+On a paper site of 720 disks with 32,000 popular shards, one look took the janitor 1.8 to 2.9 s of processor time, and gave the machines equal shares. It looks for a 50th of its time, so there about every three minutes. Caching `_partners` took that to 0.8 to 1.1 s, and is yet to be added.
 A series is popular about 2 s after its fifth analyst, and its newest stripes come first. The storm's 230 shards, of 0.45 GB, were all copied within 4 to 6 s of its first request.
 
 **The design's 3% is missed, by up to four times.** It assumed a stripe for each variable, but [four large variables share a lane](merging-by-copying.md), and lanes are dealt before anybody reads.
