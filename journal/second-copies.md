@@ -1,6 +1,6 @@
 # Second copies of popular shards
 
-**In the simulator, a site at 70% now refuses nothing with one or two machines slow or dead, or one paused. On throttled real processes the storm's targets are still missed,** and even its healthy control mostly refuses. [The cause that we found](bugs/3210-a-starved-node-spends-its-time-waking-threads.md) is in the nodes' threads.
+**In the simulator, a site at 70% now refuses nothing with one or two machines slow or dead, or one paused. On throttled real processes the storm's targets were missed,** and even its healthy control mostly refused. [The cause that we found](bugs/3210-a-starved-node-spends-its-time-waking-threads.md) was in the nodes' threads. The scenarios have not been run since that was changed.
 
 ## The problem
 
@@ -71,7 +71,7 @@ We traced that on one lake, whose nodes needed at most 0.10 of a core for 100 re
 | Held, with 2 tracks from a gateway for 16 | 0, 0 | 0.28, 0.48 | 0.088, 0.090 | 77,000, 81,000 |
 
 A late node has up to 64 calls on threads of their own. Each thread that waits for the GIL wakes once in each switch interval, so a node that falls behind spends its share on waking, and falls further behind.
-Either change ended the refusals in both its runs. Neither is made, since neither has been timed beside ingest, for which [the short interval](many-disks.md) was chosen. Two tracks also doubled the p99 when nothing was held.
+Either change ended the refusals in both its runs. Two tracks doubled the p99 when nothing was held, so **nodes now have the interval of 5 ms.** That undoes [an earlier choice](many-disks.md), and has not been timed beside ingest.
 Even then a held node's request costs a quarter more than the probe's, so the storm's 70% is nearer 85%.
 
 One run with `--federation`, at 30 requests a second on the crowded machine, refused 15% when healthy and 30% with a machine dead. All refusals were at one site, whose busiest nodes were 97% busy. We did not trace it.
@@ -112,7 +112,7 @@ Only the Python client makes the offer. A load balancer in front of other client
 
 ## What is left
 
-- Keep a starved node from waking its threads, and then run the storm again, on one lake at a time and five seeds.
+- Run the storm again, on one lake at a time and five seeds.
 - Two slow or dead machines may be a shard's two places. Its reads are then rebuilt, as without copies.
 - Statistics and large areas still rebuild. So does a site from before format 5, whose fields must be screened.
 - The storm has no slow disk. The simulator has a hung one.

@@ -4,7 +4,6 @@ import asyncio
 import functools
 import gc
 import logging
-import sys
 from pathlib import Path
 
 import msgspec
@@ -26,7 +25,6 @@ from cubelake.transport.admission import Grant
 
 log = logging.getLogger(__name__)
 POLL = 0.01
-SWITCH_INTERVAL = 0.0005  # seconds. See journal/many-disks.md.
 JOINED = "the node has `disks` now, which this gateway's config lacks: deploy, or reload"
 
 
@@ -139,8 +137,6 @@ async def serve(config_path: Path, name: str, *, strict: bool = False) -> None:
     asyncio.get_running_loop().set_default_executor(ThreadsOfTheDisk())
     if runtime().shows_cache:  # A simulation must not have threads of the kernel's.
         close_files_elsewhere()
-    # The loop takes the GIL back several times for each read, and waits this long for it each time.
-    sys.setswitchinterval(SWITCH_INTERVAL)
     gc.freeze()  # before any disk is open, since one that is replaced must be collected
     await node.open_disks()
     await node.server.start(address, section.port)
