@@ -241,3 +241,4 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Statistics at the data](statistics-at-the-data.md) | Anomalies in two passes, the tails of percentiles, bands of regions, and batches that read each cube once |
 | [The checks under format 7](checks-under-format-7.md) | Which changes to fault checks are stricter, as strict or weaker, and two that were made strict again |
 | [Breaking format 7](breaking-format-7.md) | Aprons, flash, early reads, resuming, imports and Zarr under faults, on real processes |
+| [Breaking second copies and tracks](breaking-second-copies-and-tracks.md) | Crowds, spoilt copies and changing runs under faults with TLS, and which changes to the checks were weaker |

@@ -1,7 +1,7 @@
 # The checks under format 7
 
 A model that wrote none of the code read every change to a fault check from cda0e7b0 to 240ae248. A new excuse, rest, warm-up, longer limit or changed workload counts as weaker, even with a good reason.
-[The runs](breaking-format-7.md) that it made are on another page.
+[The runs](breaking-format-7.md) that it made are on another page. The tables say how each stands now, and [a later review](breaking-second-copies-and-tracks.md#the-changes-to-the-checks) has the changes since 7f0f612b.
 
 ## Weaker, and made strict again
 
