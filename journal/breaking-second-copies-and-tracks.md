@@ -3,7 +3,7 @@
 A model that wrote none of the code tried to make the paths added since 7f0f612b lose data, answer wrongly, pass a short answer as whole, or leak. It then read the changes to the fault checks.
 
 **No run lost a field, gave a wrong value, or served an outsider or a revoked token at a site that knew of the revocation.** One run failed through a mistake of its recorder. None was repeated.
-The runs took two to six minutes each, on one shared machine of 32 cores at a load of 30 to 190. So they show little about rare races.
+The runs took two to six minutes each, on one shared machine of 32 cores at a load of 20 to 190. So they show little about rare races.
 
 ## The runs
 
@@ -12,6 +12,7 @@ The runs took two to six minutes each, on one shared machine of 32 cores at a lo
 | `checks.promises --tls --popular --nodes 5 --timers short` | 65368f76 | 20003851, volumes of 64 KiB | 31 faults, 4,779 calls | Passed |
 | | 65368f76 | 20003852, `--flash` | 25 faults, 5,340 calls | Passed |
 | | 1eb6615a | 20003853, volumes of 64 KiB, and nine faults of processes, disks and copies | 25 faults, 8,894 calls | Passed |
+| `checks.promises --tls --mirrored --cached --timers short` | 317ee296 | 20003854 | 27 faults, 3,833 calls | Passed |
 | [crowds.py](breaking-second-copies-and-tracks/crowds.py), with TLS | 65368f76 | 1 and 2 | 32 faults, 377 changes, 13,504 answers | Passed |
 | | 1eb6615a | 3 | 25 faults, 230 changes, 8,122 answers | Passed |
 | | 74a1d364 | 4 | 16 faults, 177 changes, 7,201 answers | Passed |
@@ -93,7 +94,7 @@ Two are choices as much as limits. A lease would bound the rights of someone who
 - Separate machines, real power cuts, real hard disks, and loss on a link below TCP. `--isolate` needs `nft`, which the machine lacked, so nothing was cut within a site and no real disk was full.
 - Overload under faults. No run was loaded until it was refused.
 - Rows wide enough for bands of cells, anomalies in two passes, percentiles and many regions. Beside the promise check's statistics, only maxima were checked.
-- Units, STAC, intake and imports. Mirrors and maintenance were tried only by the recorder, without TLS.
+- Units, STAC, intake and imports. Mirrors and maintenance were not tried together with second copies.
 - A writer that leaves during its commit, except by chance, and a restore of the log's five holders on flash, except by the one run's drawn faults.
 - Subscriptions and expiry in `crowds.py`, which only the promise check and the recorder judged. Sites of more than three gateways, and upgrades.
-- Full simulator seeds, and any change after 74a1d364.
+- Full simulator seeds, and any change of the source after 74a1d364.
