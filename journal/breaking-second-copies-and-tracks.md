@@ -49,7 +49,7 @@ As a control, gateways were made to keep every prepared selection for ever. `cro
 
 ## The changes to the checks
 
-These are the commits from 7f0f612b to 317ee296 that changed a fault check. A new excuse, rest, longer limit or feature switched off counts as weaker, even with a good reason. [An earlier review](checks-under-format-7.md) has those before.
+These are the commits from 7f0f612b to 17bbd53c that changed a fault check. A new excuse, rest, longer limit or feature switched off counts as weaker, even with a good reason. [An earlier review](checks-under-format-7.md) has those before.
 
 ### Weaker, and made strict again
 
