@@ -1,6 +1,6 @@
 # A basin's bytes, off the event loop
 
-**The gateways' loops now spend about a third of what they did on a full basin, and make 0.3 of the Python calls for either basin. Their CPU in all has hardly fallen,** since the same bytes pass the same ciphers.
+**The gateways' loops now spend about a third of what they did on a full basin, and make about 0.3 of the Python calls for either basin. Their CPU in all has hardly fallen,** since the same bytes pass the same ciphers.
 
 ## The problem
 
@@ -51,11 +51,14 @@ NSIDE=32 ALONE=benchmarks/long_links/basins.py benchmarks/long_links/trial.sh la
 | - on their loops | 226, 205, 221 | 76, 71, 73 |
 
 The host withheld 60 s of CPU in the last run. **So the lossy link, which was the largest risk, costs no wait.**
+In those runs a crowd of one analyst's clients got 5.2, 5.1 and 4.2 full basins a second from one gateway, where the release gave 3.7, 3.4 and 3.3. Small ones stayed at about 20.
+
+**The later changes were timed only on a busy machine.** So the aims of 0.65 and 0.5 of the CPU are not shown. Nor are three times the basins a second, which needs the crowd of many analysts that the script now has, and the p99 at 500,000 an hour over these links.
 
 One batch then took a site's calls to nodes for a small basin from 26 to 7, or to 3 where it lies in one shard. In one run each on a busy machine, the gateways' 124 ms became 97, their loops' 78 became 52, and the nodes' 81 became 63.
-The loops now make 5,000 Python calls for a small basin and 23,000 for a full one. The release made 18,000 and 78,000, on a lake of one node a site.
+With pieces, the loops made 5,000 Python calls for a small basin and 23,000 for a full one. The release made 18,000 and 78,000, on a lake of one node a site.
 
-On that lake, 76 basins were all exact while nodes and far gateways were paused at random, and one of each was killed.
+Over the lossy links, also with pieces, 76 basins were all exact while nodes and far gateways were paused at random, and one of each was killed.
 
 ## What stands in the way
 
@@ -89,5 +92,5 @@ Under the address and undefined-behaviour sanitizers, 2,400 damaged streams and 
 
 - We expected threads to save CPU as well. By themselves they cost a tenth more, in wake-ups.
 - OpenSSL took a buffer from the heap for each record, and all threads share one heap. Its lock made over a quarter of the entry gateway's futex calls. A connection now keeps its buffers once it has had a long message.
-- The first crowd was one analyst, so it measured that analyst's share: 20 small basins a second, before and after.
+- The crowd above was one analyst, whose own limits may have capped it. We did not trace that.
 - A sampler of wall time charged a third of the loop to one `write`. That is where the woken thread or process takes the core.
