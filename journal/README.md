@@ -226,6 +226,8 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Reading on the thread that received the call](reading-on-tracks.md) | Tracks halve the nodes' CPU for a point. The GIL still holds a node far below 3,500 calls a second |
 | [Zones and aprons](zones-and-aprons.md) | No point or basin of a sound site needs a second machine's chunk |
 | [Reading during the round](reading-during-the-round.md) | Freshness no longer makes a read wait, and what it costs with many gateways |
+| [A leaner gateway](a-lean-gateway.md) | Where a point's calls, tasks and system calls go in the gateways, and what was cut |
+| [Sentinels](sentinels.md) | Reads that ask three gateways of many. It was **withdrawn**, since losing those stopped writes |
 | [A flash tier](flash-tier.md) | Why open volumes and shallow stripes lie on flash, and how they leave it |
 | [A site without flash](a-site-without-flash.md) | Six loops that kept a crowded site from recovering from late seals |
 | [After a power cut](after-a-power-cut.md) | An operator's word for one start, disks that are written off, and other sites' counts as proof of the time |
