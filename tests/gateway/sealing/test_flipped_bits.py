@@ -96,5 +96,8 @@ def test_in_repair(site):
         site.arm(stage)
         (lost := list(before)[at % len(before)]).unlink()
         eventually(lost.exists)
+        end = Shard(lost, int(lost.stem)).end  # Its apron follows once it is in place.
+        assert lost.read_bytes()[:end] == before[lost][:end]
+        eventually(lambda lost=lost: lost.stat().st_size >= len(before[lost]))
         assert lost.read_bytes() == before[lost]
         site.check()
