@@ -22,10 +22,7 @@ forgetting.SPENT_KEPT = forgetting.FORGOTTEN_AT_ONCE = 1
 class ForgetfulCluster(SkippingCluster):
     """Its sites remember one expired stream, not a thousand."""
 
-    def __init__(self, folder):
-        super().__init__(folder)
-        (hooks := self.folder / "hooks").mkdir()
-        (hooks / "sitecustomize.py").write_text(BELIEVE_SKIPS + REMEMBER_ONE)
+    hook = BELIEVE_SKIPS + REMEMBER_ONE
 
 
 def hear(lake, followed):

@@ -3,12 +3,26 @@
 import http.client
 import json
 import shutil
-import time
 
 from cubelake.client.read.assembly import assemble
 from tests.cluster.upkeep.test_expiry import expired_steps
 from tests.lake import Simulation, eventually, is_mended
-from tests.skipping import BRIEF, SkippingCluster
+from tests.skipping import BELIEVE_SKIPS, BRIEF, SkippingCluster
+
+NOTE_WAITS = """
+from pathlib import Path
+from cubelake.gateway.upkeep.sealing import job
+async def fields_to_keep(*given, plain=job.fields_to_keep):
+    kept, leaves_out = await plain(*given)
+    if kept and leaves_out:
+        Path("a-job-waits").touch()
+    return kept, leaves_out
+job.fields_to_keep = fields_to_keep
+"""
+
+
+class WatchedCluster(SkippingCluster):
+    hook = BELIEVE_SKIPS + NOTE_WAITS
 
 
 def shards(cluster, node):
@@ -16,7 +30,7 @@ def shards(cluster, node):
 
 
 def test_a_stripe_whose_disks_were_replaced_meanwhile_replaces_no_sound_one(make_cluster):
-    cluster = make_cluster(SkippingCluster)
+    cluster = make_cluster(WatchedCluster)
     lake, read, run, days = cluster.connect(), Simulation(nside=256), Simulation("0002"), range(24)
     nodes = cluster.names(role="node")
     lake.ingest(read.steps(days))
@@ -32,7 +46,7 @@ def test_a_stripe_whose_disks_were_replaced_meanwhile_replaces_no_sound_one(make
     response = connection.getresponse()
     cluster.expire_brief_steps()
     eventually(lambda: expired_steps(lake) == 3)
-    time.sleep(3)  # long enough for its job to begin
+    eventually((cluster.folder / "a-job-waits").exists)
     for node in nodes:
         cluster.stop(node)
         shutil.rmtree(cluster.data(node))
