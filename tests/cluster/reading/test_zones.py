@@ -9,9 +9,11 @@ import pytest
 from cubelake.bench.load import numbered_archives
 from cubelake.bench.workload.oracle import Oracle
 from cubelake.node.shards.file import Shard
+from tests.hooked import PatientCluster
 from tests.lake import eventually, is_mended
 
 DAYS = 64
+SETTINGS = {"sealing": True, "heartbeat": 0.2}
 
 
 class Site:
@@ -52,12 +54,22 @@ class Site:
                 yield path, at
 
 
-@pytest.fixture(scope="module")
-def site(make_module_cluster):
+def site_on(cluster):
     shape = {"nside": 16, "packing": "noisy-16", "models": ("icon",), "params": ("2t", "10u")}
     (archive,) = numbered_archives(1, most_days=DAYS, **shape)
-    settings = {"sealing": True, "heartbeat": 0.2}
-    return Site(make_module_cluster(nodes=6, settings=settings), archive)
+    return Site(cluster, archive)
+
+
+@pytest.fixture(scope="module")
+def site(make_module_cluster):
+    """Only a read can have an apron written here, since the scrub makes no second pass."""
+    settings = SETTINGS | {"scrub_pause": 3600}
+    return site_on(make_module_cluster(PatientCluster, nodes=6, settings=settings))
+
+
+@pytest.fixture(scope="module")
+def scrubbed(make_module_cluster):
+    return site_on(make_module_cluster(nodes=6, settings=SETTINGS))
 
 
 def test_new_stripes_need_no_neighbour(site):
@@ -67,7 +79,7 @@ def test_new_stripes_need_no_neighbour(site):
 def test_nor_do_stripes_whose_chunks_are_longer_than_their_shards(make_cluster):
     shape = {"nside": 4, "packing": "noisy-16", "models": ("icon",), "params": ("2t",)}
     (archive,) = numbered_archives(1, most_days=3, **shape)
-    site = Site(make_cluster(nodes=8, settings={"sealing": True, "heartbeat": 0.2}), archive, 3)
+    site = Site(make_cluster(PatientCluster, nodes=8, settings=SETTINGS), archive, 3)
     shards = [Shard(path, int(path.stem)) for path, _ in site.aprons()]
     assert any(shard.apron_bytes > shard.info.length for shard in shards)
     assert not site.asks_a_neighbour()
@@ -89,9 +101,11 @@ def test_an_apron_is_written_anew_once_a_read_has_missed_it(site, harm):
     assert all(path.read_bytes() == content for path, content in sound.items())
 
 
-def test_the_scrub_mends_whatever_follows_a_shards_checksums(site):
-    site.cluster.down()
-    sound = {path: path.read_bytes() for path in (site.cluster.folder / "data").rglob("*.shard")}
+def test_the_scrub_mends_whatever_follows_a_shards_checksums(scrubbed):
+    scrubbed.cluster.down()
+    sound = {
+        path: path.read_bytes() for path in (scrubbed.cluster.folder / "data").rglob("*.shard")
+    }
     harms = cycle(
         [
             lambda content, at: content[:-1],
@@ -99,18 +113,18 @@ def test_the_scrub_mends_whatever_follows_a_shards_checksums(site):
             lambda content, at: content[: at - 1] + b"!" + content[at:],
         ]
     )
-    aprons = dict(site.aprons())
+    aprons = dict(scrubbed.aprons())
     for path, content in sound.items():
         path.write_bytes(next(harms)(content, aprons[path]) if path in aprons else content + b"!")
-    site.cluster.up()
+    scrubbed.cluster.up()
     eventually(lambda: all(path.read_bytes() == content for path, content in sound.items()))
-    eventually(lambda: is_mended(site.lake))
+    eventually(lambda: is_mended(scrubbed.lake))
 
 
-def test_a_rebuilt_shard_has_its_apron(site):
-    path, _ = next(site.aprons())
-    site.cluster.down()
+def test_a_rebuilt_shard_has_its_apron(scrubbed):
+    path, _ = next(scrubbed.aprons())
+    scrubbed.cluster.down()
     sound = path.read_bytes()
     path.unlink()
-    site.cluster.up()
-    eventually(lambda: is_mended(site.lake) and path.exists() and path.read_bytes() == sound)
+    scrubbed.cluster.up()
+    eventually(lambda: is_mended(scrubbed.lake) and path.exists() and path.read_bytes() == sound)
