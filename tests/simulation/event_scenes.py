@@ -7,7 +7,7 @@ from collections import Counter
 import pytest
 
 from cubelake.errors import Unavailable
-from tests.simulation.backlog_scenes import stop
+from tests.simulation.backlog_scenes import resume, stop
 from tests.simulation.cut_scenes import NEW, OLD, cut, heal
 from tests.simulation.scenes import scene_in
 from tests.simulation.site_scenes import start
@@ -153,3 +153,20 @@ def equal_bytes_beside_a_moved_step_are_no_news_after_the_expiry_of(cluster, how
     heal(cluster, "lynx")
     assert of_day_1(kestrel, first.position) == []
     assert of_day_1(kestrel) == [("step", how == "both")]
+
+
+@scene()
+def a_site_that_returned_alone_tells_each_order_that_it_missed(cluster):
+    """A correction's order has no rank, so it used to go before the others that came with it."""
+    kestrel, orca, _ = start(cluster)
+    kestrel.ingest(OLD.field(1))
+    orca.withdraw(RUN, "wrong")
+    kestrel.maintenance("kestrel")
+    orca.reinstate(RUN)
+    orca.ingest(NEW.field(1), replace=True)
+    stop(cluster, "orca", "lynx")
+    kestrel.maintenance("kestrel", end=True, stopped=["orca", "lynx"])
+    cluster.start(*cluster.names("lynx"))
+    resume(cluster, "orca")
+    told = [kind for kind, _ in of_day_1(orca)]
+    assert told == ["step", "withdrawn", "step", "withdrawn", "step"], told

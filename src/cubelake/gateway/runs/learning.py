@@ -48,11 +48,12 @@ class Learner:
         """Takes it as it was stated.
 
         Subscribers have gone on during a maintenance, so the site must log its changes in the order
-        in which they were made. What a restart hides depends on that order too.
+        in which they were made. What a restart or an order hides depends on that order too.
         """
         view = self._catalog.view
         is_returning, streams = not view.maintenance.serves, view.streams_of_run(news.run.name)
-        keeps_order = streams and (is_returning or _has_restart(news))
+        has_orders = sum(map(len, news.orders.values())) > 1
+        keeps_order = streams and (is_returning or has_orders or _has_restart(news))
         seen = holes.as_before(view.record(news.run), news).seen
         for piece in in_turns(news, seen) if keeps_order else [news]:
             await self._learn(piece)
