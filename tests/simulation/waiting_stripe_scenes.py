@@ -47,10 +47,11 @@ def while_a_dead_request_holds_up_a_stripe_a_disk(cluster, how):
     DWINDLING.check_readable(lake, [0])
 
 
-@scene()
-def a_copy_that_only_a_dead_request_needs_is_no_waiting_repair(cluster):
+@scene("some", "none")
+def a_drain_hands_on_what_a_dead_request_needs_and_waits_for_nothing(cluster, how):
+    """It says which of the volume's fields have expired."""
     lake = start(cluster, nodes=4, settings={"request_deadline": DEADLINE, "sealing": False})
-    lake.ingest(DWINDLING.steps(range(8)), expires="40s")
+    lake.ingest(DWINDLING.steps(range(8)), expires="40s" if how == "some" else "9d")
     lake.extend(DWINDLING.request([0]), "9d")
     node = min(nodes_with(cluster, DWINDLING.field(0)))
     lake.ingest(RUN.steps(DAYS), expires=f"{DEADLINE - 10}s")
@@ -59,7 +60,9 @@ def a_copy_that_only_a_dead_request_needs_is_no_waiting_repair(cluster):
     lake.drain(node)
     time.sleep(20)
     assert not (complaint := site_complaint(lake, repaired=True)), complaint
-    assert len(nodes_with(cluster, DWINDLING.field(1))) == 4
+    assert not any(one["volumes"] for one in lake.status()["nodes"] if one["draining"])
+    holders = nodes_with(cluster, DWINDLING.field(1))
+    assert len(holders) == 3 and node not in holders
     time.sleep(DEADLINE - 80)
-    eventually(lambda: not any(d["volumes"] for d in lake.status()["nodes"] if d["draining"]))
+    eventually(lambda: how == "none" or not nodes_with(cluster, DWINDLING.field(1)))
     DWINDLING.check_readable(lake, [0])

@@ -30,7 +30,7 @@ class Reclaimer:
     ) -> None:
         self._sealing, self._jobs = scheduler.sealing, scheduler.reclaims
         self._catalog, self._nodes, self._locator = catalog, nodes, locator
-        self._requests, self._scheduler = requests, scheduler
+        self._requests = requests
         self._strays = strays
         scheduler.reclaims.run_with(self._reclaim)
         self._stocktaking = asyncio.Lock()
@@ -66,7 +66,6 @@ class Reclaimer:
                 number, int(self._catalog.view.contents(number)[0][:, COUNT].sum())
             )
         await self._jobs.wait_aside(number, self._requests.outlast(plan.index, [number]))
-        self._scheduler.note_readers_passed(number)
         if plan.expired and self._sealing.is_using(number):
             return False
         if plan.record:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections import OrderedDict
 
 from msgspec.structs import replace
@@ -54,12 +55,10 @@ class Repairer:
         self.short: OrderedDict[int, None] = OrderedDict()  # volumes that may want a disk
         # A later commit may name fields that a holder took, and lost, before the repair.
         self.repaired_while_open: set[int] = set()
-        self._filled_at: dict[int, tuple[int, int]] = {}  # by volume: its placing, and an entry
 
     def stand_down(self) -> None:
         self.stripes.moves.clear()
         self.short.clear()
-        self._filled_at.clear()
         self.losses.clear()
         self.survey.clear()
 
@@ -67,7 +66,6 @@ class Repairer:
         """False to be tried again. What only a change of nodes can help waits for that change."""
         layout = self._locator.layout_of(number)
         if layout is None:
-            self._filled_at.pop(number, None)
             return True
         if not (self._gateways.siblings_agree() or self._nodes.by_disk.keys() >= set(layout.disks)):
             # A disk that is unknown here may be new, not removed.
@@ -117,19 +115,19 @@ class Repairer:
             n.up for n in self._nodes.holding(layout.disks)
         ) and self._locator.knows_all(layout)
         takers = [(nodes[one.disk], [nodes[disk] for disk in one.sources]) for one in refills]
-        if len(layout.disks) > layout.copies:
-            await self._copy_expired(call, takers)
+        has_spares = len(layout.disks) > layout.copies
+        keep_expired = (
+            await self._copy_expired(call, takers) if has_spares else [True] * len(takers)
+        )
         lacking = await self._ask_all(call, takers)
         volume = self._catalog.view.volumes.get(number)
         if volume and volume.sealed_in and volume.placed != call.index:
             return False  # It was sealed meanwhile, and its copies may have been freed.
         self.losses.note(number, lacking, all_asked=all_asked)
-        complete = [one.disk for one, count in zip(refills, lacking, strict=True) if count == 0]
+        filled = zip(refills, lacking, keep_expired, strict=True)
+        complete = [one.disk for one, count, has_expired in filled if count == 0 and has_expired]
         apart = spread([health.disks[disk] for disk in complete], [], layout.copies)
         if record := decisions.shrinking(call, layout, [disk.name for disk in apart]):
-            if self._has_older_readers(record, layout):
-                self._scheduler.repair_after_readers(number)
-                return len(complete) == len(refills)
             if not await self._catalog.propose(record):
                 return False
             self.short[number] = None  # Those that it keeps may all be in one domain.
@@ -139,25 +137,21 @@ class Repairer:
 
     async def _copy_expired(
         self, call: Fill, takers: list[tuple[NodeLink, list[NodeLink]]]
-    ) -> None:
-        """Gives new holders what a running request may still read, as far as it is left."""
-        expired = self._catalog.view.contents(call.volume)[1]
-        if len(expired) and not self._requests.have_passed(self._catalog.view.index, [call.volume]):
-            own = Fill(call.volume, call.index, expired.tobytes(), [], closed=False)
-            await asyncio.gather(*[self._ask(node, own, rest) for node, rest in takers])
-            self._scheduler.reclaims.add([call.volume])
+    ) -> list[bool]:
+        """Gives new holders what a running request may still read, as far as it is left.
 
-    def _has_older_readers(self, record: Place, layout: ReplicatedLayout) -> bool:
-        """Whether a request may still read expired fields, which new holders may lack."""
-        view, number = self._catalog.view, record.volume
-        placed, index = self._filled_at.pop(number, (0, 0))
-        index = index if placed == record.before else view.index
-        leaving = self._nodes.answering(disk for disk in layout.disks if disk not in record.disks)
-        has_expired = number in view.volumes and len(view.contents(number)[1])
-        waits = bool(leaving and has_expired) and not self._requests.have_passed(index, [number])
-        if waits:
-            self._filled_at[number] = record.before, index
-        return waits
+        Returns whether each now has as much of that as any other holder.
+        """
+        expired = self._catalog.view.contents(call.volume)[1]
+        if not len(expired) or self._requests.have_passed(self._catalog.view.index, [call.volume]):
+            return [True] * len(takers)
+        own = Fill(call.volume, call.index, expired.tobytes(), [], closed=False)
+        lacking = await asyncio.gather(*[self._ask(node, own, rest) for node, rest in takers])
+        sources = {source: None for _, rest in takers for source in rest}
+        theirs = await asyncio.gather(*[self._ask(source, own, []) for source in sources])
+        self._scheduler.reclaims.add([call.volume])
+        fewest = min((count for count in theirs if count is not None), default=math.inf)
+        return [count is not None and count <= fewest for count in lacking]
 
     async def _ask_all(
         self, call: Fill, takers: list[tuple[NodeLink, list[NodeLink]]]

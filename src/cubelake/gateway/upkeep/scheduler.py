@@ -24,22 +24,11 @@ class Scheduler:
         self.strays = Worklist(STRAYS, background)
         self.surveys = Worklist(SURVEYS, background)
         self.sealing = Backlog(catalog, background.failures)
-        self._after_readers: set[int] = set()
 
     def reclaim(self, number: int) -> None:
         """A volume that is wholly expired goes first: it frees the most, and leaves the catalog."""
         if volume := self._catalog.view.volumes.get(number):
             self.reclaims.add([number], urgent=self._catalog.view.is_spent(volume))
-
-    def repair_after_readers(self, number: int) -> None:
-        """It lacks nothing, so reclaiming waits in repair's place."""
-        self._after_readers.add(number)
-        self.reclaims.add([number])
-
-    def note_readers_passed(self, number: int) -> None:
-        if number in self._after_readers:
-            self._after_readers.remove(number)
-            self.repairs.add([number])
 
     def clear(self) -> None:
         """Drops the jobs that wait. Those that are running go on."""

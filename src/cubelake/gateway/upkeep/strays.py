@@ -175,8 +175,9 @@ class Strays:
             return await self._free_replaced(number)
         return all([await self._settle_on(disk, number) for disk in self.disks_with(number)])
 
-    async def _outlast(self, index: int, number: int, *, moved: bool) -> None:
-        readers = self._requests.outlast(index, [number], moved=moved)
+    async def _outlast(self, index: int, number: int) -> None:
+        """A request that resumes reads no stray, so a dead one holds up none."""
+        readers = self._requests.outlast(index, [number], moved=True)
         await self._scheduler.strays.wait_aside(number, readers)
 
     async def _free_replaced(self, number: int) -> bool:
@@ -184,7 +185,7 @@ class Strays:
         volume = self._catalog.view.volumes[number]
         unfollowing = asyncio.create_task(self._unfollow(number))
         try:
-            await self._outlast(volume.placed, number, moved=True)
+            await self._outlast(volume.placed, number)
         finally:
             abandon([unfollowing])
         nodes = self._nodes.answering(self.disks_with(number))
@@ -234,7 +235,7 @@ class Strays:
         node = self._nodes.by_disk.get(disk)
         if node and _has_stopped_clean_up(node) and not self._is_leaving(node, disk, volume):
             return True  # The node would keep it, so repair must still count it as there.
-        await self._outlast(volume.placed, number, moved=True)
+        await self._outlast(volume.placed, number)
         report = (await inspect(self._nodes, number, [disk])).get(disk)
         if report is None:
             return True
@@ -278,7 +279,7 @@ class Strays:
     async def _settle_on(self, disk: str, number: int) -> bool:
         """False to be tried again soon. Whatever stays is found again at the next stock-taking."""
         index = (await self._catalog.sync()).index
-        await self._outlast(index, number, moved=False)
+        await self._outlast(index, number)
         view, health = self._catalog.view, self._nodes.health()
         volume = view.volumes.get(number)
         if volume and (volume.placed > index or volume.stripe or not volume.disks):
