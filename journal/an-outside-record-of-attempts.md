@@ -62,4 +62,4 @@ Seeds 3551 to 3560 ran with that judge unchanged, each on the newest commit, the
 | --- | --- | --- |
 | 3551 | `reason` | The lake's, in the first fix of [2833](bugs/2833-released-field-is-called-superseded.md). It is mended |
 | 3556, 3559 | `once` | The judge's, as in seed 822. A takeover's site was killed before its receipt, and the retry was called replayed. The judge then holds both versions possible, and counts no withdrawal. Subscribers got the old bytes, their withdrawal and the new ones, once each |
-| 3559 | `never` | The lake's: [3552](bugs/3552-a-reinstatement-as-a-site-closes-is-not-told.md), which is open |
+| 3559 | `never` | The lake's: [3552](bugs/3552-a-reinstatement-as-a-site-closes-is-not-told.md), which is fixed |

@@ -8,7 +8,7 @@ No full seed had run since uploads without a project are refused. These ran with
 | --- | --- | --- | --- |
 | 6, of 60 s | A site does not recover | The lake's: [3501](bugs/3501-a-repair-that-never-ends.md) | Fixed |
 | 10695005 | The same | The lake's: the rest of 3501, for volumes with a spare copy | Fixed |
-| 10701001 | A drain does not end in 120 s | The lake's: [3553](bugs/3553-a-drain-waits-for-a-dead-request.md) | Open |
+| 10701001 | A drain does not end in 120 s | The lake's: [3553](bugs/3553-a-drain-waits-for-a-dead-request.md) | Fixed |
 | 10692005 | An unexpected `Conflict` | The lake's: [3550](bugs/3550-a-request-outlasts-the-account-that-it-compares.md) | Fixed |
 | 10692005 | Failing jobs | The simulator's. The fix of 3501 gave a function that it wraps another argument, and no seal worked for eight minutes' commits | Fixed |
 | 10691003 | A step and its withdrawal are out of turn | The judge's: [3802](bugs/3802-one-withdrawal-for-two-rivals.md) | Fixed |
@@ -45,9 +45,7 @@ Of 35 scripts of bugs that were open at 8d14093c, 32 pass, and all 35 controls d
 | `upgrade_hides_moved_run` | Sites of two releases [save nothing](one-release-at-a-time.md) | `test_nothing_is_saved_or_answered_with_a_site_of_another_release` |
 | `upgrade_refuses_run_that_moved` | False gaps, which are bug [1872](bugs/1872-an-upgrade-misjudges-a-run-that-moved.md) | `test_the_declaration_that_its_refusal_names_makes_it_whole` |
 | `era5_netcdf_has_no_daily_total` | Its rain is 0, 1, 2 and so on in every cell, which is a running total byte for byte | `test_both_ways_that_a_running_totals_refusal_names_give_its_total` |
-| `unsigned_ignores_valid_range` | A value outside the range needs `valid_range=mask` | `test_an_unsigned_code_outside_the_range_is_refused_until_it_is_masked` |
 | `unit_ignores_catalog_mount` | It imports a module that has moved. With the new name it passes | `test_a_gateway_waits_for_the_disk_of_its_catalog` |
 
-**Do the two refused files cost users anything?** Real hourly amounts [almost never](bugs/3007-running-totals-in-netcdf.md) look like a running total, so the first refusal meets only made-up rain.
-The second does cost them. A sound file that marks unknown cells only by its valid range was saved rightly at 8d14093c, and now needs an option, which the error and the changelog name.
-That is the price of [1113](bugs/1113-valid-range-leaves-only-nan.md): such a code is byte for byte a storm beyond a stale range, which that release turned into NaN.
+**Does the refused file cost users anything?** Real hourly amounts [almost never](bugs/3007-running-totals-in-netcdf.md) look like a running total, so its refusal meets only made-up rain.
+`unsigned_ignores_valid_range` was refused too, which did cost them. It passes again, since [a marker](bugs/1113-valid-range-leaves-only-nan.md) outside the range is missing.

@@ -27,7 +27,7 @@ Repair leaves a stripe alone until it is sealed. So whatever befell its disks in
 A job whose disks are no longer staying is planned anew. Many waits can end together, so each disk still builds only two stripes at a time.
 Having repair look after unsealed stripes was not built: it would add a second way to mend a stripe, for bytes that nobody needs yet.
 
-**Copies did the same.** Seed 10695005, with that fix, had up to four waiting repairs at each site for over 120 s. By the log and the code, each was a whole volume with a spare holder, which repair keeps while an older request may read its expired fields. Reclaiming now does that waiting, and then hands the volume back. The spare stays just as long.
+**Copies did the same.** Seed 10695005, with that fix, had up to four waiting repairs at each site for over 120 s. By the log and the code, each was a whole volume with a spare holder, which repair keeps while an older request may read its expired fields. Reclaiming now does that waiting, and then hands the volume back. [3553](3553-a-drain-waits-for-a-dead-request.md) has since ended the wait.
 
 **Cost.** The wait no longer overlaps the building. It is about a heartbeat, and only for volumes with expired fields. Their space still waits for a dead request.
 

@@ -68,16 +68,36 @@ def test_a_range_makes_no_value_missing_unasked(values):
         read(path, valid_range="keep")
 
 
-def test_an_unsigned_code_outside_the_range_is_refused_until_it_is_masked(shared_cluster):
-    lake, keys = shared_cluster.connect("orca"), {"model": "cloudy"}
-    about = {"_Unsigned": "true", "scale_factor": 0.5, "valid_range": np.int8([0, -56])}
-    path = saved(dataset("clt", np.uint8([20, 254, 180]).view("i1"), DAYS, **about))
-    with pytest.raises(BadRequest, match=r"such as 127.*valid_range=mask"):
-        lake.ingest(path, set=keys)
-    assert not lake.simulations("cloudy").simulations
-    lake.ingest(path, set=keys | {"valid_range": "mask"})
-    (series,) = lake.extract(keys | {"date": "all"}, feature=POINT).series()
-    np.testing.assert_array_equal(series.values[:, 0], [10, np.nan, 90])
+@pytest.mark.parametrize(
+    ("stored", "about"),
+    [
+        (np.int8([20, -2, 90]), {"_Unsigned": "true", "valid_range": np.int8([0, -56])}),
+        (np.int16([20, 32761, 90]), {"scale_factor": 1.0, "valid_range": np.int16([0, 20000])}),
+        (np.int16([20, -9999, 90]), {"valid_min": np.int16(0)}),
+        (np.float32([20, -999.9, 90]), {"valid_min": np.float32(0)}),
+        (np.float32([20, 1e20, 90]), {"valid_range": np.float32([0, 100])}),
+    ],
+)
+def test_a_marker_outside_the_range_is_missing_unless_it_is_to_be_kept(stored, about):
+    path = saved(dataset("v", stored, DAYS, **about))
+    np.testing.assert_array_equal(read(path).first_cells(), [20, np.nan, 90])
+    assert np.isfinite(read(path, valid_range="ignore").first_cells()).all()
+
+
+@pytest.mark.parametrize(
+    ("stored", "about"),
+    [
+        (np.uint8([20, 230, 254]), {"valid_range": np.uint8([0, 200])}),
+        (np.int16([20, 32767, 90]), {"valid_range": np.int16([-32000, 32000])}),
+        (np.int16([20, 32766, 90]), {"scale_factor": -1.0, "valid_max": np.int16(100)}),
+        (np.float32([20, -999, -998]), {"valid_min": np.float32(0)}),
+        (np.float32([2e20, 3e20, 4e20]), {"valid_max": np.float32(1)}),
+    ],
+    ids=["a storm", "packed anew", "packed downwards", "depths", "other units"],
+)
+def test_what_may_have_been_measured_is_no_marker(stored, about):
+    with pytest.raises(BadRequest, match="valid_range=mask"):
+        read(saved(dataset("v", stored, DAYS, **about)))
 
 
 def test_the_choice_for_a_range_is_no_key(shared_cluster):
