@@ -1,8 +1,10 @@
 """Records what a machine is doing, and sums up the records of many."""
 
+import contextlib
 import json
 import time
 from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 
 import click
@@ -29,14 +31,31 @@ def totals(device: str, interface: str) -> dict[str, float]:
     }
 
 
-def memory() -> dict[str, float]:
+def servers() -> Iterator[tuple[str, psutil.Process]]:
+    for process in psutil.process_iter(["cmdline", "memory_info", "cpu_times"]):
+        words = process.info["cmdline"] or []
+        for role in "node", "gateway":
+            if process.info["memory_info"] and "serve" in words and f"-{role}-" in words[-1]:
+                yield role, process
+
+
+def work(running: list[tuple[str, psutil.Process]]) -> dict[str, float]:
+    """Seconds of each role. An event loop is its process's first thread."""
+    seconds = Counter[str]()
+    for role, process in running:
+        with contextlib.suppress(OSError):
+            ran, queued, _ = Path(f"/proc/{process.pid}/schedstat").read_text().split()
+            seconds[f"{role}s' cores"] += sum(process.info["cpu_times"][:2])
+            seconds["- loops running"] += int(ran) / 1e9
+            seconds["- loops runnable"] += int(queued) / 1e9
+    return seconds
+
+
+def memory(running: list[tuple[str, psutil.Process]]) -> dict[str, float]:
     """Of the largest server of each role."""
     largest = Counter[str]()
-    for process in psutil.process_iter(["cmdline", "memory_info"]):
-        words, used = process.info["cmdline"] or [], process.info["memory_info"]
-        for role in "node", "gateway":
-            if used and "serve" in words and f"-{role}-" in words[-1]:
-                largest |= {f"{role}'s GB": used.rss / 1e9}
+    for role, process in running:
+        largest |= {f"{role}'s GB": process.info["memory_info"].rss / 1e9}
     return largest
 
 
@@ -47,7 +66,9 @@ def memory() -> dict[str, float]:
 def meter(device: str, interface: str, every: float) -> None:
     """Print this machine's counters as lines of JSON, until stopped."""
     while True:
-        click.echo(json.dumps([time.time(), totals(device, interface), memory()]))
+        running = list(servers())
+        counts = totals(device, interface) | work(running)
+        click.echo(json.dumps([time.time(), counts, memory(running)]))
         time.sleep(every)
 
 
@@ -64,7 +85,7 @@ def usage(files: list[Path], start_at: float, seconds: float) -> None:
         if len(samples) < 2:
             continue
         (began, first, _), (ended, last, _) = samples[0], samples[-1]
-        for name in first:
+        for name in filter(last.__contains__, first):
             columns.setdefault(name, []).append((last[name] - first[name]) / (ended - began))
         for name in {name for *_, held in samples for name in held}:
             columns.setdefault(name, []).append(max(held.get(name, 0) for *_, held in samples))

@@ -7,6 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import click
+import numpy as np
 
 from cubelake.bench.driving.crew import sleep_until
 
@@ -26,7 +27,7 @@ def listen(listener: socket.socket) -> None:
         threading.Thread(target=answer, args=[listener.accept()[0]], daemon=True).start()
 
 
-def fetch_until(host: str, port: int, size: int, stop: float) -> list[float]:
+def fetch_until(host: str, port: int, size: int, stop: float, pause: float) -> list[float]:
     """Returns the seconds that each fetch took."""
     waits, buffer = [], bytearray(len(BLOCK))
     with socket.create_connection((host, port), timeout=30) as end:
@@ -37,6 +38,7 @@ def fetch_until(host: str, port: int, size: int, stop: float) -> list[float]:
                 left -= got
             if not left:
                 waits.append(time.time() - began)
+            time.sleep(pause)
     return waits
 
 
@@ -45,8 +47,11 @@ def fetch_until(host: str, port: int, size: int, stop: float) -> list[float]:
 @click.option("--start-at", type=float, required=True, help="Seconds since 1970, the same on all.")
 @click.option("--seconds", default=5.0, help="For each size.")
 @click.option("--size", "sizes", multiple=True, default=[100, 10_000_000], help="Of a fetch.")
+@click.option("--pause", default=0.0, help="Seconds between fetches, to run beside a lake.")
 @click.option("--port", default=7399)
-def tcp(hosts: list[str], start_at: float, seconds: float, sizes: list[int], port: int) -> None:
+def tcp(
+    hosts: list[str], start_at: float, seconds: float, sizes: list[int], pause: float, port: int
+) -> None:
     """Fetch from all HOSTS at once, each of which must run this command too."""
     listener = socket.create_server(("", port))
     threading.Thread(target=listen, args=[listener], daemon=True).start()
@@ -54,9 +59,9 @@ def tcp(hosts: list[str], start_at: float, seconds: float, sizes: list[int], por
     for turn, size in enumerate(sizes if hosts else [], start=1):
         stop = start_at + turn * seconds
         with ThreadPoolExecutor(len(hosts)) as pool:
-            flows = [pool.submit(fetch_until, host, port, size, stop) for host in hosts]
+            flows = [pool.submit(fetch_until, host, port, size, stop, pause) for host in hosts]
         waits = [flow.result() for flow in flows if flow.result()]
         rate = sum(size / statistics.mean(own) for own in waits) / 1e6
-        median = statistics.median(wait for own in waits for wait in own)
-        click.echo(f"{size} bytes: {median:.4f} s at the median, {rate:.0f} MB/s in all")
+        p50, p90, p99 = np.percentile(np.concatenate(waits), [50, 90, 99])
+        click.echo(f"{size} bytes: p50 {p50:.4f} s, p90 {p90:.4f}, p99 {p99:.4f}; {rate:.0f} MB/s")
     sleep_until(start_at + len(sizes) * seconds + GRACE)
