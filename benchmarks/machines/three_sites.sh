@@ -1,6 +1,7 @@
 #!/bin/bash
 # The steps of the mix at three sites, whose machines each have a gateway and a node of DISKS (8).
 # With GATEWAYS, so many of a site's first machines have only a gateway, and the others only a node.
+# Each such machine runs LOOPS (1) gateways, since one uses little more than a core.
 # LAKE is the federation's folder, which every machine needs at that path. STORE holds a machine's
 # data, and LOGS its logs and records. YEARS (30) shortens the archive. NODES (1) share the disks.
 #
@@ -19,14 +20,14 @@ archive=(--nside 32 --years "${YEARS:-30}")
 list() { local IFS=,; echo "[$*]"; }
 
 hosts_file() {
-  local each=$(($# / 3)) own=${GATEWAYS:-0} site host first disks
+  local each=$(($# / 3)) own=${GATEWAYS:-0} site host first disks gateways
   printf '%s\n' "config: $LAKE" "data: $STORE" "settings:"
   cubelake bench settings --nside 32 | sed -E 's/ ?--setting ([a-z_]+)=([0-9]+)/  \1: \2\n/g'
   echo "sites:"
   for site in 1 2 3; do
     echo "  site$site:"
-    printf '    %s\n' "gateways: $(list "${@:1:${GATEWAYS:-each}}")" \
-      "catalog: $(list "${@:own+1:3}")" "nodes:"
+    gateways=$(for _ in $(seq "${LOOPS:-1}"); do echo "${@:1:${GATEWAYS:-each}}"; done)
+    printf '    %s\n' "gateways: $(list $gateways)" "catalog: $(list "${@:own+1:3}")" "nodes:"
     for host in "${@:own+1:each-own}"; do
       for first in $(seq "${NODES:-1}"); do
         disks=$(seq -f "$STORE/$host/%g" "$first" "${NODES:-1}" "${DISKS:-8}")
