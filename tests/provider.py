@@ -3,7 +3,6 @@
 import contextlib
 import json
 import shutil
-import socket
 import sqlite3
 import subprocess
 import time
@@ -14,7 +13,7 @@ import requests
 from cryptography.hazmat.primitives.asymmetric import rsa
 
 from cubelake.config import Grant, SignInConfig, save_config
-from cubelake.local.ports import is_listening
+from cubelake.local.ports import is_listening, reserve_port
 from tests.lake import eventually
 
 PASSWORD = "a long password"
@@ -72,8 +71,7 @@ class Provider:
         found = shutil.which("glewlwyd")
         assert found, "no Glewlwyd on PATH: run scripts/install-glewlwyd .tools .venv/bin"
         self.folder, self._program = folder, found
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            self.port = free.getsockname()[1]
+        self.port = reserve_port()
         self.url = f"http://127.0.0.1:{self.port}"
         self.issuer = f"{self.url}/api/oidc"
         self.keys, self.lifetime = [new_key("first")], 3600

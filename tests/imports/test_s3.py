@@ -4,13 +4,13 @@ import gzip
 import json
 import os
 import shutil
-import socket
 import subprocess
 import urllib.request
 
 import boto3
 import pytest
 
+from cubelake.local.ports import reserve_port
 from tests.imports.test_importing import fields, stored
 from tests.lake import Simulation, eventually
 
@@ -21,8 +21,7 @@ KEYS = {"AWS_ACCESS_KEY_ID": "archivist", "AWS_SECRET_ACCESS_KEY": "only-for-tes
 @pytest.fixture(scope="module")
 def server(tmp_path_factory):
     folder = tmp_path_factory.mktemp("s3")
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        address = f"127.0.0.1:{probe.getsockname()[1]}"
+    address = f"127.0.0.1:{reserve_port()}"
     settings = {"MINIO_UPDATE": "off", "MINIO_BROWSER": "off", "HOME": str(folder)}
     settings |= dict(zip(["MINIO_ROOT_USER", "MINIO_ROOT_PASSWORD"], KEYS.values(), strict=True))
     command = ["minio", "server", "--quiet", "--address", address, folder / "data"]
