@@ -3,6 +3,7 @@
 import shutil
 import time
 from datetime import datetime, timedelta
+from functools import partial
 
 from cubelake.grib import decode
 from cubelake.grib.synthetic import climate_field
@@ -105,6 +106,21 @@ def stored_bytes(cluster, node):
 def counter(lake, node, name):
     (status,) = (each for each in lake.status()["nodes"] if each["name"] == node)
     return status["counters"].get(name, 0)
+
+
+def total(lake, name):
+    """A counter's sum over the site's disks, with all that happened before this call.
+
+    Counters come with heartbeats, and the next to arrive may have left its node already.
+    """
+
+    def heard_since(began):
+        waited, disks = time.monotonic() - began, lake.status()["nodes"]
+        return all(one["since_heard"] < waited for one in disks if one["up"]) and disks
+
+    for _ in range(2):
+        disks = eventually(partial(heard_since, time.monotonic()))
+    return sum(one["counters"].get(name, 0) for one in disks)
 
 
 def is_mended(lake):

@@ -21,8 +21,8 @@ from tests.compatibility.store_format_2 import (
     REASON,
     SCHEDULED,
 )
-from tests.compatibility.test_stored_clusters import GLOBE, canonical, check_events, total, unpacked
-from tests.lake import eventually
+from tests.compatibility.test_stored_clusters import GLOBE, canonical, check_events, unpacked
+from tests.lake import eventually, total
 
 
 def check_fields(lake, expected):
@@ -79,7 +79,7 @@ def test_it_reads_back_whole_though_a_folder_is_lost(make_cluster, archive, lost
     check_fields(lake, expected)
     check_simulations(lake, expected)
     if not lost:
-        assert total(cluster, lake, "damaged_blocks") == total(cluster, lake, "repaired_bytes") == 0
+        assert total(lake, "damaged_blocks") == total(lake, "repaired_bytes") == 0
         with pytest.raises(cubelake.Conflict, match="different bytes"):
             lake.ingest(OLD.steps([6]), stream="climate")
         cluster.down()

@@ -34,7 +34,7 @@ from tests.compatibility.store_a_cluster import (
     history,
 )
 from tests.compatibility.store_replays import read_log
-from tests.lake import Simulation, counter, eventually, is_mended, when
+from tests.lake import Simulation, eventually, is_mended, total, when
 
 RELEASES = ["0.1.0", "5a6c5d5"]  # of three nodes, and of five
 GLOBE = {"type": "boundingbox", "points": [[-90, 0], [90, 360]]}
@@ -74,10 +74,6 @@ def start_and_lose(cluster, node):
 
 def canonical(key):
     return json.dumps(key, sort_keys=True)
-
-
-def total(cluster, lake, name):
-    return sum(counter(lake, node, name) for node in cluster.names(role="node"))
 
 
 def check_contents(cluster, lake):
@@ -151,10 +147,10 @@ def test_it_reads_back_before_and_after_it_is_sealed_in_the_background(cluster):
     eventually(lambda: list(cluster.folder.glob("data/*/v1/volumes/*.shard")))
     lake.seal()
     check_contents(cluster, lake)
-    eventually(lambda: total(cluster, lake, "sealed_fields"))
+    eventually(lambda: total(lake, "sealed_fields"))
     assert not list(cluster.folder.glob("data/*/v1/series"))
     for name in ("damaged_fields", "damaged_blocks", "repaired_bytes"):
-        assert total(cluster, lake, name) == 0
+        assert total(lake, name) == 0
     assert "rebuilt the catalog" not in cluster.processes.log(f"{SITE}-gateway-1").read_text()
     check_writing_goes_on(lake)
 
@@ -209,7 +205,7 @@ def test_its_disks_are_known_by_their_contents_whatever_their_nodes_are_called(c
     nodes = cluster.names(role="node")
     eventually(lambda: len(list(cluster.folder.glob("data/*/v1/disk.*"))) == len(nodes))
     eventually(lambda: is_mended(lake))
-    assert total(cluster, lake, "repaired_bytes") == 0
+    assert total(lake, "repaired_bytes") == 0
     assert not any(node["aside_bytes"] for node in lake.status()["nodes"])
     check_writing_goes_on(lake)
 

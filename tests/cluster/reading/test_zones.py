@@ -10,7 +10,7 @@ from cubelake.bench.load import numbered_archives
 from cubelake.bench.workload.oracle import Oracle
 from cubelake.node.shards.file import Shard
 from tests.hooked import PatientCluster
-from tests.lake import eventually, is_mended
+from tests.lake import eventually, is_mended, total
 
 DAYS = 64
 SETTINGS = {"sealing": True, "heartbeat": 0.2}
@@ -33,20 +33,9 @@ class Site:
         return [[series.values.tobytes() for series in answer.series()] for answer in answers]
 
     def asks_a_neighbour(self):
-        before = self._settled()
+        before = total(self.lake, "shard_read_bytes")
         assert self._read() == self._unsealed
-        return self._settled() > before
-
-    def _settled(self):
-        seen = [-1]
-
-        def is_steady():
-            nodes = self.lake.status()["nodes"]
-            seen.append(sum(disk["counters"].get("shard_read_bytes", 0) for disk in nodes))
-            return len(set(seen[-12:])) == 1
-
-        eventually(is_steady)
-        return seen[-1]
+        return total(self.lake, "shard_read_bytes") > before
 
     def aprons(self):
         for path in sorted((self.cluster.folder / "data").rglob("*.shard")):

@@ -7,8 +7,8 @@ from cubelake.bench.load import numbered_archives
 from cubelake.gateway.upkeep.sealing import plan
 from cubelake.gateway.upkeep.sealing.plan import Unit
 from cubelake.node.shards.file import Shard
-from tests.gateway.sealing.test_on_a_cluster import check_all, files, node, stored, total
-from tests.lake import Simulation, eventually, is_mended
+from tests.gateway.sealing.test_on_a_cluster import check_all, files, node, stored
+from tests.lake import Simulation, eventually, is_mended, total
 from tests.skipping import BRIEF, SkippingCluster
 
 VOLUME = 32 << 30

@@ -8,8 +8,8 @@ import pytest
 
 from cubelake import sealed
 from cubelake.node.shards.file import Shard, count_blocks, mark_of
-from tests.gateway.sealing.test_on_a_cluster import files, node, total
-from tests.lake import Simulation, eventually, is_mended
+from tests.gateway.sealing.test_on_a_cluster import files, node
+from tests.lake import Simulation, eventually, is_mended, total
 
 SETTINGS = {"sealing": True, "seal_after": 3600, "scrub_pause": 0.5, "repair_after": 3600}
 WRITING = ["put", "sent-head", "draft"]

@@ -16,7 +16,7 @@ from cubelake.gateway.upkeep.worklist import RETRY_PAUSE
 from cubelake.node.calls import BuildStripe
 from cubelake.transport import Peer
 from tests.cluster.failures.test_unlucky_timing import body, gateway_here, until
-from tests.lake import Simulation, eventually, is_mended
+from tests.lake import Simulation, eventually, is_mended, total
 from tests.skipping import BRIEF, SkippingCluster
 
 ON_DEMAND = {"sealing": True, "seal_after": 3600, "scrub_pause": 0.5}
@@ -54,10 +54,6 @@ def stored(cluster):
         return sum(path.stat().st_blocks * 512 for path in files(cluster, "*"))
     except FileNotFoundError:
         return stored(cluster)
-
-
-def total(lake, name):
-    return sum(one["counters"].get(name, 0) for one in lake.status()["nodes"])
 
 
 def check_all(lake, run=RUN, days=DAYS):

@@ -15,9 +15,9 @@ from cubelake.gateway.upkeep.sealing.sealer import HURRY_LASTS
 from cubelake.host.process import Failures
 from tests.gateway.placement.paper_site import VOLUME, PaperSite
 from tests.gateway.sealing.test_depth import DAYS, RUN, SMALL_VOLUMES
-from tests.gateway.sealing.test_on_a_cluster import check_all, total
+from tests.gateway.sealing.test_on_a_cluster import check_all
 from tests.gateway.sealing.test_stripes_in_parts import FullSite
-from tests.lake import eventually
+from tests.lake import eventually, total
 from tests.skipping import BRIEF, BRIEF_SECONDS, SkippingCluster
 
 
