@@ -30,7 +30,7 @@ from cubelake.bench.workload.classes import SHARES
 from cubelake.bench.workload.oracle import Oracle, read_oracles
 from cubelake.bench.workload.schedule import Arrival, Traffic, draw_arrivals
 from cubelake.local import LocalCluster
-from cubelake.protocol.tiles import NEWEST_TILES, STRAYS_HEADER, TILES_HEADER
+from cubelake.protocol.answer import NEWEST_TILES, STRAYS_HEADER, TILES_HEADER
 
 ANALYSTS = 2000
 PERIOD = 10  # seconds, of a line of the report

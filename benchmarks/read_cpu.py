@@ -35,7 +35,7 @@ import numpy as np
 from cubelake.bench.driving.asking import ask
 from cubelake.bench.driving.crew import sleep_until
 from cubelake.bench.driving.machine import Meter
-from cubelake.bench.driving.running import STEP_EVERY, RunningSimulations
+from cubelake.bench.driving.simulation import STEP_EVERY, RunningSimulations
 from cubelake.bench.driving.target import Target
 from cubelake.bench.figures.records import Measurement
 from cubelake.bench.workload.classes import CLASSES

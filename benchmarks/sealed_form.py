@@ -16,7 +16,7 @@ import numpy as np
 import xxhash
 
 from cubelake import grib, kernel, sealed
-from cubelake.bench.workload.grids import TRUE_CELLS
+from cubelake.bench.workload.places import TRUE_CELLS
 from cubelake.grib.synthetic import climate_field
 from cubelake.host import buffers
 from cubelake.node.shards.file import BLOCK, SUM_BYTES

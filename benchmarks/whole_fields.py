@@ -20,7 +20,7 @@ import psutil
 from sealing import FIRST_DAY, SITE
 
 import cubelake
-from cubelake.bench.layout import true_size_settings
+from cubelake.bench.load import true_size_settings
 from cubelake.grib import decode
 from cubelake.grib.synthetic import climate_field
 from cubelake.local import LocalCluster

@@ -27,8 +27,7 @@ from benchmarks.overload import Generator, Outcome
 from benchmarks.read_cpu import kept_cold
 from cubelake.bench.driving.crew import Crew
 from cubelake.bench.driving.machine import Meter
-from cubelake.bench.driving.running import RunningSimulations
-from cubelake.bench.driving.simulation import Writer
+from cubelake.bench.driving.simulation import RunningSimulations, Writer
 from cubelake.bench.driving.target import Target
 from cubelake.bench.workload.classes import SHARES
 from cubelake.bench.workload.oracle import read_oracles

@@ -24,7 +24,7 @@ from benchmarks.hard_traffic.rig import (
     point,
     random,
 )
-from cubelake.bench.layout import true_size_settings
+from cubelake.bench.load import true_size_settings
 from cubelake.client.lake import Lake
 
 ANALYSTS = 48

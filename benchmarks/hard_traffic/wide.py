@@ -9,7 +9,7 @@ import numpy as np
 import scipy.sparse
 
 from benchmarks.hard_traffic.rig import DAY, Checked, Pool, Trial, checked, dates, measure, random
-from cubelake.bench.layout import true_size_settings
+from cubelake.bench.load import true_size_settings
 from cubelake.client.lake import Lake
 from cubelake.client.results.series import Series
 

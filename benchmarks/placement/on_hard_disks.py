@@ -24,7 +24,7 @@ from cubelake import config as configs
 from cubelake.bench.driving import page_cache
 from cubelake.bench.driving.fan_out import CallMeter
 from cubelake.bench.driving.target import Target
-from cubelake.bench.layout import true_size_settings
+from cubelake.bench.load import true_size_settings
 from cubelake.bench.workload.oracle import read_oracles
 from cubelake.bench.workload.places import Spot
 from cubelake.host.files import write_whole

@@ -25,7 +25,7 @@ import click
 
 from benchmarks import true_size
 from benchmarks.timed_disks.disks import Disks
-from cubelake.bench.layout import true_size_settings
+from cubelake.bench.load import true_size_settings
 from cubelake.config import save_config
 from cubelake.local import LocalCluster
 

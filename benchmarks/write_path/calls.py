@@ -8,7 +8,7 @@ import click
 import psutil
 
 from benchmarks.write_path.rig import Run, site
-from cubelake.bench.layout import true_size_settings
+from cubelake.bench.load import true_size_settings
 from cubelake.grib.synthetic.fields import PARAMS
 
 # The servers load this at their start. It adds a byte to a file for each such message.

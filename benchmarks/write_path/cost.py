@@ -15,7 +15,7 @@ import numpy as np
 import psutil
 
 from benchmarks.write_path.rig import Run, counted, site
-from cubelake.bench.layout import true_size_settings
+from cubelake.bench.load import true_size_settings
 from cubelake.local import LocalCluster
 
 LAYER, LAYERS = 32, 32

@@ -6,7 +6,7 @@ import time
 import click
 
 from benchmarks.write_path.rig import Run, counted, site
-from cubelake.bench.layout import true_size_settings
+from cubelake.bench.load import true_size_settings
 from cubelake.client.lake import Lake
 from cubelake.config import Settings
 

@@ -11,7 +11,8 @@ from typing import Any
 import click
 import numpy as np
 
-from cubelake.bench.workload import archive, grids
+from cubelake.bench.workload import archive
+from cubelake.bench.workload.places import grid_keys
 from cubelake.client.lake import Lake
 from cubelake.grib.messages.sections import only_field
 from cubelake.grib.synthetic.fields import labelled, pack
@@ -25,7 +26,7 @@ PICTURES = 5  # that a run uses in turn, so that neighbouring layers differ
 
 class Run:
     def __init__(self, nside: int, param: str = "2t") -> None:
-        grid, places = grids.grid_keys("nested", nside), archive._whole_grid("nested", nside)
+        grid, places = grid_keys("nested", nside), archive._whole_grid("nested", nside)
         self._param, self._messages, self.cells = param, [], 12 * nside**2
         for draw in archive._scrambled(np.arange(PICTURES), param):
             (values,) = archive._windows(STYLE, draw[None], places)

@@ -258,7 +258,7 @@ class LakeConfig(Section):
     moves: dict[str, int] = {}  # by site, the revision with which its catalog last moved
     departures: dict[str, int] = {}  # by site, the revision with which a gateway last left it
     new_sites: dict[str, int] = {}  # 1 for each site that is yet to be created
-    # Digests of all that the lake has had, with rising numbers: see federation/replaced.py.
+    # Digests of all that the lake has had, with rising numbers: see deploy/earlier.py.
     secrets: dict[str, int] = {}
     authorities: dict[str, int] = {}
     written: int = 0  # when `federation init` last changed it, in seconds since 1970

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 import shapely
 
-from cubelake.bench.driving.running import Acknowledged, RunningSimulations
+from cubelake.bench.driving.simulation import Acknowledged, RunningSimulations
 from cubelake.bench.figures.records import Measurement
 from cubelake.bench.load import load_archives, numbered_archives
 from cubelake.bench.workload.oracle import Dates, Oracle, read_oracles

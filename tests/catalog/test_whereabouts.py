@@ -2,7 +2,7 @@ from random import Random
 
 import numpy as np
 
-from cubelake.catalog.state.volume_rows import Volume
+from cubelake.catalog.state.rows import Volume
 from cubelake.catalog.state.whereabouts import Whereabouts
 from cubelake.model.slices import SLOT_POSITIONS
 

@@ -12,7 +12,7 @@ ON_A_SMALL_DISK = 'mount -t tmpfs -o size=8k none "$1" && shift && exec "$@"'
 PRODUCE = """
 import sys
 import cubelake
-from cubelake.frontends.conversion.production import Assignment, Order, produce
+from cubelake.frontends.conversion.worker import Assignment, Order, produce
 
 lake, folder, form, body = sys.argv[1:]
 try:

@@ -12,7 +12,7 @@ from types import SimpleNamespace
 import msgspec
 import numpy as np
 
-from cubelake.catalog.state.volume_rows import Stripe, Volume
+from cubelake.catalog.state.rows import Stripe, Volume
 from cubelake.errors import Overloaded
 from cubelake.gateway.coordinator.admission import Admission, waited
 from cubelake.gateway.locator import Locator

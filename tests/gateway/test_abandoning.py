@@ -2,7 +2,7 @@
 
 from types import SimpleNamespace
 
-from cubelake.catalog.state.upload_rows import Staged
+from cubelake.catalog.state.rows import Staged
 from cubelake.gateway.ingest.committing.staged import step_name
 from cubelake.gateway.upkeep.decisions import expiry
 

@@ -2,7 +2,7 @@
 
 import random
 
-from cubelake.gateway.replication.caught_up import CaughtUp
+from cubelake.gateway.replication.feeds import CaughtUp
 
 
 def test_it_advances_though_one_source_releases_faster_than_another_answers():

@@ -8,7 +8,7 @@ import numpy as np
 from cubelake.catalog.state.versions import NO_VERSIONS
 from cubelake.gateway.reading import copies
 from cubelake.model.moments import Moments
-from cubelake.runs.versions import Origin, Version
+from cubelake.runs.orders import Origin, Version
 
 ORIGINS = [Origin("orca", "run"), Origin("orca", "run", era=7), Origin("lynx", "run")]
 

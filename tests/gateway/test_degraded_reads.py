@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from cubelake.catalog.state.volume_rows import Stripe, Volume
+from cubelake.catalog.state.rows import Stripe, Volume
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.reading.fetching.fanout import NOBODY, Fanout
 from cubelake.membership.waits import Verdict

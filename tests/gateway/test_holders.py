@@ -7,7 +7,7 @@ from cubelake.gateway.federation.summarizing import StreamReach
 from cubelake.model.field import Variable
 from cubelake.model.run_names import simulation_name
 from cubelake.query import VariableIndex, parse_request
-from cubelake.query.parse.synonyms import SYNONYMS
+from cubelake.query.parse.spelling import SYNONYMS
 
 SPELLINGS = [
     ("expver", "0001", "1"),

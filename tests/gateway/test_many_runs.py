@@ -17,8 +17,8 @@ from cubelake.config import Settings
 from cubelake.errors import BadRequest, Conflict, Unavailable
 from cubelake.gateway.subscriptions import choosing
 from cubelake.gateway.subscriptions.calls import Followed, Look
+from cubelake.gateway.subscriptions.choosing import Heads
 from cubelake.gateway.subscriptions.follower import Follower
-from cubelake.gateway.subscriptions.heads import Heads
 from cubelake.gateway.subscriptions.poller import Lookout
 from cubelake.gateway.subscriptions.position import Position, Trail
 from cubelake.model.field import Variable

@@ -6,8 +6,8 @@ import shapely
 
 from cubelake.geometry import OffGrid, parse_feature
 from cubelake.geometry.parsing.geojson import read_regions
-from cubelake.geometry.regions.sampling import centres
 from cubelake.geometry.regions.selection import list_regions, select_regions
+from cubelake.geometry.regions.shapes import centres
 from cubelake.geometry.sphere import EARTH_RADIUS
 from cubelake.model.arrays import aranges
 from cubelake.model.field import GridSpec

@@ -13,7 +13,7 @@ from cubelake.grib.messages.sections import only_field
 from cubelake.grib.naming.keys import read_identity
 from cubelake.model.meaning import meaning_of
 from cubelake.model.moments import Moments
-from cubelake.verify.times import times
+from cubelake.verify.reference import times
 from tests import gribs
 from tests.properties import seeded
 

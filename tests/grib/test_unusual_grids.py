@@ -6,7 +6,7 @@ import pytest
 
 from cubelake.errors import BadGrib, BadRequest
 from cubelake.grib import describe
-from cubelake.grib.grids import disputes
+from cubelake.grib.grids import reading
 from cubelake.grib.messages.sections import only_field
 from cubelake.grib.naming.keys import read_identity
 from cubelake.model.field import GridSpec
@@ -98,7 +98,7 @@ def test_a_globe_that_ends_on_its_first_meridian_is_the_usual_one():
 
 
 def test_a_sub_area_too_large_to_compare_must_be_cut_exactly(monkeypatch):
-    monkeypatch.setattr(disputes, "MOST_COMPARED", 10)
+    monkeypatch.setattr(reading, "MOST_COMPARED", 10)
     between_edges = sum(53 * n // 360 + -22 * n // 360 + 1 for n in CIRCLES)
     exact, older = (
         Case(read_identity(only_field(reduced_gaussian(2, 22, 53, size))).grid, None, None)

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from cubelake.grib.synthetic import climate_field
-from cubelake.model.standard_names import NAMES
+from cubelake.model.measures import NAMES
 from tests.gridded.holdings import DAYS
 
 PARIS = {"type": "position", "points": [[48.86, 2.35]]}

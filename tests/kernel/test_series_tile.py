@@ -10,7 +10,7 @@ from cubelake import grib, kernel
 from cubelake.errors import CubelakeError
 from cubelake.grib.synthetic import climate_field
 from cubelake.kernel import portable
-from cubelake.protocol.tiles import FIRST_TILES, NEWEST_TILES
+from cubelake.protocol.answer import FIRST_TILES, NEWEST_TILES
 from tests.kernel.fields import decode_by_both, encode
 
 

@@ -9,7 +9,7 @@ import cubelake
 from cubelake.config import TlsConfig, load_config, save_config
 from cubelake.errors import Unavailable
 from cubelake.local.control import call_gateway
-from cubelake.protocol.moves import MOVE_PATH
+from cubelake.protocol.operations import MOVE_PATH
 from tests.lake import Simulation, eventually
 from tests.operations.test_manual import operator  # noqa: F401
 from tests.operations.test_missed_deploys import soon

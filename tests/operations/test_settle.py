@@ -4,20 +4,20 @@ import time
 
 import pytest
 
-from cubelake.cli.operating import settle
+from cubelake.cli.operating import upkeep
 from cubelake.errors import Unavailable
 from tests.lake import eventually
 
 
 def test_a_slow_start_is_not_taken_for_calm(make_cluster, monkeypatch):
-    cluster, open_lake = make_cluster(gateways=1), settle.open_lake
+    cluster, open_lake = make_cluster(gateways=1), upkeep.open_lake
     cluster.kill(node := cluster.names(role="node")[0])
     eventually(lambda: not all(own["up"] for own in cluster.connect().status()["nodes"]))
 
     def slowly(*arguments):
-        time.sleep(settle.CALM_FOR)
+        time.sleep(upkeep.CALM_FOR)
         return open_lake(*arguments)
 
-    monkeypatch.setattr(settle, "open_lake", slowly)
+    monkeypatch.setattr(upkeep, "open_lake", slowly)
     with pytest.raises(Unavailable, match=node):
-        settle.settle.main([str(cluster.folder), "--timeout", "1"], standalone_mode=False)
+        upkeep.settle.main([str(cluster.folder), "--timeout", "1"], standalone_mode=False)

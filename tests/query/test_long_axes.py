@@ -5,13 +5,9 @@ from random import Random
 import numpy as np
 import pytest
 
-from cubelake.catalog.migrations.old_schedule import has_steps_between
+from cubelake.catalog.migrations.scheduling import has_steps_between
 from cubelake.errors import TooLarge
-from cubelake.query.schedules.steps import (
-    inferred_steps,
-    least_distance,
-    pack_set,
-)
+from cubelake.query.schedules.steps import inferred_steps, least_distance, pack_set
 from cubelake.query.selection import Axis
 
 

@@ -6,7 +6,7 @@ from random import Random
 from cubelake.errors import BadRequest
 from cubelake.model.moments import EPOCH, Beat, Moments
 from cubelake.query import parse_request
-from cubelake.query.completeness import unbroken, verdict
+from cubelake.query.completeness import proof, verdict
 from tests.query.lake import Lake, every, variable
 
 START, STEPS, CASES = "2020-02-25", 16, 1500
@@ -61,7 +61,7 @@ def test_a_series_that_is_proved_unbroken_gets_the_verdict_of_the_long_way(monke
     random, proofs = Random(1), []
 
     def noting(*facts):
-        proofs.append(unbroken.is_unbroken(*facts))
+        proofs.append(proof.is_unbroken(*facts))
         return proofs[-1]
 
     for _ in range(CASES):

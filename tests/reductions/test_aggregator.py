@@ -6,8 +6,8 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
+from cubelake.model.ranges import segments_of
 from cubelake.model.reduction import Stage
-from cubelake.model.regions import segments_of
 from cubelake.reductions import wire
 from cubelake.reductions.aggregator import VALUES
 from cubelake.reductions.cascade import Cascade, Ground, GroupedStage, Program

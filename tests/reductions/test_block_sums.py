@@ -13,7 +13,7 @@ from cubelake import sealed
 from cubelake.grib.synthetic import climate_field
 from cubelake.kernel import blocks
 from cubelake.model.arrays import aranges
-from cubelake.model.regions import segments_of
+from cubelake.model.ranges import segments_of
 from cubelake.node.shards.summing import Summer
 from cubelake.reductions.blocks import split_segments
 from tests.kernel.fields import encode, with_holes

@@ -13,8 +13,7 @@ import requests
 
 from cubelake.frontends import attach
 from cubelake.gateway.http.app import make_app
-from cubelake.protocol.moves import MOVE_PATH
-from cubelake.protocol.resume import RESUME_PATH
+from cubelake.protocol.operations import MOVE_PATH, RESUME_PATH
 from cubelake.security import tokens
 from tests import gribs
 from tests.lake import Simulation, eventually

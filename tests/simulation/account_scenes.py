@@ -11,7 +11,7 @@ from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.coordinator import site_streams
 from cubelake.gateway.coordinator.rivals import Rivals
 from cubelake.gateway.ingest.committing.commit import Committer
-from cubelake.gateway.maintenance import account_digests, closing
+from cubelake.gateway.maintenance import absent_catalog, closing
 from cubelake.gateway.runs.learning import Learner
 from tests.lake import PARAMS, Simulation
 from tests.simulation.maintenance_scenes import SELECTOR, day, everything, heard
@@ -46,7 +46,7 @@ def one_variable_of_its_step_is_compared(cluster, how):
 @scene("by its digests", "by its checksum")
 def a_corrected_step_is_recognized(cluster, how):
     if how == "by its checksum":
-        account_digests.MOST_DIGESTS = 1
+        absent_catalog.MOST_DIGESTS = 1
     kestrel, orca = start(cluster, TWO_SITES)
     kestrel.ingest([RIVAL.field(0), RUN.field(0, OTHER)])
     kestrel.ingest(RUN.steps([0]), replace=True)
@@ -58,7 +58,7 @@ def a_corrected_step_is_recognized(cluster, how):
 
 @scene("whole step", "restart")
 def a_field_that_cannot_be_compared_is_refused(cluster, how):
-    account_digests.MOST_DIGESTS = 2
+    absent_catalog.MOST_DIGESTS = 2
     kestrel, orca = start(cluster, TWO_SITES)
     kestrel.ingest(RUN.steps(DAYS), attempt=1)
     kestrel.maintenance("kestrel")
@@ -167,7 +167,7 @@ def two_sites_with_each_others_higher_attempts_return(cluster):
 @scene("with digests", "without")
 def a_withdrawal_reaches_the_field_that_a_restart_spared(cluster, how):
     if how == "without":
-        account_digests.MOST_DIGESTS = 0
+        absent_catalog.MOST_DIGESTS = 0
     kestrel, orca = start(cluster, TWO_SITES)
     kestrel.ingest(RUN.steps([0]), attempt=1)
     cluster.links.cut(*TWO_SITES)

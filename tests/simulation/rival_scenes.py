@@ -6,7 +6,7 @@ import time
 import pytest
 
 from cubelake.errors import BadRequest, Unavailable
-from cubelake.gateway.maintenance import account_digests
+from cubelake.gateway.maintenance import absent_catalog
 from tests.lake import PARAMS
 from tests.simulation.maintenance_scenes import day, switched_off
 from tests.simulation.scenes import scene_in
@@ -18,7 +18,7 @@ scene = functools.partial(scene_in, SCENES)
 
 def saved_apart(cluster, at_kestrel, at_orca, account="no digests"):
     if account == "no digests":
-        account_digests.MOST_DIGESTS = 0  # as for a site with too many fields
+        absent_catalog.MOST_DIGESTS = 0  # as for a site with too many fields
     kestrel, orca, _ = start(cluster)
     for site in "orca", "lynx":
         cluster.links.cut("kestrel", site)

@@ -13,7 +13,7 @@ import pytest
 
 import cubelake
 from checks.simulation import runtime
-from cubelake.cli.operating.settle import settle
+from cubelake.cli.operating.upkeep import settle
 from cubelake.config import save_config
 from cubelake.errors import StorageFull, Unavailable
 from cubelake.placement import health

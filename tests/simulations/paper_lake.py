@@ -12,7 +12,7 @@ from cubelake.gateway.ingest.committing.steps import appends_for, number_steps
 from cubelake.gateway.ingest.fields import Terms, UploadedField
 from cubelake.gateway.runs.amending import Target
 from cubelake.gateway.runs.calls import StepQuery
-from cubelake.gateway.runs.lost_fields import LostFields
+from cubelake.gateway.runs.checksums import LostFields
 from cubelake.gateway.runs.mirror_expiry import MirrorExpiries
 from cubelake.gateway.runs.mixed_steps import MixedSteps
 from cubelake.gateway.runs.spreading import Spreader

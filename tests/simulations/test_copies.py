@@ -19,7 +19,7 @@ from cubelake.gateway.ingest.fields import Terms, UploadedField, by_run
 from cubelake.gateway.replication import source
 from cubelake.gateway.replication.calls import ListSteps
 from cubelake.gateway.replication.link import FIRST_WIDTH, WIDEST, Pace
-from cubelake.gateway.replication.planning import commits_of
+from cubelake.gateway.replication.rounds import commits_of
 from cubelake.gateway.runs.calls import Place, Run, StepQuery
 from cubelake.gateway.runs.comparing import Elsewhere
 from cubelake.gateway.runs.versions import table

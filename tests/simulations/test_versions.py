@@ -13,9 +13,8 @@ from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.versions import NO_VERSIONS, ROW
 from cubelake.errors import BadRequest, Conflict
 from cubelake.model.moments import DAY
-from cubelake.runs.orders import Order, fields_of
+from cubelake.runs.orders import Order, Origin, Version, fields_of
 from cubelake.runs.record import FieldSelection, RunRecord
-from cubelake.runs.versions import Origin, Version
 from tests.simulations.paper import NAME, RUN, VARIABLES, Site
 from tests.simulations.paper_lake import Lake
 

@@ -1,4 +1,4 @@
-"""Writes archives, and ingests them."""
+"""Gives a lake the true-size layout, writes archives, and ingests them."""
 
 import itertools
 import os
@@ -14,13 +14,44 @@ import msgspec
 import xxhash
 
 from cubelake.bench.driving.target import Target, process_pool
-from cubelake.bench.layout import UNKNOWN, layout_of
 from cubelake.bench.workload.archive import BenchArchive
 from cubelake.bench.workload.oracle import Oracle
+from cubelake.bench.workload.places import TRUE_CELLS
+from cubelake.config import Settings
 from cubelake.demo.archive import Year, load
 from cubelake.errors import BadRequest, Forbidden
 
+TRUE_SIZE, OTHER, UNKNOWN = "true size", "NOT true size", "unknown"
 EXPIRES = "365d"
+
+
+def true_size_settings(cells: int) -> dict[str, int]:
+    scale, usual = max(1, round(TRUE_CELLS / cells)), Settings()
+    return {
+        "volume_bytes": max(1, usual.volume_bytes // scale),
+        "lane_step_bytes": max(1, usual.lane_step_bytes // scale),
+        "piece_scale": scale,
+    }
+
+
+def layout_of(target: Target, cells: int) -> str:
+    """It is unknown where the lake's config is not at hand."""
+    if not (config := target.config()):
+        return UNKNOWN
+    wanted = true_size_settings(cells).items()
+    return TRUE_SIZE if all(getattr(config.settings, n) == v for n, v in wanted) else OTHER
+
+
+def adopt_true_size(target: Target, cells: int) -> None:
+    """Restarts a local cluster with those settings, but only one that holds nothing yet."""
+    cluster = target.cluster()
+    if not cluster or layout_of(target, cells) == TRUE_SIZE:
+        return
+    with target.connect() as lake:
+        if any(lake.status(site)["catalog"]["volumes"] for site in lake.sites):
+            return
+    cluster.stop(*cluster.names(role="gateway"), *cluster.names(role="node"))
+    cluster.up(settings=true_size_settings(cells))
 
 
 class Loaded(msgspec.Struct):

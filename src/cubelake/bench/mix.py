@@ -13,11 +13,10 @@ from cubelake.bench.driving import machine, page_cache
 from cubelake.bench.driving.analysts import Analysts, BasinReader
 from cubelake.bench.driving.crew import Crew, Duty, sleep_until
 from cubelake.bench.driving.fan_out import CallMeter
-from cubelake.bench.driving.running import RunningSimulations
-from cubelake.bench.driving.simulation import Writer
+from cubelake.bench.driving.simulation import RunningSimulations, Writer
 from cubelake.bench.driving.target import Target
 from cubelake.bench.figures.records import Recording
-from cubelake.bench.layout import layout_of
+from cubelake.bench.load import layout_of
 from cubelake.bench.once import Prober
 from cubelake.bench.workload.oracle import Oracle
 from cubelake.bench.workload.schedule import Arrival, Traffic, draw_arrivals

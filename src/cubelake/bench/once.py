@@ -12,11 +12,11 @@ from cubelake.bench.driving import page_cache
 from cubelake.bench.driving.asking import ask
 from cubelake.bench.driving.fan_out import CallMeter, FanOut
 from cubelake.bench.driving.machine import Meter
-from cubelake.bench.driving.running import RunningSimulations
+from cubelake.bench.driving.simulation import RunningSimulations
 from cubelake.bench.driving.target import Target
 from cubelake.bench.figures.records import DiskCost, Measurement, Usage
 from cubelake.bench.figures.summary import Waits, commonest_causes, waits_of
-from cubelake.bench.layout import layout_of
+from cubelake.bench.load import layout_of
 from cubelake.bench.workload.classes import CLASSES
 from cubelake.bench.workload.oracle import Oracle
 from cubelake.bench.workload.places import Spot

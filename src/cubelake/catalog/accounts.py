@@ -8,21 +8,14 @@ from msgspec.structs import replace
 from cubelake.catalog import records as r
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.migrations.replaying import foresee, migrate
-from cubelake.catalog.rules.returning import carry_out
+from cubelake.catalog.rules.backlogs import carry_out
 from cubelake.catalog.runs.recording import take_news
 from cubelake.catalog.state import checkpoints
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.maintenance import Account, Maintenance
+from cubelake.catalog.state.rows import Account, Maintenance
 from cubelake.catalog.state.tables import Tables
 from cubelake.catalog.view import View
-from cubelake.runs.record import (
-    RunRecord,
-    in_turns,
-    is_news,
-    news_since,
-    news_until,
-    older_stamps,
-)
+from cubelake.runs.record import RunRecord, in_turns, is_news, news_since, news_until, older_stamps
 
 
 async def pack_account(catalog: Replica, digests: bytes) -> bytes:

@@ -16,8 +16,8 @@ from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moment
 from cubelake.model.slices import Address
 from cubelake.node.calls import ShardInfo
+from cubelake.runs.orders import Version
 from cubelake.runs.record import FieldSelection, RunName, RunRecord, SentFields
-from cubelake.runs.versions import Version
 from cubelake.security.tokens import Identity
 
 # Rows of `StagePart.fields` and of `Append.extents`. See state/extents.py.
@@ -305,7 +305,7 @@ class AddFacts(Record):
     at: float
     urgent: bool = False  # whether they may hide fields at another site
     spared: tuple[FieldSelection, ...] = ()  # by their claims, since the attempt repeats them
-    # Only format 5 has these two: see migrations/contests.py.
+    # Only format 5 has these two: see migrations/findings.py.
     same: tuple[FieldSelection, ...] | None = None
     digests: bytes = b""
 
@@ -359,7 +359,7 @@ class MirrorBasis(NamedTuple):
 
 
 class Correction(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
-    """Fields that have replaced others, and must outlast them. See rules/corrections.py."""
+    """Fields that have replaced others, and must outlast them. See rules/commits.py."""
 
     id: int
     fields: tuple[FieldSelection, ...]
@@ -749,7 +749,7 @@ class MergeBacklog(Record):
 
 
 class ApplyDeferred(Record):
-    """What other sites kept for this one. See rules/returning.py."""
+    """What other sites kept for this one. See rules/backlogs.py."""
 
     period: int
     records: list[Deferrable]

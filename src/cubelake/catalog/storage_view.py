@@ -11,9 +11,8 @@ from cubelake.catalog.rules import forgetting
 from cubelake.catalog.state.extents import IN_VOLUME
 from cubelake.catalog.state.indexed import Choice, State
 from cubelake.catalog.state.rescued import Overdue
+from cubelake.catalog.state.rows import Span, Staged, Volume, Writer
 from cubelake.catalog.state.stream import EXPIRED
-from cubelake.catalog.state.upload_rows import Staged
-from cubelake.catalog.state.volume_rows import Span, Volume, Writer
 from cubelake.membership.clocks import ClockNote
 from cubelake.membership.register import Enrolled
 from cubelake.model.arrays import Flags, Ints

@@ -9,17 +9,20 @@ import numpy as np
 from cubelake.catalog.eras import Era
 from cubelake.catalog.records import Correction, MirrorBasis, MoveCursor, NoteRivals, Reach
 from cubelake.catalog.rules import filling, mirroring
-from cubelake.catalog.runs import (
-    cursors,
-    elsewhere,
-)
+from cubelake.catalog.runs import cursors, elsewhere
 from cubelake.catalog.runs.bookmarks import CursorPart
 from cubelake.catalog.runs.publications import SingleRun, runs_in
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.maintenance import Account, Backlog, Hold, Maintenance
-from cubelake.catalog.state.simulation_rows import MirrorRow
+from cubelake.catalog.state.rows import (
+    VARIABLES_A_PAGE,
+    Account,
+    Backlog,
+    Hold,
+    Known,
+    Maintenance,
+    MirrorRow,
+)
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.variable_rows import VARIABLES_A_PAGE, Known
 from cubelake.catalog.views.fields import is_asked
 from cubelake.catalog.views.projects import ProjectView
 from cubelake.membership.editions import Edition

@@ -30,13 +30,11 @@ from cubelake.client.read.download import (
     download_file,
     save_download,
 )
-from cubelake.client.read.listing import Keys
+from cubelake.client.read.frames import Keys
 from cubelake.client.read.subscription import Interest, Subscription
 from cubelake.client.result import Result
 from cubelake.client.results.regions import SentQuery
-from cubelake.client.write.affinity import Affinity
 from cubelake.client.write.arrays import Arrays
-from cubelake.client.write.copying import copy, release
 from cubelake.client.write.options import (
     Expiry,
     WriteOptions,
@@ -45,8 +43,8 @@ from cubelake.client.write.options import (
     expiry_text,
     keys_among,
 )
-from cubelake.client.write.sealing import seal_sites
-from cubelake.client.write.step import Step
+from cubelake.client.write.orders import copy, release, seal_sites
+from cubelake.client.write.step import Affinity, Step
 from cubelake.errors import BadRequest, Conflict
 from cubelake.host.extras import naming_extras
 from cubelake.protocol.api import (

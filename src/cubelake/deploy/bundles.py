@@ -24,11 +24,12 @@ from cubelake.deploy.changes import (
 from cubelake.deploy.description import Description
 from cubelake.deploy.earlier import (
     remember_removed,
+    require_latest,
     running_config,
     sites_so_far,
+    with_latest,
 )
 from cubelake.deploy.layout import Process, lay_out
-from cubelake.deploy.replaced import require_latest, with_latest
 from cubelake.host.files import write_private
 from cubelake.security import tokens
 from cubelake.security.certificates import issue_federation

@@ -1,7 +1,9 @@
 """What the front ends share over HTTP: knowing the caller, and sending a converted answer."""
 
 import asyncio
+import contextlib
 import json
+import secrets
 import zlib
 from collections.abc import Iterator
 from pathlib import Path
@@ -9,19 +11,30 @@ from urllib.parse import quote
 
 import msgspec
 from aiohttp import BasicAuth, web
+from cachetools import TTLCache
 
 from cubelake.errors import NotFound, Unauthorized, Unavailable
 from cubelake.frontends.conversion.chunks import checked_chunks
 from cubelake.frontends.conversion.converter import CONVERTER
 from cubelake.frontends.conversion.orders import MEDIA, Format, Order, Product
-from cubelake.frontends.missing import MISSING_LISTS
-from cubelake.gateway.http.common import GATEWAY, MOST_JSON_BYTES, identify, read_bytes
+from cubelake.gateway.http.common import (
+    GATEWAY,
+    MOST_JSON_BYTES,
+    authorize,
+    identify,
+    read_bytes,
+    read_query,
+)
 from cubelake.gateway.http.reads import body_turn
 from cubelake.security.tokens import Projects
 
 MOST_HEADER_BYTES = 4000
 COMPRESSED = ("csv", "wide-csv", "netcdf")
 MOST_COMPRESSED = 64 << 20  # bytes. Compressing more takes seconds, which a fast link would not.
+MISSING_PATH = "/v1/missing"
+MOST_KEPT_BYTES = 64 << 20  # compressed
+
+routes = web.RouteTableDef()
 
 
 def caller(request: web.Request) -> tuple[str, str]:
@@ -172,3 +185,39 @@ def _missing(request: web.Request, product: Product) -> dict[str, str]:
         return {"X-Missing": listed}
     path = request.app[MISSING_LISTS].keep(listed)
     return {"X-Missing": '"too many to list"', "X-Missing-At": path}
+
+
+class MissingQuery(msgspec.Struct, forbid_unknown_fields=True):
+    id: str
+
+
+class MissingLists:
+    """The lists of missing keys that were too long for an answer's header.
+
+    Only the caller who got the answer knows a list's id.
+    """
+
+    def __init__(self, lifetime: float) -> None:
+        self._kept: TTLCache[str, bytes] = TTLCache(MOST_KEPT_BYTES, lifetime, getsizeof=len)
+
+    def keep(self, listed: str) -> str:
+        """Returns the path that serves it."""
+        id = secrets.token_hex(16)
+        with contextlib.suppress(ValueError):  # It is larger than the cache.
+            self._kept[id] = zlib.compress(listed.encode(), 1)
+        return f"{MISSING_PATH}?id={id}"
+
+    def find(self, id: str) -> bytes:
+        if not (kept := self._kept.get(id)):
+            raise NotFound("the list is no longer kept, or another gateway has it: ask again")
+        return zlib.decompress(kept)
+
+
+MISSING_LISTS = web.AppKey("missing_lists", MissingLists)
+
+
+@routes.get(MISSING_PATH)
+async def list_missing(request: web.Request) -> web.Response:
+    authorize(request, "read")
+    listed = request.app[MISSING_LISTS].find(read_query(request, MissingQuery).id)
+    return web.Response(body=listed, content_type="application/json")

@@ -51,10 +51,10 @@ from cubelake.gateway.replication.source import CopySource
 from cubelake.gateway.replication.target import Drawer
 from cubelake.gateway.runs.amending import Amender
 from cubelake.gateway.runs.answering import Answerer
+from cubelake.gateway.runs.checksums import LostFields
 from cubelake.gateway.runs.comparing import Comparer
 from cubelake.gateway.runs.correction_expiry import Confirmer, Outlaster
 from cubelake.gateway.runs.learning import Learner
-from cubelake.gateway.runs.lost_fields import LostFields
 from cubelake.gateway.runs.mirror_expiry import MirrorExpiries
 from cubelake.gateway.runs.mixed_steps import MixedSteps
 from cubelake.gateway.runs.owning import Registry

@@ -3,15 +3,15 @@
 import contextlib
 import ctypes
 import mmap
+import re
 import threading
 import time
 import weakref
 from collections import deque
 from collections.abc import Callable, Sequence
+from pathlib import Path
 
 import numpy as np
-
-from cubelake.host.huge_pages import use_huge_pages
 
 PAGE = mmap.PAGESIZE
 GRAIN = 8 << 20  # smaller buffers are left to malloc, which recycles them itself
@@ -21,6 +21,11 @@ KEPT_FOR = 5.0
 KEPT_BY_MALLOC = 128 << 20
 STARTED_AFTER, TRIM_EVERY = 10.0, 60.0
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8
+HUGE = 2 << 20
+MOST_ABSENT = 32  # small pages of a huge one, which then take memory that they did not before
+MADV_COLLAPSE = 25  # from Linux 6.1 on. Earlier ones refuse it.
+SETTING = Path("/sys/kernel/mm/transparent_hugepage/enabled")
+ANONYMOUS = re.compile(r"^(\w+)-(\w+) rw-p \w+ 00:00 0 *(?:\[heap\])?$", re.MULTILINE)
 
 
 def keep_freed_memory() -> None:
@@ -125,3 +130,22 @@ def take_pages(size: int) -> memoryview:
     """Memory that starts a page, as reads and writes past the page cache need."""
     room = take(size + PAGE)
     return room[to_next_page(room) :][:size]
+
+
+def use_huge_pages() -> None:
+    """Puts a server's objects on huge pages, since a request finds the processor's caches cold.
+
+    That saves about a tenth of the interpreter's time: see journal/a-lean-gateway.md.
+
+    Only where memory is in use already. It changes no byte, so any thread may call it.
+    """
+    with contextlib.suppress(OSError):
+        if "[never]" in SETTING.read_text():
+            return
+        libc, size = ctypes.CDLL(None), ctypes.c_size_t(HUGE)
+        present = ctypes.create_string_buffer(HUGE // mmap.PAGESIZE)
+        for start, end in ANONYMOUS.findall(Path("/proc/self/maps").read_text(errors="replace")):
+            for number in range(-(-int(start, 16) // HUGE), int(end, 16) // HUGE):
+                at = ctypes.c_void_p(number * HUGE)
+                if libc.mincore(at, size, present) == 0 and present.raw.count(0) <= MOST_ABSENT:
+                    libc.madvise(at, size, MADV_COLLAPSE)

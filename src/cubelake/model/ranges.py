@@ -1,12 +1,19 @@
-"""The cells that a read takes from a grid: ascending, disjoint rows of [start, stop)."""
+"""The cells that a read takes from a grid, as ascending, disjoint rows of [start, stop).
+
+Regions are segments of such cells, so that their size follows their outlines.
+"""
 
 import math
 
 import numpy as np
+from numpy.typing import NDArray
 
-from cubelake.model.arrays import Buffer, Ints, aranges
+from cubelake.model.arrays import Buffer, Floats, Ints, aranges
 
 START, STOP = range(2)
+# Consecutive cells [start, stop) that each have this weight, in m², in one region.
+SEGMENT = np.dtype([("region", "<i8"), ("start", "<i8"), ("stop", "<i8"), ("weight", "<f8")])
+Segments = NDArray[np.void]  # sorted by region, then by start
 
 
 def as_ranges(packed: Buffer) -> Ints:
@@ -40,3 +47,22 @@ def ranges_between(ranges: Ints, start: int, stop: int) -> Ints:
     part[0, START] = ranges[first, STOP] - (ends[first] - start)
     part[-1, STOP] -= ends[last] - stop
     return part
+
+
+def in_cells(segments: Segments, ranges: Ints, first: int) -> Segments:
+    """From segments by their places in the ranges, whose first cell has the place `first`."""
+    ends = first + sizes_of(ranges).cumsum()
+    skipped = (ranges[:, STOP] - ends)[ends.searchsorted(segments["start"], "right")]
+    return segments_of(
+        segments["region"],
+        segments["start"] + skipped,
+        segments["stop"] + skipped,
+        segments["weight"],
+    )
+
+
+def segments_of(region: Ints | int, start: Ints, stop: Ints, weight: Floats | float) -> Segments:
+    segments = np.empty(len(start), SEGMENT)
+    segments["region"], segments["weight"] = region, weight
+    segments["start"], segments["stop"] = start, stop
+    return segments

@@ -12,9 +12,9 @@ import xxhash
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.slices import table_of
 from cubelake.node.table import FieldSummary
+from cubelake.protocol.answer import FIRST_TILES
 from cubelake.protocol.formats import FIRST_FORMAT
 from cubelake.protocol.job import Job
-from cubelake.protocol.tiles import FIRST_TILES
 from cubelake.scheduling.spent import Spent
 from cubelake.transport import Call
 

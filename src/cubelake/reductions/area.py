@@ -4,7 +4,7 @@ import numpy as np
 
 from cubelake.kernel.sums import Entries, region_sums
 from cubelake.model.arrays import Floats, Ints, aranges
-from cubelake.model.regions import Segments
+from cubelake.model.ranges import Segments
 from cubelake.reductions.aggregator import Aggregator, States, component
 from cubelake.reductions.exact import sum_terms
 

@@ -6,8 +6,8 @@ import numpy as np
 
 from cubelake.kernel.blocks import FEWEST_CELLS, LARGE, SMALL
 from cubelake.model.arrays import Ints
+from cubelake.model.ranges import Segments
 from cubelake.model.reduction import Reduction
-from cubelake.model.regions import Segments
 
 
 class Split(NamedTuple):

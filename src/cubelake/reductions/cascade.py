@@ -10,8 +10,8 @@ import numpy as np
 from cubelake.geometry.blending import Blender
 from cubelake.kernel.sums import Entries
 from cubelake.model.arrays import Flags, Floats, Ints, changes, lengths_from, ramps
+from cubelake.model.ranges import Segments
 from cubelake.model.reduction import Stage
-from cubelake.model.regions import Segments
 from cubelake.protocol.job import JobGround
 from cubelake.reductions.aggregator import (
     COVER,

@@ -10,7 +10,7 @@ import numpy as np
 from cubelake.geometry.blending import Blender
 from cubelake.model.arrays import Buffer, Ints, distinct
 from cubelake.model.moments import Moments
-from cubelake.model.regions import segments_of
+from cubelake.model.ranges import segments_of
 from cubelake.protocol.job import Job, JobBlend, JobGround, JobStep, PartialHead
 from cubelake.reductions.aggregator import COVER, MEAN
 from cubelake.reductions.area import within

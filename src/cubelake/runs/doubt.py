@@ -1,18 +1,27 @@
-"""Runs that a release before format 7 stored without knowing their project.
+"""Runs whose project is not known for sure: those of older formats, and those just begun.
 
-Such a run has a stand-in for all its writer's projects, which only members of all can read. It
-takes no change until another site's word, or an upload that names the project, has settled it.
+A run that a release before format 7 stored without knowing its project has a stand-in for all its
+writer's projects, which only members of all can read. It takes no change until another site's word,
+or an upload that names the project, has settled it.
+
+A writer who begins an open run while a site is silent may not be its only first writer.
+The record's `writers` then say so, and each site signs them when it hears of that,
+beside any writer of its own.
 """
 
 from collections.abc import Collection, Iterable
 
+from msgspec.structs import replace
+
 from cubelake.errors import Unavailable
+from cubelake.runs.record import RunRecord
 
 _PREFIX = "?"  # No project's name begins so.
 UNSETTLED = (
     "an earlier release saved steps of the run without knowing its project. Wait until every site"
     " answers, or have its writer send one of them to the same site again, with the `project`"
 )
+_HEARD_AT = "heard at:"
 
 
 def stand_in(projects: Collection[str] | None) -> str:
@@ -62,3 +71,18 @@ def settled(project: str, owners: Iterable[str], *, is_open: bool) -> str | None
 def projects_of(stand_in: str) -> list[str]:
     """Those that it stands for. An admin's names none."""
     return list(filter(None, stand_in.removeprefix(_PREFIX).split(",")))
+
+
+def signature(site: str) -> frozenset[str]:
+    return frozenset([_HEARD_AT + site])
+
+
+def signed(news: RunRecord, site: str) -> RunRecord:
+    """Returns the news as that site is to record it."""
+    return replace(news, writers=news.writers | signature(site)) if unaware(news, [site]) else news
+
+
+def unaware(record: RunRecord, sites: Iterable[str]) -> list[str]:
+    """Returns those of the sites that may have a first writer whom the record lacks."""
+    heard = {one.removeprefix(_HEARD_AT) for one in record.writers if one.startswith(_HEARD_AT)}
+    return [site for site in sites if heard and site not in heard]

@@ -1,4 +1,4 @@
-"""Orders to hide versions of fields, or to show them again. Each holds at every site.
+"""Versions, which copies keep, and orders to hide or show them. Each order holds at every site.
 
 An order names versions and not places, so it also reaches a copy that was still on its way. Of the
 orders that name a field, the one with the highest name decides, in whatever sequence they arrive.
@@ -16,9 +16,25 @@ import xxhash
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moment, Moments, ends_of
-from cubelake.runs.versions import Origin, Version
 
 Kind = Literal["withdrawn", "reinstated", "superseded"]
+
+
+class Origin(NamedTuple):
+    """A log in which versions were first saved."""
+
+    site: str
+    log: str  # the simulation's name at that site
+    era: int = 0  # of its catalog, since one that is restored uses its numbers again
+    # Whether these are copies whose originals are not known, since a site was in format 4.
+    untraced: bool = False
+
+
+class Version(NamedTuple):
+    """Fields with one key and one version have the same bytes."""
+
+    origin: Origin
+    number: int  # of the change that saved its step in that log
 
 
 def code_of(variable: Variable) -> int:

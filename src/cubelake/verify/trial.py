@@ -17,7 +17,7 @@ from cubelake.grib.messages.files import files_within, is_compressed
 from cubelake.model.arrays import Floats
 from cubelake.model.field import UNDATED_KEY, key_text
 from cubelake.protocol.api import Receipt
-from cubelake.verify import reference, times
+from cubelake.verify import reference
 from cubelake.verify.cuts import Probe, arc, cuts
 from cubelake.verify.reference import Centres, NoReferee
 from cubelake.verify.report import Mismatch, Report
@@ -178,7 +178,7 @@ class Trial:
         periods = np.stack(bounds, 1).astype("M8[s]").tolist() if bounds else [None] * len(series)
         for key, valid, period in zip(series.keys(), series.times.tolist(), periods, strict=True):
             with self._noting("times not compared"):
-                expected = times.times(self._messages[frozenset(key.items())])
+                expected = reference.times(self._messages[frozenset(key.items())])
                 if wrong := expected.disagreement(valid, period):
                     raise Mismatch(f"{key_text(key)}: {wrong}")
                 self._report.notes |= {expected.note} - {""}

@@ -14,9 +14,8 @@ import numpy as np
 import uvloop
 
 from cubelake.catalog.stores import Checkpoint, SqliteStore
-from cubelake.catalog.stores.etcd.layout import ENTRIES
 from cubelake.catalog.stores.etcd.store import GET_STATE
-from cubelake.catalog.stores.etcd.wire import TxnReply, get, logged_read, txn
+from cubelake.catalog.stores.etcd.wire import ENTRIES, TxnReply, get, logged_read, txn
 from cubelake.catalog.supervisor.raft_log import read_raft_log
 from tests.catalog.stores.etcd_site import (
     NAMES,

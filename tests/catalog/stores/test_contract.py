@@ -7,9 +7,8 @@ import pytest
 
 from cubelake.catalog.stores import ENTRY_LIMIT, Checkpoint, Page, SqliteStore
 from cubelake.catalog.stores.etcd.client import EtcdClient
-from cubelake.catalog.stores.etcd.layout import PIECE_BYTES, REPLY_BYTES
 from cubelake.catalog.stores.etcd.store import EtcdStore
-from cubelake.catalog.stores.etcd.wire import EtcdReply
+from cubelake.catalog.stores.etcd.wire import PIECE_BYTES, REPLY_BYTES, EtcdReply
 from cubelake.errors import TooLarge, Unavailable
 from tests.catalog.stores.etcd_site import PATIENCE, asynchronous, whole_log
 

@@ -8,13 +8,12 @@ import pytest
 from aiohttp import web
 
 from cubelake.catalog.stores import Checkpoint
-from cubelake.catalog.stores.etcd import layout
+from cubelake.catalog.stores.etcd import wire
 from cubelake.catalog.stores.etcd.client import EtcdClient, Refused
 from cubelake.catalog.stores.etcd.store import EtcdStore
 from cubelake.catalog.stores.etcd.wire import EtcdReply, RangeReply, logged_read, prefix_end
 from cubelake.catalog.supervisor import find_etcd
-from cubelake.catalog.supervisor.audit import holds_damaged_values
-from cubelake.catalog.supervisor.upkeep import Upkeep
+from cubelake.catalog.supervisor.upkeep import Upkeep, holds_damaged_values
 from cubelake.errors import BadRequest, CubelakeError, Unavailable
 from cubelake.local.ports import reserve_port
 from tests.catalog.stores.etcd_site import (
@@ -115,11 +114,9 @@ async def test_a_restore_that_a_commit_overtakes_leaves_no_upload(module_site):
             return done
 
         async def keys():
-            span = {"key": layout.CHUNKS, "range_end": prefix_end(layout.UPLOADS)}
+            span = {"key": wire.CHUNKS, "range_end": prefix_end(wire.UPLOADS)}
             found = (await client.call("kv/range", span, RangeReply)).kvs
-            return [
-                pair.key for pair in found if pair.key.startswith((layout.CHUNKS, layout.UPLOADS))
-            ]
+            return [pair.key for pair in found if pair.key.startswith((wire.CHUNKS, wire.UPLOADS))]
 
         before, store._upload = await keys(), overtaken
         assert not await store.restore(generation, Checkpoint(generation + 1, 2, b"x" * 600_000), 0)
@@ -138,7 +135,7 @@ async def test_abandoned_uploads_are_removed_and_space_comes_back(module_site):
             saving = asyncio.create_task(
                 settled(store.save_checkpoint, Checkpoint(generation, 2, bytes(100 << 20)))
             )
-            while await count_keys(client, layout.CHUNKS) < 8:
+            while await count_keys(client, wire.CHUNKS) < 8:
                 pass
             saving.cancel()
 
@@ -148,15 +145,15 @@ async def test_abandoned_uploads_are_removed_and_space_comes_back(module_site):
 
         async def swept():
             await upkeep.sweep_uploads()
-            return await count_keys(client, layout.CHUNKS) == 1
+            return await count_keys(client, wire.CHUNKS) == 1
 
         await eventually(swept)
         assert await settled(store.load_checkpoint) == one
 
         await abandon_upload()
         await settled(store.save_checkpoint, Checkpoint(generation, 2, b"two"))
-        assert await count_keys(client, layout.CHUNKS) == 1
-        assert await count_keys(client, layout.UPLOADS) == 0
+        assert await count_keys(client, wire.CHUNKS) == 1
+        assert await count_keys(client, wire.UPLOADS) == 0
 
         now = (await settled(client.call, "kv/txn", logged_read(), EtcdReply)).header.revision
         await client.call_member(client.urls[0], "kv/compaction", {"revision": now}, EtcdReply)
@@ -180,7 +177,7 @@ async def test_a_catalog_of_another_version_is_refused_and_left_alone(site):
             for call in ([store.read, 0], [store.restore, 0, Checkpoint(1, 0, b""), 0]):
                 with pytest.raises(CubelakeError, match=f"version {version}; this release reads 1"):
                     await settled(*call)
-            assert await count_keys(client, layout.ALL_VERSIONS) == 1
+            assert await count_keys(client, wire.ALL_VERSIONS) == 1
             assert not await settled(holds_damaged_values, client, client.urls[0])
             await settled(client.call, "kv/deleterange", {"key": key}, EtcdReply)
         assert not (await settled(store.read, 0)).generation
@@ -194,7 +191,7 @@ async def test_no_member_answers_without_the_password(module_site):
             async with closing(EtcdClient([url], password=password, time_limit=60)) as stranger:
                 for path in ("kv/range", "kv/put", "kv/deleterange"):
                     with pytest.raises(Refused, match=cause):
-                        await stranger.call_member(url, path, {"key": layout.HEAD}, EtcdReply)
+                        await stranger.call_member(url, path, {"key": wire.HEAD}, EtcdReply)
 
 
 @asynchronous
@@ -212,7 +209,7 @@ async def test_with_tls_only_holders_of_a_certificate_get_in(tmp_path):
         for url in site.client().urls:
             async with closing(EtcdClient([url], tls=no_certificate)) as stranger:
                 with pytest.raises(Unavailable):
-                    await stranger.call_member(url, "kv/range", {"key": layout.HEAD}, EtcdReply)
+                    await stranger.call_member(url, "kv/range", {"key": wire.HEAD}, EtcdReply)
 
 
 @asynchronous

@@ -13,13 +13,13 @@ import pytest
 import cubelake
 from cubelake import grib
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.maintenance import Maintenance
+from cubelake.catalog.state.rows import Maintenance
 from cubelake.cli.operating.moving import tell_gateways
 from cubelake.config import save_config
 from cubelake.gateway.operations.rescue import Findings, install
 from cubelake.grib.messages.sections import only_field
 from cubelake.protocol.formats import FORMAT
-from cubelake.protocol.moves import MoveOrder
+from cubelake.protocol.operations import MoveOrder
 from cubelake.runs.record import of_unknown_project
 from tests.cluster.failures.test_recovery import ONE, RUN, THREE, TWO, forget_catalog
 from tests.cluster.failures.test_rescue import GATEWAY, forget_entries, lose_disks, settled_index

@@ -5,13 +5,13 @@ import shutil
 import pytest
 
 from cubelake import Conflict
-from cubelake.client.write import copying
+from cubelake.client.write import orders
 from tests.cluster.failures.test_lost_copies import missing_at_lynx
 from tests.lake import COPIES, Simulation, eventually
 
 
 def test_a_copy_goes_past_a_lost_field_that_its_target_has(make_cluster, monkeypatch):
-    monkeypatch.setattr(copying, "PATIENCE", 0.0)
+    monkeypatch.setattr(orders, "PATIENCE", 0.0)
     cluster = make_cluster(sites=("orca", "lynx"), nodes=1, copies=1, settings=COPIES)
     lake, run = cluster.connect("orca"), Simulation("l020")
     lake.ingest(run.field(0))

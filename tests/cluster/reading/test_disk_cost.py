@@ -10,10 +10,9 @@ from msgspec.structs import replace
 from cubelake.bench.driving import page_cache
 from cubelake.bench.driving.fan_out import CallMeter
 from cubelake.bench.driving.target import Target
-from cubelake.bench.layout import true_size_settings
-from cubelake.bench.load import numbered_archives
+from cubelake.bench.load import numbered_archives, true_size_settings
 from cubelake.bench.workload.oracle import Oracle
-from cubelake.catalog.state.volume_rows import Volume
+from cubelake.catalog.state.rows import Volume
 from cubelake.catalog.state.whereabouts import Whereabouts
 from cubelake.config import Settings, SiteConfig
 from cubelake.gateway.reading.batches import (

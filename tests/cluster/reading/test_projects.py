@@ -10,9 +10,9 @@ import pytest
 from aiohttp import web
 
 import cubelake
-from cubelake.frontends import missing
+from cubelake.frontends import delivery
 from cubelake.frontends.edr import routes as edr
-from cubelake.frontends.openapi import routes as openapi
+from cubelake.frontends.openapi import document as openapi
 from cubelake.frontends.polytope import routes as polytope
 from cubelake.frontends.stac import routes as stac
 from cubelake.frontends.web import routes as page
@@ -55,7 +55,7 @@ def fetch(url, token, method, path, body=None):
 
 def every_route():
     app = make_app(None)
-    for module in polytope, edr, openapi, page, missing, stac:
+    for module in polytope, edr, openapi, page, delivery, stac:
         app.add_routes(module.routes)
     routes = (route for route in app.router.routes() if route.method != "HEAD")
     return {

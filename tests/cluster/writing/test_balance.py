@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from cubelake.client.write.affinity import LONGEST_STAY, Affinity
+from cubelake.client.write.step import LONGEST_STAY, Affinity
 from cubelake.client.write.upload import OutgoingUpload
 from cubelake.gateway.ingest import balance
 from cubelake.gateway.ingest.fields import Terms

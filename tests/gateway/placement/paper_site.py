@@ -8,7 +8,7 @@ from cubelake.catalog import records
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
 from cubelake.config import NodeConfig, Settings
-from cubelake.gateway.ingest.placing.placement import choose_nodes
+from cubelake.gateway.ingest.placing.lanes import choose_nodes
 from cubelake.gateway.locator import Located
 from cubelake.gateway.reading.fetching.routing import route
 from cubelake.membership.nodes import Nodes

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from cubelake.catalog.state.volume_rows import Stripe, Volume
+from cubelake.catalog.state.rows import Stripe, Volume
 from cubelake.gateway.upkeep.decisions import is_short, safety
 from cubelake.gateway.upkeep.sealing import balance, plan
 from cubelake.gateway.upkeep.sealing.plan import Decay, Unit

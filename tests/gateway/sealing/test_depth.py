@@ -2,8 +2,7 @@
 
 import numpy as np
 
-from cubelake.bench.layout import true_size_settings
-from cubelake.bench.load import numbered_archives
+from cubelake.bench.load import numbered_archives, true_size_settings
 from cubelake.gateway.upkeep.sealing import plan
 from cubelake.gateway.upkeep.sealing.plan import Unit
 from cubelake.node.shards.file import Shard

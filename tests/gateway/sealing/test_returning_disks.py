@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 
-from cubelake.catalog.state.volume_rows import Stripe, Volume
+from cubelake.catalog.state.rows import Stripe, Volume
 from cubelake.gateway.upkeep.losses import LossRecord
 from cubelake.gateway.upkeep.sealing import repair
 from cubelake.node.calls import ShardReport

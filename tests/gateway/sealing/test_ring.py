@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from cubelake.catalog.state.volume_rows import Stripe, Volume
+from cubelake.catalog.state.rows import Stripe, Volume
 from cubelake.gateway.upkeep.sealing import balance
 from cubelake.gateway.upkeep.sealing.assigning import Round
 from cubelake.gateway.upkeep.sealing.backlog import Backlog

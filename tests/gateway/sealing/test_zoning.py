@@ -4,7 +4,7 @@ import asyncio
 from types import SimpleNamespace
 
 from cubelake.catalog.rules.apply import apply
-from cubelake.catalog.state.volume_rows import Stripe, Volume
+from cubelake.catalog.state.rows import Stripe, Volume
 from cubelake.errors import Unavailable
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.upkeep.sealing.zoning import Zoning

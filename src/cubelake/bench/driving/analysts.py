@@ -9,7 +9,7 @@ import numpy as np
 
 from cubelake.bench.driving.asking import ask
 from cubelake.bench.driving.crew import Duty, sleep_until
-from cubelake.bench.driving.running import ANY_CELL
+from cubelake.bench.driving.simulation import ANY_CELL
 from cubelake.bench.driving.target import Target
 from cubelake.bench.figures.records import Measurement
 from cubelake.bench.workload.classes import CLASSES

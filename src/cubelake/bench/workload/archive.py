@@ -3,22 +3,71 @@
 from collections.abc import Iterator
 from dataclasses import dataclass
 from datetime import datetime, timedelta
-from functools import lru_cache
+from functools import cache, lru_cache
 from pathlib import Path
 from typing import Literal, NamedTuple
 
 import numpy as np
 import xxhash
+from numpy.typing import NDArray
 
-from cubelake.bench.workload import grids, texture
-from cubelake.bench.workload.texture import SIDE, SPAN, Texture
+from cubelake.bench.workload.places import Order, count_cells, grid_keys, rows_and_columns
 from cubelake.demo.archive import Archive, Year
 from cubelake.errors import CubelakeError
 from cubelake.grib import decode
 from cubelake.grib.synthetic.fields import GridKeys, Packed, labelled, pack
 from cubelake.model.arrays import Floats, Ints
 
+Texture = Literal["smooth", "rain", "noisy"]
+SIDE = 1024
+BITS = 24
+SPAN = 3 << (BITS - 2)  # No value of a picture is larger, and a field's least is 0.
+LONGEST_WAVE = 256  # cells
 Packing = Literal["mixed", "smooth-16", "noisy-16", "smooth-24"]
+
+
+@cache
+def picture(texture: Texture) -> NDArray[np.int32]:
+    """Pictures that are as rough as real fields at 5 km, from which the benchmark cuts its own.
+
+    journal/true-size-benchmark.md compares them with real ones. Only arithmetic that IEEE 754
+    defines exactly is used besides the Fourier transform, so that every machine draws the same
+    pictures.
+
+    A square that repeats at its edges, laid out two by two so that no window has to wrap.
+    """
+    rng = np.random.default_rng(0)
+    # Real fields are calm in some places and rough in others, such as over sea and mountains.
+    roughness = 1 + _waves(rng, steeper=True) / 8
+    for _ in range(3):
+        roughness *= roughness
+    weather = _waves(rng, steeper=False) * roughness
+    if texture == "rain":
+        share = 0.05 * weather
+    elif texture == "noisy":
+        share = 0.1 + 0.004 * weather + 0.8 * rng.random(weather.shape)
+    else:
+        share = 0.5 + 0.03 * weather
+    return np.tile((share.clip(0, 1) * SPAN).astype(np.int32), (2, 2))
+
+
+@cache
+def land() -> NDArray[np.bool_]:
+    """Three cells in ten, in continents and islands."""
+    height = _waves(np.random.default_rng(1), steeper=True)
+    return np.asarray(height > np.quantile(height, 0.7))
+
+
+def _waves(rng: np.random.Generator, *, steeper: bool) -> Floats:
+    """Noise of unit variance whose amplitude falls with the wavenumber to the power 1.75 or 2.5."""
+    squared = np.square(np.fft.fftfreq(SIDE))[:, None] + np.square(np.fft.rfftfreq(SIDE))
+    wavenumber = np.sqrt(squared + 1 / LONGEST_WAVE**2)
+    root = np.sqrt(wavenumber)
+    falling = wavenumber * root * (wavenumber if steeper else np.sqrt(root))
+    damped = falling * (1 + 3 * squared)  # A model smooths the shortest waves.
+    waves = np.fft.irfft2(np.fft.rfft2(rng.random((SIDE, SIDE)) - 0.5) / damped)
+    waves -= waves.mean()
+    return waves / waves.std()
 
 
 class Style(NamedTuple):
@@ -48,18 +97,18 @@ UNIFORM: dict[Packing, tuple[Texture, int]] = {
 class BenchArchive(Archive):
     """Each field is another window of one picture, above another least value."""
 
-    order: grids.Order = "nested"
+    order: Order = "nested"
     packing: Packing = "mixed"
     variables: int = 0  # that a step has in all. Those beyond `params` are never asked for.
     most_days: int | None = None
 
     @property
     def grid(self) -> GridKeys:
-        return grids.grid_keys(self.order, self.nside)
+        return grid_keys(self.order, self.nside)
 
     @property
     def cells(self) -> int:
-        return grids.count_cells(self.order, self.nside)
+        return count_cells(self.order, self.nside)
 
     @property
     def steps(self) -> int:
@@ -127,16 +176,16 @@ class _Places(NamedTuple):
     extreme_cells: Ints
 
     @classmethod
-    def of(cls, order: grids.Order, nside: int, cells: Ints) -> "_Places":
-        row, column = (along % SIDE for along in grids.rows_and_columns(order, nside, cells))
-        on_land = np.flatnonzero(texture.land()[row, column] & (cells >= 2))
+    def of(cls, order: Order, nside: int, cells: Ints) -> "_Places":
+        row, column = (along % SIDE for along in rows_and_columns(order, nside, cells))
+        on_land = np.flatnonzero(land()[row, column] & (cells >= 2))
         extremes = np.flatnonzero(cells < 2)
         return cls(row * 2 * SIDE + column, on_land, extremes, cells[extremes])
 
 
 @lru_cache(maxsize=1)
-def _whole_grid(order: grids.Order, nside: int) -> _Places:
-    return _Places.of(order, nside, np.arange(grids.count_cells(order, nside)))
+def _whole_grid(order: Order, nside: int) -> _Places:
+    return _Places.of(order, nside, np.arange(count_cells(order, nside)))
 
 
 def _scrambled(days: Ints, series: str) -> Ints:
@@ -151,9 +200,9 @@ def _scrambled(days: Ints, series: str) -> Ints:
 def _windows(style: Style, draws: Ints, places: _Places) -> Floats:
     """A field for each draw, which chooses its window of the picture and its least value."""
     shifts = draws % SIDE * 2 * SIDE + draws // SIDE % SIDE
-    integers = texture.picture(style.texture).take(shifts[:, None] + places.offsets)
+    integers = picture(style.texture).take(shifts[:, None] + places.offsets)
     integers[:, places.extremes] = SPAN * places.extreme_cells
-    integers >>= texture.BITS - style.bits
+    integers >>= BITS - style.bits
     values = integers * (style.span / 2**style.bits)
     if style.least:
         values += (style.least + draws // SIDE**2 * (style.span / 2**16))[:, None]
@@ -163,6 +212,6 @@ def _windows(style: Style, draws: Ints, places: _Places) -> Floats:
 
 
 @lru_cache(maxsize=64)
-def _filler(order: grids.Order, nside: int, style: Style, window: int) -> Packed:
+def _filler(order: Order, nside: int, style: Style, window: int) -> Packed:
     (values,) = _windows(style, _scrambled(np.array([window]), ""), _whole_grid(order, nside))
-    return pack(values, grids.grid_keys(order, nside), style.bits)
+    return pack(values, grid_keys(order, nside), style.bits)

@@ -16,7 +16,7 @@ from cubelake.errors import Unavailable
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.node.calls import StoreClaim
-from cubelake.protocol.moves import MOVED_TO
+from cubelake.protocol.operations import MOVED_TO
 from cubelake.runtime import runtime
 
 IsFilled = Callable[[], Awaitable[bool]]  # whether this gateway's store needs no rebuild

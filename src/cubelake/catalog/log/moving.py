@@ -3,7 +3,7 @@
 from cubelake.catalog.log.recovery_quorum import list_names
 from cubelake.catalog.log.replica import Replica
 from cubelake.errors import Conflict, Unavailable
-from cubelake.protocol.moves import MoveOrder
+from cubelake.protocol.operations import MoveOrder
 
 
 async def obey_move(catalog: Replica, order: MoveOrder) -> None:

@@ -1,22 +1,32 @@
-"""What a site finds when a higher attempt takes its fields' keys: the same bytes, or others.
+"""What a site finds when a higher attempt takes its fields' keys, and how format 5 took that.
 
-Only the site that has a field can tell, and the rest of the step may be anywhere. So it states its
-findings in the run's record, as claims that take no key. half_steps.py reads them.
+Only the site that has a field can tell whether the bytes are the same, and the rest of the step may
+be anywhere. So it states its findings in the run's record, as claims that take no key.
+half_steps.py reads them.
 """
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
-from cubelake.catalog.migrations import takeovers
+import msgspec
+import numpy as np
+import xxhash
+
+from cubelake.catalog.migrations import half_steps, takeovers
+from cubelake.catalog.records import Learn
 from cubelake.catalog.runs import hiding, overtaking
 from cubelake.catalog.state.hiding_codes import ranges_of, sequences_in
 from cubelake.catalog.state.indexed import State
-from cubelake.model.moments import Moments
+from cubelake.model.field import Identity
+from cubelake.model.moments import Moment, Moments
 from cubelake.runs import attempts
 from cubelake.runs.attempts import Attempt, Claims, claims_in
 from cubelake.runs.record import FieldSelection, RunName, RunRecord
 from cubelake.runs.scopes import Scope, Scopes, by_scope_and_attempt, variable_code
+
+_LABELLED = np.dtype([("label", "<u8"), ("digest", "V16")])
+_MOST_KEPT = 100_000 * _LABELLED.itemsize  # bytes
 
 
 class Contest(NamedTuple):
@@ -81,3 +91,35 @@ def _by_member(
             variable = state.tables.variables[number].variable
             codes[attempts.member_of(variable)].add(variable_code(variable))
         yield from ((member, moments, frozenset(own)) for member, own in codes.items())
+
+
+def contested(
+    state: State, before: RunRecord, news: RunRecord, unheard: dict[str, Claims]
+) -> list[Contest]:
+    each = (contests(state, before, news, site, unheard[site]) for site in sorted(unheard))
+    return [one for own in each for one in own]
+
+
+def note_uncompared(state: State, judged: list[Contest], told: Learn) -> None:
+    for one in judged if told.uncompared else ():
+        left = hiding.readable_among(state, overtaking.apart_from(one.fields, told.same))
+        half_steps.note_uncompared(state, one.attempt, left)
+
+
+def keep_digests(by_run: dict[str, bytes], name: str, packed: bytes) -> None:
+    """Adds a run's digests. The run that has the most gives up its oldest to make room."""
+    by_run[name] = by_run.get(name, b"") + packed
+    while (excess := sum(map(len, by_run.values())) - _MOST_KEPT) > 0:
+        _, largest = max((len(own), run) for run, own in by_run.items())
+        if rest := by_run.pop(largest)[excess:]:
+            by_run[largest] = rest
+
+
+def digests_brought(
+    kept: bytes, attempt: Attempt, keys: list[tuple[Identity, Moment]]
+) -> dict[int, bytes]:
+    """Returns the attempt's digests among a run's kept ones, by their places among the keys."""
+    labels = [xxhash.xxh3_64_intdigest(msgspec.msgpack.encode((*key, attempt))) for key in keys]
+    rows = np.frombuffer(kept, _LABELLED)
+    known = dict(rows[np.isin(rows["label"], np.array(labels, "<u8"))].tolist())
+    return {at: known[label] for at, label in enumerate(labels) if label in known}

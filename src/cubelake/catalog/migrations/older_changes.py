@@ -6,24 +6,70 @@ from collections.abc import Iterable
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog.migrations import older_hiding, publishing
+from cubelake.catalog.migrations import older_hiding
 from cubelake.catalog.migrations import scheduling as older_scheduling
 from cubelake.catalog.migrations.forms import before, began_in, in_force
-from cubelake.catalog.migrations.old_schedule import OldSchedule
+from cubelake.catalog.migrations.scheduling import OldSchedule
 from cubelake.catalog.records import Owner
 from cubelake.catalog.rules import scheduling
 from cubelake.catalog.runs import hiding, numbering, projects, publications, stamps
 from cubelake.catalog.runs.numbering import ChangeKind, Logged
+from cubelake.catalog.runs.publications import change_owner, open_names, runs_in
 from cubelake.catalog.runs.step_expiry import share_expiries
 from cubelake.catalog.state.hiding_codes import Hiding
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.simulation_rows import SimulationRow
+from cubelake.catalog.state.rows import SimulationRow
 from cubelake.catalog.state.spans import ALL_TIME, NO_STREAMS, Streams
 from cubelake.catalog.state.stream import Stream
 from cubelake.model.moments import Moment
 from cubelake.query import Schedule
 from cubelake.query.schedules.declared import Declarations
+from cubelake.runs import doubt
 from cubelake.runs.record import FieldSelection, RunName, RunRecord
+
+
+def is_born_published(state: State, stream: Stream, owner: Owner) -> bool:
+    """Before format 5, a record listed the names under which its run was published."""
+    records = (_record(state, RunName(name, owner.project)) for name in stream.default_names)
+    return owner.published or (
+        any(stream.simulation in one.published for one in records)
+        and _are_all_published(state, stream.simulation, owner.project)
+    )
+
+
+def publish(state: State, names: list[str], project: str | None = None) -> None:
+    """Publishes those of the simulations that are of that project, or of any."""
+    for simulation in filter(None, map(state.tables.simulations.get, names)):
+        if project in (None, simulation.project) and _are_all_published(
+            state, simulation.name, simulation.project
+        ):
+            change_owner(state, replace(simulation, published=True))
+
+
+def migrate_publications(state: State) -> None:
+    """Has the records say which runs are published, and whose the forgotten runs were."""
+    tables = state.tables
+    for name in sorted(name for name, row in tables.simulations.items() if row.published):
+        live = (one for one in state.by_simulation[name] if one.expiries)
+        for run in sorted(runs_in(state, live), key=str):
+            record = _record(state, RunName(run.name, tables.simulations[name].project))
+            state.put_record(record.run, replace(record, published=record.published | {str(run)}))
+    open_names.present(state, set[str]().union(*state.unpublished.values()))
+    for record in (_record(state, run) for run in sorted(tables.lapsed) if run.project):
+        if not (record.sites or doubt.is_stand_in(record.run.project)):
+            state.put_record(record.run, replace(record, sites=frozenset([tables.site])))
+
+
+def _record(state: State, run: RunName) -> RunRecord:
+    return state.tables.runs.get(run.name, {}).get(run.project) or RunRecord(run)
+
+
+def _are_all_published(state: State, name: str, project: str) -> bool:
+    """Whether every run that has that name here is. Another site may have other runs under it."""
+    runs = {run for one in state.by_simulation[name] if one.expiries for run in one.default_names}
+    records = (_record(state, RunName(run, project)) for run in runs)
+    return state.tables.format < 4 or all(name in record.published for record in records)
+
 
 began_in(4, hiding.go_on_beside, np.zeros(0, np.int64))
 began_in(4, stamps.keeps_all, False)
@@ -34,7 +80,7 @@ began_in(6, publications.has_other_keys, False)
 before(5, scheduling.with_steps)(older_scheduling.with_steps)
 before(5, scheduling.note_redeclared)(older_scheduling.note_redeclared)
 before(5, scheduling.keep_rescheduled)(older_scheduling.keep_rescheduled)
-before(5, projects.publish)(publishing.publish)
+before(5, projects.publish)(publish)
 
 
 @before(5, hiding.hide_as)
@@ -101,7 +147,7 @@ def _still_needed(state: State, schedule: Schedule, streams: Streams) -> Declara
 def _give(state: State, stream: Stream, owner: Owner) -> None:
     simulation = state.tables.simulations[stream.simulation]
     if owner.project and not simulation.project:
-        shown = publishing.is_born_published(state, stream, owner)
+        shown = is_born_published(state, stream, owner)
         given = replace(simulation, project=owner.project, published=shown)
         state.put_simulation(simulation.name, given)
 

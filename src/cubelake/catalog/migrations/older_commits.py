@@ -7,18 +7,10 @@ from msgspec.structs import replace
 from cubelake.catalog import records as r
 from cubelake.catalog.migrations import upgrading
 from cubelake.catalog.migrations.forms import before, began_in
-from cubelake.catalog.rules import (
-    commits,
-    corrections,
-    drains,
-    forgetting,
-    maintenance,
-    revising,
-    staging,
-)
-from cubelake.catalog.runs import cursors, lost_orders, numbering, resaved, step_expiry, versioning
+from cubelake.catalog.rules import commits, drains, forgetting, maintenance, revising, staging
+from cubelake.catalog.runs import cursors, lost_orders, numbering, resaved, same_bytes, step_expiry
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.simulation_rows import SimulationRow
+from cubelake.catalog.state.rows import SimulationRow
 from cubelake.catalog.state.spans import Streams
 from cubelake.catalog.state.stream import Stream
 from cubelake.model.moments import Moments
@@ -36,7 +28,7 @@ began_in(4, cursors.forget)
 began_in(4, staging.discard)
 began_in(4, staging.lasts_longer, False)
 began_in(5, forgetting.last_withdrawal, 0)
-began_in(5, versioning.name_steps)
+began_in(5, same_bytes.name_steps)
 began_in(6, drains.follow_disk)
 began_in(6, lost_orders.note_repeat)
 began_in(6, revising.may_be_described_anew, False)
@@ -96,7 +88,7 @@ def _append_all(state: State, record: r.Commit) -> dict[str, list[int]]:
 
 def expire(state: State, now: float) -> None:
     """As before format 6, which noted no endings."""
-    corrections.keep_due_steps(state, now)
+    commits.keep_due_steps(state, now)
     resaved.keep_due_steps(state, now)
     tables = state.tables
     kept_since = min((entry for _, entry in tables.kept_snapshots.values()), default=state.index)

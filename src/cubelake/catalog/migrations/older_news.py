@@ -8,7 +8,7 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog.migrations import contests, findings, half_steps, older_attempts, takeovers
+from cubelake.catalog.migrations import findings, half_steps, older_attempts, takeovers
 from cubelake.catalog.migrations.findings import Contest
 from cubelake.catalog.migrations.forms import before
 from cubelake.catalog.records import AddFacts, Learn
@@ -39,7 +39,7 @@ def contested_by(state: State, news: RunRecord) -> list[Contest]:
     if state.tables.format < 5 or news.run.name not in state.by_default_name:
         return []
     ranking, unheard = recording.as_it_stands(state, news)
-    return contests.contested(state, ranking, news, unheard)
+    return findings.contested(state, ranking, news, unheard)
 
 
 @before(6, recording.overtaken_by)
@@ -61,7 +61,7 @@ def _add_facts(state: State, added: AddFacts) -> None:
     found = findings.stated(state, run, contested, added.same or ())
     learn(state, news, added.spared, found, added.at)
     if added.digests:
-        contests.keep_digests(state.tables.kept_digests, run.name, added.digests)
+        findings.keep_digests(state.tables.kept_digests, run.name, added.digests)
 
 
 @before(6, recording.take_news)
@@ -79,7 +79,7 @@ def _take_news(state: State, told: Learn) -> None:
     else:
         found = findings.stated(state, run, contested, told.same)
     learn(state, told.news, spared, found, told.at, is_told=True)
-    contests.note_uncompared(state, contested, told)
+    findings.note_uncompared(state, contested, told)
 
 
 @before(5, recording.merged)
@@ -153,7 +153,7 @@ def _hide_what_lost(state: State, doubtful: RunRecord, record: RunRecord) -> Non
     known = claims_in(doubtful.claims)
     by_site = {one: unheard_claims(known, record, one, 0.0) for one in record.seen}
     is_contested = state.tables.format >= 5 and record.run.name in state.by_default_name
-    contested = contests.contested(state, doubtful, record, by_site) if is_contested else []
+    contested = findings.contested(state, doubtful, record, by_site) if is_contested else []
     spared = state.tables.spared_in_doubt.pop(record.run, ())
     found = findings.stated(state, doubtful.run, contested, spared)
     for site in sorted(record.seen):

@@ -2,15 +2,14 @@
 
 from cubelake.catalog import records as r
 from cubelake.catalog.migrations import (
+    older_attempts,
     older_changes,
     older_commits,
     older_news,
-    publishing,
-    sparing,
     upgrading,
 )
 from cubelake.catalog.migrations.forms import forms_of, in_force
-from cubelake.catalog.migrations.old_schedule import OldSchedule
+from cubelake.catalog.migrations.scheduling import OldSchedule
 from cubelake.catalog.rules import apply as rules
 from cubelake.catalog.rules import maintenance, scheduling
 from cubelake.catalog.runs import hiding
@@ -73,11 +72,11 @@ def _apply_before_5(state: State, record: r.AnyRecord) -> int | None:
         case r.Withdraw():
             hiding.hide(state, record.selections, "withdrawn", record.reason, at=record.at)
         case r.Publish():
-            publishing.publish(state, record.simulations)
+            older_changes.publish(state, record.simulations)
         case r.CopySpacing():
             scheduling.copy_spacing(state, record.variables, OldSchedule.unpack(record.original))
         case r.NoteSent():
-            sparing.note_sent(state.tables, record)
+            older_attempts.note_sent(state.tables, record)
         case r.NoteRepeat():
             state.tables.repeats = [*state.tables.repeats[-9999:], record]
         case _:

@@ -13,21 +13,16 @@ from collections.abc import Iterable
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog.migrations import (
-    first_versions,
-    older_hiding,
-    older_orders,
-    publishing,
-    scheduling,
-)
-from cubelake.catalog.records import Restart, Upgrade
+from cubelake.catalog.migrations import older_changes, older_hiding, scheduling
+from cubelake.catalog.records import CopiedFields, Restart, Upgrade
 from cubelake.catalog.rules.scheduling import note_restart
 from cubelake.catalog.runs import epochs, hiding, numbering, site_orders
+from cubelake.catalog.runs.same_bytes import name_steps
 from cubelake.catalog.runs.stamps import Stamps
 from cubelake.catalog.runs.step_expiry import share_expiries
-from cubelake.catalog.state.hiding_codes import ranges_of
+from cubelake.catalog.state.hiding_codes import ranges_of, sequences_in
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.simulation_rows import Restarted, SimulationRow
+from cubelake.catalog.state.rows import Restarted, SimulationRow
 from cubelake.catalog.state.spans import NO_STREAMS
 from cubelake.catalog.state.tables import Tables
 from cubelake.model.calendars import CALENDAR_KEY
@@ -37,14 +32,7 @@ from cubelake.model.run_names import run_name, simulation_name
 from cubelake.protocol.formats import FORMAT
 from cubelake.runs import attempts
 from cubelake.runs.attempts import MEMBER_KEY, Attempt, end_of
-from cubelake.runs.record import (
-    ANY_PROJECT,
-    FieldSelection,
-    RunName,
-    RunRecord,
-    Versions,
-    merge,
-)
+from cubelake.runs.record import ANY_PROJECT, FieldSelection, RunName, RunRecord, Versions, merge
 
 
 def upgrades_from(stored: int) -> list[Upgrade]:
@@ -65,9 +53,9 @@ def upgrade(state: State, newer: int) -> None:
         _mark_as_unchecked(tables)
         tables.format_before = tables.format if tables.runs else 0
     if tables.format < 5 <= newer:
-        first_versions.migrate(state)
+        _give_versions(state)
         _rename_calendar_keys(state)
-        publishing.migrate(state)
+        older_changes.migrate_publications(state)
         scheduling.keep_earlier_spacings(state)
         tables.format_before = tables.format if tables.runs else 0
         tables.sent, tables.repeats, tables.jobs, tables.makers, tables.mixable = {}, [], {}, {}, {}
@@ -158,8 +146,8 @@ def _number_changes(state: State) -> None:
 
 def _give_fields_their_states(state: State) -> None:
     older_hiding.migrate(state)
-    older_orders.supersede_all_saved_again(state)
-    older_orders.supersede_all_outlived(state)
+    older_hiding.supersede_all_saved_again(state)
+    older_hiding.supersede_all_outlived(state)
     runs = state.tables.runs
     for record in (runs[name][project] for name in sorted(runs) for project in sorted(runs[name])):
         for _, orders in sorted(record.withdrawals.items()):
@@ -312,3 +300,18 @@ def _last_changes(tables: Tables, restart: Restart, names: Iterable[str]) -> dic
         for name in names
         if name == own or restart.run is None or not name.startswith(restart.name + "_")
     }
+
+
+def _give_versions(state: State) -> None:
+    """Gives versions to the fields that were saved before format 5.
+
+    Nothing was kept of a copy's original, so every copy is untraced.
+    """
+    for stream in state.tables.streams.values():
+        copies = [
+            CopiedFields(step, variables, None)
+            for variables, steps in ((None, stream.copied), *stream.mirrored)
+            for step in sequences_in(steps).tolist()
+        ]
+        if stream.last:
+            name_steps.present(state, stream, 0, copies, era=0)

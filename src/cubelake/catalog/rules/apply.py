@@ -10,17 +10,15 @@ from cubelake.catalog.rules import (
     mirroring,
     overdue,
     releasing,
-    returning,
     revising,
     scheduling,
     staging,
-    stripes,
     volumes,
 )
 from cubelake.catalog.rules.forgetting import forget, forget_if_misdescribed
 from cubelake.catalog.runs import cursors, elsewhere, mixing, projects, recording, same_bytes
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.variable_rows import Known
+from cubelake.catalog.state.rows import Known
 from cubelake.query import Schedule
 from cubelake.query.schedules.declared import Declarations
 
@@ -58,13 +56,13 @@ def apply(state: State, record: r.AnyRecord) -> int:
         case r.BeginBacklog() | r.AddToBacklog() | r.MergeBacklog():
             return backlogs.change(tables, record)
         case r.ApplyDeferred():
-            returning.apply_deferred(state, record)
+            backlogs.apply_deferred(state, record)
         case r.HoldSteps():
-            returning.hold(state, record)
+            backlogs.hold(state, record)
         case r.NoteHeard():
-            returning.note_heard(tables, record)
+            backlogs.note_heard(tables, record)
         case r.EndHold():
-            returning.end_hold(state, record)
+            backlogs.end_hold(state, record)
         case r.SetQuota():
             projects.set_quota(tables, record.project, record.bytes)
         case r.AcceptGridFile():
@@ -90,11 +88,11 @@ def apply(state: State, record: r.AnyRecord) -> int:
         case r.Place():
             return volumes.place(state, record)
         case r.BeginStripe():
-            return stripes.begin(state, record)
+            return volumes.begin_stripe(state, record)
         case r.Seal():
-            return stripes.seal(state, record)
+            return volumes.seal(state, record)
         case r.NoteZones():
-            stripes.note_zones(state, record)
+            volumes.note_zones(state, record)
         case r.Drop():
             return volumes.drop(state, record.volume)
         case r.Abandon():

@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog import records as r
-from cubelake.catalog.rules import corrections, filling, mirroring, revising, scheduling, staging
+from cubelake.catalog.rules import filling, mirroring, revising, scheduling, staging
 from cubelake.catalog.rules.forgetting import forgotten_steps
 from cubelake.catalog.runs import (
     apply_orders,
@@ -17,14 +17,13 @@ from cubelake.catalog.runs import (
     hiding,
     lost_orders,
     numbering,
-    overlaps,
     projects,
     recording,
     resaved,
+    same_bytes,
     stamps,
-    versioning,
 )
-from cubelake.catalog.runs.field_states import variables_in
+from cubelake.catalog.runs.hiding import by_stream, steps_in, variables_in
 from cubelake.catalog.runs.step_expiry import share_expiries
 from cubelake.catalog.runs.twins import twins_of
 from cubelake.catalog.state.extents import FIRST, IN_VOLUME, LENGTH, SPACING
@@ -40,6 +39,7 @@ from cubelake.runs.record import FieldSelection
 
 UPLOADS_KEPT = 10_000  # even if their steps have expired. Streams know the uploads of all others.
 GIVEN_UP = "lost, and then saved again"
+RESPITE = 30.0  # seconds for which a step that is due is kept, again and again
 
 
 def lengthen(state: State, *records: r.Lengthen) -> bool:
@@ -60,7 +60,7 @@ def lengthen(state: State, *records: r.Lengthen) -> bool:
 
 
 def expire(state: State, now: float) -> None:
-    corrections.keep_due_steps(state, now)
+    keep_due_steps(state, now)
     resaved.keep_due_steps(state, now)
     kept_since = min(
         (entry for _, entry in state.tables.kept_snapshots.values()), default=state.index
@@ -107,7 +107,7 @@ def save(state: State, record: r.Commit, completed: list[tuple[str, float]]) -> 
     for rivals in record.uncompared:
         elsewhere.note_rivals(tables, rivals)
     for run, _ in record.records_seen if record.senders else ():
-        overlaps.note_copies(state, recording.record_here(state, run.name), record.senders)
+        elsewhere.note_copies(state, recording.record_here(state, run.name), record.senders)
     for run, _ in record.records_seen:
         recording.settle_doubts(state, run.name, after_commit=True)
     if record.at and record.appends:
@@ -155,7 +155,7 @@ def add_to_simulations(
     _log_steps(state, record)
     for append in record.appends:
         stream = tables.streams[append.stream]
-        versioning.name_steps(state, stream, append.after, append.copies, state.mark().era)
+        same_bytes.name_steps(state, stream, append.after, append.copies, state.mark().era)
     uploads = [*dict.fromkeys([record.upload, *(part.upload for part in parts)])]
     _remember_uploads(tables, uploads, record)
     _note_repeats(state, uploads, record.repeated, state.index)
@@ -384,3 +384,19 @@ def _fields_by_volume(append: r.Append) -> dict[int, int]:
     for number, length in extents[:, [IN_VOLUME, LENGTH]].tolist():
         counts[number] += length
     return dict(sorted(counts.items()))
+
+
+def keep_due_steps(state: State, now: float) -> None:
+    """A correction does not expire until every site has said how long it kept the old fields.
+
+    Those may have been extended after the correction asked for their expiries, and a cut may keep
+    that news away for any time. See gateway/runs/correction_expiry.py.
+    """
+    fields = (one for own in state.tables.corrections.values() for one in own.fields)
+    for stream, own in by_stream(state, fields):
+        if stream.next_expiry <= now:
+            steps = stream.unfreed(None, steps_in(own))
+            are_due = np.take(stream.expiry_array(), steps - stream.first_kept) <= now
+            stream.lengthen(steps[are_due], now + RESPITE)
+            state.note_change(stream)
+            share_expiries(state, [(stream, steps[are_due])])

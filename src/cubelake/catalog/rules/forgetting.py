@@ -21,10 +21,9 @@ from cubelake.catalog.runs.publications import open_names
 from cubelake.catalog.state.extents import IN_VOLUME
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.revisions import revised
-from cubelake.catalog.state.simulation_rows import Lapsed, SimulationRow
+from cubelake.catalog.state.rows import Known, Lapsed, SimulationRow
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Tables
-from cubelake.catalog.state.variable_rows import Known
 from cubelake.model.arrays import Ints
 from cubelake.model.calendars import calendars_among
 from cubelake.model.field import SOFT_KEYS, Variable

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from cubelake.catalog import records as r
 from cubelake.catalog.rules.backlogs import is_outdated, leave_service
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.maintenance import Account, Maintenance
 from cubelake.catalog.state.revisions import revised
+from cubelake.catalog.state.rows import Account, Maintenance
 from cubelake.catalog.state.tables import Tables
 
 REFUSED = -1  # the outcome of a record that would make the site's account untrue

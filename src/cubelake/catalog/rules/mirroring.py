@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from cubelake.catalog.records import EndMirror, KeepMirrored, MirrorBasis, NoteMirrored, OrderMirror
 from cubelake.catalog.runs.numbering import streams_of
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.simulation_rows import MirrorRow
+from cubelake.catalog.state.rows import MirrorRow
 from cubelake.catalog.state.tables import Tables
 
 MOST_MIRRORS = 200

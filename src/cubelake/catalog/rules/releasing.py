@@ -13,8 +13,7 @@ import numpy as np
 
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.records import Keep, Lengthen, Release
-from cubelake.catalog.runs.field_states import change_fields, states_of
-from cubelake.catalog.runs.hiding import by_stream, groups_in
+from cubelake.catalog.runs.hiding import by_stream, change_fields, groups_in, states_of
 from cubelake.catalog.runs.step_expiry import share_expiries
 from cubelake.catalog.state.hiding_codes import SHOWN, SUPERSEDED, Hiding, sequences_in
 from cubelake.catalog.state.indexed import State

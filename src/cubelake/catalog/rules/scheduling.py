@@ -10,9 +10,9 @@ from msgspec.structs import replace
 
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.revisions import revised
+from cubelake.catalog.state.rows import Known, Redeclared, Rescheduled
 from cubelake.catalog.state.spans import ALL_TIME, FEW, SUPERSEDED, Streams
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.variable_rows import Known, Redeclared, Rescheduled
 from cubelake.model.arrays import Ints
 from cubelake.model.moments import DAY
 from cubelake.model.run_names import simulation_name

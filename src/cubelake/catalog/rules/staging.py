@@ -11,7 +11,7 @@ from cubelake.catalog import records as r
 from cubelake.catalog.rules.volumes import close
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.revisions import revised
-from cubelake.catalog.state.upload_rows import Staged
+from cubelake.catalog.state.rows import Staged
 from cubelake.model.slices import Address
 
 

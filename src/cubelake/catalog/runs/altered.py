@@ -15,8 +15,8 @@ import numpy as np
 from cubelake.catalog.runs.epochs import EPOCH
 from cubelake.catalog.runs.numbering import LOG_ROW, ChangeKind
 from cubelake.catalog.state.hiding_codes import Hiding
+from cubelake.catalog.state.rows import SimulationRow
 from cubelake.catalog.state.schema import Schema
-from cubelake.catalog.state.simulation_rows import SimulationRow
 from cubelake.catalog.state.spans import Streams
 from cubelake.catalog.state.stream import Stream
 from cubelake.model.arrays import Ints
@@ -71,7 +71,7 @@ class Alterations:
     def of(self, stream: Stream, step: int, number: int, kind: int, entry: int) -> Altered:
         """What a withdrawal or a reinstatement did. Before format 3, its `entry` is 0."""
         own = self._history(stream, step, entry)
-        if not own:  # Its fields have since been given to other variables. See relabelling.py.
+        if not own:  # Its fields have since been given to other variables. See revising.py.
             unknown = Hiding(((step, step),), None, entry, "withdrawn", "")
             return Altered(self.saved_in(stream, step), unknown)
         hiding = own[-1].hiding

@@ -10,7 +10,7 @@ from cubelake.catalog.runs import epochs
 from cubelake.catalog.runs.altered import Alterations, Numbers
 from cubelake.catalog.runs.numbering import ChangeKind, log_rows
 from cubelake.catalog.state.hiding_codes import Hiding, ranges_of
-from cubelake.catalog.state.simulation_rows import SimulationRow
+from cubelake.catalog.state.rows import SimulationRow
 from cubelake.catalog.state.spans import Streams
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Tables

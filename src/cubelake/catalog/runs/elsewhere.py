@@ -7,10 +7,24 @@ during which the other site's uploads of those steps wait.
 """
 
 import itertools
+from collections import defaultdict
+from collections.abc import Iterable
+
+import numpy as np
 
 from cubelake.catalog.records import NoteInquiry, NoteRivals, NoteWriter, Reach
+from cubelake.catalog.runs import apply_orders, field_attempts, overtaking
+from cubelake.catalog.runs.field_attempts import Ranked
+from cubelake.catalog.state.hiding_codes import sequences_in
+from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.tables import Tables
+from cubelake.model.arrays import Flags
 from cubelake.model.moments import Moments
+from cubelake.runs import attempts
+from cubelake.runs.attempts import NO_NUMBER, Claims
+from cubelake.runs.holders import known_holders
+from cubelake.runs.record import RunRecord, SentFields
+from cubelake.runs.scopes import of_uploads, scopes_of
 
 WRITERS_KEPT = 4096  # An older one has long been known by its steps.
 INQUIRIES_KEPT = 2048
@@ -59,3 +73,72 @@ def note_rivals(tables: Tables, record: NoteRivals) -> None:
     )
     if moments := sorted((before - gone) | found):
         tables.rivals[record.name, record.site] = Moments.of(moments).pack()
+
+
+def note_overlaps(state: State, before: RunRecord, after: RunRecord, new: Claims) -> None:
+    """What a site notes when it hears of uploads with keys that it holds too. It hides nothing.
+
+    A field that the upload did not compare keeps its own attempts, and counts as a rival of the
+    upload's until gateway/runs/reconciling.py has compared the two.
+
+    Takes any sites' new claims, once their restarts and orders have been carried out.
+    """
+    new, here = of_uploads(new, after.scopes), state.tables.site
+    replays = {code: one for code, one in scopes_of(new, after.scopes).items() if one.repeats}
+    counting = [code for code, one in replays.items() if here in one.counted]
+    has_compared = attempts.has_scope(new, counting) | (
+        attempts.has_scope(new, [*replays]) & (new["site"] == attempts.code_of(here))
+    )
+    repeated = [
+        one._replace(last=np.maximum(one.last, ranks)).only(one.are_readable & (ranks != NO_NUMBER))
+        for one, ranks in field_attempts.near_claimed_keys(
+            state, before, attempts.chosen(new, has_compared), after.scopes
+        )
+    ]
+    for one, ranks in list(field_attempts.near_claimed_keys(state, before, new, after.scopes)):
+        for own in _apart_from(one.only(ranks != NO_NUMBER).standing(), repeated):
+            _keep_attempts(state, after, own)
+    for one in repeated:
+        _keep_attempts(state, after, one)
+    unseen = attempts.chosen(new, ~has_compared)
+    for one, _ in field_attempts.near_claimed_keys(state, after, unseen, after.scopes):
+        if len((readable := one.only(one.are_readable)).steps):
+            _note_uncompared(state, after, unseen, readable)
+
+
+def note_copies(state: State, record: RunRecord, copies: Iterable[SentFields]) -> None:
+    """Gives new fields the attempts that their originals have."""
+    for copy in copies:
+        for one in list(field_attempts.among(state, record, [copy.fields])):
+            first, last = (np.full(len(one.steps), complex(*rank)) for rank in copy.senders)
+            _keep_attempts(state, record, one._replace(first=first, last=last))
+
+
+def _apart_from(fields: Ranked, others: list[Ranked]) -> list[Ranked]:
+    rest = overtaking.apart_from([fields.selection], [one.selection for one in others])
+    return [
+        fields.only(np.isin(fields.steps, sequences_in(one.steps)))._replace(
+            variables=sorted(one.variables or ())
+        )
+        for one in rest
+    ]
+
+
+def _keep_attempts(state: State, record: RunRecord, due: Ranked) -> None:
+    """Notes the attempts of those fields for which the record would now give others."""
+    for now in list(field_attempts.among(state, record, [due.selection])):
+        own = due.only(np.isin(due.steps, now.steps))._replace(variables=now.variables)
+        differ = (own.first != now.first) | (own.last != now.last)
+        field_attempts.note_as_ranked(state, own.only(differ))
+
+
+def _note_uncompared(state: State, record: RunRecord, claims: Claims, fields: Ranked) -> None:
+    tables, name, moments = state.tables, record.run.name, fields.stream.moments(fields.steps)
+    variables = [tables.variables[number].variable for number in fields.variables]
+    given = apply_orders.orders_in(tables.runs[name].values())
+    held = defaultdict[str, Flags](lambda: np.zeros(len(moments), bool))
+    for site, own in known_holders(record, claims, given, variables, moments):
+        held[site] |= own
+    for site, own in held.items():
+        if site != tables.site and own.any():
+            note_rivals(tables, NoteRivals(name, site, moments[own].pack()))

@@ -9,7 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from cubelake.catalog.state.simulation_rows import SimulationRow
+from cubelake.catalog.state.rows import SimulationRow
 from cubelake.model.arrays import Ints
 
 # The changes after the number `after` have this epoch. If they hide fields, `entry` did it.

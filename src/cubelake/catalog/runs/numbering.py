@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.revisions import revised
-from cubelake.catalog.state.simulation_rows import SimulationRow
+from cubelake.catalog.state.rows import SimulationRow
 from cubelake.catalog.state.spans import ALL_TIME, HIDDEN, NO_STREAMS, Bound, Streams
 from cubelake.catalog.state.stream import Stream
 from cubelake.model.arrays import Ints

@@ -8,7 +8,7 @@ import numpy as np
 
 from cubelake.catalog.runs import epochs, field_attempts, hiding
 from cubelake.catalog.runs.field_attempts import Ranked, ends
-from cubelake.catalog.runs.field_states import change_fields
+from cubelake.catalog.runs.hiding import change_fields
 from cubelake.catalog.state.hiding_codes import SHOWN, Hiding, ranges_of, sequences_in
 from cubelake.catalog.state.indexed import State
 from cubelake.model.arrays import without

@@ -13,8 +13,8 @@ from msgspec.structs import replace
 from cubelake.catalog.runs import numbering
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.revisions import revised
+from cubelake.catalog.state.rows import SimulationRow
 from cubelake.catalog.state.schema import Schema
-from cubelake.catalog.state.simulation_rows import SimulationRow
 from cubelake.catalog.state.stream import Stream
 from cubelake.model.arrays import distinct
 from cubelake.model.run_names import (

@@ -11,12 +11,12 @@ from cubelake.catalog.records import AddFacts, Learn, NoteSenders
 from cubelake.catalog.rules import scheduling
 from cubelake.catalog.runs import (
     apply_orders,
+    elsewhere,
     field_attempts,
     fresh_starts,
     hiding,
     late_withdrawals,
     mixing,
-    overlaps,
     overtaking,
     projects,
     site_orders,
@@ -214,7 +214,7 @@ def _hide_overtaken(
 
 def _note_overlaps(state: State, before: RunRecord, after: RunRecord, new: Claims) -> None:
     if field_attempts.streams_reached(state, after.run, new):
-        overlaps.note_overlaps(state, before, after, new)
+        elsewhere.note_overlaps(state, before, after, new)
         mixing.follow_claims(state, after, new)
 
 

@@ -1,21 +1,25 @@
-"""Versions that two sites saved unseen by each other, and that turned out to have the same bytes.
+"""The version that each saved field gets, and notes of versions that have the same bytes.
 
+Two sites may save such versions unseen by each other.
 Subscribers hear of only one of them. The note outlasts both, which can then no longer be compared.
 """
 
 import functools
 from collections import defaultdict
 from collections.abc import Iterable
+from sys import intern
 
+import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog.records import NoteSameBytes, SameBytes
-from cubelake.catalog.runs.numbering import streams_of
-from cubelake.catalog.state.hiding_codes import sequences_in
+from cubelake.catalog.records import CopiedFields, NoteSameBytes, SameBytes
+from cubelake.catalog.runs.numbering import numbers_of, streams_of
+from cubelake.catalog.state.hiding_codes import Variables, sequences_in
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.revisions import revised
+from cubelake.catalog.state.stream import Stream
 from cubelake.model.moments import Moments
-from cubelake.runs.orders import code_of
-from cubelake.runs.versions import Version
+from cubelake.runs.orders import Origin, Version, code_of
 
 Pair = tuple[int, Version, Version]  # a variable's hash, the version here, and the other
 
@@ -86,3 +90,21 @@ def _unhidden(state: State, name: str, found: SameBytes) -> list[SameBytes]:
                     hidden.update(numbers.tolist() if is_named(origin, found.own) else ())
     pairs = [pair for pair in Moments.unpack(found.numbers).pairs() if pair[0] not in hidden]
     return [replace(found, numbers=Moments.of(pairs).pack())] if pairs else []
+
+
+@revised
+def name_steps(
+    state: State, stream: Stream, after: int, copies: Iterable[CopiedFields], era: int
+) -> None:
+    """Names the steps after that sequence. They must be in their simulation's log already."""
+    steps = np.arange(after + 1, stream.last + 1)
+    logged = numbers_of(state.tables.simulations[stream.source], stream.name, steps)
+    numbers = dict(zip(steps.tolist(), logged.tolist(), strict=True))
+    own = Origin(state.tables.site, intern(stream.source), era)
+    untraced = own._replace(untraced=True)
+    versions: dict[tuple[int, Variables], Version] = {
+        (step, None): Version(own, number) for step, number in numbers.items()
+    }
+    for step, variables, version in copies:
+        versions[step, variables] = version or Version(untraced, numbers[step])
+    stream.versions = stream.versions.plus((*place, one) for place, one in versions.items())

@@ -8,13 +8,7 @@ from collections.abc import Iterable, Iterator
 import numpy as np
 
 from cubelake.catalog.eras import Mark
-from cubelake.catalog.runs.field_states import change_fields
-from cubelake.catalog.runs.hiding import (
-    free,
-    groups_in,
-    hide,
-    reinstate,
-)
+from cubelake.catalog.runs.hiding import change_fields, free, groups_in, hide, reinstate
 from cubelake.catalog.state.hiding_codes import (
     KINDS,
     SHOWN,

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from cubelake.catalog.runs.numbering import ONE_ROW
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.revisions import revised
-from cubelake.catalog.state.simulation_rows import SimulationRow
+from cubelake.catalog.state.rows import SimulationRow
 from cubelake.model.arrays import Ints
 
 # The first and last changes of one entry, the site's time, and whether it was behind another site.

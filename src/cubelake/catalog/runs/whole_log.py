@@ -14,11 +14,11 @@ from cubelake.catalog.runs.altered import WITHDRAWALS, Alterations, Numbers, all
 from cubelake.catalog.runs.numbering import ChangeKind, log_rows, streams_of
 from cubelake.catalog.state.hiding_codes import SHOWN, Hiding, sequences_in
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.simulation_rows import SimulationRow
+from cubelake.catalog.state.rows import SimulationRow
 from cubelake.catalog.state.stream import Stream
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.moments import Moments
-from cubelake.runs.versions import Origin
+from cubelake.runs.orders import Origin
 
 
 class Act(IntEnum):

@@ -9,11 +9,10 @@ import msgspec
 from msgspec.structs import force_setattr, replace
 
 from cubelake.catalog.entries import compress, decompress
+from cubelake.catalog.state.rows import Known, Span, Volume
 from cubelake.catalog.state.schema import Schema
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Tables
-from cubelake.catalog.state.variable_rows import Known
-from cubelake.catalog.state.volume_rows import Span, Volume
 
 T = TypeVar("T")
 

@@ -13,16 +13,12 @@ from cubelake.catalog.records import STAGED_FIELD
 from cubelake.catalog.state import checkpoints
 from cubelake.catalog.state.extents import AT, IN_COLUMN, IN_VOLUME, LENGTH, sequences_of
 from cubelake.catalog.state.hiding_codes import drawn
-from cubelake.catalog.state.order_spans import OrderSpans
-from cubelake.catalog.state.ranking import Ranking
-from cubelake.catalog.state.restarted_runs import RestartedRuns
+from cubelake.catalog.state.lookups import OrderSpans, Ranking, RestartedRuns
+from cubelake.catalog.state.rows import VARIABLES_A_PAGE, Restarted, SimulationRow, Volume, Writer
 from cubelake.catalog.state.schema import Schema
-from cubelake.catalog.state.simulation_rows import Restarted, SimulationRow
 from cubelake.catalog.state.spans import HIDDEN, NO_STREAMS, Spans, Streams
 from cubelake.catalog.state.stream import EXPIRED, Stream
 from cubelake.catalog.state.tables import Tables
-from cubelake.catalog.state.variable_rows import VARIABLES_A_PAGE
-from cubelake.catalog.state.volume_rows import Volume, Writer
 from cubelake.catalog.state.whereabouts import Whereabouts
 from cubelake.model.arrays import Flags, Ints, aranges
 from cubelake.model.field import Identity, Variable

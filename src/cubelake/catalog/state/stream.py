@@ -34,9 +34,8 @@ from cubelake.catalog.state.versions import NO_VERSIONS, StreamVersions
 from cubelake.model.arrays import Flags, Ints, changes
 from cubelake.model.moments import Beat, Moment, Moments
 from cubelake.model.slices import Address, table_of
-from cubelake.runs.orders import OrderName
+from cubelake.runs.orders import OrderName, Origin, Version
 from cubelake.runs.record import SentFields
-from cubelake.runs.versions import Origin, Version
 
 # A stretch of evenly spaced steps, from the sequence `first` on: as an array, and one at a time.
 STRETCH_ROW = np.dtype(
@@ -106,7 +105,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
     leftovers: tuple[Leftover, ...] = ()
     repeats: Repeats = NO_REPEATS
     senders: tuple[SentFields, ...] = ()  # from format 6 on: see runs/field_attempts.py
-    held: Ranges = ()  # steps that do not expire for now. See rules/returning.py.
+    held: Ranges = ()  # steps that do not expire for now. See rules/backlogs.py.
     unasked: dict[str, Ranges] = {}  # by site: the steps that were saved while it was silent
     endings: bytes = b""  # ENDING rows, for its latest expiries
 

@@ -10,19 +10,26 @@ from msgspec.structs import replace
 
 from cubelake.catalog.eras import Era
 from cubelake.catalog.records import Correction, NoteInquiry, NoteRepeat
-from cubelake.catalog.state.maintenance import Account, Backlog, Hold, Maintenance
 from cubelake.catalog.state.rescued import Overdue
-from cubelake.catalog.state.simulation_rows import (
+from cubelake.catalog.state.rows import (
+    Account,
+    Backlog,
     Cursors,
+    Hold,
+    JobSeen,
+    Known,
     Lapsed,
+    Maintenance,
     MirrorRow,
+    Redeclared,
+    Rescheduled,
     Restarted,
     SimulationRow,
+    Span,
+    Staged,
+    Volume,
 )
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.upload_rows import JobSeen, Staged
-from cubelake.catalog.state.variable_rows import Known, Redeclared, Rescheduled
-from cubelake.catalog.state.volume_rows import Span, Volume
 from cubelake.membership.clocks import ClockNote
 from cubelake.membership.editions import Edition
 from cubelake.membership.register import Enrolled
@@ -101,7 +108,7 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     spaced: set[int] = set()  # the variables that have taken their originals' spacing
     # The last order of each site that had been applied to a run, from each of some entries on.
     orders_applied: dict[RunName, tuple[tuple[int, Versions], ...]] = {}
-    kept_digests: dict[str, bytes] = {}  # by default name: see kept_digests.py
+    kept_digests: dict[str, bytes] = {}  # by default name: see findings.py
     # By a run that fields in doubt may turn out to be of, those that its claims must then not hide.
     spared_in_doubt: dict[RunName, tuple[FieldSelection, ...]] = {}
     kept_snapshots: dict[str, tuple[str, int]] = {}  # by name, as in KeepSnapshot
@@ -110,7 +117,7 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     accounts: dict[str, Account] = {}  # of other sites
     backlogs: dict[tuple[str, int], Backlog] = {}  # by site and period
     holds: dict[int, Hold] = {}  # by period
-    digests: bytes = b""  # Only an account has any. See account_digests.py.
+    digests: bytes = b""  # Only an account has any. See absent_catalog.py.
     overdue: Overdue | None = None
     corrections: dict[int, Correction] = {}  # that are not confirmed yet, by id
     removed: set[str] = set()  # those of `draining` that have left the config

@@ -9,7 +9,7 @@ import numpy as np
 
 from cubelake.catalog.state.hiding_codes import Variables
 from cubelake.model.arrays import Ints
-from cubelake.runs.versions import Origin, Version
+from cubelake.runs.orders import Origin, Version
 
 # Consecutive steps from the sequence `first` on, whose numbers in one log are evenly spaced.
 ROW = np.dtype([(name, "<i4") for name in ("first", "count", "origin", "number", "stride")])

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from cubelake.catalog.state.volume_rows import Volume
+from cubelake.catalog.state.rows import Volume
 from cubelake.kernel.slices import moved, weight
 from cubelake.model.arrays import Ints
 from cubelake.model.slices import POSITION, SLOT_POSITIONS, VOLUME

@@ -9,13 +9,12 @@ import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
-from cubelake.catalog.supervisor import audit
 from cubelake.catalog.supervisor.calls import DirectoryState, Phase, Status
 from cubelake.catalog.supervisor.directory import DataDirectory
 from cubelake.catalog.supervisor.etcd_process import EtcdProcess
 from cubelake.catalog.supervisor.membership import Membership
 from cubelake.catalog.supervisor.raft_log import read_raft_log
-from cubelake.catalog.supervisor.upkeep import Upkeep
+from cubelake.catalog.supervisor.upkeep import Upkeep, holds_damaged_values, is_odd_one_out
 from cubelake.config import LakeConfig, MemberConfig
 from cubelake.errors import Unavailable
 from cubelake.host.process import Background
@@ -223,9 +222,9 @@ class Member:
                 continue
             self._directory.note_run(version)
             with contextlib.suppress(Unavailable):
-                if await audit.holds_damaged_values(client, url):
+                if await holds_damaged_values(client, url):
                     return self._condemn("a value fails its checksum")
-                odd = await audit.is_odd_one_out(client, url, self.membership.other_urls)
+                odd = await is_odd_one_out(client, url, self.membership.other_urls)
                 disagreements = disagreements + 1 if odd else 0
                 if disagreements >= DISAGREEMENTS:
                     return self._condemn("its keys differ from the other members'")

@@ -1,11 +1,23 @@
-"""Keeps a member small. etcd compacts its own history; this gives the space back."""
+"""Keeps a running member's database small, and finds damage in it.
+
+etcd compacts its own history, but gives no space back, and keeps its database without checksums.
+"""
+
+import contextlib
+from collections.abc import AsyncIterator
 
 import msgspec
+import xxhash
 
+from cubelake.catalog.stores.etcd import wire
 from cubelake.catalog.stores.etcd.client import EtcdClient
-from cubelake.catalog.stores.etcd.layout import CHUNKS, UPLOADS
 from cubelake.catalog.stores.etcd.wire import (
+    CHUNKS,
+    UPLOADS,
     EtcdReply,
+    Json,
+    Pair,
+    RangeReply,
     TxnReply,
     changed_at,
     delete,
@@ -15,8 +27,10 @@ from cubelake.catalog.stores.etcd.wire import (
     txn,
 )
 from cubelake.catalog.supervisor.etcd_process import QUOTA_BYTES
+from cubelake.errors import Unavailable
 
 SPARE_BYTES = 256 << 20  # free pages are reused, so room for two checkpoints is left alone
+EVERYTHING = b"\0"  # as a range's end, and the lowest key
 
 
 class _Sizes(EtcdReply):
@@ -26,6 +40,8 @@ class _Sizes(EtcdReply):
 
 
 class Upkeep:
+    """Keeps a member small. etcd compacts its own history; this gives the space back."""
+
     def __init__(self, client: EtcdClient, url: str, spare_bytes: int = SPARE_BYTES) -> None:
         self._client, self._url, self._spare_bytes = client, url, spare_bytes
         self._uploads: set[tuple[bytes, int]] = set()
@@ -59,3 +75,48 @@ class Upkeep:
 
 class _Alarms(EtcdReply):
     alarms: list[dict[str, str]] = []
+
+
+async def holds_damaged_values(client: EtcdClient, url: str) -> bool:
+    spans = [
+        (EVERYTHING, wire.ENTRIES, wire.CHUNKS_A_CALL),
+        (wire.ENTRIES, EVERYTHING, wire.PIECES_A_CALL),
+    ]
+    for start, end, limit in spans:
+        async for pair in _scan(client, url, start, {"range_end": end, "limit": limit}):
+            if not wire.is_intact(pair) and wire.other_version(pair.key) is None:
+                return True
+    return False
+
+
+async def is_odd_one_out(client: EtcdClient, url: str, other_urls: list[str]) -> bool:
+    """Whether its keys and their revisions differ from those of every member that answers."""
+    revision = (await client.call_member(url, "kv/txn", logged_read(), EtcdReply)).header.revision
+    own = await _digest(client, url, revision)
+    differs = False
+    for other in other_urls:
+        with contextlib.suppress(Unavailable):
+            await client.call_member(other, "kv/txn", logged_read(), EtcdReply)  # let it catch up
+            if await _digest(client, other, revision) == own:
+                return False
+            differs = True
+    return differs
+
+
+async def _digest(client: EtcdClient, url: str, revision: int) -> int:
+    digest = xxhash.xxh3_64()
+    options = {"range_end": EVERYTHING, "limit": 4096, "revision": revision, "keys_only": True}
+    async for pair in _scan(client, url, EVERYTHING, options):
+        digest.update(b"%b %d " % (pair.key, pair.mod_revision))
+    return digest.intdigest()
+
+
+async def _scan(client: EtcdClient, url: str, start: bytes, options: Json) -> AsyncIterator[Pair]:
+    while True:
+        body = {"key": start, "serializable": True, **options}
+        reply = await client.call_member(url, "kv/range", body, RangeReply, timeout=30)
+        for pair in reply.kvs:
+            yield pair
+        if not (reply.more and reply.kvs):
+            return
+        start = max(start, reply.kvs[-1].key) + b"\0"

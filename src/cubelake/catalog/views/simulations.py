@@ -26,7 +26,7 @@ from cubelake.catalog.runs.overtaking import Comparison
 from cubelake.catalog.runs.stamps import Stamps
 from cubelake.catalog.runs.whole_log import WholeLog
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.simulation_rows import SimulationRow
+from cubelake.catalog.state.rows import SimulationRow
 from cubelake.catalog.state.spans import NO_STREAMS, Streams
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.views.fields import FieldView, asked_of

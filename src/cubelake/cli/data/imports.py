@@ -11,7 +11,7 @@ import msgspec
 
 from cubelake.cli.access import access_options, open_lake
 from cubelake.cli.data.ingest import destination_options
-from cubelake.cli.data.withdraw import DRY_RUN
+from cubelake.cli.data.runs import DRY_RUN
 from cubelake.cli.display import counted, printable, size_text, time_text
 from cubelake.cli.options import assignments, json_option
 from cubelake.client.imports.run import ImportReport

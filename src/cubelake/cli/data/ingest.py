@@ -13,9 +13,14 @@ import click
 import msgspec
 
 from cubelake.cli.access import access_options, open_lake
-from cubelake.cli.data.declare import schedule_lines
-from cubelake.cli.data.projects import access_text
-from cubelake.cli.data.withdraw import DRY_RUN, describe_changes, dry_run_option, read_selector
+from cubelake.cli.data.runs import (
+    DRY_RUN,
+    access_text,
+    describe_changes,
+    dry_run_option,
+    read_selector,
+    schedule_lines,
+)
 from cubelake.cli.display import counted, printable, size_text, time_text
 from cubelake.cli.options import Command, assignments, holder, json_option
 from cubelake.host.extras import naming_extras

@@ -10,8 +10,7 @@ import msgspec
 from rich.text import Text
 
 from cubelake.cli.access import lake_options, open_lake
-from cubelake.cli.data.declare import schedule_lines
-from cubelake.cli.data.projects import access_text
+from cubelake.cli.data.runs import access_text, schedule_lines
 from cubelake.cli.display import counted, print_table, printable, size_text, time_text, warn_missing
 from cubelake.cli.options import json_option, partial_option, request_text
 from cubelake.errors import Incomplete, NotFound
@@ -21,7 +20,7 @@ from cubelake.query.window import time_text as valid_text
 
 if TYPE_CHECKING:
     from cubelake.client.lake import Lake
-    from cubelake.client.read.listing import Keys
+    from cubelake.client.read.frames import Keys
 
 VALUES_SHOWN = 8
 NAME = re.compile(r"[\w.+-]+")

@@ -7,8 +7,7 @@ from msgspec.structs import replace
 
 from cubelake.config import GatewayConfig, LakeConfig, TlsConfig
 from cubelake.local.control import call_gateway
-from cubelake.protocol.moves import MoveOrder
-from cubelake.protocol.resume import ResumeOrder
+from cubelake.protocol.operations import MoveOrder, ResumeOrder
 from cubelake.security.keys import derive
 
 

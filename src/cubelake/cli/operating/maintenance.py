@@ -6,7 +6,7 @@ import click
 
 from cubelake.cli.access import access_options, open_lake
 from cubelake.cli.display import size_text
-from cubelake.protocol.maintenance import MaintenanceStatus, awaiting_text, doubt_text
+from cubelake.protocol.status import MaintenanceStatus, awaiting_text, doubt_text
 
 STAGES = {
     "stopping": "it takes no writes, but the others lack its account. Repeat the command",

@@ -14,7 +14,7 @@ from cubelake.deploy.description import Description, read_description
 from cubelake.deploy.earlier import running_config
 from cubelake.errors import BadRequest, Unavailable
 from cubelake.local.control import call_gateway
-from cubelake.protocol.moves import MOVE_PATH, MOVED_TO, MoveOrder
+from cubelake.protocol.operations import MOVE_PATH, MOVED_TO, MoveOrder
 
 ANSWER_WAIT, STOPPED_WAIT = 60.0, 5.0
 

@@ -18,7 +18,7 @@ if TYPE_CHECKING:
     from cubelake.bench.driving.target import Target
     from cubelake.bench.figures.phases import Hardware
     from cubelake.bench.figures.records import Recording
-    from cubelake.bench.workload.grids import Order
+    from cubelake.bench.workload.places import Order
 
 FILE = click.Path(dir_okay=False, path_type=Path)
 FOLDER = click.Path(file_okay=False, path_type=Path)
@@ -121,8 +121,8 @@ def load(target: "Target", as_json: bool, oracle_folder: Path | None, **options:
 
     An empty local cluster is first restarted with the settings of the true-size layout.
     """
-    from cubelake.bench.layout import adopt_true_size
-    from cubelake.bench.workload.grids import count_cells
+    from cubelake.bench.load import adopt_true_size
+    from cubelake.bench.workload.places import count_cells
 
     if not options.pop("as_it_is"):
         adopt_true_size(target, count_cells(options["order"], options["nside"]))
@@ -133,8 +133,8 @@ def load(target: "Target", as_json: bool, oracle_folder: Path | None, **options:
 @grid_options
 def settings(order: "Order", nside: int) -> None:
     """Print the options that give any lake the true-size layout for this grid."""
-    from cubelake.bench.layout import true_size_settings
-    from cubelake.bench.workload.grids import count_cells
+    from cubelake.bench.load import true_size_settings
+    from cubelake.bench.workload.places import count_cells
 
     chosen = true_size_settings(count_cells(order, nside))
     click.echo(" ".join(f"--setting {name}={value}" for name, value in chosen.items()))

@@ -26,7 +26,7 @@ from cubelake.client.imports.sources import SourceFile
 from cubelake.client.imports.stored import are_stored
 from cubelake.client.net.gateways import Endpoints
 from cubelake.client.progress import Progress
-from cubelake.client.read.listing import Keys
+from cubelake.client.read.frames import Keys
 from cubelake.client.resources.scratch import scratch_folder
 from cubelake.client.write.arrays import Arrays
 from cubelake.client.write.ingest import (

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cubelake.client.imports.listing import Listing, by_variable
-from cubelake.client.read.listing import Keys
+from cubelake.client.read.frames import Keys
 from cubelake.errors import BadRequest, NotFound
 from cubelake.model.arrays import Flags
 from cubelake.model.field import GRID_FILE_KEY, Identity, Variable

@@ -124,7 +124,7 @@ def _read_file(name: str, columns: Sequence[str]) -> Any:
 
         return read_shapefile(path, layer).geojson(str(path), columns)
     if suffix == ".gpkg":
-        from cubelake.client.inputs.geopackages import read_geopackage
+        from cubelake.client.inputs.layers import read_geopackage
 
         return read_geopackage(path, layer).geojson(str(path), columns)
     if suffix in (".geojson", ".json"):

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from cubelake.client.lazy.arrays import LazyArray, flattened
 from cubelake.client.lazy.ground import HorizontalAxes, Way
-from cubelake.client.read.listing import Keys
+from cubelake.client.read.frames import Keys
 from cubelake.client.result import Result
 from cubelake.client.results.memory import Budget
 from cubelake.errors import BadRequest, Incomplete, TooLarge

@@ -21,7 +21,7 @@ from cubelake.client.lazy.chunked import Selectable, Sliceable
 from cubelake.client.lazy.fields import Fields, LazySeries, LazySource, Reader, Timeline
 from cubelake.client.lazy.ground import FeatureAxes, HorizontalAxes, OutsideView, Whole
 from cubelake.client.lazy.index import CellIndex
-from cubelake.client.read.listing import Keys
+from cubelake.client.read.frames import Keys
 from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.series import Series, merge
 from cubelake.errors import BadRequest, Incomplete, Missing, NotFound

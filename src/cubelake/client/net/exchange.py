@@ -11,13 +11,8 @@ from cubelake.client.net.connection import NETWORK_ERRORS, Endpoint
 from cubelake.client.net.lateness import Lateness, Overtaken
 from cubelake.errors import CubelakeError, Overloaded, Problem, Unauthorized, Unavailable
 from cubelake.model.arrays import Buffer
+from cubelake.protocol.answer import CALENDARS_HEADER, NEWEST_TILES, STRAYS_HEADER, TILES_HEADER
 from cubelake.protocol.formats import FORMAT, FORMAT_HEADER
-from cubelake.protocol.tiles import (
-    CALENDARS_HEADER,
-    NEWEST_TILES,
-    STRAYS_HEADER,
-    TILES_HEADER,
-)
 
 T = TypeVar("T")
 CERTIFICATE_EXPIRED = 10  # OpenSSL's code

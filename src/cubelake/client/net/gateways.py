@@ -31,9 +31,9 @@ from cubelake.errors import (
     Unauthorized,
     Unavailable,
 )
+from cubelake.protocol.answer import CALL_HEADER, CHAINED_HEADER, FILLED_IN_HEADER, MAY_MOVE_HEADER
 from cubelake.protocol.api import IDEMPOTENCY_KEY, Sites, with_address
 from cubelake.protocol.messages import BULK_PROTOCOL
-from cubelake.protocol.tiles import CALL_HEADER, CHAINED_HEADER, FILLED_IN_HEADER, MAY_MOVE_HEADER
 from cubelake.scheduling.hedging import HedgeBudget
 
 T = TypeVar("T")

@@ -12,7 +12,7 @@ from typing import Any, Protocol
 import msgspec
 import numpy as np
 
-from cubelake.client.read.listing import Keys
+from cubelake.client.read.frames import Keys
 from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.series import Series, merge
 from cubelake.errors import BadRequest, CubelakeError, Incomplete

@@ -7,8 +7,7 @@ import tempfile
 import numpy as np
 from numpy.typing import NDArray
 
-from cubelake.client.resources.mappings import map_scratch_file
-from cubelake.client.resources.scratch import scratch_folder
+from cubelake.client.resources.scratch import map_scratch_file, scratch_folder
 from cubelake.errors import TooLarge
 from cubelake.host.limits import memory_allowed
 

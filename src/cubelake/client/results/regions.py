@@ -33,7 +33,7 @@ class SentQuery:
 
     @cached_property
     def centres(self) -> FoundCells:
-        from cubelake.geometry.regions.sampling import centres
+        from cubelake.geometry.regions.shapes import centres
 
         latitude, longitude = centres(self.shape)
         return FoundCells(np.full(len(latitude), -1), latitude, longitude)

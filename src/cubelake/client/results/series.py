@@ -33,9 +33,14 @@ from cubelake.model.calendars import as_gregorian_months, begin_months, shift_to
 from cubelake.model.dating import Dating, dating_of, stamps_in
 from cubelake.model.field import TIME_OFFSET_KEY, Variable, key_text
 from cubelake.model.meaning import Meaning, meaning_of
-from cubelake.model.measures import Measure, duration_words, may_change_units, measure_of
+from cubelake.model.measures import (
+    Measure,
+    duration_words,
+    may_change_units,
+    measure_of,
+    standard_name_of,
+)
 from cubelake.model.moments import Moments
-from cubelake.model.standard_names import standard_name_of
 from cubelake.model.units import rate_of
 from cubelake.protocol.answer import Cells
 

@@ -4,13 +4,13 @@ import mmap
 import os
 import threading
 from collections.abc import Iterator
+from dataclasses import dataclass
 from types import TracebackType
 from typing import Any
 
 from cubelake.client.net.connection import Endpoint
 from cubelake.client.net.exchange import Exchange
 from cubelake.client.net.gateways import Endpoints
-from cubelake.client.write.affinity import Affinity
 from cubelake.client.write.arrays import Arrays
 from cubelake.client.write.options import WriteOptions
 from cubelake.client.write.sources import is_xarrays
@@ -20,10 +20,28 @@ from cubelake.errors import BadGrib, BadRequest, CubelakeError, Unauthorized, Un
 from cubelake.model.arrays import Buffer
 from cubelake.protocol.api import Receipt
 
+FIRST_STAY, LONGEST_STAY = 4, 256  # steps
 FORKED = (
     "put() was called in another process than the one that began the step. Return the fields to"
     " that process, or let each send its own part, with `lake.step(part=..., of=...)`"
 )
+
+
+@dataclass
+class Affinity:
+    """Which gateway a writer keeps to. Its steps then share volumes, so it moves seldom."""
+
+    turn: int
+    _stay: int = FIRST_STAY
+    _steps_to_wait: int = 0
+
+    def after_step(self, lighter: str | None, urls: list[str]) -> None:
+        """Follows a gateway's advice, ever more slowly."""
+        if self._steps_to_wait:
+            self._steps_to_wait -= 1
+        elif lighter in urls:
+            self.turn = urls.index(lighter)
+            self._steps_to_wait, self._stay = self._stay, min(2 * self._stay, LONGEST_STAY)
 
 
 class Step:

@@ -13,14 +13,17 @@ from aiohttp import web
 from cubelake.config import LakeConfig
 from cubelake.errors import Overloaded, StorageFull, TooLarge, Unavailable
 from cubelake.frontends.conversion.orders import Assignment, Order, Product
-from cubelake.frontends.conversion.workers import Workers
+from cubelake.host.pool import ChildEnded, Invocation, ProcessPool
 from cubelake.host.process import request_id
+from cubelake.scheduling.compute_pool import IDLE_LIFE, in_child
 from cubelake.scheduling.fair_queue import FairQueue
+from cubelake.security.tls import TlsFiles
 
 SMALL_BYTES = 16 << 20  # A job whose answer passes this starts again as a large one.
 SMALL_NICENESS, LARGE_NICENESS = 2, 19
 MOST_ORDERS, MOST_ORDERS_EACH = 2048, 128  # waiting or running
 MOST_BODY_BYTES, MOST_BODY_BYTES_EACH = 512 << 20, 128 << 20  # of those orders
+WORKER = f"{__package__}.worker"  # by name, so that the gateway imports none of its libraries
 
 
 class Converter:
@@ -124,3 +127,26 @@ class Converter:
 
 
 CONVERTER = web.AppKey("converter", Converter)
+
+
+class Workers:
+    """A gateway's worker processes, as its event loop uses them."""
+
+    def __init__(self, config: LakeConfig, gateway: str, size: int, niceness: int) -> None:
+        site = config.locate(gateway).site
+        [own] = [each for each in config.sites[site].gateways if each.name == gateway]
+        authority = TlsFiles.of(config.tls.folder, own.name).authority if config.tls else None
+        facts = f"{gateway}-formats", niceness, site, config.url(own), authority
+        self._pool = ProcessPool(
+            size, idle_life=IDLE_LIFE, setup=Invocation(f"{WORKER}:set_up", facts)
+        )
+
+    async def run(self, assignment: Assignment) -> Product:
+        """Cancelling this kills a worker that does not end soon, which ends its request too."""
+        try:
+            return await in_child(self._pool, f"{WORKER}:carry_out", assignment)
+        except ChildEnded as ended:
+            raise Unavailable(f"the process that was to write the answer {ended}") from None
+
+    def close(self) -> None:
+        self._pool.close()

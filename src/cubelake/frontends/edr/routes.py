@@ -8,7 +8,7 @@ from aiohttp.typedefs import Handler
 
 from cubelake.errors import BadRequest, CubelakeError, NotFound, Unauthorized
 from cubelake.frontends.delivery import caller, convert_and_send, projects_of
-from cubelake.frontends.edr import definition, documents
+from cubelake.frontends.edr import documents
 from cubelake.frontends.edr.collections import Collection, Collections, Listed
 from cubelake.frontends.edr.queries import (
     FEATURES,
@@ -85,9 +85,9 @@ async def conformance(request: web.Request) -> web.Response:
 async def api(request: web.Request) -> web.Response:
     usual = "html" if request.headers.get("Accept", "").startswith("text/html") else "json"
     if _options(request, formats=("json", "html")).get("f", usual).lower() == "html":
-        return web.Response(text=definition.page(_root(request)), content_type="text/html")
-    body = msgspec.json.encode(definition.openapi(_root(request)))
-    return web.Response(body=body, headers={"Content-Type": definition.OPENAPI})
+        return web.Response(text=documents.page(_root(request)), content_type="text/html")
+    body = msgspec.json.encode(documents.openapi(_root(request)))
+    return web.Response(body=body, headers={"Content-Type": documents.OPENAPI})
 
 
 @routes.get("/edr/collections")

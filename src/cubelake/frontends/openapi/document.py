@@ -4,9 +4,11 @@ import functools
 from typing import Any
 
 import msgspec
+from aiohttp import web
 
 from cubelake.errors import Problem
 from cubelake.frontends.openapi.operations import GRIB, OPERATIONS, Operation
+from cubelake.gateway.http.common import reply
 
 Json = dict[str, Any]
 REFERENCE = "#/components/schemas/{name}"
@@ -21,6 +23,7 @@ REFUSALS = {
     503: "A needed process cannot be reached; send the same again",
     507: "No room",
 }
+routes = web.RouteTableDef()
 
 
 class _Schemas:
@@ -105,3 +108,8 @@ def _parameters(operation: Operation) -> list[Json]:
 def _never_null(schema: Json) -> Json:
     """A query parameter is left out, not null."""
     return schema["anyOf"][0] if "anyOf" in schema else schema
+
+
+@routes.get("/openapi.json")
+async def description(request: web.Request) -> web.Response:
+    return reply(document())

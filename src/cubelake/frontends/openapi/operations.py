@@ -5,12 +5,12 @@ from typing import Any, NotRequired, TypedDict
 
 from cubelake.errors import Missing
 from cubelake.frontends.conversion.orders import MEDIA
+from cubelake.frontends.delivery import MISSING_PATH, MissingQuery
 from cubelake.frontends.formats import FORMATS
-from cubelake.frontends.missing import MISSING_PATH, MissingQuery
-from cubelake.frontends.web.places import Place, PlaceQuery
-from cubelake.frontends.web.stations import Stations, StationTable
+from cubelake.frontends.web.places import Place, PlaceQuery, Stations, StationTable
+from cubelake.gateway.http.copies import MirrorQuery
 from cubelake.gateway.http.events import CursorQuery, EventsQuery
-from cubelake.gateway.http.mirrors import MirrorQuery
+from cubelake.gateway.http.listings import SimulationsQuery, UsageQuery
 from cubelake.gateway.http.operations import (
     DrainOrder,
     QuotaOrder,
@@ -20,20 +20,22 @@ from cubelake.gateway.http.operations import (
     TokenOrder,
 )
 from cubelake.gateway.http.reads import KeysQuery
-from cubelake.gateway.http.simulations import SimulationsQuery
-from cubelake.gateway.http.usage import UsageQuery
 from cubelake.gateway.http.writes import AtSite, IngestQuery, PermitQuery
 from cubelake.protocol import api
 from cubelake.protocol.access import ListedToken, SignIn, TokenList
 from cubelake.protocol.answer import CONTENT_TYPE
 from cubelake.protocol.areas import AREAS_PATH, ComparedAreas, OwnAreas
 from cubelake.protocol.deposits import Permit
-from cubelake.protocol.maintenance import MaintenanceOrder, MaintenanceReceipt
 from cubelake.protocol.mirrors import Mirror, MirrorOrder
-from cubelake.protocol.moves import MOVE_PATH, MoveOrder
-from cubelake.protocol.resume import RESUME_PATH, Awaited, ResumeOrder
+from cubelake.protocol.operations import MOVE_PATH, RESUME_PATH, Awaited, MoveOrder, ResumeOrder
 from cubelake.protocol.simulations import Simulations
-from cubelake.protocol.status import ProjectUse, SealProgress, SiteStatus
+from cubelake.protocol.status import (
+    MaintenanceOrder,
+    MaintenanceReceipt,
+    ProjectUse,
+    SealProgress,
+    SiteStatus,
+)
 from cubelake.protocol.usage import Usage
 from cubelake.protocol.zarr import ZARR_PATH, StoreAddress, StoreOrder
 

@@ -1,4 +1,4 @@
-"""A feature as the lake reads it, so that the page shades the ground that a request cuts."""
+"""A feature or a table of stations as the lake reads it, so that the page shows what is cut."""
 
 from typing import Any, Literal
 
@@ -7,6 +7,8 @@ import numpy as np
 import shapely
 from aiohttp import web
 
+from cubelake.client.inputs.columns import Named
+from cubelake.client.inputs.stations import read_csv
 from cubelake.errors import BadRequest
 from cubelake.gateway.http.bodies import decode_json
 from cubelake.gateway.http.common import GATEWAY, MOST_JSON_BYTES, authorize, read_bytes
@@ -17,10 +19,12 @@ from cubelake.geometry.parsing.geojson import property_text, read_geojson
 from cubelake.geometry.parsing.names import name_column
 from cubelake.geometry.regions.shapes import integers
 from cubelake.model.arrays import Floats
-from cubelake.scheduling.effort import charge_at_worst
+from cubelake.scheduling.effort import charge, charge_at_worst
 
 MOST_PROPERTIES = 200  # that are searched for one that tells areas apart
 routes = web.RouteTableDef()
+MOST_BYTES = 1 << 20
+EFFORT_A_BYTE = 50
 
 
 class PlaceQuery(msgspec.Struct):
@@ -106,3 +110,35 @@ def _unlike_names(values: list[Any]) -> tuple[bool, bool]:
     """Words come first, then whole numbers, and measures last."""
     texts = [property_text(value) or "" for value in values]
     return not all(any(map(str.isalpha, own)) for own in texts), not all(map(str.isdecimal, texts))
+
+
+class StationTable(msgspec.Struct, forbid_unknown_fields=True):
+    csv: str
+    name: str | None = None  # This and the next two are titles of its columns.
+    latitude: str | None = None
+    longitude: str | None = None
+
+
+class Stations(msgspec.Struct):
+    """A feature, as a request takes it."""
+
+    type: str
+    points: list[Any]
+    names: list[str] | msgspec.UnsetType = msgspec.UNSET
+    ids: list[str] | msgspec.UnsetType = msgspec.UNSET
+
+
+@routes.post("/v1/stations")
+async def stations(request: web.Request) -> web.Response:
+    reader, gateway = authorize(request, "read"), request.app[GATEWAY]
+    async with gateway.admission.opening(reader.subject), body_turn(request, reader.subject):
+        body = await read_bytes(request, MOST_BYTES)
+        text = await gateway.threads.run_anywhere(_stations_as_json, body)
+        return web.Response(body=text, content_type="application/json")
+
+
+def _stations_as_json(body: bytearray) -> bytes:
+    charge(EFFORT_A_BYTE * len(body))
+    table = decode_json(body, StationTable)
+    named = Named(table.name, table.latitude, table.longitude)
+    return msgspec.json.encode(Stations(**read_csv(table.csv, "the table", named)))

@@ -24,8 +24,8 @@ from cubelake.model.arrays import Buffer
 from cubelake.protocol.answer import End, SiteResult
 from cubelake.protocol.api import Cost, SiteCost, with_address
 from cubelake.protocol.delivery import Delivery, deliveries
-from cubelake.protocol.maintenance import doubt_text
 from cubelake.protocol.snapshot import snapshot_text
+from cubelake.protocol.status import doubt_text
 from cubelake.protocol.timings import SiteTimings
 from cubelake.query.completeness import runs
 from cubelake.query.completeness.gaps import UNREACHABLE

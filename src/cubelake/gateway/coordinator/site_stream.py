@@ -39,8 +39,7 @@ from cubelake.gateway.reading.packing import unpack
 from cubelake.gateway.timing import SiteCalls
 from cubelake.host.process import request_id
 from cubelake.model.arrays import Buffer
-from cubelake.protocol.answer import SiteResult
-from cubelake.protocol.tiles import FIRST_TILES
+from cubelake.protocol.answer import FIRST_TILES, SiteResult
 from cubelake.query import Request
 from cubelake.query.completeness.gaps import Gap
 from cubelake.runtime import runtime

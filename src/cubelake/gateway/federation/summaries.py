@@ -10,14 +10,13 @@ from typing import NamedTuple
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import OPEN, Owner
-from cubelake.catalog.state.variable_rows import VARIABLES_A_PAGE
-from cubelake.catalog.summaries.times import TimeExtent, unpack_members
+from cubelake.catalog.state.rows import VARIABLES_A_PAGE
+from cubelake.catalog.summaries.listing import TimeExtent, unpack_members
 from cubelake.config import Settings
 from cubelake.errors import Unavailable
-from cubelake.gateway.federation.heard import Heard
+from cubelake.gateway.federation.heard import Heard, SummarySearch, read_page
 from cubelake.gateway.federation.holders import Holders
 from cubelake.gateway.federation.routes import Routes
-from cubelake.gateway.federation.searching import SummarySearch, read_page
 from cubelake.gateway.federation.summarizing import StreamReach, Summarize
 from cubelake.host.process import Background
 from cubelake.membership.gateways import Gateways

@@ -12,8 +12,17 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Owner
 from cubelake.catalog.state.schema import Schema
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.summaries.listing import StreamKeys, Tally, keys_of, list_streams, tally
-from cubelake.catalog.summaries.times import TimeExtent, extents_of, is_uniform, pack_members
+from cubelake.catalog.summaries.listing import (
+    StreamKeys,
+    Tally,
+    TimeExtent,
+    extents_of,
+    is_uniform,
+    keys_of,
+    list_streams,
+    pack_members,
+    tally,
+)
 from cubelake.catalog.view import View
 from cubelake.host.process import Pacer
 from cubelake.model.moments import Moment

@@ -7,16 +7,7 @@ from aiohttp.typedefs import Handler
 
 from cubelake.errors import BadRequest, CubelakeError, Problem
 from cubelake.gateway.assembly import Gateway
-from cubelake.gateway.http import (
-    copies,
-    events,
-    mirrors,
-    operations,
-    reads,
-    simulations,
-    usage,
-    writes,
-)
+from cubelake.gateway.http import copies, events, listings, operations, reads, writes
 from cubelake.gateway.http.anonymous import AnonymousConnections
 from cubelake.gateway.http.common import (
     ANONYMOUS,
@@ -29,8 +20,8 @@ from cubelake.gateway.http.common import (
 )
 from cubelake.gateway.http.observing import add_id_and_timings, observe
 from cubelake.host.process import request_id
+from cubelake.protocol.answer import TILES_HEADER
 from cubelake.protocol.formats import FORMAT, FORMAT_HEADER
-from cubelake.protocol.tiles import TILES_HEADER
 from cubelake.transport import LongLink
 from cubelake.transport.encrypted import Encrypted
 
@@ -84,6 +75,6 @@ def make_app(gateway: Gateway) -> web.Application:
     app = web.Application(middlewares=middlewares, client_max_size=MOST_JSON_BYTES)
     app[GATEWAY], app[ANONYMOUS] = gateway, AnonymousConnections()
     app.on_response_prepare.append(before_headers)
-    for module in (reads, simulations, writes, copies, mirrors, usage, events, operations):
+    for module in (reads, listings, writes, copies, events, operations):
         app.add_routes(module.routes)
     return app

@@ -16,8 +16,7 @@ from cubelake.gateway.http.anonymous import AnonymousConnections
 from cubelake.gateway.http.bodies import decode_json
 from cubelake.gateway.reading.arrival import Arrival, arrival
 from cubelake.gateway.timing import lap
-from cubelake.protocol.moves import MOVE_PATH
-from cubelake.protocol.resume import RESUME_PATH
+from cubelake.protocol.operations import MOVE_PATH, RESUME_PATH
 from cubelake.scheduling.compute_pool import analyst
 from cubelake.security import tokens
 from cubelake.security.tokens import Identity, Role

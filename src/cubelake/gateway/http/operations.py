@@ -27,9 +27,8 @@ from cubelake.gateway.upkeep.catalog.drains import ordered_drains, until_enrolle
 from cubelake.gateway.upkeep.catalog.timekeeping import accept_clocks
 from cubelake.gateway.upkeep.sealing.orders import seal_now
 from cubelake.protocol.api import Sites
-from cubelake.protocol.maintenance import MaintenanceOrder, MaintenanceReceipt
-from cubelake.protocol.moves import MOVE_PATH, MoveOrder
-from cubelake.protocol.resume import RESUME_PATH, ResumeOrder
+from cubelake.protocol.operations import MOVE_PATH, RESUME_PATH, MoveOrder, ResumeOrder
+from cubelake.protocol.status import MaintenanceOrder, MaintenanceReceipt
 from cubelake.query import parse_expiry
 from cubelake.scheduling.tasks import all_of
 from cubelake.security import tokens

@@ -31,17 +31,21 @@ from cubelake.gateway.reading.packing import newer_variable_in
 from cubelake.gateway.timing import lap, stopwatch
 from cubelake.geometry.features import least_effort
 from cubelake.host.process import request_id
-from cubelake.protocol.answer import CONTENT_TYPE, End, Failure, SiteResult, frame_head
-from cubelake.protocol.tiles import (
+from cubelake.protocol.answer import (
     CALENDARS_HEADER,
     CALL_HEADER,
     CHAINED_HEADER,
+    CONTENT_TYPE,
     FILLED_IN_HEADER,
     FIRST_TILES,
     MAY_MOVE_HEADER,
     NEWEST_TILES,
     STRAYS_HEADER,
     TILES_HEADER,
+    End,
+    Failure,
+    SiteResult,
+    frame_head,
 )
 from cubelake.protocol.timings import Timings
 from cubelake.scheduling.compute_pool import analyst

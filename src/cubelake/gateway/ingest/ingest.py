@@ -12,17 +12,20 @@ from cubelake.errors import BadRequest, Conflict, Forbidden, Unavailable
 from cubelake.gateway.federation.summaries import Summaries
 from cubelake.gateway.ingest import deposits
 from cubelake.gateway.ingest.balance import Intake
-from cubelake.gateway.ingest.committing.calendars import by_calendar, refuse_a_second_calendar
+from cubelake.gateway.ingest.committing.admissible import (
+    by_calendar,
+    refuse_a_second_calendar,
+    refuse_twins,
+    with_found_files,
+)
 from cubelake.gateway.ingest.committing.commit import Committer, Order
 from cubelake.gateway.ingest.committing.declaring import admit_schedule, declare, schedules_of
-from cubelake.gateway.ingest.committing.found_files import with_found_files
 from cubelake.gateway.ingest.committing.grid_files import accept_grid_files, admit_grid_files
 from cubelake.gateway.ingest.committing.originals import Original
 from cubelake.gateway.ingest.committing.owners import find_owners, opened_by
 from cubelake.gateway.ingest.committing.parts import Parts
 from cubelake.gateway.ingest.committing.restoring import Restorer
 from cubelake.gateway.ingest.committing.staged import with_project_that_waits
-from cubelake.gateway.ingest.committing.twins import refuse_twins
 from cubelake.gateway.ingest.fields import Recorded, Terms, UploadedField, key_of
 from cubelake.gateway.ingest.placing.volumes import Volumes
 from cubelake.gateway.ingest.upload import Upload

@@ -15,12 +15,12 @@ from cubelake.catalog.records import Define
 from cubelake.catalog.state import rescued
 from cubelake.config import Settings
 from cubelake.errors import StorageFull, TooLarge, Unavailable
-from cubelake.gateway.ingest.committing.owners import refuse_an_outsider
-from cubelake.gateway.ingest.committing.units import (
+from cubelake.gateway.ingest.committing.admissible import (
     described_otherwise,
     left_over_otherwise,
     refuse_other_units,
 )
+from cubelake.gateway.ingest.committing.owners import refuse_an_outsider
 from cubelake.gateway.ingest.copying import Copying, MayLeave
 from cubelake.gateway.ingest.deposits import Deposited, is_stand_in
 from cubelake.gateway.ingest.fields import Recorded, Terms, UploadedField

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cubelake.catalog.summaries.times import TimeExtent
+from cubelake.catalog.summaries.listing import TimeExtent
 from cubelake.gateway.federation.summaries import PackedVariables, StreamSummary, unpack_variables
 from cubelake.model.calendars import GREGORIAN, Calendar
 from cubelake.model.dating import Dating, dating_of

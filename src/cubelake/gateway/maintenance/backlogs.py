@@ -1,6 +1,7 @@
-"""Fetches the backlogs that other sites keep, and adds them to this one's."""
+"""Passes backlogs and the runs' records to or from a site that begins or ends its maintenance."""
 
 from collections.abc import Collection, Iterable
+from typing import Any
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import (
@@ -12,9 +13,11 @@ from cubelake.catalog.records import (
     MoveCursor,
 )
 from cubelake.catalog.rules.backlogs import is_outdated, merged
-from cubelake.catalog.state.maintenance import Account, Backlog
-from cubelake.gateway.maintenance.calls import Backlogs, FetchDeferred
-from cubelake.gateway.runs.spreading import Ask
+from cubelake.catalog.state.rows import Account, Backlog
+from cubelake.gateway.maintenance.calls import Backlogs, FetchDeferred, ListRecords
+from cubelake.gateway.runs.spreading import RECORDS_A_CALL, Ask, FetchNews, relay
+from cubelake.runs.record import RunName, Versions, is_behind, news_until
+from cubelake.transport import Call
 
 CHANGES_A_RECORD = 64
 
@@ -58,3 +61,25 @@ async def catch_up(
             await keep(catalog, site, period, backlog := united(told, site, period, others))
             if backlog.is_whole and not catalog.view.backlog(site, period).is_whole:
                 await catalog.propose(MergeBacklog(site, period, [], own_period))
+
+
+async def pass_records(ask: Ask, source: str, target: str, since: int = -1) -> int:
+    """Returns the entry at the source up to which the target now has its runs' records."""
+    runs, reached = await ask(source, ListRecords(since))
+    for at in range(0, len(runs), RECORDS_A_CALL):
+        await relay(ask, runs[at : at + RECORDS_A_CALL], source, target)
+    return int(reached)
+
+
+async def pass_record_until(
+    ask: Ask, source: str, target: str, run: RunName, until: Versions
+) -> None:
+    async def without_later_facts(site: str, call: Call[Any]) -> Any:
+        reply = await ask(site, call)
+        if not isinstance(call, FetchNews):
+            return reply
+        ((news, is_unfinished),), ((_, seen),) = reply, call.copies
+        piece = news_until(news, seen, until)
+        return [(piece, is_unfinished and is_behind(seen, piece.seen))]
+
+    await relay(without_later_facts, [run], source, target)

@@ -3,7 +3,7 @@
 import msgspec
 
 from cubelake.catalog.records import AccountRecord, BacklogRecord, Deferrable
-from cubelake.catalog.state.maintenance import Backlog
+from cubelake.catalog.state.rows import Backlog
 from cubelake.runs.record import RunName
 from cubelake.transport import Call
 

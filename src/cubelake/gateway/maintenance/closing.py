@@ -17,18 +17,17 @@ from cubelake.catalog.records import (
     MaintenanceStage,
     RelyOnAccount,
 )
-from cubelake.catalog.state.maintenance import Maintenance
+from cubelake.catalog.state.rows import Maintenance
 from cubelake.errors import BadRequest, Conflict, Unavailable
 from cubelake.gateway.federation.asking import Asker
 from cubelake.gateway.federation.routes import Routes
-from cubelake.gateway.maintenance.absent_catalog import in_maintenance
-from cubelake.gateway.maintenance.account_digests import read_digests
+from cubelake.gateway.maintenance.absent_catalog import in_maintenance, read_digests
+from cubelake.gateway.maintenance.backlogs import pass_records
 from cubelake.gateway.maintenance.calls import FetchPeriod, LogAccount, LogBacklog
 from cubelake.gateway.maintenance.held_cursors import unless_cursor_is_held
 from cubelake.gateway.maintenance.returning import Returner
-from cubelake.gateway.maintenance.run_records import pass_records
 from cubelake.gateway.reading.fetching.reader import FieldReader
-from cubelake.protocol.maintenance import MaintenanceReceipt
+from cubelake.protocol.status import MaintenanceReceipt
 from cubelake.runtime import runtime
 from cubelake.scheduling.tasks import answers_from, note_seen
 from cubelake.transport import Call

@@ -8,7 +8,7 @@ from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.gateway.subscriptions.calls import ForgetCursor, Look, SaveCursor
 from cubelake.gateway.subscriptions.sources import names_of
-from cubelake.protocol.maintenance import awaiting_text
+from cubelake.protocol.status import awaiting_text
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 

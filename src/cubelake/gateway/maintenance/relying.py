@@ -11,7 +11,7 @@ from collections.abc import Callable
 from cubelake.catalog.accounts import OpenAccount
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Deferrable, EndAccount, HoldSteps, RelyOnAccount
-from cubelake.catalog.state.maintenance import Account
+from cubelake.catalog.state.rows import Account
 from cubelake.catalog.view import View
 from cubelake.errors import BadRequest, Unavailable
 from cubelake.gateway.federation.asking import Asker

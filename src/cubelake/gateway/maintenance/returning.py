@@ -15,6 +15,7 @@ from cubelake.errors import Unavailable
 from cubelake.gateway.federation.asking import Asker
 from cubelake.gateway.federation.routes import Routes
 from cubelake.gateway.maintenance import backlogs
+from cubelake.gateway.maintenance.backlogs import pass_record_until, pass_records
 from cubelake.gateway.maintenance.calls import (
     Backlogs,
     FetchBacklogs,
@@ -22,7 +23,6 @@ from cubelake.gateway.maintenance.calls import (
     FetchPeriod,
     LogAccount,
 )
-from cubelake.gateway.maintenance.run_records import pass_record_until, pass_records
 from cubelake.gateway.runs.answering import known_writers
 from cubelake.gateway.runs.correction_expiry import MatchExpiries, released_while_held, runs_of
 from cubelake.scheduling.tasks import all_of, answers_from

@@ -27,7 +27,7 @@ from cubelake.catalog.rules.maintenance import allow_for_lost_period
 from cubelake.catalog.state import rescued
 from cubelake.catalog.state.hiding_codes import ranges_of
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.maintenance import Maintenance
+from cubelake.catalog.state.rows import Maintenance
 from cubelake.catalog.state.stream import EXPIRED
 from cubelake.catalog.stores import Checkpoint
 from cubelake.catalog.stores.base import LogStore

@@ -14,7 +14,7 @@ from cubelake.catalog.supervisor.calls import RestartWithoutSilent
 from cubelake.catalog.supervisor.coordinator import ORDER_WAIT, statuses
 from cubelake.errors import Conflict, Unavailable
 from cubelake.membership.nodes import Nodes
-from cubelake.protocol.resume import Awaited
+from cubelake.protocol.operations import Awaited
 from cubelake.runtime import runtime
 from cubelake.transport import Peer
 

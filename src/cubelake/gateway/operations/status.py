@@ -16,13 +16,13 @@ from cubelake.membership.gateways import PARTNERS, GatewayLink, Gateways, Presen
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.placement.sealed import site_code
-from cubelake.protocol.maintenance import MaintenanceStatus
 from cubelake.protocol.status import (
     CatalogStatus,
     Coverage,
     FailingJob,
     LinkStatus,
     Losses,
+    MaintenanceStatus,
     MemberStatus,
     NodeStatus,
     ProjectUse,

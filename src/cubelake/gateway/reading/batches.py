@@ -30,9 +30,8 @@ from cubelake.geometry.features import least_effort
 from cubelake.geometry.grids.cache import Coordinates
 from cubelake.geometry.interpolation import check_suits, places_of
 from cubelake.geometry.regions.boxes import select_bands, select_boxes
-from cubelake.geometry.regions.sampling import share_on_grid
 from cubelake.geometry.regions.selection import Regions, in_columns, select_regions
-from cubelake.geometry.regions.shapes import Shape
+from cubelake.geometry.regions.shapes import Shape, share_on_grid
 from cubelake.geometry.selection import grids
 from cubelake.geometry.targets import Interpolation
 from cubelake.model.arrays import Buffer, Ints
@@ -41,9 +40,8 @@ from cubelake.model.ranges import as_ranges, band_near, count_cells, ranges_betw
 from cubelake.model.reduction import UNCOVERED, Reduction, Stage
 from cubelake.model.slices import COUNT, ROW, VOLUME
 from cubelake.node.calls import Read
-from cubelake.protocol.answer import Cells, Reach, SiteResult
+from cubelake.protocol.answer import BANDED_TILES, Cells, Reach, SiteResult
 from cubelake.protocol.api import SiteCost
-from cubelake.protocol.tiles import BANDED_TILES
 from cubelake.query.completeness.gaps import Gap
 from cubelake.reductions.aggregator import seconds_a_value
 from cubelake.reductions.blocks import may_use_blocks, split_segments

@@ -9,9 +9,8 @@ import xxhash
 from cubelake.errors import Missing
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moment
-from cubelake.protocol.answer import PackedResult
+from cubelake.protocol.answer import FIRST_TILES, PackedResult
 from cubelake.protocol.api import SiteCost
-from cubelake.protocol.tiles import FIRST_TILES
 from cubelake.protocol.timings import SiteTimings
 from cubelake.query import Request
 from cubelake.query.completeness.gaps import Gap

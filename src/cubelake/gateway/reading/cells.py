@@ -13,7 +13,7 @@ from cubelake import geometry
 from cubelake.geometry.features import least_effort
 from cubelake.geometry.grids.cache import Coordinates
 from cubelake.geometry.interpolation import select_to_interpolate
-from cubelake.geometry.regions.sampling import share_on_grid
+from cubelake.geometry.regions.shapes import share_on_grid
 from cubelake.geometry.targets import Interpolation
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.field import GridSpec

@@ -20,8 +20,7 @@ from cubelake.model.arrays import Ints
 from cubelake.model.moments import ROW, Moments, ends_of
 from cubelake.model.run_names import simulation_name
 from cubelake.model.slices import picked, rows_of, spans_of
-from cubelake.runs.orders import code_of
-from cubelake.runs.versions import Origin
+from cubelake.runs.orders import Origin, code_of
 
 KEPT_BYTES = 16 << 20
 

@@ -7,7 +7,7 @@ import math
 
 import numpy as np
 
-from cubelake.catalog.state.volume_rows import Volume
+from cubelake.catalog.state.rows import Volume
 from cubelake.catalog.view import View
 from cubelake.kernel.layers import LAYER_ROWS
 from cubelake.kernel.sheets import MOST_ROWS

@@ -17,8 +17,7 @@ from cubelake.geometry.regions.selection import Regions, in_columns, only_within
 from cubelake.model.arrays import Floats, Ints, aranges, changes, distinct
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.meaning import meaning_of
-from cubelake.model.ranges import count_cells
-from cubelake.model.regions import Segments
+from cubelake.model.ranges import Segments, count_cells
 from cubelake.protocol.answer import Blend, Cells
 from cubelake.reductions.cascade import Columns, Ground
 

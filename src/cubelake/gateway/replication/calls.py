@@ -10,8 +10,8 @@ from cubelake.gateway.runs.calls import Place, StepCounts, StepQuery
 from cubelake.model.arrays import Flags
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moment, Moments
+from cubelake.runs.orders import Origin
 from cubelake.runs.record import RunRecord
-from cubelake.runs.versions import Origin
 from cubelake.transport import Call
 
 CHUNK_BYTES = 512 << 10

@@ -8,8 +8,10 @@ and then it compares everything again, so that nothing rests on its having notic
 import asyncio
 import contextlib
 import math
-from collections.abc import Callable, Mapping
+from collections import deque
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -17,15 +19,13 @@ from msgspec.structs import replace
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Commit, MirrorBasis
-from cubelake.catalog.state.simulation_rows import MirrorRow
+from cubelake.catalog.state.rows import MirrorRow
 from cubelake.errors import BadRequest, Conflict, CubelakeError, Forbidden, Incomplete, Unavailable
 from cubelake.gateway.federation.routes import Routes
 from cubelake.gateway.federation.summaries import Summaries
 from cubelake.gateway.ingest.committing.originals import OriginalGone
 from cubelake.gateway.replication.calls import ListSteps, Offer
-from cubelake.gateway.replication.caught_up import CaughtUp
-from cubelake.gateway.replication.lacking import hidden_since, lacking
-from cubelake.gateway.replication.other_names import OtherNames
+from cubelake.gateway.replication.lacking import OtherNames, hidden_since, lacking
 from cubelake.gateway.replication.rounds import END_OF_TIME
 from cubelake.gateway.replication.target import Drawer, Offers, Pass
 from cubelake.gateway.runs import selecting
@@ -41,11 +41,60 @@ from cubelake.runtime import runtime
 from cubelake.scheduling.fair_queue import FairQueue
 from cubelake.scheduling.tasks import all_of
 
+CLOCK_SLACK = 2.0  # seconds
+PASSES_KEPT = 64  # of a source, each the last before one of its releases
 LOOK_PAUSE = 0.5  # seconds after a pass that found nothing new
 RETRY_PAUSE = 2.0  # at least, before what could not be copied is tried again
 RETRY_SHARE = 0.1  # of the time, at most, goes on tries that copy nothing
 LONGEST_PAUSE = 600.0  # between passes over everything
 MOST_OVERTAKEN = 3  # rounds in a row, before the pass begins anew
+
+
+class WholePass(NamedTuple):
+    began: float
+    asked_at: float  # the same, by the site's clock
+    released: float  # when its source's last release was heard of
+
+
+class CaughtUp:
+    """The time before which a mirror has copied all that its sources acknowledged.
+
+    A released field may have moved to a source that was asked before the field got there. So a pass
+    that follows a release counts only once the others have been asked again. Passes are ordered by
+    the monotonic clock.
+    """
+
+    def __init__(self, sites: Iterable[str]) -> None:
+        self._earliest: tuple[float, float] | None = None
+        self._released = dict.fromkeys(sites, -math.inf)
+        self._passes = {site: deque[WholePass](maxlen=PASSES_KEPT) for site in self._released}
+
+    def time(self, monotonic: float, now: float) -> float | None:
+        """If the site's clock has been put back since, the time goes back with it."""
+        if not self._earliest:
+            return None
+        began, asked_at = self._earliest
+        by_this_clock = now - (monotonic - began)
+        return by_this_clock if asked_at > by_this_clock + CLOCK_SLACK else asked_at
+
+    def note_release(self, site: str, heard: float) -> None:
+        self._released[site] = heard
+
+    def note_whole_pass(self, site: str, began: float, asked_at: float) -> None:
+        if (own := self._passes[site]) and own[-1].released == self._released[site]:
+            own.pop()
+        own.append(WholePass(began, asked_at, self._released[site]))
+        left = {name: list(passes) for name, passes in self._passes.items()}
+        while all(left.values()):
+            latest = {name: passes[-1] for name, passes in left.items()}
+            if not (early := [name for name in latest if _is_too_early(name, latest)]):
+                self._earliest = min(latest.values())[:2]
+                return
+            left[early[0]].pop()
+
+
+def _is_too_early(site: str, passes: dict[str, WholePass]) -> bool:
+    return any(one.began < passes[site].released for name, one in passes.items() if name != site)
 
 
 @dataclass

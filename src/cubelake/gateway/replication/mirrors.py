@@ -9,12 +9,11 @@ import msgspec
 
 from cubelake.catalog.records import EndMirror, NoteMirrored, OrderMirror
 from cubelake.catalog.rules.mirroring import MOST_MIRRORS, given_before
-from cubelake.catalog.state.simulation_rows import MirrorRow
+from cubelake.catalog.state.rows import MirrorRow
 from cubelake.catalog.view import View
 from cubelake.errors import BadRequest, Forbidden, NotFound, TooLarge
 from cubelake.gateway.federation.asking import Asker
-from cubelake.gateway.replication.caught_up import CaughtUp
-from cubelake.gateway.replication.feeds import Feed, Means
+from cubelake.gateway.replication.feeds import CaughtUp, Feed, Means
 from cubelake.gateway.replication.target import sources_of
 from cubelake.gateway.runs.amending import check_one_is_meant
 from cubelake.gateway.runs.calls import Amend, StepQuery

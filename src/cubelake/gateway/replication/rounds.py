@@ -2,9 +2,10 @@
 
 import asyncio
 import functools
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from cubelake import grib
 from cubelake.catalog.log.replica import Replica
@@ -13,22 +14,89 @@ from cubelake.gateway.ingest.fields import Terms, UploadedField
 from cubelake.gateway.ingest.ingest import Ingest
 from cubelake.gateway.ingest.upload import Named, Upload
 from cubelake.gateway.reading.fetching.reader import FieldReader
-from cubelake.gateway.replication import planning
-from cubelake.gateway.replication.calls import Offer
+from cubelake.gateway.replication.calls import FIELDS_AN_OFFER, Offer
 from cubelake.gateway.replication.link import Link
-from cubelake.gateway.replication.planning import Wanted
 from cubelake.gateway.runs.calls import Place
-from cubelake.model.field import FieldHeader
+from cubelake.kernel.layers import LAYER_ROWS
+from cubelake.model.field import FieldHeader, GridSpec, Identity, Variable
 from cubelake.model.moments import Moment, Moments
 from cubelake.protocol.api import Copied, CopyPosition
+from cubelake.runs.orders import Version
 from cubelake.runtime import runtime
 from cubelake.scheduling.tasks import abandon, all_of
 
+COMMIT_BYTES, COMMIT_FIELDS = 128 << 20, 5000  # unless one step, or one sealed layer, has more
+READ_BYTES = 32 << 20  # unless one field has more
 ROUND = 60.0  # seconds after which it begins no further commit
 SHARED_ROUND = 2.0  # likewise, while other copies or mirrors wait for a turn
-AHEAD_BYTES = 3 * planning.COMMIT_BYTES  # read, and not yet handed to an upload
+AHEAD_BYTES = 3 * COMMIT_BYTES  # read, and not yet handed to an upload
 LEAST_AHEAD = 3  # reads
 END_OF_TIME = 2**53
+
+
+class Wanted(NamedTuple):
+    """A field, and where it is taken from."""
+
+    moment: Moment
+    variable: Variable
+    identity: Identity
+    grid: GridSpec
+    site: str
+    place: Place
+    version: Version
+
+
+def commits_of(offers: dict[str, Offer]) -> list[list[Wanted]]:
+    """Takes offers of one simulation. A field that several sites have comes from the first.
+
+    A commit is in the order of its steps, as a job would send it, if it fits in memory.
+    """
+    until = min((offer.until for offer in offers.values() if offer.until), default=None)
+    steps: defaultdict[Moment, dict[Identity, Wanted]] = defaultdict(dict)
+    for site, offer in offers.items():
+        known = {
+            n: (v, v.identity, offer.grids[v.key["gridspec"]]) for n, v in offer.variables.items()
+        }
+        for stream, numbers, sequences, moments, origin, logged in offer.steps:
+            times, versions = Moments.unpack(moments).pairs(), (Version(origin, n) for n in logged)
+            for sequence, moment, version in zip(sequences, times, versions, strict=True):
+                for number in numbers if until is None or moment <= until else ():
+                    place = Place(stream, sequence, number)
+                    one = Wanted(moment, *known[number], site, place, version)
+                    steps[moment].setdefault(one.identity, one)
+    most = min(COMMIT_FIELDS, COMMIT_BYTES // field_bytes(offers))
+    commits: list[list[Wanted]] = []
+    for _, step in sorted(steps.items()):
+        own = [*step.values()]
+        if not commits or _is_full(commits[-1], own, most, offers[own[0].site].is_sealed):
+            commits.append([])
+        commits[-1] += own
+    return [own if len(own) <= most else _by_variable(own) for own in commits]
+
+
+def _is_full(commit: list[Wanted], step: list[Wanted], most: int, is_sealed: bool) -> bool:
+    """One sealed field costs as much to read as its whole layer, so a commit ends with a layer."""
+    layers = {
+        (one.place.stream, (one.place.sequence - 1) // LAYER_ROWS) for one in (commit[-1], step[0])
+    }
+    count = len(commit) + len(step)
+    return count > most and (not is_sealed or len(layers) > 1 or count > FIELDS_AN_OFFER)
+
+
+def _by_variable(fields: list[Wanted]) -> list[Wanted]:
+    return sorted(fields, key=lambda one: (one.site, one.place.variable))
+
+
+def field_bytes(offers: dict[str, Offer]) -> int:
+    return max(offer.field_bytes for offer in offers.values())
+
+
+def reads_of(fields: list[Wanted], size: int) -> list[list[Wanted]]:
+    """Keeps a variable's steps together, since sealed neighbours are read for the price of one."""
+    by_site, most = defaultdict(list), max(1, READ_BYTES // size)
+    for one in _by_variable(fields):
+        by_site[one.site].append(one)
+    return [own[at : at + most] for own in by_site.values() for at in range(0, len(own), most)]
 
 
 @dataclass
@@ -73,15 +141,15 @@ class Round:
             site: [(one.site, set(Moments.unpack(one.found).pairs())) for one in offer.rivals]
             for site, offer in offers.items()
         }
-        self._size = planning.field_bytes(offers)
-        ahead = AHEAD_BYTES // max(self._size, planning.READ_BYTES)
+        self._size = field_bytes(offers)
+        ahead = AHEAD_BYTES // max(self._size, READ_BYTES)
         self._room = asyncio.Semaphore(max(LEAST_AHEAD, ahead))
         self._batches: asyncio.Queue[Batch | None] = asyncio.Queue(1)
         self._saving, self._committing = asyncio.Lock(), asyncio.Lock()
         self._reads: set[asyncio.Task[list[memoryview]]] = set()
 
     async def run(self, is_awaited: Callable[[], bool]) -> None:
-        commits = deque(planning.commits_of(self._offers))
+        commits = deque(commits_of(self._offers))
         try:
             await all_of([self._read_ahead(commits, is_awaited), self._save(), self._save()])
         finally:
@@ -121,7 +189,7 @@ class Round:
         ]
         held = {(one.site, one.place) for one, _ in present}
         new = [one for one in fields if (one.site, one.place) not in held]
-        return Batch(new, present, planning.reads_of(new, self._size))
+        return Batch(new, present, reads_of(new, self._size))
 
     async def _save(self) -> None:
         """Two of these take turns. A failure ends the round, so it need not free the locks."""

@@ -12,7 +12,7 @@ from cubelake.errors import Forbidden, Unavailable
 from cubelake.gateway.runs.spreading import Spreader
 from cubelake.model.field import GRID_STREAM_PREFIX
 from cubelake.protocol.api import Access
-from cubelake.runs import doubt, first_writers
+from cubelake.runs import doubt
 from cubelake.runs.record import RunName, RunRecord
 from cubelake.security.tokens import Identity, Projects, is_member
 
@@ -77,7 +77,7 @@ async def require_owner(
 
 def _require_sole_beginning(records: list[RunRecord], silent: list[str]) -> None:
     for record in records:
-        if unaware := first_writers.unaware(record, silent):
+        if unaware := doubt.unaware(record, silent):
             raise Unavailable(
                 f"{unaware[0]} has been silent since {record.run.name!r} began, and may hold"
                 " another writer's run with its keys. Nothing was changed: try again once it"

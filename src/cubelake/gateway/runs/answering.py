@@ -26,7 +26,7 @@ from cubelake.gateway.runs.calls import (
     Surveyed,
     Tell,
 )
-from cubelake.gateway.runs.expired_fields import CodedKey, CompareExpired, equal_to
+from cubelake.gateway.runs.checksums import CodedKey, CompareExpired, equal_to
 from cubelake.gateway.runs.occupants import occupants_of, senders_of
 from cubelake.gateway.runs.selecting import summarize
 from cubelake.model.field import Variable
@@ -34,7 +34,7 @@ from cubelake.model.moments import Moment, Moments
 from cubelake.protocol.api import Changed
 from cubelake.runs import doubt
 from cubelake.runs.attempts import Senders, end_of, member_of
-from cubelake.runs.versions import Version
+from cubelake.runs.orders import Version
 from cubelake.runtime import runtime
 from cubelake.scheduling.tasks import note_seen
 from cubelake.transport.server import Handlers

@@ -10,8 +10,8 @@ from cubelake.model.moments import Moment
 from cubelake.protocol.api import Changed
 from cubelake.query import Request
 from cubelake.runs.attempts import Senders
+from cubelake.runs.orders import Version
 from cubelake.runs.record import FieldSelection, RunName, RunRecord, Versions
-from cubelake.runs.versions import Version
 from cubelake.security.tokens import Projects
 from cubelake.transport import Call
 

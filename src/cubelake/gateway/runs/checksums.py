@@ -1,18 +1,32 @@
-"""Tells whether fields that are sent again are the lost ones, whose digests went with them.
+"""Compares bytes by their checksums with fields that are lost or expired, and so have no digest.
 
 The catalog has no room for a digest of each field, and keeps one checksum for each step, and one
 for each part of a step that several writers sent.
+
+Where the checksum cannot tell, a lost field still has its key and its
+expiry, and gives way to a correction. But it vouches for no bytes, and keeps no sound ones out.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 
 import numpy as np
 
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.state.indexed import Saved
+from cubelake.catalog.view import View
+from cubelake.gateway.federation.asking import Asker
 from cubelake.gateway.reading.fetching.reader import FieldReader
+from cubelake.gateway.runs.calls import Place, Run
+from cubelake.model.moments import Moment, Moments
 from cubelake.model.slices import Address
+from cubelake.runs.attempts import Senders
+from cubelake.runs.orders import Version
+from cubelake.transport import Call
+from cubelake.transport.server import Handlers
 
 MODULUS = 2**32 - 1
+CodedKey = tuple[int, Moment]  # a variable's code, as orders have it
+LOST = b"lost"  # in place of a digest
 
 
 def checksum_of(digests: Iterable[bytes | None]) -> int:
@@ -48,3 +62,60 @@ async def compare_lost(
 def _addresses(step: Saved) -> list[Address]:
     variables = step.stream.schema.variables.tolist()
     return list(filter(None, (step.stream.address(number, step.sequence) for number in variables)))
+
+
+class CompareExpired(Call[list[tuple[CodedKey, Senders, Version, float]]]):
+    """Asks for the attempts, versions and expiries of the site's fields that had these digests."""
+
+    run: Run
+    digests: list[tuple[CodedKey, bytes]]
+
+
+def equal_to(
+    view: View, default_name: str, digests: Mapping[CodedKey, bytes]
+) -> Iterator[tuple[CodedKey, Place]]:
+    """Yields the fields of each expired step for which all the digests are given, and fit."""
+    if not digests:
+        return
+    moments, codes = Moments.of(sorted({at for _, at in digests})), view.variable_codes()
+    for stream in view.streams_by_default_name(default_name).reaching(*moments.ends(), 0):
+        steps, numbers = stream.steps_at(moments), stream.schema.variables.tolist()
+        for step in steps[~stream.are_live(steps)].tolist():
+            own = {(codes[n], stream.moment(step)): n for n in numbers if stream.address(n, step)}
+            if 0 != stream.checksum(step) == checksum_of(map(digests.get, own)):
+                shown = ((key, n) for key, n in own.items() if not stream.is_hidden(n, step))
+                yield from ((key, Place(stream.name, step, n)) for key, n in shown)
+
+
+class CompareLost(Call[list[tuple[Place, bool]]]):
+    """Asks whether the site's lost fields had these digests. It answers for those that it can."""
+
+    digests: list[tuple[Place, bytes]]
+
+
+async def are_same(asker: Asker, site: str, digests: dict[Place, bytes]) -> dict[Place, bool]:
+    """Returns whether each lost field at the site had its digest, where that is known."""
+    if not digests:
+        return {}
+    return dict(await asker.ask(site, CompareLost([*digests.items()]), len(digests) / 1e4))
+
+
+class LostFields:
+    """Compares bytes with a field that its site has lost, and whose digest went with it."""
+
+    def __init__(self, catalog: Replica, reader: FieldReader) -> None:
+        self._catalog, self._reader = catalog, reader
+        self.handlers: Handlers = {CompareLost: self._compare}
+
+    async def _compare(self, call: CompareLost, body: memoryview) -> list[tuple[Place, bool]]:
+        with self._catalog.pinned():
+            view, digests = await self._catalog.current(), dict(call.digests)
+            lost = {
+                place: Saved(stream, place.sequence, address)
+                for place in digests
+                if (stream := view.stream(place.stream))
+                and (address := stream.address(place.variable, place.sequence))
+            }
+            sent = {one.address: digests[place] for place, one in lost.items()}
+            known = await compare_lost(self._reader, [*lost.values()], sent)
+        return [(place, known[one.address]) for place, one in lost.items() if one.address in known]

@@ -12,7 +12,7 @@ from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.gateway.federation.asking import Asker
 from cubelake.gateway.reading.fetching.reader import FieldReader
-from cubelake.gateway.runs import lost_fields
+from cubelake.gateway.runs import checksums
 from cubelake.gateway.runs.answering import Answerer
 from cubelake.gateway.runs.calls import (
     Compare,
@@ -27,15 +27,15 @@ from cubelake.gateway.runs.calls import (
     Survey,
     Surveyed,
 )
-from cubelake.gateway.runs.expired_fields import CompareExpired
+from cubelake.gateway.runs.checksums import CompareExpired
 from cubelake.gateway.runs.spreading import Spreader
 from cubelake.membership.gateways import Gateways
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moment, Moments
 from cubelake.protocol.api import Changed
 from cubelake.runs.attempts import Senders
+from cubelake.runs.orders import Version
 from cubelake.runs.record import RunName, RunRecord, Versions
-from cubelake.runs.versions import Version
 from cubelake.runtime import runtime
 from cubelake.scheduling.tasks import answers_from
 
@@ -121,7 +121,7 @@ class Comparer:
         return here | await answers_from(sites, lambda site: self._asker.ask(site, call))
 
     async def are_same(self, site: str, digests: dict[Place, bytes]) -> dict[Place, bool]:
-        return await lost_fields.are_same(self._asker, site, digests)
+        return await checksums.are_same(self._asker, site, digests)
 
     async def expired_with(
         self, run: Run, digests: dict[Key, bytes], silent: list[str]

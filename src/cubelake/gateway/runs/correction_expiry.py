@@ -2,7 +2,7 @@
 
 A takeover that gives no expiry counts as a correction here.
 Those may have been extended or copied while it was being saved, so each site is asked afterwards.
-Until all have answered, the catalog keeps the correction: see catalog/rules/corrections.py.
+Until all have answered, the catalog keeps the correction: see catalog/rules/commits.py.
 An extension that comes later still finds the correction: see `Amender.extend`.
 """
 

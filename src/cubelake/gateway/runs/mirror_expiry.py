@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from cubelake.catalog.records import KeepMirrored, Lengthen, OrderMirror
 from cubelake.catalog.rules.mirroring import MOST_MIRRORS
 from cubelake.catalog.state.hiding_codes import ranges_of
-from cubelake.catalog.state.simulation_rows import MirrorRow
+from cubelake.catalog.state.rows import MirrorRow
 from cubelake.catalog.view import View
 from cubelake.errors import BadRequest
 from cubelake.gateway.runs import selecting

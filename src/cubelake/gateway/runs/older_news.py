@@ -6,8 +6,7 @@ from collections import defaultdict
 import numpy as np
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.migrations.contests import digests_brought
-from cubelake.catalog.migrations.findings import Contest
+from cubelake.catalog.migrations.findings import Contest, digests_brought
 from cubelake.catalog.records import LearnOlder
 from cubelake.catalog.view import View
 from cubelake.gateway.federation.asking import Asker

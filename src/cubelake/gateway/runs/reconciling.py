@@ -19,9 +19,8 @@ from cubelake.errors import Unavailable
 from cubelake.gateway.federation.routes import Routes
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.runs.calls import Compared, Key, Place, Run, Span, Tell
-from cubelake.gateway.runs.checksums import compare_lost
+from cubelake.gateway.runs.checksums import CompareExpired, compare_lost, equal_to
 from cubelake.gateway.runs.comparing import Comparer
-from cubelake.gateway.runs.expired_fields import CompareExpired, equal_to
 from cubelake.gateway.runs.occupants import senders_of
 from cubelake.gateway.runs.selecting import selections_of
 from cubelake.gateway.subscriptions.calls import CompareSteps
@@ -30,8 +29,8 @@ from cubelake.membership.gateways import Gateways
 from cubelake.model.arrays import Ints, distinct
 from cubelake.model.moments import Moment, Moments, ends_of
 from cubelake.runs.attempts import Senders
+from cubelake.runs.orders import Version
 from cubelake.runs.record import SentFields
-from cubelake.runs.versions import Version
 from cubelake.transport.server import Handlers
 
 log = logging.getLogger(__name__)

@@ -17,16 +17,8 @@ from cubelake.errors import Unavailable
 from cubelake.gateway.federation.asking import Asker
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes
-from cubelake.runs import first_writers
-from cubelake.runs.record import (
-    RunName,
-    RunRecord,
-    Versions,
-    is_behind,
-    is_news,
-    merge,
-    news_since,
-)
+from cubelake.runs import doubt
+from cubelake.runs.record import RunName, RunRecord, Versions, is_behind, is_news, merge, news_since
 from cubelake.scheduling.tasks import answers_from
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
@@ -150,7 +142,7 @@ class Spreader:
 
     async def _take(self, call: TakeNews, body: memoryview) -> list[Versions]:
         view = await self._catalog.current()
-        told = [first_writers.signed(news, self._nodes.site) for news in call.news]
+        told = [doubt.signed(news, self._nodes.site) for news in call.news]
         unknown = [news for news in told if is_news(view.record(news.run), news)]
         await asyncio.gather(*map(self._learn, unknown))
         return [self._catalog.view.record(news.run).seen for news in told]

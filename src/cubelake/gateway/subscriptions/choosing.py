@@ -1,4 +1,4 @@
-"""Which of its sources a site sends a subscriber, and from where on. No I/O.
+"""Which sources a selector fits at a site, and what it sends of each to a subscriber. No I/O.
 
 If a selector fits many, it sends only some runs with unheard changes. A run is merged from all its
 logs, so the subscriber's gateway then asks every site for those. See journal/many-runs.md.
@@ -6,21 +6,30 @@ logs, so the subscriber's gateway then asks every site for those. See journal/ma
 
 import heapq
 from collections.abc import Collection, Iterator
+from dataclasses import dataclass
+
+import msgspec
+from cachetools import LRUCache
 
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.runs.bookmarks import Bookmark, CursorPart
 from cubelake.catalog.runs.numbering import continued_by
 from cubelake.catalog.view import View
-from cubelake.gateway.subscriptions.calls import GONE_KEPT, Focus, Look
-from cubelake.gateway.subscriptions.sources import forecast_start, merged_as, runs_in
+from cubelake.gateway.subscriptions.calls import GONE_KEPT, Focus, Followed, Look
+from cubelake.gateway.subscriptions.sources import forecast_start, merged_as, names_of, runs_in
 from cubelake.model.run_names import base_in_name
+from cubelake.security.tokens import Projects
 
 FEW = 32  # sources are all sent
 SHARE = 16  # Of more, one in so many is. Sending those costs about as much as finding them.
 START = Bookmark()
+SOURCES_KEPT = 200_000  # for all selectors together
+BYTES_A_SOURCE, SOURCES_A_SELECTOR = 100, 8  # A selector takes room too.
 
 
 class Choice:
+    """Which of its sources a site sends a subscriber, and from where on. No I/O."""
+
     def __init__(self, view: View, call: Look, heads: dict[str, Bookmark]) -> None:
         self._view, self._call = view, call
         # The sources whose bookmarks are not at their heads. Nothing is done for each of the rest.
@@ -118,3 +127,41 @@ def _first_runs(view: View, call: Look, followed: int, unheard: Collection[str])
 
 def _runs_of(view: View, name: str) -> list[str]:
     return merged_as(name, [run.name for run in runs_in(view, name)])
+
+
+@dataclass
+class _Kept:
+    heads: dict[str, Bookmark]
+    index: int  # of the catalog
+    room: int
+
+
+class Heads:
+    """The sources that a selector fits at this site, and how far each has come.
+
+    They are kept between calls, so a call goes only through the sources that have changed.
+    """
+
+    def __init__(self) -> None:
+        self._kept = LRUCache[bytes, _Kept](SOURCES_KEPT, lambda kept: kept.room)
+        self._view: View | None = None
+        self._forgotten = 0
+
+    def of(self, whole: View, followed: Followed, projects: Projects) -> dict[str, Bookmark]:
+        """Returns the bookmarks of a subscriber that has heard all. The next call changes them."""
+        if whole is not self._view or len(whole.forgotten) != self._forgotten:
+            self._view, self._forgotten = whole, len(whole.forgotten)
+            self._kept.clear()
+        view, key = whole.narrowed(projects), msgspec.msgpack.encode((followed, projects))
+        if followed.request and (kept := self._kept.get(key)):
+            changed = {stream.source for stream in view.streams_changed_since(kept.index)}
+            heads, names = kept.heads, view.select_among(changed, followed.request)
+            for name in changed.difference(names):
+                heads.pop(name, None)
+        else:
+            heads, names = {}, names_of(view, followed)
+        heads |= {name: Bookmark(view.last_change(name)) for name in names}
+        if followed.request:
+            room = len(heads) + len(key) // BYTES_A_SOURCE + SOURCES_A_SELECTOR
+            self._kept[key] = _Kept(heads, view.index, min(room, SOURCES_KEPT))
+        return heads

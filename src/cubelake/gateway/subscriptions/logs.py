@@ -15,8 +15,7 @@ from cubelake.config import Settings
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.subscriptions.calls import AwaitChange, ListRuns, Look, Looked
-from cubelake.gateway.subscriptions.choosing import Choice
-from cubelake.gateway.subscriptions.heads import Heads
+from cubelake.gateway.subscriptions.choosing import Choice, Heads
 from cubelake.gateway.subscriptions.sources import SourceReader, checksums_at, names_of, runs_in
 from cubelake.host.process import Pacer, until_tick
 from cubelake.model.moments import Moments

@@ -12,7 +12,7 @@ from cubelake.catalog.runs.bookmarks import Bookmark
 from cubelake.catalog.runs.changes import Change
 from cubelake.catalog.runs.numbering import continued_by
 from cubelake.catalog.runs.whole_log import Act, WholeLog
-from cubelake.catalog.state.simulation_rows import SimulationRow
+from cubelake.catalog.state.rows import SimulationRow
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
 from cubelake.gateway.reading.fetching.reader import FieldReader

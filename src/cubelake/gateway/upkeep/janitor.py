@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable, Iterable
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Close, Expire
-from cubelake.catalog.state.volume_rows import Writer
+from cubelake.catalog.state.rows import Writer
 from cubelake.catalog.view import View
 from cubelake.config import Settings, SiteConfig
 from cubelake.errors import Unavailable

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.state.volume_rows import Volume
+from cubelake.catalog.state.rows import Volume
 from cubelake.errors import StorageFull, Unavailable
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.reading.fetching.cached import CachedReads

@@ -15,7 +15,7 @@ from weakref import WeakValueDictionary
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Place
-from cubelake.catalog.state.volume_rows import Volume
+from cubelake.catalog.state.rows import Volume
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.upkeep.caching import Caching
 from cubelake.gateway.upkeep.decisions import Stray, fate_of_stray, spare_copy_deletion

@@ -5,9 +5,35 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from cubelake.geometry.areas import Area
-from cubelake.geometry.grids.lattice import Lattice
+from cubelake.geometry.areas import Area, Box
 from cubelake.model.arrays import Flags, Floats, Ints
+
+
+class Lattice(ABC):
+    """A grid drawn flat, so that its cells are unit squares. Shapes are cut against that.
+
+    The cell of a point (u, v) is in the row floor(v) and the column floor(u).
+    """
+
+    @abstractmethod
+    def sheets(self) -> list[Box]:
+        """Boxes that hold the grid, within each of which `place` is continuous."""
+
+    @abstractmethod
+    def place(self, latitude: Floats, longitude: Floats, sheet: Ints) -> tuple[Floats, Floats]:
+        """(u, v), in which each cell's parts keep their share of its area."""
+
+    def along(self, u: Floats, row: Ints) -> Floats:
+        """For a grid whose rows have different steps, u in those of its row."""
+        return u
+
+    def outlines(self, latitude: Floats, longitude: Floats) -> tuple[Floats, Floats]:
+        """As `Grid.corners`, of the cells with these centres."""
+        raise NotImplementedError
+
+    @abstractmethod
+    def centres(self, row: Ints, column: Ints, sheet: Ints) -> tuple[Floats, Floats]:
+        """Latitudes and longitudes, which are NaN where there is no cell."""
 
 
 class FoundCells(NamedTuple):

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from cubelake.geometry.areas import Box
-from cubelake.geometry.grids.lattice import Lattice
+from cubelake.geometry.grids.base import Lattice
 from cubelake.geometry.grids.rows import RowGrid
 from cubelake.geometry.grids.scanning import NORTHWARD, Scan
 from cubelake.model.arrays import Floats, Ints

@@ -8,8 +8,7 @@ import pyproj
 
 from cubelake.geometry.areas import Box
 from cubelake.geometry.arrays import batches
-from cubelake.geometry.grids.base import FoundCells, Rectangle
-from cubelake.geometry.grids.lattice import Lattice
+from cubelake.geometry.grids.base import FoundCells, Lattice, Rectangle
 from cubelake.geometry.grids.scanning import NORTHWARD, WESTWARD, Scan
 from cubelake.geometry.grids.scattered import ScatteredGrid
 from cubelake.geometry.grids.weights import between

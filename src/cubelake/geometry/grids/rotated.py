@@ -3,8 +3,7 @@
 import numpy as np
 
 from cubelake.geometry.areas import Box
-from cubelake.geometry.grids.base import FoundCells, Rectangle
-from cubelake.geometry.grids.lattice import Lattice
+from cubelake.geometry.grids.base import FoundCells, Lattice, Rectangle
 from cubelake.geometry.grids.rows import RowGrid
 from cubelake.geometry.grids.scattered import ScatteredGrid
 from cubelake.geometry.sphere import EARTH_RADIUS, fold, tidy, to_degrees, to_vectors

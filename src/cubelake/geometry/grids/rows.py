@@ -8,15 +8,14 @@ import numpy as np
 
 from cubelake.geometry.areas import TOLERANCE, Area, Box, Spans
 from cubelake.geometry.arrays import batches, merge
-from cubelake.geometry.grids.base import FoundCells, Grid, Rectangle, rounded_areas
-from cubelake.geometry.grids.lattice import Lattice
+from cubelake.geometry.grids.base import FoundCells, Grid, Lattice, Rectangle, rounded_areas
 from cubelake.geometry.grids.scanning import Scan
 from cubelake.geometry.grids.weights import between
 from cubelake.geometry.limits import MAX_CELLS, check_limit
 from cubelake.geometry.sphere import EARTH_RADIUS, fold, haversine, tidy
 from cubelake.model.arrays import Flags, Floats, Ints, aranges
 from cubelake.model.caching import cached_property
-from cubelake.model.regions import Segments, segments_of
+from cubelake.model.ranges import Segments, segments_of
 
 _BATCH = 1 << 16  # cells worked on at once, which keeps temporaries in the CPU's cache
 _CLEAR_LEAD = 1 + 1e-9  # which no rounding of a sine could undo

@@ -7,7 +7,6 @@ import numpy as np
 
 from cubelake.errors import BadRequest
 from cubelake.geometry.grids.base import FoundCells
-from cubelake.geometry.grids.repeated import repeated_cells
 from cubelake.geometry.grids.scattered import ScatteredGrid
 from cubelake.geometry.grids.weights import in_triangles
 from cubelake.geometry.sphere import EARTH_RADIUS, fold, to_vectors
@@ -19,6 +18,8 @@ from cubelake.model.caching import cached_property
 _NEIGHBOURS = 6
 _AROUND = 16  # nearest cells, among which are a point's triangle, and a cell's neighbours
 _MOST_EARTHS = 1.1  # that all cells may cover. The parts of some grids overlap.
+_SAME = 5e-5  # degrees, which is what float32 tells apart
+_MOST_REPEATS = 4  # More cells with one centre lie at a pole, or have a fill value for it.
 
 
 class UnstructuredGrid(ScatteredGrid):
@@ -116,3 +117,32 @@ def _column(values: Any, size: int, what: str) -> Floats:
     if not np.isfinite(column).all():
         raise BadRequest(f"the grid file's {what} hold NaN or infinity")
     return column
+
+
+def repeated_cells(latitude: Floats, longitude: Floats, area: Floats) -> Flags:
+    """Finds the cells that a list of cells has twice, as NEMO's grids do at their sides and fold.
+
+    Flags all but one of the cells that have the same centre and area.
+    """
+    north, east = latitude.round(5), (longitude + _SAME) % 360
+    order = np.lexsort((east, north))
+    order = order[(area[order] > 0) & (np.abs(north[order]) < 90 - _SAME)]
+    is_new = (np.diff(north[order], prepend=np.inf) != 0) | (
+        np.diff(east[order], prepend=0) > _SAME
+    )
+    place = is_new.cumsum()
+    count = np.bincount(place)[place]
+    shared = (count > 1) & (count <= _MOST_REPEATS)
+    cells, place = order[shared], place[shared]
+    cells = cells[np.lexsort((cells, place))]
+    cells = cells[np.lexsort((_in_side_columns(cells, place, len(area)), place))]
+    kept, repeated = cells[place.searchsorted(place)], np.zeros(len(area), bool)
+    repeated[cells] = (cells != kept) & np.isclose(area[cells], area[kept], rtol=0.01)
+    return repeated
+
+
+def _in_side_columns(cells: np.ndarray, place: np.ndarray, size: int) -> Flags:
+    """Models may leave those blank. Each repeats the cell that is a row less two cells away."""
+    distances, counts = np.unique(np.diff(cells)[np.diff(place) == 0], return_counts=True)
+    width = distances[counts.argmax()] + 2 if len(counts) else size
+    return np.isin(cells % width, (0, width - 1)) & (2 * counts.max(initial=0) * width > size)

@@ -14,8 +14,13 @@ import numpy as np
 from cubelake.errors import BadRequest
 from cubelake.geometry.features import LAT, LON, Polygons, X
 from cubelake.geometry.limits import MAX_LONGITUDE, MAX_VERTICES, check_limit
-from cubelake.geometry.parsing.poles import around_a_pole, goes_round
-from cubelake.geometry.parsing.seam import Counts, across_seam, holes_into_place
+from cubelake.geometry.parsing.seam import (
+    Counts,
+    across_seam,
+    around_a_pole,
+    goes_round,
+    holes_into_place,
+)
 from cubelake.model.arrays import Floats
 
 LAT_LON = ("latitude", "longitude")

@@ -15,7 +15,7 @@ from cubelake.errors import BadRequest
 from cubelake.geometry.features import X
 from cubelake.geometry.limits import A_POINT, MAX_VERTICES, check_limit
 from cubelake.geometry.parsing.coordinates import is_list, read_numbers, shown
-from cubelake.geometry.parsing.poles import around_a_pole
+from cubelake.geometry.parsing.seam import around_a_pole
 from cubelake.geometry.sphere import EARTH_RADIUS
 from cubelake.model.arrays import Floats, aranges
 from cubelake.scheduling.effort import charge

@@ -12,14 +12,13 @@ from cubelake.geometry.grids.rows import RowGrid
 from cubelake.geometry.interpolation import places_of
 from cubelake.geometry.limits import MAX_PLACED_CELLS, check_limit
 from cubelake.geometry.regions import overlaps
-from cubelake.geometry.regions.sampling import share_on_grid
 from cubelake.geometry.regions.selection import ListedCells, Regions, areas_of
-from cubelake.geometry.regions.shapes import Shape, part_regions
+from cubelake.geometry.regions.shapes import Shape, part_regions, share_on_grid
 from cubelake.geometry.selection import area_of, grids, nothing_inside
 from cubelake.geometry.targets import Interpolation, target_grid
 from cubelake.model.arrays import Floats, Ints, aranges, changes, distinct, lengths_from
 from cubelake.model.field import GridSpec
-from cubelake.model.regions import Segments, segments_of
+from cubelake.model.ranges import Segments, segments_of
 from cubelake.scheduling.effort import charge
 
 Entries = tuple[Ints, Ints, Floats]  # regions, cells, and the areas that they have in common

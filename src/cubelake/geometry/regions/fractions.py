@@ -13,11 +13,9 @@ import shapely
 from cubelake.geometry.areas import Box
 from cubelake.geometry.arrays import owners
 from cubelake.geometry.features import Polygons, X, Y
-from cubelake.geometry.grids.base import FoundCells, Grid
-from cubelake.geometry.grids.lattice import Lattice
+from cubelake.geometry.grids.base import FoundCells, Grid, Lattice
 from cubelake.geometry.limits import A_CROSSING, MAX_CROSSINGS, check_limit
-from cubelake.geometry.regions.sampling import scatter
-from cubelake.geometry.regions.shapes import each_region, integers, part_regions
+from cubelake.geometry.regions.shapes import each_region, integers, part_regions, scatter
 from cubelake.geometry.selection import area_of
 from cubelake.model.arrays import Floats, Ints, changes, lengths_from, ramps
 from cubelake.scheduling.effort import charge_at_worst

@@ -12,13 +12,18 @@ from cubelake.geometry.grids.base import FoundCells, Grid
 from cubelake.geometry.grids.cache import Coordinates
 from cubelake.geometry.grids.rows import RowGrid
 from cubelake.geometry.limits import MAX_PLACED_CELLS, check_limit
-from cubelake.geometry.regions.sampling import shares_on_grid
-from cubelake.geometry.regions.shapes import Shape, each_region, part_regions, region_count
+from cubelake.geometry.regions.shapes import (
+    Shape,
+    each_region,
+    part_regions,
+    region_count,
+    shares_on_grid,
+)
 from cubelake.geometry.selection import area_of, cells_under, grids, is_line, nothing_inside
 from cubelake.model.arrays import Floats, Ints, aranges
 from cubelake.model.field import GridSpec
+from cubelake.model.ranges import Segments, segments_of
 from cubelake.model.reduction import Stage
-from cubelake.model.regions import Segments, segments_of
 
 
 @dataclass(frozen=True, slots=True)

@@ -7,8 +7,7 @@ from contextlib import contextmanager
 
 from cubelake.errors import BadGrib
 from cubelake.grib.messages.files import files_within
-from cubelake.grib.messages.gaps import Gap, other_format
-from cubelake.grib.messages.padding import Padding
+from cubelake.grib.messages.gaps import Gap, Padding, other_format
 from cubelake.grib.messages.sections import message_length, standalone
 from cubelake.grib.messages.tarfiles import Skipped, TarFilter
 from cubelake.host import buffers

@@ -9,18 +9,8 @@ import numpy as np
 from cubelake import kernel
 from cubelake.kernel.layers import LAYER_ROWS
 from cubelake.model.arrays import Floats, Ints, aranges
-from cubelake.model.ranges import as_ranges, count_cells, ranges_between
-from cubelake.model.regions import in_cells
-from cubelake.model.slices import (
-    COUNT,
-    ROW,
-    VOLUME,
-    expand,
-    picked,
-    rows_of,
-    spans_of,
-    table_of,
-)
+from cubelake.model.ranges import as_ranges, count_cells, in_cells, ranges_between
+from cubelake.model.slices import COUNT, ROW, VOLUME, expand, picked, rows_of, spans_of, table_of
 from cubelake.node.calls import Read, Tile, Tiles
 from cubelake.node.reads.reading import Reading
 from cubelake.node.reads.rounding import packing_steps

@@ -9,7 +9,7 @@ import numpy as np
 from cubelake import sealed
 from cubelake.kernel import blocks, sheets
 from cubelake.model.arrays import Floats, Ints, aranges, changes, ramps
-from cubelake.model.regions import Segments
+from cubelake.model.ranges import Segments
 from cubelake.model.slices import COUNT, ROW, STRIDE, VOLUME, picked
 from cubelake.node.shards.file import Shard
 from cubelake.node.shards.reading import Steps, fetching

@@ -1,9 +1,10 @@
-"""The command that declares a series' holes to be meant. It only words a refusal."""
+"""Words for a refusal: how to declare a series' holes, and how to ask while a site is silent."""
 
 import json
 import re
 import shlex
-from collections.abc import Callable, Iterator
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Mapping, Sequence
 
 import numpy as np
 
@@ -13,7 +14,7 @@ from cubelake.model.calendars import calendar_of_day
 from cubelake.model.field import Variable, key_text
 from cubelake.model.moments import DAY, Moments
 from cubelake.protocol.api import DECLARE_COMMAND
-from cubelake.query.completeness.compact import merge_missing
+from cubelake.query.completeness.compact import key_products, merge_missing
 from cubelake.query.completeness.coverage import Coverage
 from cubelake.query.completeness.timetable import Timetable
 from cubelake.query.parse.schedules import LONGEST_TEXT, declarations_for, read_schedule
@@ -23,6 +24,7 @@ from cubelake.query.selection import Axis, joined_spans
 
 MOST_COMMANDS, MOST_STRETCHES = 4, 20_000
 _PLAIN = re.compile(r"[\w./+-]+")
+MOST_REQUESTS = 5  # that a hint spells out
 
 
 def declaration_for(
@@ -98,3 +100,43 @@ def _even_schedules(series: Timetable, bases: Ints, days: Ints) -> Iterator[str]
 
 def _dates(spans: list[tuple[int, int]]) -> str:
     return "date=" + Axis(spans=tuple((int(a), int(b)) for a, b in spans)).text("date")
+
+
+class LeftOut:
+    """The keys that a request leaves out while a site is silent, and how to ask with them all."""
+
+    def __init__(self) -> None:
+        self.names = set[str]()
+        self._found = defaultdict[tuple[str, ...], set[tuple[str, ...]]](set)  # by their keys
+
+    def note(
+        self, values: Mapping[str, Sequence[str]], listed: Mapping[str, Sequence[str]]
+    ) -> None:
+        """Each has a value for each variable found. The request has several of a `listed` key."""
+        self.names.update(values)
+        columns = dict(sorted({**listed, **values}.items()))
+        self._found[tuple(columns)].update(zip(*columns.values(), strict=True))
+
+    def hint(self) -> str:
+        """A request is a cross product, so variables that differ in these keys are asked apart."""
+        cause = "A silent site may have other values of the keys that are left out"
+        products = [
+            key
+            for names, found in sorted(self._found.items())
+            if names
+            for key, _ in key_products(_columns(names, sorted(found)))
+        ]
+        if len(products) < 2:
+            known = products[0] if products else {}
+            return f"{cause}, so add: {_text({n: known.get(n, '') for n in sorted(self.names)})}"
+        listed = " and ".join(map(_text, products[:MOST_REQUESTS]))
+        more = " and so on" * (len(products) > MOST_REQUESTS)
+        return f"{cause}. These fields differ in them, so ask apart, with: {listed}{more}"
+
+
+def _columns(names: tuple[str, ...], rows: list[tuple[str, ...]]) -> dict[str, list[str]]:
+    return {name: [row[at] for row in rows] for at, name in enumerate(names)}
+
+
+def _text(key: Mapping[str, str]) -> str:
+    return ",".join(f"{name}={value or '...'}" for name, value in key.items())

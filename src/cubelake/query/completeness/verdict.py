@@ -20,18 +20,16 @@ from cubelake.model.field import CELL_METHODS, SOFT_KEYS
 from cubelake.model.quantities import refuse_mixed_series
 from cubelake.protocol.answer import Omission, SiteResult
 from cubelake.protocol.api import LastKnownVariable
-from cubelake.query.completeness.advice import MOST_COMMANDS, commands, declaration_for
+from cubelake.query.completeness.advice import MOST_COMMANDS, LeftOut, commands, declaration_for
 from cubelake.query.completeness.alternatives import Alternatives
 from cubelake.query.completeness.compact import key_products, merge_missing
 from cubelake.query.completeness.coverage import Coverage, Expired, cover
 from cubelake.query.completeness.halves import expired_halves, lapsed_steps, with_gone_runs
-from cubelake.query.completeness.left_out import LeftOut
 from cubelake.query.completeness.members import Families, holes, inferred_keys, with_all_for
-from cubelake.query.completeness.proof import Kind, Proof, overlap_in_part, shape_of
+from cubelake.query.completeness.proof import Kind, Proof, is_unbroken, overlap_in_part, shape_of
 from cubelake.query.completeness.reasons import Place
 from cubelake.query.completeness.runs import WITHIN_A_RUN, Reaching, run_extents
 from cubelake.query.completeness.timetable import Timetable
-from cubelake.query.completeness.unbroken import is_unbroken
 from cubelake.query.completeness.undeclared import undeclared_keys
 from cubelake.query.joins import (
     as_joined,

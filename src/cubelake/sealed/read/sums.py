@@ -6,7 +6,7 @@ import numpy as np
 
 from cubelake.kernel import sheets
 from cubelake.model.arrays import Floats, Ints, aranges
-from cubelake.model.regions import Segments
+from cubelake.model.ranges import Segments
 from cubelake.model.slices import COUNT, ROW, rows_of
 from cubelake.sealed.read.fetching import Served, Task, until_served
 from cubelake.sealed.read.volume import Sealed

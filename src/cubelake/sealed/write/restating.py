@@ -58,11 +58,11 @@ def _restate(
     message: memoryview, scratch: Scratch, cubes: bool
 ) -> tuple[list[int], list[int] | None] | None:
     """The values, and the message if it can be kept without them."""
-    from cubelake.grib.values import hollowing, repacking  # ecCodes is slow to load.
+    from cubelake.grib.values import hollowing
 
     try:
         if (
-            repacked := repacking.repack(message, "grid_simple" if cubes else "grid_ccsds")
+            repacked := hollowing.repack(message, "grid_simple" if cubes else "grid_ccsds")
         ) is None:
             return None
         coded = _save(scratch, repacked.data, kernel.build_index(repacked.data, repacked.packing))

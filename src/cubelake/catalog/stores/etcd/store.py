@@ -9,9 +9,9 @@ import itertools
 import os
 
 from cubelake.catalog.stores.base import STOPPED, Checkpoint, LogStore, Page, check_entry
-from cubelake.catalog.stores.etcd import layout
+from cubelake.catalog.stores.etcd import wire
 from cubelake.catalog.stores.etcd.client import EtcdClient
-from cubelake.catalog.stores.etcd.layout import (
+from cubelake.catalog.stores.etcd.wire import (
     CHECKPOINT,
     CHECKPOINT_RECORD,
     CHUNK_BYTES,
@@ -25,25 +25,23 @@ from cubelake.catalog.stores.etcd.layout import (
     POSITION,
     TAG_BYTES,
     UPLOADS,
-    chunk_key,
-    entry_key,
-    put_checked,
-    verified,
-    with_checksum,
-)
-from cubelake.catalog.stores.etcd.wire import (
     Json,
     Pair,
     RangeReply,
     TxnReply,
     changed_at,
+    chunk_key,
     delete,
+    entry_key,
     exists,
     get,
     logged_read,
     prefix_end,
+    put_checked,
     txn,
     value_is,
+    verified,
+    with_checksum,
 )
 from cubelake.errors import CubelakeError, Unavailable
 
@@ -64,7 +62,7 @@ class EtcdStore(LogStore):
         if found and found[-1].key == entry_key(after + 1, PIECES_A_CALL - 1):
             rest = entry_key(after + 1, PIECES_A_CALL), entry_key(after + 2)
             found += await self._range(*rest, reply.header.revision)
-        page.entries.extend(layout.join_entries(after + 1, found))
+        page.entries.extend(wire.join_entries(after + 1, found))
         return page
 
     async def append(self, generation: int, index: int, entry: bytes) -> bool:
@@ -81,7 +79,7 @@ class EtcdStore(LogStore):
                 ],
                 [
                     put_checked(HEAD, POSITION.pack(generation, index)),
-                    *layout.put_entry(index, tag, entry),
+                    *wire.put_entry(index, tag, entry),
                 ],
                 [get(entry_key(index))],
             ),
@@ -181,14 +179,14 @@ class EtcdStore(LogStore):
     async def _recognised(self, ranges: list[list[Pair]]) -> "_State":
         """Another version's catalog must not pass for an empty one, which would be rebuilt."""
         if not any(ranges):
-            before = get(layout.ALL_VERSIONS, layout.ROOT, 1)
-            after = get(prefix_end(layout.ROOT), prefix_end(layout.ALL_VERSIONS), 1)
+            before = get(wire.ALL_VERSIONS, wire.ROOT, 1)
+            after = get(prefix_end(wire.ROOT), prefix_end(wire.ALL_VERSIONS), 1)
             reply = await self._client.call("kv/txn", logged_read(before, after), TxnReply)
             for pair in itertools.chain(*reply.ranges):
-                if (found := layout.other_version(pair.key)) is not None:
+                if (found := wire.other_version(pair.key)) is not None:
                     raise CubelakeError(
                         f"the catalog in etcd has version {found};"
-                        f" this release reads {layout.FORMAT_VERSION}"
+                        f" this release reads {wire.FORMAT_VERSION}"
                     )
         return _State(ranges)
 

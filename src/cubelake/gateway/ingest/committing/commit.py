@@ -10,8 +10,8 @@ from cubelake.catalog.records import AddFacts, Commit, ConfirmCorrection, Reach
 from cubelake.catalog.runs.elsewhere import LONGEST_TURN
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
-from cubelake.gateway.ingest.committing import correcting, inheriting
-from cubelake.gateway.ingest.committing.closed_sites import refuse_uncompared
+from cubelake.gateway.ingest.committing import inheriting, replacing
+from cubelake.gateway.ingest.committing.admissible import refuse_twins, refuse_uncompared
 from cubelake.gateway.ingest.committing.originals import (
     Original,
     OriginalGone,
@@ -23,11 +23,7 @@ from cubelake.gateway.ingest.committing.originals import (
     vouched,
 )
 from cubelake.gateway.ingest.committing.owners import Owners, refuse_if_taken
-from cubelake.gateway.ingest.committing.repeating import (
-    add_repeated,
-    add_replayed,
-    remember_replay,
-)
+from cubelake.gateway.ingest.committing.repeating import add_repeated, add_replayed, remember_replay
 from cubelake.gateway.ingest.committing.replacing import Replacement, Replacer
 from cubelake.gateway.ingest.committing.restoring import Restorer
 from cubelake.gateway.ingest.committing.staged import fields_of, place_of
@@ -43,7 +39,6 @@ from cubelake.gateway.ingest.committing.steps import (
     planned_receipts,
     receipts,
 )
-from cubelake.gateway.ingest.committing.twins import refuse_twins
 from cubelake.gateway.ingest.fields import (
     Recorded,
     Sorting,
@@ -58,9 +53,9 @@ from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.runs.access import require_owner
 from cubelake.gateway.runs.answering import known_writers
 from cubelake.gateway.runs.calls import Key, Place
+from cubelake.gateway.runs.checksums import LOST
 from cubelake.gateway.runs.comparing import Comparer, Elsewhere
 from cubelake.gateway.runs.correction_expiry import Outlaster, removed_writers
-from cubelake.gateway.runs.lost_fields import LOST
 from cubelake.gateway.runs.mirror_expiry import MirrorExpiries
 from cubelake.gateway.runs.selecting import selections_of
 from cubelake.gateway.runs.spreading import Spreader
@@ -230,7 +225,7 @@ class Committer:
         keys = {run: [one.key for one in own] for run, own in runs.items()}
         others = await self._comparer.look_elsewhere(keys, afresh=True, saving=False)
         view = await self._catalog.current()
-        correcting.check_answered(view, runs, others, upload)
+        replacing.check_answered(view, runs, others, upload)
         return inheriting.under_old_names(view, fields, others)
 
     async def _rename(self, order: Order, decision: Decision) -> bool:
@@ -273,7 +268,7 @@ class Committer:
         refuse_if_taken(others.taken, terms)
         view = await catalog.current() if terms.may_replace else catalog.view
         if terms.replace:
-            correcting.check_answered(view, runs, others, terms.upload)
+            replacing.check_answered(view, runs, others, terms.upload)
         seen, names = view.index, dict.fromkeys(run.of_record for run in runs)
         names |= dict.fromkeys(RunName(run.name) for run in order.owners.begins)
         records_seen = [(name, view.record_changed(name)) for name in names]
@@ -418,9 +413,9 @@ class Committer:
     ) -> bool:
         """Proposes the commit, and fills in the receipt. Returns False if it was turned down."""
         view, sorting = self._catalog.view, decision.sorting
-        replacing = decision.replacement.keys | decision.replacement.first_of_attempt
-        replacing |= decision.others.digests.keys()  # Those are not new to the lake.
-        steps = number_steps(view, sorting.new, order.terms, replacing)
+        not_new = decision.replacement.keys | decision.replacement.first_of_attempt
+        not_new |= decision.others.digests.keys()  # Those are not new to the lake.
+        steps = number_steps(view, sorting.new, order.terms, not_new)
         replayed = Counter((saved.stream.name, saved.sequence) for _, saved in sorting.replayed)
         record = self._record(order, decision, steps, replayed)
         news = [added.facts.run for added in record.facts if self._is_pressing(added)]
@@ -463,17 +458,17 @@ class Committer:
         asked = sorted(
             {*known_writers(view, runs, self._comparer.others), *decision.others.holders}
         )
-        retried = correcting.corrected_before(view, runs, dict(decision.sorting.replayed))
+        retried = replacing.corrected_before(view, runs, dict(decision.sorting.replayed))
         hiding = {*decision.replacement.expiries, *decision.replacement.outlasted, *retried}
         silent, is_held = await self._outlaster.outlast(
-            correcting.keys_of(view, runs, hiding),
+            replacing.keys_of(view, runs, hiding),
             order.asked_expiry,
             asked,
             of_attempts=decision.outlasts_attempts,
         )
         unconfirmed = sorted({*silent, *untold}.intersection(asked))
         if unconfirmed and order.terms.replace:
-            raise correcting.unconfirmed(unconfirmed)
+            raise replacing.unconfirmed(unconfirmed)
         return is_held or bool(unconfirmed or removed_writers(view, runs, self._comparer.others))
 
     def _unconfirmed(self, order: Order, decision: Decision) -> set[Key]:
@@ -532,7 +527,7 @@ class Committer:
         if self._mirrors:
             inheriting.add_mirrors_expiries(record, steps, order.owners, view, self._mirrors)
         if keys := self._unconfirmed(order, decision):
-            record.correction = correcting.correction_of(
+            record.correction = replacing.correction_of(
                 keys,
                 steps,
                 decision.sorting.replayed,

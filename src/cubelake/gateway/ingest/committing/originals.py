@@ -20,9 +20,8 @@ from cubelake.gateway.runs.comparing import Elsewhere
 from cubelake.model.field import GRID_FILE_KEY
 from cubelake.model.moments import Moments
 from cubelake.runs.attempts import claims_in
-from cubelake.runs.orders import apart_from, fields_of, hidden
+from cubelake.runs.orders import Version, apart_from, fields_of, hidden
 from cubelake.runs.record import RunRecord, given_between, is_behind
-from cubelake.runs.versions import Version
 
 
 class OriginalGone(Unavailable):

@@ -18,7 +18,7 @@ from cubelake.gateway.runs.owning import Holders, Registry, check_may_begin
 from cubelake.model.field import GRID_FILE_KEY, Variable
 from cubelake.model.run_names import exact_name, simulation_name
 from cubelake.runs import doubt
-from cubelake.runs.first_writers import signature
+from cubelake.runs.doubt import signature
 from cubelake.runs.record import RunName, RunRecord, of_unknown_project
 from cubelake.security.tokens import NO_PROJECT, Projects, is_member
 

@@ -13,7 +13,7 @@ import numpy as np
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import STAGED_FIELD, StagePart
-from cubelake.catalog.state.upload_rows import Staged
+from cubelake.catalog.state.rows import Staged
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, OverQuota, Unavailable
 from cubelake.gateway.ingest.committing.claiming import HalfStep, RunUpload

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import STAGED_FIELD, Abandon, StagePart
-from cubelake.catalog.state.upload_rows import Staged
+from cubelake.catalog.state.rows import Staged
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict
 from cubelake.gateway.ingest.fields import Terms, UploadedField

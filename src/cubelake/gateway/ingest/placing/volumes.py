@@ -11,8 +11,7 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Close, Open
 from cubelake.config import Settings
 from cubelake.errors import StorageFull, Unavailable
-from cubelake.gateway.ingest.placing.lanes import Lane, Lanes, past_of
-from cubelake.gateway.ingest.placing.placement import choose_nodes
+from cubelake.gateway.ingest.placing.lanes import Lane, Lanes, choose_nodes, past_of
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes

@@ -9,7 +9,7 @@ import math
 from collections import defaultdict
 from collections.abc import Container, Iterable, Mapping
 
-from cubelake.catalog.state.volume_rows import Volume
+from cubelake.catalog.state.rows import Volume
 from cubelake.gateway.locator import Located
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes

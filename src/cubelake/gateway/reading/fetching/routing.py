@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 import xxhash
 
-from cubelake.catalog.state.volume_rows import Volume
+from cubelake.catalog.state.rows import Volume
 from cubelake.errors import Unavailable
 from cubelake.gateway.locator import Located
 from cubelake.gateway.reading.fetching.places import Places, by_owner

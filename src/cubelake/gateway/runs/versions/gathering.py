@@ -11,7 +11,7 @@ from cubelake.errors import BadRequest, Unavailable
 from cubelake.gateway.federation.routes import Routes
 from cubelake.gateway.runs.amending import Target, check_names_agree, check_one_is_meant
 from cubelake.gateway.runs.calls import StepQuery
-from cubelake.gateway.runs.lost_fields import CompareLost
+from cubelake.gateway.runs.checksums import CompareLost
 from cubelake.gateway.runs.spreading import RECORDS_A_CALL, relay
 from cubelake.gateway.runs.versions.calls import (
     DigestFields,

@@ -15,9 +15,8 @@ from cubelake.gateway.runs.versions.calls import FieldState, Holding
 from cubelake.model.field import key_text
 from cubelake.model.moments import Moment, Moments, time_key
 from cubelake.protocol.api import Changed
-from cubelake.runs.orders import Fields
+from cubelake.runs.orders import Fields, Version
 from cubelake.runs.record import FieldSelection, RunName
-from cubelake.runs.versions import Version
 
 Codes = frozenset[int]  # of variables
 

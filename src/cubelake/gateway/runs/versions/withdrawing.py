@@ -20,7 +20,7 @@ from cubelake.gateway.runs.amending import Target, described
 from cubelake.gateway.runs.calls import Run, Span, Survey
 from cubelake.gateway.runs.mixed_steps import CheckMarks, DescribeSteps, SentTogether
 from cubelake.gateway.runs.spreading import Spreader
-from cubelake.gateway.runs.versions import choosing, staying, table, whole_steps
+from cubelake.gateway.runs.versions import choosing, table, whole_steps
 from cubelake.gateway.runs.versions.calls import FieldState
 from cubelake.gateway.runs.versions.choosing import Chosen
 from cubelake.gateway.runs.versions.gathering import Gathered, Gatherer
@@ -224,16 +224,16 @@ def _plan_reinstatement(
 ) -> tuple[list[Copy], Named, Reinstated]:
     """Returns the fields that come back, those withdrawn before format 5, and the receipt."""
     rows = found.rows
-    chosen, mixed = choosing.to_reinstate(rows, sites), set[staying.Field]()
+    chosen, mixed = choosing.to_reinstate(rows, sites), set[choosing.Field]()
     copies = _copies_of(chosen, "withdrawn")
     for run, by_site in told.items():
-        mixed |= staying.mixing([one for one in copies if one.holding.run == run], by_site)
-    copies = staying.apart_from(copies, mixed) if mixed else copies
+        mixed |= choosing.mixing([one for one in copies if one.holding.run == run], by_site)
+    copies = choosing.apart_from(copies, mixed) if mixed else copies
     refuse_twins(copies, found.stated, found.twins)
     shown = table.summarize(copies)
     sources, holders = _names_in(shown + table.summarize(_meant(rows)))
     done = Reinstated(sum(one.steps for one in shown), sources, holders, shown, snapshot)
-    done.left = staying.explained(chosen, mixed)
+    done.left = choosing.explained(chosen, mixed)
     older = (one for one in copies if one.holding.hidden_by and not one.holding.hidden_by.rank)
     return copies, table.fields_by_record(older), done
 

@@ -13,7 +13,7 @@ import numpy as np
 from cubelake import grib
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Define, Relabel, Relabelling
-from cubelake.catalog.rules.relabelling import Fields, fields_of
+from cubelake.catalog.rules.revising import Fields, fields_of
 from cubelake.catalog.state.stream import Stream
 from cubelake.errors import BadGrib
 from cubelake.gateway.reading.fetching.reader import FieldReader

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import BeginStripe, Seal
-from cubelake.catalog.state.volume_rows import Volume
+from cubelake.catalog.state.rows import Volume
 from cubelake.errors import Unavailable
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.upkeep.sealing.inspection import inspect

@@ -9,7 +9,7 @@ import logging
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Place
-from cubelake.catalog.state.volume_rows import Stripe
+from cubelake.catalog.state.rows import Stripe
 from cubelake.errors import CubelakeError, Unavailable
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.reading.fetching.reader import FieldReader

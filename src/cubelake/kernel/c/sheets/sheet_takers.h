@@ -77,7 +77,7 @@ INLINE RowFactors factors_from(const Tiling *tiling, size_t row) {
                         *(Lanes *)(tiling->decimal + row)};
 }
 
-/* As in model/regions.py. A weight has at most 24 bits. */
+/* As in model/ranges.py. A weight has at most 24 bits. */
 typedef struct {
     int64_t region, start, stop;
     double weight;

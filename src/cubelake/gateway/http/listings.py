@@ -1,4 +1,4 @@
-"""Routes that list simulations."""
+"""The routes that list simulations, and tell which are asked for and by whom."""
 
 from typing import Annotated
 
@@ -6,6 +6,7 @@ import msgspec
 from aiohttp import web
 
 from cubelake.gateway.http.common import GATEWAY, authorize, read_query, reply
+from cubelake.protocol.usage import USUAL_DAYS
 
 routes = web.RouteTableDef()
 
@@ -27,3 +28,17 @@ async def simulations(request: web.Request) -> web.Response:
         else:
             listed = await gateway.threads.run(survey.listing, asked.search, asked.limit)
         return reply(listed)
+
+
+class UsageQuery(msgspec.Struct, forbid_unknown_fields=True):
+    site: str | None = None  # that took the requests
+    days: int = USUAL_DAYS
+
+
+@routes.get("/v1/usage")
+async def usage(request: web.Request) -> web.Response:
+    reader, gateway = authorize(request, "read"), request.app[GATEWAY]
+    query = read_query(request, UsageQuery)
+    sites = [gateway.routes.check_site(query.site)] if query.site else [*gateway.routes.sites]
+    async with gateway.admission.surveying(reader.subject):
+        return reply(await gateway.usage.report(reader, sites, query.days))

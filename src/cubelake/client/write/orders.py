@@ -1,6 +1,7 @@
-"""Copies a run or releases a copy, and takes that up again wherever it breaks off."""
+"""Orders that take long and are repeated until done: to copy a run, release a copy, or seal."""
 
 import time
+from collections.abc import Iterable
 
 import msgspec
 
@@ -10,8 +11,11 @@ from cubelake.client.net.gateways import Endpoints, target
 from cubelake.client.progress import Progress
 from cubelake.errors import CubelakeError, Unavailable
 from cubelake.protocol.api import Copied, CopyOrder, Released, ReleaseOrder
+from cubelake.protocol.status import SealProgress
 
 PATIENCE = 3600.0  # seconds without a further step, for a copy that has begun
+LOOK_EVERY = 0.25
+OBSTACLE_WAIT = 60.0  # A node that is restarting is waited for.
 
 
 def copy(gateways: Endpoints, site: str, order: CopyOrder, progress: Progress | None) -> Copied:
@@ -73,3 +77,30 @@ def _sum(earlier: Copied, done: Copied) -> Copied:
         bytes=earlier.bytes + done.bytes,
         present=earlier.present + done.present,
     )
+
+
+def seal_sites(gateways: Endpoints, sites: Iterable[str], timeout: float | None) -> None:
+    """Repeats an order to seal until each site has carried it out."""
+
+    def order(site: str, before: int | None) -> SealProgress:
+        name = gateways.site_named(site)
+        return gateways.json(SealProgress, "POST", "/v1/admin/seal", {"before": before}, name)
+
+    began = time.monotonic()
+    left = {site: order(site, None) for site in sites}
+    moved = dict.fromkeys(left, began)
+    stuck = []
+    while left:
+        time.sleep(LOOK_EVERY)
+        for site, last in list(left.items()):
+            left[site], now = (progress := order(site, last.before)), time.monotonic()
+            if progress.waiting != last.waiting or not progress.obstacle:
+                moved[site] = now
+            if not (progress.waiting or last.waiting):
+                del left[site]
+                stuck += [f"{site} cannot seal {progress.obstacle}"] * bool(progress.stuck)
+            elif now - moved[site] > OBSTACLE_WAIT or (timeout and now - began > timeout):
+                why = f": {progress.obstacle}" if progress.obstacle else ""
+                raise Unavailable(f"{site} has {progress.waiting:,} volumes left to seal{why}")
+    if stuck:
+        raise Unavailable("; ".join(stuck))
