@@ -131,12 +131,14 @@ def main(
                 writing = aside.submit(crew.run, began, began + traffic.seconds, seconds)
                 outcomes = uvloop.run(generator.offer(arrivals))
                 took, nodes = time.time() - began, cpu_of_nodes(cluster) - before
+                writing.result()
+                steps = crew.checked_records()
             answered = sum(one.status == "answered" for one in outcomes)
             cores = (
                 f"cores {nodes.sum() / took:.2f} nodes {nodes.max() / took:.2f} busiest"
                 f" {meter.usage(0).cpu_seconds['gateway'] / took:.2f} gateways,"
                 f" nodes' ms an answer {1e3 * nodes.sum() / max(answered, 1):.1f},"
-                f" slowest step {max(step.wait for step in writing.result()[0]):.2f}"
+                f" slowest step {max(step.wait for step in steps):.2f}"
             )
             print(f"{rate:g}/s: {report(outcomes, seconds)}, {cores}" * bool(seed), flush=True)
 

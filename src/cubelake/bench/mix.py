@@ -22,7 +22,7 @@ from cubelake.bench.workload.oracle import Oracle
 from cubelake.bench.workload.schedule import Arrival, Traffic, draw_arrivals
 from cubelake.errors import BadRequest
 
-# Requests a second that one process carries with time to spare, answer checks included.
+# Requests a second that one process carries with time to spare.
 PROCESS_RATE = {"point": 25.0, "small": 3.0, "full": 0.3}
 MOST_PROCESSES = 16  # for one class
 TOKEN_LIFETIME = "1d"
@@ -66,7 +66,7 @@ def run_mix(
         with page_cache.kept_cold(cold) if cold and leads else contextlib.nullcontext():
             run = _record(target, jobs, traffic, oracle.fields, patience, start_at)
         running.mark_stale(run.records)
-        run.records += [record for record in running.records if record.due >= run.start]
+        run.records += [one for one in running.records if 0 <= one.due - run.start <= run.seconds]
         if cold and traffic.generators == 1:
             prober = Prober(target, oracle, running, traffic.seed)
             probes = [prober.time(kind, "cold", PROBES) for kind in {a.kind for a in arrivals}]
@@ -90,8 +90,9 @@ def _record(
             raise BadRequest(f"the generator was ready {time.time() - start:.0f} s after its start")
         sleep_until(start - 0.1)
         with meter:
-            records, client_seconds = crew.run(start, start + traffic.seconds, patience)
-    usage, fan_out = meter.usage(client_seconds), calls.lap()
+            client_seconds = crew.run(start, start + traffic.seconds, patience)
+        usage, fan_out = meter.usage(client_seconds), calls.lap()
+        records = crew.checked_records()
     return Recording(
         traffic.rate, start, traffic.seconds, traffic.seed, fields, records, usage, fan_out
     )

@@ -46,8 +46,6 @@ class Analysts(Duty):
         entries = [self._target.connect(site) for site in self._sites]
         for entry in entries:  # opens a connection
             entry.status()
-        for oracle in self._oracles:
-            oracle.prepare()
         with contextlib.suppress(CubelakeError):  # A process's first answer imports for 0.1 s.
             entries[0].extract(self._oracles[0].request_for(AS_LOADED), feature=ANY_CELL).series()
         self._lakes = {
@@ -76,7 +74,8 @@ class Analysts(Duty):
     def _ask(self, number: int, arrival: Arrival, due: float) -> None:
         lake, oracle = self._lakes[arrival.identity], self._oracles[arrival.archive]
         dates = oracle.draw_dates(arrival.turn, None if arrival.archive else self._gained)
-        self._answers[number] = ask(lake, oracle, arrival.kind, arrival.place, dates, due)
+        asked = lake, oracle, arrival.kind, arrival.place, dates, due
+        self._answers[number] = ask(*asked, later=self.checks)
 
 
 class BasinReader(Duty):

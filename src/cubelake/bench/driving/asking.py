@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable
 
 from cubelake.bench.figures.records import Measurement, Outcome
-from cubelake.bench.workload.oracle import AS_LOADED, Dates, Oracle
+from cubelake.bench.workload.oracle import AS_LOADED, Dates, Oracle, digests_of
 from cubelake.bench.workload.places import Spot
 from cubelake.client import Lake
 from cubelake.client.result import Result
@@ -19,8 +19,9 @@ def ask(
     dates: Dates = AS_LOADED,
     due: float | None = None,
     progress: Callable[..., None] | None = None,
+    later: list[Callable[[], None]] | None = None,
 ) -> Measurement:
-    """`due` is in seconds since 1970; now if unset."""
+    """`due` is in seconds since 1970; now if unset. The check is left to `later`, if given."""
     request = oracle.request_for(dates) | {"feature": place.feature}
     sent, began = time.time(), time.perf_counter()
     due = sent if due is None else due
@@ -32,15 +33,33 @@ def ask(
     except CubelakeError as error:
         return failure(kind, due, late, error)
     wait = late + time.perf_counter() - began
-    flaw = oracle.flaw(result.series(), place.cells, dates)
-    outcome: Outcome = "partial" if result.partial else "wrong" if flaw else "ok"
-    steps = dates.first + max((len(series.times) for series in result.series()), default=0)
+    digests = digests_of(result.series())
+    outcome: Outcome = "partial" if result.partial else "failed"
+    steps = dates.first + max((series.steps for series in digests), default=0)
     costs = result.read_bytes, result.site_bytes
     record = Measurement(
-        kind, due, late, wait, outcome, *costs, flaw, len(result), steps * dates.to_the_newest
+        kind,
+        due,
+        late,
+        wait,
+        outcome,
+        *costs,
+        "not checked",
+        len(result),
+        steps * dates.to_the_newest,
     )
     record.answer_bytes, record.request_id = result.bytes_moved, result.request_id
     record.timings, record.last_machine = _along_last_site(result), result.last_machine or ""
+
+    def check() -> None:
+        record.cause = oracle.flaw_in(digests, place.cells, dates)
+        if outcome != "partial":
+            record.outcome = "wrong" if record.cause else "ok"
+
+    if later is None:
+        check()
+    else:
+        later.append(check)
     return record
 
 

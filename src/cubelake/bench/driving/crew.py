@@ -1,5 +1,6 @@
 """Runs jobs in processes of their own, from one start time and for a bounded time."""
 
+import gc
 import math
 import os
 import threading
@@ -13,12 +14,15 @@ from cubelake.bench.driving.target import PROCESSES
 from cubelake.bench.figures.records import Measurement
 from cubelake.errors import CubelakeError
 
+LOWEST_PRIORITY = 19
+
 
 class Duty(ABC):
     """It adds to `records` as it goes, so that what it has done survives being cut short."""
 
     def __init__(self) -> None:
         self.records: list[Measurement] = []
+        self.checks: list[Callable[[], None]] = []  # of its records, made once the run is over
 
     @abstractmethod
     def prepare(self) -> None:
@@ -60,12 +64,16 @@ class Crew:
             process.kill()
             process.join()
 
-    def run(self, start: float, end: float, patience: float) -> tuple[list[Measurement], float]:
-        """The jobs' records and CPU seconds. Work left `patience` after `end` is given up."""
+    def run(self, start: float, end: float, patience: float) -> float:
+        """The jobs' CPU seconds. Work left `patience` after `end` is given up."""
         for pipe in self._pipes:
             pipe.send((start, end, patience))
-        replies = self._replies()
-        return [record for own, _ in replies for record in own], math.fsum(s for _, s in replies)
+        return math.fsum(self._replies())
+
+    def checked_records(self) -> list[Measurement]:
+        for pipe in self._pipes:
+            pipe.send(None)
+        return [record for own in self._replies() for record in own]
 
     def _replies(self) -> list[Any]:
         try:
@@ -84,14 +92,22 @@ def sleep_until(moment: float) -> None:
 
 def _work(pipe: Connection) -> None:
     job: Duty = pipe.recv()
-    pipe.send(_error_of(job.prepare))
+    failure = _error_of(job.prepare)
+    gc.freeze()  # Searching the schedule and the modules would stop every request for 50 ms.
+    pipe.send(failure)
     start, end, patience = pipe.recv()
     before = time.process_time()
     errors: list[Exception | None] = []
     thread = threading.Thread(target=lambda: errors.append(_error_of(job.run, start, end)))
     thread.start()
     thread.join(end + patience - time.time())
-    pipe.send(errors[0] if any(errors) else (job.close(start), time.process_time() - before))
+    records = job.close(start)
+    pipe.send(errors[0] if any(errors) else time.process_time() - before)
+    pipe.recv()
+    os.nice(LOWEST_PRIORITY)  # Another generator on this machine may not have finished.
+    for check in job.checks:
+        check()
+    pipe.send(records)
     os._exit(0)  # threads may still be waiting for answers
 
 

@@ -107,7 +107,7 @@ def summary(report: Figures) -> Iterator[str]:
     )
     yield "Within the table." if report.within_table else "NOT within the table."
     cpu = ", ".join(f"{role} {_time(used)}" for role, used in report.cpu_per_request.items())
-    yield f"CPU a request, side load and the client's checks included: {cpu}"
+    yield f"CPU a request, side load included: {cpu}"
     if report.disk_bytes_per_request:
         yield f"Read from disk a request, upkeep included: {_size(report.disk_bytes_per_request)}"
     yield (

@@ -1,20 +1,24 @@
 """What to ask of a loaded archive, and the check of every value of an answer."""
 
+from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
+import xxhash
+from numpy.typing import NDArray
 
-from cubelake.bench.workload.archive import BenchArchive, same_bits
+from cubelake.bench.workload.archive import BenchArchive
 from cubelake.bench.workload.places import Atlas
 from cubelake.client import Series
 from cubelake.errors import BadRequest
 from cubelake.grib.codes import library, opened
 from cubelake.model.arrays import Ints
+from cubelake.model.calendars import DAY
 
 SUFFIX = ".archive"
-CHUNK_VALUES = 1 << 16  # compared at a time, so that they stay in the processor's cache
+CHUNK_VALUES = 1 << 16  # worked out at a time, so that they stay in the processor's cache
 FEWEST_STARTS = 365
 
 
@@ -26,6 +30,34 @@ class Dates(NamedTuple):
 
 
 AS_LOADED = Dates()
+
+
+class Digests(NamedTuple):
+    """Of every bit of one series. They take a tenth of the time of a check, which can then wait."""
+
+    name: tuple[str, str]
+    steps: int
+    times: bytes
+    cells: bytes
+    values: bytes
+
+
+def digests_of(answer: list[Series]) -> list[Digests]:
+    found = []
+    for series in answer:
+        arrays = series.times, series.index.astype(np.int64), series.values
+        digests = (_digest([array]) for array in arrays)
+        found.append(Digests((series.key["model"], series.name), len(series.values), *digests))
+    return found
+
+
+def _digest(parts: Iterable[NDArray]) -> bytes:
+    """Of an array's type, the shape of its rows and its bytes, given in parts along its rows."""
+    digest, kind = xxhash.xxh3_128(), None
+    for part in parts:
+        digest.update(np.ascontiguousarray(part).reshape(-1).view(np.uint8).data)
+        kind = part.dtype.str, part.shape[1:]
+    return digest.digest() + repr(kind).encode()
 
 
 class Oracle:
@@ -72,31 +104,23 @@ class Oracle:
 
     def flaw(self, answer: list[Series], cells: Ints, dates: Dates = AS_LOADED) -> str:
         """The first thing wrong with an answer that should hold `cells`; empty if nothing is."""
-        names = [(series.key["model"], series.name) for series in answer]
-        if sorted(names) != self._series:
+        return self.flaw_in(digests_of(answer), cells, dates)
+
+    def flaw_in(self, answer: list[Digests], cells: Ints, dates: Dates) -> str:
+        if sorted(names := [series.name for series in answer]) != self._series:
             return f"it holds the series {names}"
         newest: dict[str, int] = {}
-        for name, series in zip(names, answer, strict=True):
-            reached = dates.first + len(series.times) if dates.to_the_newest else 0
+        for name, steps, times, index, values in answer:
+            reached = dates.first + steps if dates.to_the_newest else 0
             days = np.arange(dates.first, newest.setdefault(name[0], max(reached, self._steps)))
-            if not np.array_equal(series.times, np.datetime64(self.archive.date(0), "D") + days):
+            if times != _digest([np.datetime64(self.archive.date(0), "s") + days * DAY]):
                 return f"the times of {name} are not the archive's"
-            if not np.array_equal(series.index, cells):
+            if index != _digest([cells.astype(np.int64)]):
                 return f"{name} holds other cells than the feature does"
-            if not self._has_right_values(name, series, days, cells):
+            parts = np.array_split(days, 1 + len(days) * len(cells) // CHUNK_VALUES)
+            if values != _digest(self.archive.values(*name, own, cells) for own in parts):
                 return f"values of {name} differ from ecCodes'"
         return ""
-
-    def _has_right_values(
-        self, name: tuple[str, str], series: Series, days: Ints, cells: Ints
-    ) -> bool:
-        rows = max(1, CHUNK_VALUES // len(cells))
-        return all(
-            same_bits(
-                series.values[at:][:rows], self.archive.values(*name, days[at:][:rows], cells)
-            )
-            for at in range(0, len(days), rows)
-        )
 
 
 def read_oracles(folder: Path) -> list[Oracle]:
