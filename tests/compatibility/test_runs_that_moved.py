@@ -1,12 +1,9 @@
 """In format 4, a daily run went on every six hours at another site."""
 
-import re
-
 import pytest
 
 from checks.upgrade import wait_for_the_format
-from cubelake import Incomplete
-from tests.as_a_user import day, grib, open_bug
+from tests.as_a_user import day, grib
 from tests.compatibility.test_earlier_releases import NEW, OLD, lake_of, release, restart
 from tests.lake import eventually
 
@@ -23,7 +20,7 @@ def gaps(lake, run):
 def upgraded(make_module_cluster, release):
     cluster = lake_of(make_module_cluster, release(4))
     lake = cluster.connect()
-    for run, lost in ("0001", []), ("0002", LOST), ("0004", []):
+    for run, lost in ("0001", []), ("0002", LOST), ("0004", LOST):
         lake.ingest([grib(day(n), expver=run) for n in range(5)], NEW)
         dense = [(n, at) for n in range(5, 10) for at in TIMES if (n, at) not in lost]
         lake.ingest([grib(day(n), at, expver=run) for n, at in dense], OLD)
@@ -31,24 +28,22 @@ def upgraded(make_module_cluster, release):
     lake.ingest([grib(day(n), expver="0003") for n in range(5)], NEW)
     lake.ingest([grib(day(n), at, expver="0003") for n in range(5, 10) for at in TIMES], NEW)
     lake.copy({"expver": "0003", "date": [*map(day, range(3, 7))]}, OLD)
+    later = [(n, at) for n in range(10) for at in TIMES if (n, at) not in LOST]
+    lake.ingest([grib(day(n), at, expver="0005") for n, at in later], NEW)
+    lake.ingest([grib(day(n), expver="0005") for n in range(10)], OLD)
     eventually(lambda: (gaps(lake, "0001"), gaps(lake, "0002")) == (0, len(LOST)))
     restart(cluster, cluster.names())
     wait_for_the_format(cluster)
     return lake
 
 
-@open_bug(1872)
 def test_a_whole_run_stays_whole(upgraded):
     assert gaps(upgraded, "0001") == 0
 
 
-def test_the_declaration_that_its_refusal_names_makes_it_whole(upgraded):
-    request = {"expver": "0004", "param": 167, "date": "all", "time": "all"}
-    with pytest.raises(Incomplete) as refusal:
-        upgraded.download(request)
-    (schedule,) = re.findall(r"cubelake declare \S+ \S+ '(.*)'", str(refusal.value))
-    upgraded.declare({"expver": "0004"}, schedule)
-    assert len(upgraded.download(request).messages()) == 25
+@pytest.mark.parametrize("run", ["0004", "0005"], ids=["that moved", "with sparse copies"])
+def test_the_gaps_stay_of_a_run(upgraded, run):
+    assert gaps(upgraded, run) == len(LOST)
 
 
 def test_a_run_that_returned_keeps_its_gaps(upgraded):

@@ -33,6 +33,7 @@ class Upgrade(Record):
     """Migrates the catalog to this format. See migrations/upgrading.py."""
 
     format: int
+    keeps_last_spacings: bool = False  # Releases before format 7 did not.
 
 
 class NoteEras(Record):

@@ -42,7 +42,7 @@ def apply(state: State, record: r.AnyRecord) -> int:
         if stored < 5 and (outcome := _apply_before_5(state, record)) is not None:
             return outcome
         if isinstance(record, r.Upgrade):
-            upgrading.upgrade(state, record.format)
+            upgrading.upgrade(state, record)
             return True
         return (_apply_before_6 if state.tables.format < 6 else rules.apply)(state, record)
 

@@ -19,7 +19,8 @@ from cubelake.catalog.state.stream import Stream
 from cubelake.model.arrays import Ints, distinct, without
 from cubelake.model.dating import Dating, dating_of
 from cubelake.model.moments import DAY, Moment, Moments
-from cubelake.query.schedules.declared import INHERITED, Declarations, Output
+from cubelake.model.run_names import simulation_name
+from cubelake.query.schedules.declared import INHERITED, LAST_INHERITED, Declarations, Output
 from cubelake.query.schedules.rules import Rule, axis_of
 from cubelake.query.schedules.schedule import FIRST_DAYS_KEPT, Schedule
 from cubelake.query.schedules.steps import REPEATS, finest_stride, inferred_steps, pack_set
@@ -130,6 +131,12 @@ class OldSchedule(Schedule, frozen=True):
             if until >= (day + 1) * DAY:
                 break
         return rules
+
+    def days_of_last_spacing(self) -> range:
+        """It has none unless that spacing has lasted."""
+        start = self.earlier[-1][0] if self.earlier else self.first
+        first = -(-start // DAY) if self.earlier else start // DAY
+        return range(first, self.last // DAY + 1 if self._has_lasted(start, self.last) else first)
 
     def _believed_parts(self) -> list[tuple[int, "OldSchedule"]]:
         """An earlier spacing of days may only have fitted a few fields that lie far apart.
@@ -292,24 +299,39 @@ def _beside_others(schedule: OldSchedule, stream: Stream, among: Ints, own: Ints
     return schedule.beside(others.lead[np.isin(others.base, stream.moments(own).base)])
 
 
-def keep_earlier_spacings(state: State) -> None:
-    """A run that became denser stays whole in format 5, as if it had declared its earlier dates."""
+def keep_earlier_spacings(state: State, *, and_last: bool) -> None:
+    """A run that became denser stays whole in format 5, as if it had declared its earlier dates.
+
+    It may have become so at another site. A run that has one then keeps its last spacing too.
+    """
 
     @functools.cache
-    def migrated(packed: bytes, axes: tuple[str, ...], dating: Dating) -> bytes:
-        old, outputs = OldSchedule.unpack(packed), list[Output]()
+    def migrated(packed: bytes, axes: tuple[str, ...], dating: Dating, has_moved: bool) -> bytes:
+        old = OldSchedule.unpack(packed)
         turns = {day for until, _ in old.earlier for day in (until // DAY, -(-until // DAY))}
-        for first, stop in itertools.pairwise(sorted({old.first // DAY, *turns})):
-            for rule in old.inferred_on(first, axes, dating, False):
-                outputs += _outputs(rule, first, stop - 1, old.is_forecast)
-        kept = tuple(replace(one, issued=INHERITED) for one in outputs)
-        return Schedule.unpack(packed).declaring(Declarations((kept,) if kept else ())).pack()
+        edges = sorted({old.first // DAY, *turns})
+        spans = {
+            INHERITED: itertools.starmap(range, itertools.pairwise(edges)),
+            LAST_INHERITED: filter(None, [old.days_of_last_spacing()] * has_moved),
+        }
+        kept = (
+            tuple(
+                replace(one, issued=issued)
+                for days in own
+                for rule in old.inferred_on(days[0], axes, dating, False)
+                for one in _outputs(rule, days[0], days[-1], old.is_forecast)
+            )
+            for issued, own in sorted(spans.items())
+        )
+        return Schedule.unpack(packed).declaring(Declarations(tuple(filter(None, kept)))).pack()
 
     knowns = state.tables.variables
     held = [number for number, known in enumerate(knowns) if known.cadence]
     for number in held:
         variable = knowns[number].variable
-        packed = migrated(knowns[number].cadence, variable.axes, dating_of(variable))
+        records = state.tables.runs.get(simulation_name(variable), {}).values()
+        has_moved = and_last and any(len(record.sites) > 1 for record in records)
+        packed = migrated(knowns[number].cadence, variable.axes, dating_of(variable), has_moved)
         knowns[number] = replace(knowns[number], cadence=packed)
     state.note_reshaped(held)
 

@@ -37,11 +37,11 @@ from cubelake.runs.record import ANY_PROJECT, FieldSelection, RunName, RunRecord
 
 def upgrades_from(stored: int) -> list[Upgrade]:
     """Returns the records that migrate a site. Formats 1 to 3 reach format 4 in one step."""
-    return [Upgrade(newer) for newer in (4, 5, FORMAT) if newer > stored]
+    return [Upgrade(newer, newer == 5) for newer in (4, 5, FORMAT) if newer > stored]
 
 
-def upgrade(state: State, newer: int) -> None:
-    tables = state.tables
+def upgrade(state: State, record: Upgrade) -> None:
+    tables, newer = state.tables, record.format
     if tables.format < 2 <= newer:
         _mark_for_rereading(tables)
         _number_changes(state)
@@ -56,7 +56,7 @@ def upgrade(state: State, newer: int) -> None:
         _give_versions(state)
         _rename_calendar_keys(state)
         older_changes.migrate_publications(state)
-        scheduling.keep_earlier_spacings(state)
+        scheduling.keep_earlier_spacings(state, and_last=record.keeps_last_spacings)
         tables.format_before = tables.format if tables.runs else 0
         tables.sent, tables.repeats, tables.jobs, tables.makers, tables.mixable = {}, [], {}, {}, {}
     if tables.format < 6 <= newer:

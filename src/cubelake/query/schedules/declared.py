@@ -16,6 +16,7 @@ from cubelake.query.selection import Axis, joined_spans
 MEMBER_KEYS, LEVEL_KEY = ("number", "realization"), "levelist"
 SIBLING_KEYS = (*MEMBER_KEYS, LEVEL_KEY)
 INHERITED = -1.0  # as `issued`: no writer declared it, but an earlier format had inferred it
+LAST_INHERITED = -2.0  # likewise, for the spacing with which one of a run's sites ended
 
 
 class Output(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -51,7 +52,7 @@ class Output(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
         rule = self._with_bases(inferred) if self.gives_bases else inferred
         if self.step:
             rule = rule._replace(steps=self.step, longest_steps=(), declares_steps=True)
-        if self.issued == INHERITED:
+        if self.issued <= INHERITED:
             rule = rule._replace(declares_bases=False, declares_steps=False)
         return rule._replace(dates=self.date)
 
@@ -92,11 +93,11 @@ class Declarations(msgspec.Struct, frozen=True, array_like=True):
 
     @property
     def by_a_writer(self) -> bool:
-        return bool(self) and self.last_issued != INHERITED
+        return bool(self) and self.last_issued > INHERITED
 
     @property
     def inherited(self) -> "Declarations":
-        return Declarations(tuple(one for one in self.in_order if one[0].issued == INHERITED))
+        return Declarations(tuple(one for one in self.in_order if one[0].issued <= INHERITED))
 
     @property
     def _unreplaced(self) -> tuple[Declaration, ...]:
@@ -107,7 +108,7 @@ class Declarations(msgspec.Struct, frozen=True, array_like=True):
     @property
     def first_day(self) -> int:
         """The earliest date from which a writer says that something is written."""
-        outputs = (one for own in self._unreplaced for one in own if one.issued != INHERITED)
+        outputs = (one for own in self._unreplaced for one in own if one.issued > INHERITED)
         firsts = (one.date.bounds[0] for one in outputs if one.date and not one.irregular)
         return min((day for day in firsts if day > calendar_of_day(day).days[0]), default=NEVER)
 
@@ -140,7 +141,9 @@ class Declarations(msgspec.Struct, frozen=True, array_like=True):
         kept = (one for one in self.in_order if not low <= days_of(one).bounds[1] <= high)
         return Declarations(tuple(kept))
 
-    def inherited_until(self, day: int, ends: Callable[[list[Output]], bool]) -> "Declarations":
+    def inherited_until(
+        self, day: int, ends: Callable[[list[Output]], bool], issued: float = INHERITED
+    ) -> "Declarations":
         """Leaves that day and the later ones out of each inherited spacing that `ends`."""
 
         def cut(declaration: Declaration) -> Iterator[Output]:
@@ -153,7 +156,7 @@ class Declarations(msgspec.Struct, frozen=True, array_like=True):
                     dates = Axis(spans=((first, day - 1),))
                     yield from (msgspec.structs.replace(one, date=dates) for one in outputs)
 
-        left = (tuple(cut(one)) if one[0].issued == INHERITED else one for one in self.in_order)
+        left = (tuple(cut(one)) if one[0].issued == issued else one for one in self.in_order)
         return Declarations(tuple(filter(None, left)))
 
     def includes(self, other: "Declarations") -> bool:

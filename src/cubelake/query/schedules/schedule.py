@@ -18,7 +18,13 @@ from cubelake.model.arrays import Ints, distinct
 from cubelake.model.calendars import Calendar, calendar_of_day, first_days, months_of
 from cubelake.model.dating import STEP_YEAR, Dating
 from cubelake.model.moments import DAY, Beat, Moment, Moments
-from cubelake.query.schedules.declared import Declarations, Output, days_of
+from cubelake.query.schedules.declared import (
+    INHERITED,
+    LAST_INHERITED,
+    Declarations,
+    Output,
+    days_of,
+)
 from cubelake.query.schedules.rules import Rule
 from cubelake.query.schedules.steps import (
     REPEATS,
@@ -92,11 +98,14 @@ class Schedule(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True)
         """An inherited spacing is one site's guess, which ends where another went on more densely.
 
         That other must lie within it. One that reaches the dense dates may hold copies or
-        corrections of the sparse ones.
+        corrections of the sparse ones. The site's last spacing ends where any other begins.
         """
         declared = self.declared
         for other in records if declared.inherited else ():
-            ends = (days_of(one).bounds[1] + 1 for one in other.declared.inherited.in_order)
+            if other is not self and not other.empty:
+                declared = declared.inherited_until(other.first // DAY, bool, LAST_INHERITED)
+            theirs = (one for one in other.declared.in_order if one[0].issued == INHERITED)
+            ends = (days_of(one).bounds[1] + 1 for one in theirs)
             if not other.empty and (day := max([other.first // DAY, *ends])) > self.first // DAY:
                 declared = declared.inherited_until(day, other._is_denser_within)
         return declared
