@@ -77,4 +77,4 @@ Seven of them ran an earlier release. Only the first needs two releases at once,
 | `upgrade_hides_gaps_at_another_site` | `test_a_run_that_returned_keeps_its_gaps` in `test_runs_that_moved.py` |
 | `upgrade_reinstates_replaced_step` | `test_an_upgrade_supersedes_what_a_restart_of_format_2_found_withdrawn` in `tests/simulations/test_reinstating.py` |
 
-The five that had been fixed were run again, and pass. The seventh, `upgrade_refuses_run_that_moved`, still shows its fault: see [1872](bugs/1872-an-upgrade-misjudges-a-run-that-moved.md).
+The five that had been fixed were run again, and pass. The seventh, `upgrade_refuses_run_that_moved`, passes since [1872](bugs/1872-an-upgrade-misjudges-a-run-that-moved.md) was fixed.

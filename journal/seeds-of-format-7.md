@@ -43,7 +43,6 @@ Of 35 scripts of bugs that were open at 8d14093c, 32 pass, and all 35 controls d
 | --- | --- | --- |
 | `mirror_passes_a_run_that_was_in_doubt` | Its upload must [name a project](no-project-in-doubt.md) | `tests/simulation/project_scenes.py` |
 | `upgrade_hides_moved_run` | Sites of two releases [save nothing](one-release-at-a-time.md) | `test_nothing_is_saved_or_answered_with_a_site_of_another_release` |
-| `upgrade_refuses_run_that_moved` | False gaps, which are bug [1872](bugs/1872-an-upgrade-misjudges-a-run-that-moved.md) | `test_the_declaration_that_its_refusal_names_makes_it_whole` |
 | `era5_netcdf_has_no_daily_total` | Its rain is 0, 1, 2 and so on in every cell, which is a running total byte for byte | `test_both_ways_that_a_running_totals_refusal_names_give_its_total` |
 | `unit_ignores_catalog_mount` | It imports a module that has moved. With the new name it passes | `test_a_gateway_waits_for_the_disk_of_its_catalog` |
 

@@ -7,18 +7,18 @@ Each of these is a wrong answer or a leak that stays. The first two tables are o
 | Bug | Trigger | The two histories | Way round |
 | --- | --- | --- | --- |
 | [1851](bugs/1851-cut-off-site-accepts-a-revoked-token.md) | A token is revoked while a site is cut off | A cut with a revocation, and a cut without. The site must take its models' tokens in the second | `revoke` names the site. Revoke there too, through its own gateways, and give people short lifetimes or a sign-in |
-| [1840](bugs/1840-tokens-and-mirrors-outlast-a-grant.md) | A user leaves a group, and shows the lake no later token. A gateway that crashes within a heartbeat of seeing one forgets it too | A user who has left, and one who is on holiday. The provider speaks only through tokens that users show | `token revoke --subject` when someone leaves |
+| [1840](bugs/1840-tokens-and-mirrors-outlast-a-grant.md) | A user leaves a group, and shows the lake no later token. A gateway that crashes within a heartbeat of seeing one forgets it too | A user who has left, and one who is on holiday. The provider speaks only through tokens that users show | It ends with the lease, after 90 days. `token revoke --subject` ends it at once |
 | [1835](bugs/1835-rescued-files-opened-elsewhere.md) | A writer in no project sends a rescue's messages, stripped of the lines between them, to a site that has not heard of the rescue | Those bytes, and the same bytes from a model that begins an open run behind a cut | Send the files as they are, or give the `project`. Behind a cut, a member or an admin is [now refused](no-project-in-doubt.md) |
-| [1839](bugs/1839-older-tokens-outlive-their-issuer.md) | An admin is revoked whose last token expired before format 6, and who issued a token before format 5 | The same catalog, whether that subject was an admin or a reader | Revoke `admin` once and deploy, which ends every token that names no issuer, and those that the folder's token issued |
+| [1839](bugs/1839-older-tokens-outlive-their-issuer.md) | A subject is revoked who issued a token before format 5, and has since become a reader, or had no token after format 3 | The same catalog, whether that subject was an admin or a reader | Revoke `admin` once and deploy, which ends every token that names no issuer, and those that the folder's token issued |
 
-Two ways to ask for rights again were weighed, and not built:
+Two ways to ask for rights again were weighed:
 
-- **A lease**, so that what acts for a user ends unless they have signed in lately. It bounds 1840, but stops every token that an admin has issued when she takes a long leave, and a stopped mirror loses steps as they expire at the source.
-- **Keeping users' refresh tokens** would let the lake ask the provider. But a refresh token may work only once, so the lake and the user's client would end each other's sign-in, and each gateway would hold everyone's credentials.
+- **A lease** was first rejected, since it stops an admin's issued tokens when she takes a long leave, and a stopped mirror loses steps as they expire at the source. It [is now built](bugs/1840-tokens-and-mirrors-outlast-a-grant.md), with a length that few leaves reach, because the leak otherwise has no end.
+- **Keeping users' refresh tokens** would let the lake ask the provider, and was not built. A refresh token may work only once, so the lake and the user's client would end each other's sign-in, and each gateway would hold everyone's credentials.
 
 Ending every token that names no issuer at the upgrade would close 1839. It would also stop each job that has one, to guard against a case that one command ends.
 [A narrower rule](what-sites-cannot-know/totals-and-older-tokens.patch) was built: revoking a subject that the lake does not list ends those tokens. It made the test of 1839 pass.
-But revoking `anna` for `ana` then ended a model's token for good, and so would revoking an analyst whose token had expired. A former admin who now has a reader's token would still pass. It was dropped.
+But revoking `anna` for `ana` then ended a model's token for good. The rule that stays counts only subjects that were once issued a token.
 
 ## Restored sites
 

@@ -162,6 +162,9 @@ class SignInConfig(Section):
     audience: str | None = None  # that a token must name; the client's id if unset
     scope: str = "openid offline_access"  # that the client asks for
     subject_claim: str = "sub"
+    lease: Annotated[float, msgspec.Meta(gt=0)] = (
+        90 * 86400.0
+    )  # of what acts for a user, in seconds
 
 
 class CacheRule(Section):

@@ -134,6 +134,19 @@ def test_the_operators_mirror_outlasts_a_deploy_but_not_the_secret(make_cluster)
     assert is_stopped(cluster.up().connect("orca"))
 
 
+def test_older_tokens_end_with_a_subject_whose_role_is_no_longer_known(make_cluster):
+    cluster = make_cluster(nodes=1, copies=1)
+    lake = cluster.connect()
+    older = lake.with_token(tokens.issue(cluster.config.secret(), "spare", "admin", lifetime=600))
+    lake.issue_token("eve", "read", lifetime="1s")
+    eventually(lambda: all(one["subject"] != "eve" for one in lake.tokens()["tokens"]))
+    lake.revoke(subject="eva")
+    lake.revoke(subject="eve", keep_issued=True)
+    assert works(older)
+    lake.revoke(subject="eve")
+    assert not works(older)
+
+
 def test_older_tokens_end_with_an_admin_whose_own_token_has_expired(make_cluster):
     cluster = make_cluster(nodes=1, copies=1)
     lake = cluster.connect()

@@ -70,6 +70,28 @@ def test_they_end_at_every_site_once_a_sign_in_shows_another_group(make_cluster,
         assert works(successor) and not works(orca.with_token(deputy))
 
 
+def test_they_stop_until_their_user_signs_in_again_once_its_lease_is_over(make_cluster, provider):
+    provider.serve(cluster := make_cluster(sites=["orca", "lynx"], nodes=1, copies=1))
+    orca, lynx = cluster.connect("orca"), cluster.connect("lynx")
+    ada = orca.with_token(provider.token("ada"))
+    deputy = lynx.with_token(ada.issue_token("deputy", "admin")["token"])
+    ada.mirror({"expver": "0001"}, "orca")
+
+    def set_lease(seconds):
+        config = cluster.config
+        config.sign_in.lease = seconds
+        save_config(config, cluster.config_path)
+        cluster.reload()
+
+    def working():
+        return works(deputy), "lost its rights" not in (orca.mirrors("orca")[0].trouble or "")
+
+    assert working() == (True, True)
+    set_lease(5.0)
+    eventually(lambda: working() == (False, False))
+    eventually(lambda: works(orca.with_token(provider.token("ada"))) and all(working()))
+
+
 def test_an_earlier_sign_in_ends_where_the_later_one_was_never_shown(make_cluster, tmp_path):
     with Provider(tmp_path) as provider:
         provider.serve(cluster := make_cluster(sites=["orca", "lynx"], nodes=1, copies=1))

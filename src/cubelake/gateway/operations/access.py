@@ -8,7 +8,7 @@ made without a gateway. It is named in a file that is deployed, and has a serial
 import asyncio
 import functools
 import math
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 
 import msgspec
@@ -41,6 +41,8 @@ UNKNOWN_ISSUER = "?"  # in place of the id of the admin who issued a token befor
 GATEWAY_WAIT = 3.0
 VOTE_HOLDS_FOR, FAR_FROM_EXPIRY = 1.0, 60.0  # seconds. Nearer to it, each request takes a vote.
 INSIDE, OUTSIDE = "inside:", "outside:"
+LEASES_BEGAN = "leases-began"  # The revocations hold that time too, so an upgrade ends no lease.
+RENEWALS_A_LEASE = 30
 
 
 class MergeRevocations(Call[None]):
@@ -94,7 +96,7 @@ def outside_name(subject: str, mark: str) -> str:
 
 
 def inside_name(subject: str, mark: str) -> str:
-    """Under this name, they hold when a sign-in first showed it in that group, or back in it."""
+    """Under this name, they hold when a sign-in lately showed it in that group."""
     return f"{INSIDE}{mark}:{subject}"
 
 
@@ -200,7 +202,8 @@ class Access:
             return
         if not is_still_granted(config.sign_in, self._in_groups(identity)):
             raise Unauthorized(
-                f"the token has ended, since {identity.origin.subject!r} lost a grant"
+                f"the token has ended, since {identity.origin.subject!r} lost a grant, or has not"
+                " signed in for longer than `sign_in.lease`"
             )
         if self.is_revoked(identity):
             raise Unauthorized(f"the token of {identity.subject!r} was revoked")
@@ -222,11 +225,11 @@ class Access:
         return with_projects_left(self._gateways.config.sign_in, self._in_groups(owner))
 
     def _in_groups(self, identity: Identity) -> Identity:
-        """Takes away the grants that a later sign-in of the same person has ruled out."""
+        """Takes away the grants that a later sign-in has ruled out, or that none has renewed."""
         if not (identity.earned or self._gateways.config.sign_in):
             return identity
         identity = self._with_grants_named(identity)
-        return without_grants(identity, self._left_groups(identity))
+        return without_grants(identity, [*self._left_groups(identity), *self._lapsed(identity)])
 
     def _with_grants_named(self, identity: Identity) -> Identity:
         return with_grants_named(self._gateways.config.sign_in, identity, self._marks_of)
@@ -246,10 +249,23 @@ class Access:
         }
         return {mark: when for mark, when in since.items() if when > identity.earned_at}
 
+    def _lapsed(self, identity: Identity) -> Iterator[str]:
+        """A provider never says by itself that someone has left, so a grant must be shown again."""
+        subject, revoked = identity.origin.subject, self._catalog.view.revoked
+        for mark in identity.earned if self.provider else ():
+            shown = self._inside.get((subject, mark), 0), revoked.get(inside_name(subject, mark), 0)
+            since = max(identity.earned_at, revoked.get(LEASES_BEGAN, math.inf), *shown)
+            if self._now_for(end := since + self._lease) > end:
+                yield mark
+
+    @property
+    def _lease(self) -> float:
+        return self.provider.config.lease if self.provider else math.inf
+
     async def record_left_groups(self) -> None:
         """Tells every gateway when a sign-in has shown someone outside a group that they were in.
 
-        The earlier sign-in may have been shown to another gateway, so joining is recorded too.
+        The earlier sign-in may have been shown to another gateway, so being in it is recorded too.
         """
         if not (self._catalog.ready and self.provider):
             return
@@ -268,8 +284,10 @@ class Access:
                 continue
             if seen.get((subject, mark), 0.0) > since:
                 news[outside] = seen[subject, mark]
-            elif view.revoked.get(inside, -1.0) < left:
-                news[inside] = since
+            elif view.revoked.get(inside, -1.0) < max(left, since - self._lease / RENEWALS_A_LEASE):
+                news[inside] = max(since, news.get(inside, 0.0))
+        if members and LEASES_BEGAN not in view.revoked:
+            news[LEASES_BEGAN] = self._nodes.now()
         if news:
             await self._announce(news)
 

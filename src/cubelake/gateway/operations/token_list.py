@@ -6,7 +6,7 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import NoteToken
 from cubelake.errors import Forbidden
 from cubelake.gateway.federation.routes import Routes
-from cubelake.gateway.operations.access import Access
+from cubelake.gateway.operations.access import Access, last_issue_name
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes
 from cubelake.protocol.access import ListedToken, TokenList
@@ -110,6 +110,9 @@ class TokenLister:
         admins += [issuer for one in known for issuer in one.issuers]
         scopes = {one.site for one in admins if one.id == id or one.subject == subject}
         scopes |= self._catalog.view.admin_scopes(subject)
+        was_issued = subject and last_issue_name(subject) in self._catalog.view.revoked
+        if was_issued and not scopes and all(one.subject != subject for one in known):
+            scopes = {admin.site}  # The role of an expired token was not kept before format 6.
         scopes |= {None} if subject == FOLDER_SUBJECT else set()
         if not (scopes := {one for one in scopes if admin.site in (None, one)}):
             return TokenList([], [])

@@ -33,7 +33,10 @@ from cubelake.transport.server import Handlers
 RECORD_EVERY = 60.0  # seconds, so that a mirror's lag outlasts a restart
 SIBLING_WAIT = 1.0
 NARROWED = "it leaves out a project that its owner has lost: order it again, and end this one"
-REVOKED = "the token that ordered it was revoked, or lost its rights: order it again, or end it"
+REVOKED = (
+    "the token that ordered it was revoked, or lost its rights, as when its user has long not"
+    " signed in: order it again, or end it"
+)
 UNTOLD = "the members of its project can see why"
 
 
