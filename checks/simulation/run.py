@@ -61,7 +61,7 @@ def simulate(
     """Once in a process. Leaves the record, the disks and the logs in `folder`."""
     world.dice.seed(seed)
     random.seed(seed)
-    SqliteStore.is_remote = seed % 3 != 1  # Reads then ask sibling gateways, as they do with etcd.
+    SqliteStore.is_remote = seed % 3 != 1  # Reads then ask noticeboards, as they do with etcd.
     if seed % 2:  # The workload's fields are small. These runs send them as large ones go.
         deposits.SMALLEST = 1
     vars(server).update(BURST_BYTES=SPREAD_BYTES)

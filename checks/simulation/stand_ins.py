@@ -13,6 +13,7 @@ from typing import Any
 import yaml
 
 import cubelake
+from checks.simulation import noticeboards
 from checks.simulation.machine.install import Datetime, rebind
 from checks.simulation.machine.network import network
 from checks.simulation.machine.scheduler import numbered_hash
@@ -40,6 +41,7 @@ def put_in_place() -> None:
     Children.call = _call_in_this_process  # type: ignore[method-assign]
     LakeConfig.fingerprint = _fingerprint  # type: ignore[method-assign]
     balance.LEAST_GAP = 1 << 14  # Or these small disks would never be evened out.
+    noticeboards.put_in_place()
     _number_objects()
     _remember_what_is_pure()
 

@@ -143,7 +143,7 @@ def measure(seed: int, folder: Path) -> Outcome:
     """Once in a process. Odd seeds send fields straight to nodes."""
     world.dice.seed(seed)
     random.seed(seed)
-    SqliteStore.is_remote = True  # Reads then ask sibling gateways, as they do with etcd.
+    SqliteStore.is_remote = True  # Reads then ask noticeboards, as they do with etcd.
     if seed % 2:
         deposits.SMALLEST = 1
     tempfile.tempdir = str(folder)

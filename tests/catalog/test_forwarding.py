@@ -9,7 +9,6 @@ import pytest
 from cubelake.catalog.entries import decode_entry
 from cubelake.catalog.log import forwarding
 from cubelake.catalog.log.forwarding import Forwarder, PlaceBatch
-from cubelake.catalog.log.siblings import Siblings
 from cubelake.catalog.records import Open
 from cubelake.errors import Unavailable
 from cubelake.transport import Reply
@@ -23,7 +22,7 @@ class Link:
 
     def __init__(self, sequencer):
         self.small, self.calls, self.fault = self, [], None
-        self.deliver = Forwarder(sequencer, None, Siblings(sequencer, None)).handlers[PlaceBatch]
+        self.deliver = Forwarder(sequencer, None).handlers[PlaceBatch]
 
     def is_late(self):
         return False
@@ -50,7 +49,7 @@ async def site(folder, others):
             await replica.propose(Open([], "first", 0))
         for origin in origins:
             gateways = SimpleNamespace(name="a", siblings=[link])
-            origin.forward = Forwarder(origin, gateways, None).place
+            origin.forward = Forwarder(origin, gateways).place
         yield log, sequencer, link, origins
 
 

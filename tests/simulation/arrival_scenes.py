@@ -9,8 +9,8 @@ from collections import Counter
 import pytest
 
 import cubelake
+from cubelake.catalog.log.freshness import Freshness
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.log.siblings import Siblings
 from cubelake.catalog.stores.sqlite import SqliteStore
 from cubelake.gateway.coordinator.agreement import Agreement
 from cubelake.gateway.coordinator.answer import Answer
@@ -77,7 +77,7 @@ def what_is_learnt_after_that_round_does_not_vouch_for_its_snapshot(cluster):
 
 
 def with_slow_rounds(cluster):
-    """Returns, by site, a client of each of its two gateways. Reads ask siblings, as with etcd."""
+    """Returns, by site, a client of each of its two gateways. Reads ask boards, as with etcd."""
     SqliteStore.is_remote = True
     start(cluster, ["kestrel", "orca"], gateways=2)
     lakes = {}
@@ -86,13 +86,13 @@ def with_slow_rounds(cluster):
         for lake, url in zip(lakes[site], urls, strict=True):
             lake._gateways.adopt({site: [url]})
     time.sleep(6)
-    catch_up = Siblings.catch_up
+    catch_up = Freshness.catch_up
 
-    async def slowly(siblings):
+    async def slowly(freshness):
         await asyncio.sleep(ROUND if request_id.get() else 0)
-        return await catch_up(siblings)
+        return await catch_up(freshness)
 
-    Siblings.catch_up = lambda siblings: asyncio.ensure_future(slowly(siblings))
+    Freshness.catch_up = lambda freshness: asyncio.ensure_future(slowly(freshness))
     return lakes
 
 

@@ -60,10 +60,10 @@ class Identify(Record):
 
 
 class ListGateways(Record):
-    """The gateways that a read asks for the latest entries. See log/siblings.py."""
+    """The gateways that may acknowledge changes, as a rescue needs to know."""
 
     identities: list[str]
-    known: int = 0  # Every reader has by now heard of those that this entry added.
+    known: int = 0  # only until format 7
 
 
 class NoteEdition(Record):

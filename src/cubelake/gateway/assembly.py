@@ -11,9 +11,9 @@ from msgspec.structs import replace
 from cubelake.catalog.log.creating import CreationOrder
 from cubelake.catalog.log.fencing import Tenure
 from cubelake.catalog.log.forwarding import Forwarder
+from cubelake.catalog.log.freshness import STORE_READ_EVERY
 from cubelake.catalog.log.lockout import Lockout
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.log.siblings import STORE_READ_EVERY, Siblings
 from cubelake.catalog.supervisor.coordinator import supervisors_of
 from cubelake.config import load_config
 from cubelake.errors import BadRequest, Conflict, Unavailable
@@ -73,7 +73,7 @@ from cubelake.gateway.storage import open_storage
 from cubelake.gateway.subscriptions.crowd import Crowd
 from cubelake.gateway.subscriptions.cursors import Cursors
 from cubelake.gateway.subscriptions.logs import Logs
-from cubelake.gateway.upkeep.catalog.editions import record_edition
+from cubelake.gateway.upkeep.catalog.editions import GatewayList, record_edition
 from cubelake.gateway.upkeep.catalog.enrolment import enrol_disks
 from cubelake.gateway.upkeep.catalog.forgetting import forget_spent_streams
 from cubelake.gateway.upkeep.catalog.log_holders import name_log_holders
@@ -129,10 +129,7 @@ class Gateway:
         catalog.require_standing = gateways.editions.require_latest
         self.lag = LoopLag(gateways)
         self.isolation = Isolation(nodes, gateways, settings)
-        self._siblings = siblings = Siblings(catalog, gateways)
-        if catalog.store.is_remote:
-            catalog.shortcut = siblings
-        forwarder = Forwarder(catalog, gateways, siblings)
+        forwarder = Forwarder(catalog, gateways)
         catalog.forward = forwarder.place
         self.routes = routes = Routes(gateways)
         locator = Locator(catalog, nodes, gateways)
@@ -241,7 +238,7 @@ class Gateway:
             **self.token_lister.handlers,
             **self.directory.extents.handlers,
         }
-        always = siblings, forwarder, spreader, learner, self.access, self._keeper, self.mirrors
+        always = forwarder, spreader, learner, self.access, self._keeper, self.mirrors
         for part in (*always, self.usage, self.accounts, self._spent_claims):
             routes.handlers |= part.handlers
         for serving in (
@@ -304,8 +301,8 @@ class Gateway:
         catalog.start(self.background)
         repeat(self._sync, STORE_READ_EVERY if catalog.shortcut else settings.site_deadline / 2)
         repeat(self.isolation.look, beat)
-        if catalog.shortcut:
-            repeat(self._siblings.keep_listed, beat)
+        if catalog.store.is_remote:
+            repeat(GatewayList(catalog, gateways).keep, beat)
         repeat(self._logs.follow_catalog, 0)
         self._keeper.load()
         repeat(lambda: self.summaries.keep_fresh(self.background), beat)

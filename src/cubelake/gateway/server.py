@@ -104,7 +104,7 @@ async def serve(
     for listener in listeners:
         listener.close()
     await runner.cleanup()
-    peers.close()  # Last, so that no successor answers siblings while this one acknowledges.
+    peers.close()
     await gateway.stop()
 
 

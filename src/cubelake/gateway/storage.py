@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 
+from cubelake.catalog.log.freshness import Freshness
 from cubelake.catalog.log.log_replicas import LogReplicas
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.log.stalls import LOOK_EVERY, Stalls
@@ -46,6 +47,8 @@ def open_storage(
         catalog.explain_silence = lambda: name_awaited(peers)
         catalog.witness = supervisors = Supervisors(peers, catalog.sync, stalls)
         background.repeat(supervisors.watch, ASK_EVERY)
+        catalog.shortcut = freshness = Freshness(catalog, peers)
+        background.repeat(freshness.serve, 0)
     return catalog, nodes
 
 

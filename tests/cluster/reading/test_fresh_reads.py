@@ -7,12 +7,9 @@ import msgspec
 import pytest
 
 import cubelake
-from cubelake.catalog.log.siblings import Siblings
 from cubelake.catalog.stores.etcd.client import EtcdClient
 from cubelake.config import save_config
-from cubelake.gateway.assembly import Gateway
 from tests.catalog.stores.etcd_site import closing
-from tests.cluster.failures.test_unlucky_timing import until
 from tests.lake import BOX, Simulation, eventually
 from tests.skipping import BRIEF, SkippingCluster
 
@@ -75,6 +72,18 @@ def test_a_step_is_seen_though_its_gateway_stops_at_once(cluster, fault):
     (cluster.resume if fault == "pause" else cluster.start)(writer)
 
 
+@pytest.mark.parametrize("fault", ["pause", "kill"])
+def test_each_step_is_seen_while_one_member_of_the_catalog_is_away(make_cluster, fault):
+    cluster = make_cluster(gateways=2, catalog="etcd", settings={"site_deadline": 30})
+    run, lakes = Simulation("f008"), [through(cluster, 0), through(cluster, 1)]
+    everything = run.request([], feature=BOX) | {"date": "all"}
+    for day in range(6):
+        if day == 2:
+            getattr(cluster, fault)(cluster.names(role="catalog")[0])
+        lakes[day % 2].ingest(run.steps([day]))
+        run.check(lakes[1 - day % 2].extract(everything), range(day + 1))
+
+
 def test_reads_leave_the_store_alone(cluster):
     run, lake = Simulation("f004"), through(cluster, 0)
     through(cluster, 1).ingest(run.steps([0]))
@@ -111,24 +120,3 @@ def test_steps_are_seen_from_a_gateway_added_without_a_reload_and_cut_off(make_c
         for day in range(10):
             writer.ingest(run.steps([day]))
             run.check(reader.extract(everything), range(day + 1))
-
-
-def test_an_added_gateway_holds_back_acknowledgements_only_until_readers_know_it(make_cluster):
-    cluster = make_cluster(catalog="etcd")
-    through(cluster, 0).ingest(Simulation("f006").steps([0]))
-    added = cluster.configure(gateways=2).names(role="gateway")[1]
-    cluster.reload()
-
-    async def main():
-        gateway = Gateway(cluster.config_path, added)
-        gateway.start()
-        try:
-            catalog, identity = gateway.catalog, gateway.gateways.identity
-            await until(lambda: catalog.state.tables.gateways.get(identity))
-            assert catalog.shortcut.hold_for() > 0
-            await until(lambda: catalog.state.tables.gateways[identity] == 0)
-            assert Siblings(catalog, gateway.gateways).hold_for() == 0  # as after a restart
-        finally:
-            await gateway.stop()
-
-    asyncio.run(main())

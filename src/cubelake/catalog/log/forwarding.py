@@ -12,7 +12,6 @@ from functools import partial
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.batches import Batch
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.log.siblings import Siblings
 from cubelake.errors import Unavailable
 from cubelake.membership.gateways import GatewayLink, Gateways
 from cubelake.runtime import runtime
@@ -25,19 +24,16 @@ USUAL_WAITS = 4  # of which the patience is made
 AVOID_FOR = 5.0  # seconds, a sequencer that has failed or been overtaken
 
 
-class PlaceBatch(Call[list[bytes] | None]):
-    """The body is the batch as an entry. The log up to the mark lacks it.
-
-    The reply comes once it is committed, and is as to AskNews.
-    """
+class PlaceBatch(Call[None]):
+    """The body is the batch as an entry, which the log up to the mark lacks."""
 
     generation: int
     mark: Mark
 
 
 class Forwarder:
-    def __init__(self, catalog: Replica, gateways: Gateways, siblings: Siblings) -> None:
-        self._catalog, self._gateways, self._siblings = catalog, gateways, siblings
+    def __init__(self, catalog: Replica, gateways: Gateways) -> None:
+        self._catalog, self._gateways = catalog, gateways
         self._usual_wait = 0.0
         self._failed_at = defaultdict[str, float](lambda: -math.inf)  # by sibling
         self.handlers: Handlers = {PlaceBatch: self._place_for_sibling}
@@ -65,17 +61,13 @@ class Forwarder:
     async def _forward(self, sequencer: GatewayLink, batch: Batch) -> bool:
         catalog = self._catalog
         batch.state = state = catalog.state
-        call = PlaceBatch(state.generation, state.mark())
-        news = (await sequencer.small.call(call, [batch.entry])).value
-        if news is not None and state is catalog.state and catalog.ready:
-            catalog.apply_committed(call.mark.entry + 1, news)
-        else:
-            await catalog.sync()
+        await sequencer.small.call(PlaceBatch(state.generation, state.mark()), [batch.entry])
+        await catalog.current()
         if not catalog.batches.is_settled(batch):
             raise Unavailable(f"{sequencer.name} has another history of the catalog")
         return False
 
-    async def _place_for_sibling(self, call: PlaceBatch, body: memoryview) -> list[bytes] | None:
+    async def _place_for_sibling(self, call: PlaceBatch, body: memoryview) -> None:
         catalog = self._catalog
         catalog.require_working()
         catalog.require_standing()
@@ -84,4 +76,3 @@ class Forwarder:
         if not catalog.has_seen_all_since(call.generation, call.mark):
             raise Unavailable("the sequencer cannot tell whether the change is in the log")
         await catalog.place(Batch.of(bytes(body), catalog.state))
-        return self._siblings.news_after(call.generation, call.mark)

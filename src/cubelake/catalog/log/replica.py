@@ -59,15 +59,11 @@ MOVED_ON = "the catalog moved on before the change was settled"
 
 
 class Shortcut(Protocol):
-    """A way to bring reads up to date without asking the store. See siblings.py."""
+    """A way to bring reads up to date without asking the store. See freshness.py."""
 
     def catch_up(self) -> asyncio.Future[View]: ...
 
-    def note_applied(self, generation: int, index: int, entry: bytes) -> None: ...
-
-    def hold_for(self) -> float: ...
-
-    def is_alone(self) -> bool: ...
+    async def post(self, generation: int, index: int, entry: bytes = b"") -> None: ...
 
 
 class Witness(Protocol):
@@ -156,7 +152,7 @@ class Replica:
 
     def catch_up_meanwhile(self) -> asyncio.Future[View] | None:
         """Begins `current`, if that must wait for others and will probably find little news."""
-        if self.shortcut and not self.shortcut.is_alone() and self.fresh_index:
+        if self.shortcut and self.fresh_index:
             return self.shortcut.catch_up()
         return None
 
@@ -202,13 +198,8 @@ class Replica:
         """It has every change that was acknowledged by then."""
         self._current_at = max(self._current_at, at)
 
-    async def until_visible(self) -> None:
-        """Waits until `current` at every gateway of the site includes what is applied here."""
-        if self.shortcut and (seconds := self.shortcut.hold_for()) > 0:
-            await asyncio.sleep(seconds)
-
     def apply_committed(self, first: int, entries: list[bytes]) -> None:
-        """Applies entries that another gateway of the site has applied."""
+        """Applies entries that have been posted."""
         self._apply(self.state, first, entries)
 
     def _is_current(self) -> bool:
@@ -230,7 +221,6 @@ class Replica:
             raise Unavailable(f"the site's catalog takes no changes: {self.trouble}") from None
         if outcome == REFUSED:
             raise Unavailable(refusal(self.state.tables))
-        await self.until_visible()
         return outcome
 
     def pinned(self) -> Pin:
@@ -394,6 +384,8 @@ class Replica:
                 self._refute(state.generation, str(error))
             return False  # Another gateway finished it long ago, and a checkpoint covers it.
         if is_committed := await self.store.commit(state.generation, index):
+            if self.shortcut:
+                await self.shortcut.post(state.generation, index, entry)
             self._apply(state, index, [entry])
         return is_committed
 
@@ -442,6 +434,8 @@ class Replica:
                 continue
 
             # 4. Apply what is committed. A long log comes in several pages.
+            if self.shortcut and page.committed > state.index:
+                await self.shortcut.post(page.generation, page.committed)
             self._apply_page(state, after, page)
             if after + len(page.entries) < page.head or self.state is not state:
                 continue
@@ -565,8 +559,6 @@ class Replica:
                     self._give_up(state, error)
                 self.replay_seconds += clock() - began
                 self.logged_bytes += len(entry)
-                if self.shortcut:
-                    self.shortcut.note_applied(state.generation, index, entry)
                 self.trouble = "it did not answer in time"  # Earlier reasons no longer hold.
                 if state.appended == index:
                     self.last_step = runtime().monotonic()
@@ -588,6 +580,8 @@ class Replica:
             if self.state is not outdated:
                 return
             loaded = await asyncio.to_thread(replay, await self.store.load_checkpoint())
+            if self.shortcut and loaded.generation:
+                await self.shortcut.post(loaded.generation, loaded.index)
             if loaded.generation != outdated.generation or loaded.index > outdated.index:
                 self.state, self.view, self._loaded_at = loaded, View(loaded), loaded.index
                 self._believed = loaded if self._trusted else None

@@ -146,9 +146,7 @@ def apply(state: State, record: r.AnyRecord) -> int:
             tables.admins |= {(one.subject, one.site or "") for one in admins}
             tables.tokens = {token.id: token for token in known if token.expires > record.now}
         case r.ListGateways():
-            added = state.index if tables.gateways else 0
-            since = {one: tables.gateways.get(one, added) for one in record.identities}
-            tables.gateways = {one: 0 if at == record.known else at for one, at in since.items()}
+            tables.gateways = dict.fromkeys(record.identities, 0)
         case r.NoteEdition():
             tables.editions[record.gateway] = record.edition
         case r.EndNewness():

@@ -58,7 +58,7 @@ class Checkpoint:
 
 
 class LogStore(ABC):
-    is_remote = False  # so that asking the site's other gateways costs less than reading it
+    is_remote = False  # on other machines
 
     def glance(self) -> Page | None:
         """Its counts without entries, if it can tell them without waiting."""

@@ -9,6 +9,7 @@ import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
+from cubelake.catalog.log.noticeboard import Noticeboard
 from cubelake.catalog.supervisor.calls import DirectoryState, Phase, Status
 from cubelake.catalog.supervisor.directory import DataDirectory
 from cubelake.catalog.supervisor.etcd_process import EtcdProcess
@@ -45,6 +46,7 @@ class Member:
         others: Callable[[], Awaitable[list[Status | None]]],
     ) -> None:
         self.membership = Membership(config, site, me)
+        self.noticeboard = Noticeboard()
         self._members = config.sites[site].members
         self._others = others
         self._directory = DataDirectory(Path(me.data), me.name)
@@ -114,6 +116,7 @@ class Member:
 
     def _enter(self, phase: Phase) -> None:
         self._phase, self._turn = phase, secrets.token_hex(8)
+        self.noticeboard.clear()  # The cluster may return with another history.
         self._serving = self._audited = self._confirmed = False
 
     def _begin(self, phase: Phase) -> None:

@@ -58,7 +58,8 @@ async def serve(config_path: Path, name: str) -> None:
         await coordinator.run_once(not_restored=True)
 
     orders: Handlers = {Halt: halt, Resume: resume, Found: found, RestartWithoutSilent: restart}
-    server = Server(name, credentials, {GetStatus: status, Confirm: confirm, **orders})
+    of_gateways: Handlers = {GetStatus: status, Confirm: confirm, **member.noticeboard.handlers}
+    server = Server(name, credentials, of_gateways | orders)
     # Holding the port also keeps a second supervisor away from this member's directory.
     await server.start(tls.listen_address(config, me), me.control_port)
     background = Background()

@@ -144,7 +144,6 @@ class Ingest:
             assert receipt
             if terms.part is None:
                 await accept_grid_files(self._catalog, fields, terms)
-            await self._catalog.until_visible()  # A replay proposes nothing.
             for parts, own in declared:
                 again = all(step.status == "replayed" for step in receipt.steps)
                 await declare(self._catalog, self._nodes, parts, own, owners, is_repeat=again)

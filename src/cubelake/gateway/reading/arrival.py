@@ -1,4 +1,4 @@
-"""Lets one round of the sibling gateways serve a request's token, and its snapshot at this site.
+"""Lets one round of catching up serve a request's token, and its snapshot at this site.
 
 That round begins after the request has arrived, so it finds all that was acknowledged before.
 The request may go ahead meanwhile, but nothing is judged or sent until the round has ended.

@@ -94,7 +94,6 @@ class Restarter:
         restart_reach.check_names(request, found, reached, silent)
         if not order.dry_run:
             await self._record(facts, previews, silent)
-            await self._catalog.until_visible()
             silent.update(await self._spreader.spread(runs))
         names = sorted({run.name for run in runs})
         return Restarted(here, order.attempt, names, changes, sorted(silent))
