@@ -116,7 +116,7 @@ def test_a_board_that_has_forgotten_counts_only_once_the_store_is_read(tmp_path)
             writer.reach([0, 1])
             reader.reach([1, 2])
             await writer.drain("a")
-            boards[1].clear()
+            boards[1].clear(reader.replica.state.generation)
             for _ in range(2):
                 assert await reader.draining() == {"a"}
                 assert reader.store_reads == 1

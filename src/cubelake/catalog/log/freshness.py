@@ -94,6 +94,7 @@ class Freshness:
         """A majority's replies. The other boards are asked once one fails or is late."""
         loop, unasked, unheard = asyncio.get_running_loop(), self._boards[::-1], [*self._boards]
         replies: dict[Peer, R] = {}
+        timers: list[asyncio.TimerHandle] = []
         over = loop.create_future()
 
         def ask(count: int) -> None:
@@ -114,16 +115,16 @@ class Freshness:
                 over.set_result(None)
 
         def ask_the_others() -> None:
-            nonlocal timer
-            timer = loop.call_later(wait, end)
+            timers.append(loop.call_later(wait, end))
             ask(len(unasked))
 
-        timer = loop.call_later(OTHERS_AFTER, ask_the_others)
+        timers.append(loop.call_later(OTHERS_AFTER, ask_the_others))
         try:
             ask(at_once)
             await over
         finally:
-            timer.cancel()
+            for timer in timers:
+                timer.cancel()
         if len(replies) < self._majority:
             silent = ", ".join(one.name for one in self._boards if one not in replies)
             raise Unavailable(f"the site's etcd cannot be used: it waits for {silent}")
