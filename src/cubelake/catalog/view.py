@@ -119,6 +119,10 @@ class View(ProjectView):
     def editions(self) -> Mapping[str, Edition]:
         return self._tables.editions
 
+    @property
+    def gateways(self) -> set[str]:
+        return set(self._tables.gateways)
+
     # Filling up
 
     def live_bytes(self) -> int:

@@ -9,7 +9,9 @@ a gateway counts it again once it has read the store. See journal/noticeboards.m
 import asyncio
 import contextlib
 from functools import partial
-from typing import TypeVar
+from typing import Generic, TypeVar
+
+import msgspec
 
 from cubelake.catalog.log.noticeboard import ENTRY_BYTES, AskNews, News, Post
 from cubelake.catalog.log.replica import Replica
@@ -23,6 +25,49 @@ STORE_READ_WITHIN = 3.0  # seconds. Only that read shows whether the store is st
 STORE_READ_EVERY = 1.0  # The rest of that time is enough for etcd to elect a leader.
 OTHERS_AFTER = 0.02  # seconds, after which every board is asked
 NEWS_WAIT, POST_WAIT = 0.5, 5.0  # seconds more
+
+
+class _Poll(msgspec.Struct, Generic[R]):
+    """One call to some boards. The others are asked once one fails or is late."""
+
+    call: Call[R]
+    unasked: list[Peer]
+    unheard: int
+    needed: int
+    over: asyncio.Future[None]
+    replies: dict[Peer, R] = {}
+    timer: asyncio.TimerHandle | None = None
+
+    async def run(self, at_once: int, wait: float) -> dict[Peer, R]:
+        self._ask(at_once)
+        self.timer = self.over.get_loop().call_later(OTHERS_AFTER, self._ask_the_others, wait)
+        try:
+            await self.over
+        finally:
+            self.timer.cancel()
+        return self.replies.copy()
+
+    def _ask(self, count: int) -> None:
+        for _ in range(min(count, len(self.unasked))):
+            board = self.unasked.pop()
+            board.begin(self.call).add_done_callback(partial(self._hear, board))
+
+    def _ask_the_others(self, wait: float) -> None:
+        self.timer = self.over.get_loop().call_later(wait, self._end)
+        self._ask(len(self.unasked))
+
+    def _hear(self, board: Peer, reply: asyncio.Future[Reply[R]]) -> None:
+        self.unheard -= 1
+        if not (reply.cancelled() or reply.exception()):
+            self.replies[board] = reply.result().value
+        elif not self.over.done():
+            self._ask(1)
+        if not len(self.replies) < self.needed <= len(self.replies) + self.unheard:
+            self._end()
+
+    def _end(self) -> None:
+        if not self.over.done():
+            self.over.set_result(None)
 
 
 class Freshness:
@@ -91,45 +136,14 @@ class Freshness:
         return self._turns[board][1]
 
     async def _ask_most(self, call: Call[R], at_once: int, wait: float) -> dict[Peer, R]:
-        """A majority's replies. The other boards are asked once one fails or is late."""
-        loop, unasked, unheard = asyncio.get_running_loop(), self._boards[::-1], [*self._boards]
-        replies: dict[Peer, R] = {}
-        timers: list[asyncio.TimerHandle] = []
-        over = loop.create_future()
-
-        def ask(count: int) -> None:
-            for _ in range(min(count, len(unasked))):
-                (board := unasked.pop()).begin(call).add_done_callback(partial(hear, board))
-
-        def hear(board: Peer, reply: asyncio.Future[Reply[R]]) -> None:
-            unheard.remove(board)
-            if not (reply.cancelled() or reply.exception()):
-                replies[board] = reply.result().value
-            elif not over.done():
-                ask(1)
-            if not len(replies) < self._majority <= len(replies) + len(unheard):
-                end()
-
-        def end() -> None:
-            if not over.done():
-                over.set_result(None)
-
-        def ask_the_others() -> None:
-            timers.append(loop.call_later(wait, end))
-            ask(len(unasked))
-
-        timers.append(loop.call_later(OTHERS_AFTER, ask_the_others))
-        try:
-            ask(at_once)
-            await over
-        finally:
-            for timer in timers:
-                timer.cancel()
+        over = asyncio.get_running_loop().create_future()
+        poll = _Poll(call, self._boards[::-1], len(self._boards), self._majority, over)
+        replies = await poll.run(at_once, wait)
         if len(replies) < self._majority:
             silent = ", ".join(one.name for one in self._boards if one not in replies)
             raise Unavailable(f"the site's etcd cannot be used: it waits for {silent}")
         self._boards.sort(key=replies.__contains__, reverse=True)
-        return dict(replies)
+        return replies
 
     def _ask_store(self, reader: asyncio.Future[View]) -> None:
         syncing = asyncio.create_task(self._catalog.sync())

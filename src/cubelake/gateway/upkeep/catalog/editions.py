@@ -21,7 +21,7 @@ class GatewayList:
         """It removes others only once for each config, or two gateways might never agree."""
         catalog, gateways = self._catalog, self._gateways
         if catalog.ready:
-            listed, config = catalog.state.tables.gateways.keys(), gateways.fingerprint
+            listed, config = catalog.view.gateways, gateways.fingerprint
             others = listed if config == self._config else [g.identity for g in gateways.siblings]
             if (wanted := {gateways.identity, *others}) != listed:
                 await catalog.propose(ListGateways(sorted(wanted)))
