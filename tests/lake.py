@@ -1,5 +1,6 @@
 """Small simulations, and ways to watch a cluster, for tests that go through real processes."""
 
+import re
 import shutil
 import time
 from datetime import datetime, timedelta
@@ -82,6 +83,12 @@ def eventually(condition, timeout=90):
         assert time.monotonic() < deadline, "the cluster never got there"
         time.sleep(0.1)
     return found
+
+
+def plain_text(reply):
+    """Without its tokens, tickets and positions, which are base64 and may spell any short word."""
+    text = re.sub(r"eyJ[\w.-]+", "", reply.decode("latin-1"))
+    return re.sub(r"(?a)[\w-]{24,}", lambda run: run[0] * (sum(map(str.isupper, run[0])) < 4), text)
 
 
 def copy_disk(cluster, node, to):

@@ -4,7 +4,6 @@ The lake has a private run, a half-published forecast, a mirror that is in troub
 maintenance.
 """
 
-import re
 from typing import NamedTuple
 from unittest import mock
 
@@ -16,7 +15,7 @@ from cubelake.gateway.http.app import make_app
 from cubelake.protocol.operations import MOVE_PATH, RESUME_PATH
 from cubelake.security import tokens
 from tests import gribs
-from tests.lake import Simulation, eventually
+from tests.lake import Simulation, eventually, plain_text
 from tests.provider import Provider
 
 PROJECT, STREAM, QUOTA = "windfarm", "dam-failure", 1237
@@ -245,8 +244,8 @@ def outsiders(make_module_cluster, tmp_path_factory):
 
 
 def secrets_in(answer, call):
-    """Those that the caller has not sent itself. Tokens are random text, and may spell any."""
-    text = re.sub(r"eyJ[\w.-]+", "", answer.content.decode("latin-1"))
+    """Those that the caller has not sent itself."""
+    text = plain_text(answer.content)
     return [one for one in SECRETS if one in text and one not in str(call)]
 
 

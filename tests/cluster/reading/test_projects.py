@@ -22,7 +22,7 @@ from cubelake.gateway.subscriptions.calls import Followed, Look
 from cubelake.protocol.api import Access
 from cubelake.query import parse_request
 from cubelake.transport import Credentials, Peer
-from tests.lake import BOX, Simulation, eventually
+from tests.lake import BOX, Simulation, eventually, plain_text
 from tests.skipping import BRIEF, SkippingCluster
 
 PROJECT, EXPVER, NAME = "thawing", "zq77", "permafrost-run"
@@ -187,7 +187,7 @@ def leaks(replies):
         (sent, word)
         for sent, (_, reply) in replies.items()
         for word in (PROJECT, EXPVER, NAME)
-        if word.encode() in reply and word not in sent
+        if word in plain_text(reply) and word not in sent
     ]
 
 
