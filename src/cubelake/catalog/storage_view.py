@@ -3,6 +3,8 @@
 import itertools
 import math
 from collections.abc import Collection, Iterable, Iterator, Mapping, Set
+from operator import attrgetter
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -22,24 +24,52 @@ from cubelake.node.calls import HistoryMark, Vitals
 SAMPLED_VOLUMES = 1000  # Of more, a sample tells what share has expired.
 
 
+def from_tables(name: str) -> Any:
+    """Returns a view's read-only attribute for one of the catalog's tables."""
+    return property(attrgetter(f"_tables.{name}"))
+
+
+def from_state(name: str) -> Any:
+    """Likewise for one of its indexes."""
+    return property(attrgetter(f"_state.{name}"))
+
+
 class StorageView:
     """It follows the log: what it gives may change at the caller's next `await`."""
 
+    generation: int = from_state("generation")
+    # The index of the last entry.
+    index: int = from_state("index")
+    format: int = from_tables("format")
+    lake: str = from_tables("lake")
+    site: str = from_tables("site")
+    # The enrolled disks, by serial.
+    disks: Mapping[str, Enrolled] = from_tables("disks")
+    draining: Set[str] = from_tables("draining")
+    removed: Set[str] = from_tables("removed")
+    # The nodes that an earlier release has left out of the log.
+    retired: Set[str] = from_tables("retired")
+    written_off: frozenset[str] = from_tables("written_off")
+    # The nodes that the catalog names to hold its log. None are named before format 5.
+    log_holders: tuple[str, ...] = from_tables("log_holders")
+    overdue: Overdue | None = from_tables("overdue")
+    clock: ClockNote | None = from_tables("clock")
+    volumes: Mapping[int, Volume] = from_tables("volumes")
+    next_volume: int = from_tables("next_volume")
+    open_volumes: Set[int] = from_state("open_volumes")
+    opened_by: Mapping[Writer, Set[int]] = from_state("opened_by")
+    # The volumes on each disk. Empty for a disk that the catalog does not know.
+    volumes_on: Mapping[str, Set[int]] = from_state("volumes_on")
+    # The unsealed volumes, by the number of disks that they are on.
+    by_holders: Mapping[int, Set[int]] = from_state("by_holders")
+    # The volumes that have copies.
+    unsealed: Collection[int] = from_state("unsealed")
+    # The stripes of each family, which is the lowest variable of their volumes.
+    stripes_of: Mapping[int, Set[int]] = from_state("stripes_of")
+    staged: Mapping[str, Staged] = from_tables("staged")
+
     def __init__(self, state: State) -> None:
         self._state, self._tables = state, state.tables
-
-    @property
-    def generation(self) -> int:
-        return self._state.generation
-
-    @property
-    def index(self) -> int:
-        """The index of the last entry."""
-        return self._state.index
-
-    @property
-    def format(self) -> int:
-        return self._tables.format
 
     @property
     def predates_format_5(self) -> bool:
@@ -55,89 +85,6 @@ class StorageView:
     def history(self) -> HistoryMark:
         """What disks note, to be told from those of a copy of the lake."""
         return self._state.mark()
-
-    @property
-    def lake(self) -> str:
-        return self._tables.lake
-
-    @property
-    def site(self) -> str:
-        return self._tables.site
-
-    @property
-    def disks(self) -> Mapping[str, Enrolled]:
-        """The enrolled disks, by serial."""
-        return self._tables.disks
-
-    @property
-    def draining(self) -> Set[str]:
-        return self._tables.draining
-
-    @property
-    def removed(self) -> Set[str]:
-        return self._tables.removed
-
-    @property
-    def retired(self) -> Set[str]:
-        """The nodes that an earlier release has left out of the log."""
-        return self._tables.retired
-
-    @property
-    def written_off(self) -> frozenset[str]:
-        return self._tables.written_off
-
-    @property
-    def log_holders(self) -> tuple[str, ...]:
-        """The nodes that the catalog names to hold its log. None are named before format 5."""
-        return self._tables.log_holders
-
-    @property
-    def overdue(self) -> Overdue | None:
-        return self._tables.overdue
-
-    @property
-    def clock(self) -> ClockNote | None:
-        return self._tables.clock
-
-    @property
-    def volumes(self) -> Mapping[int, Volume]:
-        return self._tables.volumes
-
-    @property
-    def next_volume(self) -> int:
-        return self._tables.next_volume
-
-    @property
-    def open_volumes(self) -> Set[int]:
-        return self._state.open_volumes
-
-    @property
-    def opened_by(self) -> Mapping[Writer, Set[int]]:
-        return self._state.opened_by
-
-    @property
-    def volumes_on(self) -> Mapping[str, Set[int]]:
-        """The volumes on each disk. Empty for a disk that the catalog does not know."""
-        return self._state.volumes_on
-
-    @property
-    def by_holders(self) -> Mapping[int, Set[int]]:
-        """The unsealed volumes, by the number of disks that they are on."""
-        return self._state.by_holders
-
-    @property
-    def unsealed(self) -> Collection[int]:
-        """The volumes that have copies."""
-        return self._state.unsealed
-
-    @property
-    def stripes_of(self) -> Mapping[int, Set[int]]:
-        """The stripes of each family, which is the lowest variable of their volumes."""
-        return self._state.stripes_of
-
-    @property
-    def staged(self) -> Mapping[str, Staged]:
-        return self._tables.staged
 
     def disowns(self, vitals: Vitals) -> bool:
         return self._state.disowns(vitals)

@@ -23,6 +23,7 @@ from cubelake.catalog.state.rows import (
     MirrorRow,
 )
 from cubelake.catalog.state.stream import Stream
+from cubelake.catalog.storage_view import from_state, from_tables
 from cubelake.catalog.views.fields import is_asked
 from cubelake.catalog.views.projects import ProjectView
 from cubelake.membership.editions import Edition
@@ -36,6 +37,34 @@ from cubelake.security.tokens import Projects
 
 class View(ProjectView):
     """What the site holds. `Replica.sync` gives one that misses nothing acknowledged."""
+
+    revoked: Mapping[str, float] = from_tables("revoked")
+    # It changes whenever `revoked` does.
+    revoked_at: int = from_state("revoked_at")
+    # The streams whose fields an older release named. See revising.py.
+    unread: Mapping[str, tuple[int, int]] = from_tables("unread")
+    found_by_rescues: bytes = from_tables("found")
+    # By name, the ticket that reads each, and its entry.
+    kept_snapshots: Mapping[str, tuple[str, int]] = from_tables("kept_snapshots")
+    snapshot_ends: Mapping[str, float] = from_tables("snapshot_ends")
+    editions: Mapping[str, Edition] = from_tables("editions")
+    # The latest default names that other sites have begun to write, each with its site.
+    writers: Mapping[tuple[str, str], None] = from_tables("writers")
+    # By default name and site, the packed moments at which that site has other bytes.
+    rivals: Mapping[tuple[str, str], bytes] = from_tables("rivals")
+    # Those that some site has yet to confirm.
+    corrections: Mapping[int, Correction] = from_tables("corrections")
+    mirrors: Mapping[str, MirrorRow] = from_tables("mirrors")
+    maintenance: Maintenance = from_tables("maintenance")
+    eras: list[Era] = from_tables("eras")
+    accounts: Mapping[str, Account] = from_tables("accounts")
+    account_digests: bytes = from_tables("digests")
+    backlogs: Mapping[tuple[str, int], Backlog] = from_tables("backlogs")
+    holds: Mapping[int, Hold] = from_tables("holds")
+    # By page of variables, the last entry that is worth telling other sites.
+    page_changes: Mapping[int, int] = from_tables("reshaped")
+    # The traces of forgotten streams, which only grow. See forgetting.py.
+    forgotten: bytes = from_tables("forgotten")
 
     def __init__(self, state: State) -> None:
         super().__init__(state)
@@ -56,15 +85,6 @@ class View(ProjectView):
         return view
 
     @property
-    def revoked(self) -> Mapping[str, float]:
-        return self._tables.revoked
-
-    @property
-    def revoked_at(self) -> int:
-        """It changes whenever `revoked` does."""
-        return self._state.revoked_at
-
-    @property
     def issued_tokens(self) -> list[tokens.Identity]:
         return list(self._tables.tokens.values())
 
@@ -75,11 +95,6 @@ class View(ProjectView):
         admins += [issuer for one in listed for issuer in one.issuers]
         known = self._tables.admins | {(one.subject, one.site or "") for one in admins}
         return {site or None for name, site in known if name == subject}
-
-    @property
-    def unread(self) -> Mapping[str, tuple[int, int]]:
-        """The streams whose fields an older release named. See revising.py."""
-        return self._tables.unread
 
     def closed_runs(self, request: Request) -> list[tuple[str, SingleRun]]:
         """The runs that the request reaches under names which this reader may not see."""
@@ -101,23 +116,6 @@ class View(ProjectView):
             ]
             found += [(project, run) for run in runs_in(self._state, streams, first, last)]
         return found
-
-    @property
-    def found_by_rescues(self) -> bytes:
-        return self._tables.found
-
-    @property
-    def kept_snapshots(self) -> Mapping[str, tuple[str, int]]:
-        """By name, the ticket that reads each, and its entry."""
-        return self._tables.kept_snapshots
-
-    @property
-    def snapshot_ends(self) -> Mapping[str, float]:
-        return self._tables.snapshot_ends
-
-    @property
-    def editions(self) -> Mapping[str, Edition]:
-        return self._tables.editions
 
     @property
     def gateways(self) -> set[str]:
@@ -142,18 +140,8 @@ class View(ProjectView):
     def waiting_sites(self, now: float, reaches: list[Reach]) -> dict[str, float]:
         return elsewhere.waiting_sites(self._tables, now, reaches)
 
-    @property
-    def writers(self) -> Mapping[tuple[str, str], None]:
-        """The latest default names that other sites have begun to write, each with its site."""
-        return self._tables.writers
-
     def is_written_at(self, default_name: str, site: str) -> bool:
         return (default_name, site) in self._tables.writers
-
-    @property
-    def rivals(self) -> Mapping[tuple[str, str], bytes]:
-        """By default name and site, the packed moments at which that site has other bytes."""
-        return self._tables.rivals
 
     def rivals_of(self, names: Container[str]) -> list[NoteRivals]:
         noted = self._tables.rivals.items()
@@ -163,16 +151,7 @@ class View(ProjectView):
         noted = Moments.unpack(self._tables.rivals.get((rivals.name, rivals.site), b""))
         return bool(np.isin(Moments.unpack(rivals.found).sortable(), noted.sortable()).all())
 
-    @property
-    def corrections(self) -> Mapping[int, Correction]:
-        """Those that some site has yet to confirm."""
-        return self._tables.corrections
-
     # Mirrors
-
-    @property
-    def mirrors(self) -> Mapping[str, MirrorRow]:
-        return self._tables.mirrors
 
     def still_holds(self, basis: MirrorBasis) -> bool:
         return mirroring.still_holds(self._state, basis)
@@ -180,29 +159,9 @@ class View(ProjectView):
     # Maintenance
 
     @property
-    def maintenance(self) -> Maintenance:
-        return self._tables.maintenance
-
-    @property
-    def eras(self) -> list[Era]:
-        return self._tables.eras
-
-    @property
-    def accounts(self) -> Mapping[str, Account]:
-        return self._tables.accounts
-
-    @property
     def sites_in_maintenance(self) -> dict[str, int]:
         """The other sites whose accounts are in force here, each with its period."""
         return {site: one.period for site, one in self._tables.accounts.items() if one.in_force}
-
-    @property
-    def account_digests(self) -> bytes:
-        return self._tables.digests
-
-    @property
-    def backlogs(self) -> Mapping[tuple[str, int], Backlog]:
-        return self._tables.backlogs
 
     def backlog(self, site: str, period: int) -> Backlog:
         return self._tables.backlogs.get((site, period), Backlog())
@@ -210,10 +169,6 @@ class View(ProjectView):
     def may_lack_changes(self, site: str, period: int) -> bool:
         """A period that began before format 6 has no backlog at first."""
         return (site, period) in self.backlogs and not self.backlog(site, period).is_whole
-
-    @property
-    def holds(self) -> Mapping[int, Hold]:
-        return self._tables.holds
 
     def awaited_for(self, streams: Iterable[Stream] | None = None) -> list[str]:
         """The sites that may know of changes to these streams, or to any, which this one lacks."""
@@ -245,11 +200,6 @@ class View(ProjectView):
         """The streams that a later entry has changed, in the order of their last changes."""
         return [self._tables.streams[name] for _, name in self._state.by_change.above(index)]
 
-    @property
-    def page_changes(self) -> Mapping[int, int]:
-        """By page of variables, the last entry that is worth telling other sites."""
-        return self._tables.reshaped
-
     def page(self, number: int) -> dict[int, Known]:
         """The page's variables that have had a field, and that the reader may see."""
         first = number * VARIABLES_A_PAGE
@@ -259,8 +209,3 @@ class View(ProjectView):
             return page
         shown = self._state.held_only_by(page, self.may_see)
         return {number: page[number] for number in shown}
-
-    @property
-    def forgotten(self) -> bytes:
-        """The traces of forgotten streams, which only grow. See forgetting.py."""
-        return self._tables.forgotten

@@ -161,7 +161,7 @@ def add_to_simulations(
     _note_repeats(state, uploads, record.repeated, state.index)
     if record.repeated:
         lost_orders.note_repeat(state, record.at)
-    _note_repeats(state, uploads, _merely_replayed(tables, record), 0)
+    _note_repeats(state, uploads, _merely_replayed(record), 0)
     for name, variables in newcomers.items():
         owner = (record.ownership or r.Ownership()).of_stream(name)
         projects.give(state, tables.streams[name], owner)
@@ -233,7 +233,7 @@ def _log_steps(state: State, record: r.Commit) -> None:
 def _remember_uploads(tables: Tables, uploads: list[int], record: r.Commit) -> None:
     """Lets a retry be recognised even if its steps have since expired or been withdrawn."""
     spans = [(one.stream, one.after + 1, one.after + len(one.expires)) for one in record.appends]
-    again = record.repeated + _merely_replayed(tables, record)
+    again = record.repeated + _merely_replayed(record)
     repeated = [(one.stream, *ends) for one in again for ends in one.steps]
     for upload in filter(None, uploads):
         tables.uploads[upload] = (*tables.uploads.get(upload, ()), *spans, *repeated)
@@ -243,7 +243,7 @@ def _remember_uploads(tables: Tables, uploads: list[int], record: r.Commit) -> N
         del tables.uploads[next(iter(tables.uploads))]
 
 
-def _merely_replayed(tables: Tables, record: r.Commit) -> tuple[FieldSelection, ...]:
+def _merely_replayed(record: r.Commit) -> tuple[FieldSelection, ...]:
     is_known = record.upload and not (record.appends or record.repeated)
     return record.replayed if is_known else ()
 

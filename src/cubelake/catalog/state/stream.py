@@ -314,9 +314,6 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
             return first + steps + ((base + steps * stride, lead + steps * lead_stride) < moment)
         return bisect.bisect_left(range(self.last + 1), moment, lo=1, key=self.moment)
 
-    def accepts(self, moment: Moment) -> bool:
-        return not self.terminated and (not self.last or moment > self.ends)
-
     def find(self, moment: Moment) -> int | None:
         sequence = self.first_from(moment)
         return sequence if sequence <= self.last and self.moment(sequence) == moment else None

@@ -17,7 +17,7 @@ from cubelake.catalog.state.indexed import Saved, State
 from cubelake.catalog.state.rows import Known
 from cubelake.catalog.state.spans import Streams
 from cubelake.catalog.state.stream import EXPIRED, Stream
-from cubelake.catalog.storage_view import StorageView
+from cubelake.catalog.storage_view import StorageView, from_state, from_tables
 from cubelake.model.field import GRID_STREAM_PREFIX, GridSpec, Identity, Variable
 from cubelake.model.moments import Moment
 from cubelake.query import Request
@@ -100,14 +100,9 @@ class Match(NamedTuple):
 
 
 class FieldView(StreamView):
-    @property
-    def numbers(self) -> Mapping[Identity, int]:
-        """The number of each variable."""
-        return self._state.numbers
-
-    @property
-    def grids(self) -> Mapping[str, GridSpec]:
-        return self._tables.grids
+    # The number of each variable.
+    numbers: Mapping[Identity, int] = from_state("numbers")
+    grids: Mapping[str, GridSpec] = from_tables("grids")
 
     def needs_defining(self, variable: Identity) -> bool:
         number = self._state.numbers.get(variable)

@@ -4,13 +4,10 @@ import math
 from collections.abc import Mapping
 
 from cubelake.catalog.records import Owner
-from cubelake.catalog.runs import (
-    numbering,
-    projects,
-    recording,
-)
+from cubelake.catalog.runs import numbering, projects, recording
 from cubelake.catalog.runs.publications import SingleRun, runs_in
 from cubelake.catalog.state.spans import NO_STREAMS
+from cubelake.catalog.storage_view import from_tables
 from cubelake.catalog.views.simulations import SimulationView
 from cubelake.geometry import needs_coordinates
 from cubelake.model.field import GRID_STREAM_PREFIX
@@ -20,13 +17,17 @@ from cubelake.runs.record import RunName
 
 
 class ProjectView(SimulationView):
+    quotas: Mapping[str, int] = from_tables("quotas")
+    # Whether the lake may have had projects before this site could be told of them.
+    is_new: bool = from_tables("is_new")
+    # The incarnations of the nodes that ran when the site last knew the lake to have none.
+    acquainted_with: frozenset[int] = from_tables("acquainted_with")
+    # Whether a rescue may have lost all trace of a project's run.
+    may_lack_runs: bool = from_tables("may_lack_runs")
+
     @property
     def has_projects(self) -> bool:
         return bool(self._state.by_project)
-
-    @property
-    def quotas(self) -> Mapping[str, int]:
-        return self._tables.quotas
 
     def count_by_project(self) -> dict[str, int]:
         """How many simulations each project has."""
@@ -82,21 +83,6 @@ class ProjectView(SimulationView):
         if not self._state.was_told_of_projects:
             recorded = recorded - {doubt.stand_in(None)}
         return sorted({*self._state.by_project, *recorded} - {""})
-
-    @property
-    def is_new(self) -> bool:
-        """Whether the lake may have had projects before this site could be told of them."""
-        return self._tables.is_new
-
-    @property
-    def acquainted_with(self) -> frozenset[int]:
-        """The incarnations of the nodes that ran when the site last knew the lake to have none."""
-        return self._tables.acquainted_with
-
-    @property
-    def may_lack_runs(self) -> bool:
-        """Whether a rescue may have lost all trace of a project's run."""
-        return self._tables.may_lack_runs
 
     def runs_in_doubt(self) -> list[RunName]:
         stand_ins = sorted(filter(doubt.is_stand_in, self._state.by_project))

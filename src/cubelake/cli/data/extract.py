@@ -11,12 +11,12 @@ import click
 from cubelake.cli.access import lake_options, open_lake
 from cubelake.cli.display import counted, print_table, size_text, warn_missing
 from cubelake.cli.options import assignments, partial_option, request_text
-from cubelake.client.results.filling import Answered, filling_note
+from cubelake.client.results.filling import filling_note
 from cubelake.model.moments import iso_time
 from cubelake.protocol.api import Cost
 
 if TYPE_CHECKING:
-    from cubelake.client import Result
+    from cubelake.client import Download, Result
 
 SERIES_SHOWN = 40
 as_of_option = click.option("--as-of", metavar="SNAPSHOT", help="Read the lake as it was then.")
@@ -75,22 +75,12 @@ class OutputPath(click.Path):
 @partial_option
 def extract(
     lake: str,
-    request: str,
+    site: str | None,
     output: Path | None,
-    feature: Any,
-    name: str | None,
-    latitude: str | None,
-    longitude: str | None,
-    nearest: str | None,
-    reduce: str | None,
-    units: dict[str, str],
     wide: bool,
     cost: bool,
     plot: Path | None,
-    as_of: str | None,
-    join: str | None,
-    partial: bool,
-    site: str | None,
+    **asked: Any,
 ) -> None:
     """Cut points or areas out of many fields.
 
@@ -99,37 +89,26 @@ def extract(
     """
     if wide and output and output.suffix.lower() != ".csv":
         raise click.UsageError("--wide goes with a .csv file")
-    of_points = {"name": name, "latitude": latitude, "longitude": longitude, "nearest": nearest}
+    of_points = {name: asked.pop(name) for name in ("name", "latitude", "longitude", "nearest")}
     if any(of_points.values()):
-        if not feature:
+        if not asked["feature"]:
             raise click.UsageError(
                 "--latitude, --longitude, --name and --nearest go with points in --feature"
             )
-        feature = {"type": "timeseries", "points": feature} | of_points
+        asked["feature"] = {"type": "timeseries", "points": asked["feature"]} | of_points
     progress = sys.stderr.isatty()
     with open_lake(lake, site) as connected:
         if cost:
-            return _print_cost(connected.cost(request, feature=feature, reduce=reduce, join=join))
-        result = connected.extract(
-            request,
-            partial,
-            feature=feature,
-            reduce=reduce,
-            progress=progress,
-            as_of=as_of,
-            join=join,
-            units=units,
-        )
+            costly = {name: asked[name] for name in ("request", "feature", "reduce", "join")}
+            return _print_cost(connected.cost(**costly))
+        result = connected.extract(progress=progress, **asked)
     kind = "result" if any(one.reduced for one in result.series()) else "field"
     click.echo(
         f"{counted(len(result), kind)} in {result.seconds:.2f} s:"
         f" moved {size_text(result.bytes_moved)}, against {size_text(result.whole_bytes)} whole",
         err=True,
     )
-    warn_missing(result.missing)
-    _print_inferred(result.inferred)
-    _print_unheard(result)
-    _print_snapshot(result.snapshot)
+    _print_notes(result)
     if output:
         click.echo(f"Wrote {result.save(output, progress, wide=wide)}", err=True)
     if plot:
@@ -139,20 +118,14 @@ def extract(
     return _print_summary(result) if sys.stdout.isatty() and not wide else _print_csv(result, wide)
 
 
-def _print_inferred(keys: list[str]) -> None:
-    if keys:
-        names = ", ".join(keys)
+def _print_notes(answer: "Result | Download") -> None:
+    warn_missing(answer.missing)
+    if names := ", ".join(answer.inferred):
         click.echo(f"Inferred from what is stored, as no schedule declares it: {names}", err=True)
-
-
-def _print_unheard(answer: Answered) -> None:
     if answer.unheard:
         click.secho(filling_note(answer), err=True, fg="yellow")
-
-
-def _print_snapshot(snapshot: str | None) -> None:
-    if snapshot:
-        click.echo(f"Snapshot: {snapshot}", err=True)
+    if answer.snapshot:
+        click.echo(f"Snapshot: {answer.snapshot}", err=True)
 
 
 def _print_cost(cost: Cost) -> None:
@@ -206,23 +179,10 @@ def _print_summary(result: "Result") -> None:
 @as_of_option
 @join_option
 @partial_option
-def download(
-    lake: str,
-    request: str,
-    output: Path,
-    as_of: str | None,
-    join: str | None,
-    partial: bool,
-    site: str | None,
-) -> None:
+def download(lake: str, site: str | None, output: Path, **asked: Any) -> None:
     """Fetch whole fields, byte for byte as they were ingested."""
     with open_lake(lake, site) as connected:
-        got = connected.download(
-            request, output, partial, progress=sys.stderr.isatty(), as_of=as_of, join=join
-        )
+        got = connected.download(path=output, progress=sys.stderr.isatty(), **asked)
     assert not isinstance(got, bytes)
-    warn_missing(got.missing)
-    _print_inferred(got.inferred)
-    _print_unheard(got)
-    _print_snapshot(got.snapshot)
+    _print_notes(got)
     click.echo(f"Wrote {counted(got.fields, 'field')}, {size_text(got.bytes)}: {output}", err=True)

@@ -5,6 +5,7 @@ import sys
 import time
 from collections.abc import Iterator
 from datetime import timedelta
+from typing import Any
 
 import click
 import msgspec
@@ -59,20 +60,7 @@ def _selection(ctx: click.Context, option: click.Parameter, texts: tuple[str, ..
 @click.option("--dry-run", is_flag=True, help="Say how many fields, bytes and seconds it takes.")
 @json_option
 @access_options
-def import_archive(
-    lake: str,
-    source: str,
-    site: str | None,
-    select: dict[str, str],
-    worker: tuple[int, int],
-    stream: str | None,
-    expires: str | None,
-    overrides: dict[str, str],
-    project: str | None,
-    compare_bytes: bool,
-    dry_run: bool,
-    as_json: bool,
-) -> None:
+def import_archive(lake: str, site: str | None, dry_run: bool, as_json: bool, **terms: Any) -> None:
     """Bring in an archive: a folder, s3://BUCKET/PREFIX, or fdb:CONFIG.
 
     Repeat it to resume, and to take what is new. A bad file stops nothing else. All such files
@@ -83,19 +71,8 @@ def import_archive(
             raise click.UsageError(
                 f"say with --site which is to keep it: {', '.join(connected.sites)}"
             )
-        report = connected.import_archive(
-            source,
-            site,
-            expires,
-            stream,
-            overrides,
-            select=select,
-            worker=worker,
-            project=project,
-            compare_bytes=compare_bytes,
-            dry_run=dry_run,
-            progress=sys.stderr.isatty() or _logging_progress(),
-        )
+        progress = sys.stderr.isatty() or _logging_progress()
+        report = connected.import_archive(site=site, dry_run=dry_run, progress=progress, **terms)
     lines = "\n".join(map(printable, _describe(report, dry_run)))
     click.echo(msgspec.json.encode(report) if as_json else lines)
     if not report.is_whole:

@@ -45,7 +45,6 @@ def destination_options(command: Command) -> Command:
         ),
         click.option(
             "--set",
-            "overrides",
             multiple=True,
             metavar="KEY=VALUE",
             callback=assignments,
@@ -100,70 +99,50 @@ def destination_options(command: Command) -> Command:
 def ingest(
     lake: str,
     files: tuple[str, ...],
-    site: str,
     follow: bool,
     fields: int | None,
     smaller: tuple[int, ...],
-    stream: str | None,
-    expires: str | None,
-    overrides: dict[str, str],
-    grid: str | None,
-    replace_grid: bool,
-    attempt: int | None,
-    supersede: bool,
-    replace: bool,
-    dry_run: bool,
-    project: str | None,
-    part: int | None,
-    of: int | None,
-    schedule: str | None,
     as_json: bool,
+    **terms: Any,
 ) -> None:
     """Save GRIB or NetCDF files, Zarr stores, or folders of them at a site.
 
     They may come in any order, and - is standard input. Running it again is safe.
     """
 
+    dry_run = terms["dry_run"]
+    of_files = {name: terms.pop(name) for name in ("grid", "replace", "dry_run")}
+
     def show(receipt: Receipt) -> None:
         when = f"{_time_of(receipt.steps[0])} at " if follow and receipt.steps else ""
         text = printable(when + describe_receipt(receipt, dry_run))
         click.echo(msgspec.json.encode(receipt) if as_json else text)
 
-    if supersede:
+    replace_grid = terms.pop("replace_grid")
+    if terms.pop("supersede"):
         raise click.UsageError(NO_SUPERSEDE)
-    if follow and (len(files) > 1 or os.path.isdir(files[0]) or grid or replace or dry_run):
+    if follow and (len(files) > 1 or os.path.isdir(files[0]) or any(of_files.values())):
         raise click.UsageError(
             "--follow reads one pipe, and takes no --grid, --replace or --dry-run"
         )
     if (fields and not follow) or (smaller and not fields):
         raise click.UsageError("--fields goes with --follow, and --smaller-step with both")
-    of_a_job: dict[str, Any] = {"attempt": attempt, "project": project}
-    of_a_job |= {"part": part, "of": of, "schedule": schedule}
-    with open_lake(lake, site) as connected:
+    with open_lake(lake, terms["site"]) as connected:
         if follow:
             with click.open_file(files[0], "rb") as pipe, naming_extras("grib"):
                 from cubelake.client.write.following import follow as steps_from
 
                 terminated = _ending_at_sigterm(pipe.fileno())
-                new_step = partial(connected.step, site, stream, expires, overrides, **of_a_job)
-                reader = cast(io.BufferedIOBase, pipe)
-                for receipt in steps_from(reader, new_step, overrides, fields, stream, smaller):
+                reader, new_step = cast(io.BufferedIOBase, pipe), partial(connected.step, **terms)
+                keys, stream = terms["set"], terms["stream"]
+                for receipt in steps_from(reader, new_step, keys, fields, stream, smaller):
                     show(receipt)
             if terminated:
                 raise click.ClickException("SIGTERM ended the command before its pipe ended")
             return
+        sources = [sys.stdin.buffer if file == "-" else file for file in files]
         receipt = connected.ingest(
-            [sys.stdin.buffer if file == "-" else file for file in files],
-            site,
-            expires,
-            stream,
-            overrides,
-            grid=grid,
-            replace_grid=replace_grid,
-            replace=replace,
-            dry_run=dry_run,
-            progress=sys.stderr.isatty(),
-            **of_a_job,
+            sources, replace_grid=replace_grid, progress=sys.stderr.isatty(), **terms, **of_files
         )
     show(receipt)
 

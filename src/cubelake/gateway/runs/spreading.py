@@ -78,12 +78,12 @@ class Spreader:
         self._unsent = defaultdict[str, dict[RunName, None]](dict)  # by site, the oldest first
         self.handlers: Handlers = {TakeNews: self._take, FetchNews: self._fetch}
 
-    async def add(self, facts: RunRecord, *, urgent: bool = False) -> list[str]:
+    async def add(self, facts: RunRecord) -> list[str]:
         """Adds facts to a record here, and spreads them. Returns the sites that were not told.
 
         Those are told once they can be reached.
         """
-        added = AddFacts(facts, self._nodes.site, self._nodes.now(), urgent)
+        added = AddFacts(facts, self._nodes.site, self._nodes.now())
         await self._catalog.propose(added)
         return await self.spread([facts.run])
 
