@@ -12,7 +12,7 @@ from cubelake.gateway.federation.heard import Heard
 from cubelake.gateway.federation.summarizing import Summarize, Summary
 from cubelake.gateway.ingest.committing.steps import appends_for
 from cubelake.gateway.ingest.fields import UploadedField
-from cubelake.gateway.upkeep.catalog.spent_claims import remembered
+from cubelake.gateway.upkeep.catalog.chores import remembered
 from cubelake.model.field import Variable
 from cubelake.protocol.api import StreamListing
 from cubelake.query import parse_request

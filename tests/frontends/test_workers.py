@@ -13,9 +13,14 @@ import uvloop
 from checks.promises.faults.clocks import Clocks
 from cubelake.errors import Unavailable
 from cubelake.frontends.conversion import converter as pools
-from cubelake.frontends.conversion.chunks import CHUNK, checked_chunks, checksums_of
 from cubelake.frontends.conversion.converter import MOST_ORDERS_EACH
-from cubelake.frontends.conversion.orders import Assignment, Order
+from cubelake.frontends.conversion.orders import (
+    CHUNK,
+    Assignment,
+    Order,
+    checked_chunks,
+    checksums_of,
+)
 from tests.frontends.conftest import Http
 from tests.frontends.holdings import DAYS, PARIS, climate
 

@@ -4,8 +4,8 @@ import asyncio
 
 from cubelake.gateway.ingest.fields import Terms
 from cubelake.gateway.locator import Locator
-from cubelake.gateway.upkeep.scheduler import Scheduler
-from cubelake.gateway.upkeep.survey import LossSurvey
+from cubelake.gateway.upkeep.repair import LossSurvey
+from cubelake.gateway.upkeep.worklist import Scheduler
 from cubelake.host.process import Background
 from tests.cluster.failures.test_unlucky_timing import body, gateway_here, until
 from tests.gateway.placement.paper_site import PaperSite

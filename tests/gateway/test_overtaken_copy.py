@@ -9,7 +9,7 @@ import pytest
 from cubelake.errors import NotFound, Unavailable
 from cubelake.gateway.ingest.committing import originals
 from cubelake.gateway.ingest.fields import UploadedField
-from cubelake.gateway.replication import copying, link, target
+from cubelake.gateway.replication import link, target
 from cubelake.gateway.runs.calls import Run
 from cubelake.gateway.runs.comparing import Elsewhere
 from cubelake.model.moments import DAY
@@ -43,12 +43,10 @@ def test_a_step_that_is_hidden_under_a_copy_does_not_fail_the_call(monkeypatch, 
     monkeypatch.setattr(target, "_terms", Mock())
     drawer = target.Drawer(AsyncMock(), AsyncMock(), None, None, Mock(), None)
     both, one_left = ({"orca": SimpleNamespace(simulation="run", left=n)} for n in (2, 1))
-    monkeypatch.setattr(
-        copying.CopyPass, "next_offers", AsyncMock(side_effect=[both, one_left, {}])
-    )
-    monkeypatch.setattr(copying.Copier, "_copy_reinstated", AsyncMock())
+    monkeypatch.setattr(target.CopyPass, "next_offers", AsyncMock(side_effect=[both, one_left, {}]))
+    monkeypatch.setattr(target.Copier, "_copy_reinstated", AsyncMock())
     drawer._round = AsyncMock(side_effect=[failure(), None])
     drawer._learn = drawer._declare = drawer._copy_spacing = AsyncMock()
     done = SimpleNamespace(simulations=["run"], finished=False, after=None)
-    asyncio.run(copying.Copier(None, drawer).copy(None, None, "ana", done))
+    asyncio.run(target.Copier(None, drawer).copy(None, None, "ana", done))
     assert done.finished and drawer._round.await_args.args[0] == one_left

@@ -16,8 +16,8 @@ from cubelake.config import load_config
 from cubelake.errors import Conflict
 from cubelake.gateway import assembly
 from cubelake.gateway.operations import rescue
-from cubelake.gateway.upkeep.catalog import overdue
-from cubelake.gateway.upkeep.catalog.spent_claims import SpentClaims
+from cubelake.gateway.upkeep.catalog import chores
+from cubelake.gateway.upkeep.catalog.chores import SpentClaims
 from cubelake.runs.attempts import claims_in
 from tests.cluster.failures.test_recovery import forget_catalog
 from tests.cluster.failures.test_rescue import forget_entries
@@ -68,7 +68,7 @@ def after_a_rescue_an_overdue_step_stays_only_if_its_bytes_come_from(cluster, ho
     cluster.start(gateway)
     time.sleep(20)
     assert reasons() == {"unreachable"}
-    ask_all, asked, repaired_by = overdue.answers_from, [], time.time() + 60
+    ask_all, asked, repaired_by = chores.answers_from, [], time.time() + 60
 
     async def ask_and_stall(*arguments):
         if time.time() < repaired_by:  # A volume that moves would be looked for again.
@@ -77,7 +77,7 @@ def after_a_rescue_an_overdue_step_stays_only_if_its_bytes_come_from(cluster, ho
         await asyncio.sleep(30)
         return asked[-1]
 
-    overdue.answers_from = ask_and_stall
+    chores.answers_from = ask_and_stall
     cluster.start(silent)
     time.sleep(65)
     assert asked

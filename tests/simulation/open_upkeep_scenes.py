@@ -7,7 +7,7 @@ import msgspec
 
 from cubelake.catalog.rules import forgetting
 from cubelake.gateway import assembly
-from cubelake.gateway.upkeep.catalog.spent_claims import SpentClaims
+from cubelake.gateway.upkeep.catalog.chores import SpentClaims
 from tests.simulation.forgetting_scenes import forecast
 from tests.simulation.freeing_scenes import DAYS, RUN, check_that_a_later_run_is_freed
 from tests.simulation.scenes import scene_in

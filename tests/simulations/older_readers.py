@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from cubelake.catalog.runs.altered import Alterations, Numbers, all_variables
+from cubelake.catalog.runs.changes import Alterations, Numbers, all_variables
 from cubelake.catalog.runs.whole_log import WholeLog
 from cubelake.catalog.state.hiding_codes import sequences_in
 

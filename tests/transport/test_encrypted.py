@@ -16,7 +16,7 @@ from aiohttp import web
 
 from cubelake.errors import BadRequest, Unavailable
 from cubelake.gateway.http.app import before_headers
-from cubelake.gateway.http.listening import listen
+from cubelake.gateway.server import listen
 from cubelake.local import LocalCluster
 from cubelake.local.ports import reserve_port
 from cubelake.security.sessions import Session, Tls, TlsSocket

@@ -583,7 +583,7 @@ class Expire(Record):
 
 
 class FindOverdue(Record):
-    """These volumes have bytes, or are about to get some. See rules/overdue.py.
+    """These volumes have bytes, or are about to get some. See rules/releasing.py.
 
     It fails if the search has ended.
     """

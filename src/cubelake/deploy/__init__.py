@@ -2,5 +2,3 @@
 
 from cubelake.deploy.bundles import Federation, init_federation
 from cubelake.deploy.description import Description, read_description
-
-__all__ = ["Description", "Federation", "init_federation", "read_description"]

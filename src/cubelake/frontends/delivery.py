@@ -14,9 +14,8 @@ from aiohttp import BasicAuth, web
 from cachetools import TTLCache
 
 from cubelake.errors import NotFound, Unauthorized, Unavailable
-from cubelake.frontends.conversion.chunks import checked_chunks
 from cubelake.frontends.conversion.converter import CONVERTER
-from cubelake.frontends.conversion.orders import MEDIA, Format, Order, Product
+from cubelake.frontends.conversion.orders import MEDIA, Format, Order, Product, checked_chunks
 from cubelake.gateway.http.common import (
     GATEWAY,
     MOST_JSON_BYTES,

@@ -8,9 +8,8 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from cubelake.errors import BadRequest, TooLarge
-from cubelake.frontends.conversion.chunks import checked_chunks
 from cubelake.frontends.conversion.converter import CONVERTER
-from cubelake.frontends.conversion.orders import Format, Order
+from cubelake.frontends.conversion.orders import Format, Order, checked_chunks
 from cubelake.frontends.delivery import caller, convert_and_send, read_order
 from cubelake.gateway.http.events import Extracted
 from cubelake.protocol.api import Query

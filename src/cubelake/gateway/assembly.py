@@ -21,9 +21,8 @@ from cubelake.gateway.coordinator.admission import Admission
 from cubelake.gateway.coordinator.joint_points import JointPoints
 from cubelake.gateway.coordinator.judging import Judge
 from cubelake.gateway.coordinator.shared import Shared
-from cubelake.gateway.federation.asking import Asker
 from cubelake.gateway.federation.nearest import Nearest
-from cubelake.gateway.federation.routes import Routes
+from cubelake.gateway.federation.routes import Asker, Routes
 from cubelake.gateway.federation.summaries import Summaries
 from cubelake.gateway.federation.summarizing import Summarizer
 from cubelake.gateway.federation.summary_store import SummaryKeeper
@@ -43,12 +42,11 @@ from cubelake.gateway.operations.status import Reporter
 from cubelake.gateway.operations.token_list import SPREAD_EVERY, TokenLister
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.reading.site_reads import SiteReads
-from cubelake.gateway.replication.copying import Copier
 from cubelake.gateway.replication.feeds import Means
 from cubelake.gateway.replication.grid_files import GridFileComparer
 from cubelake.gateway.replication.mirrors import RECORD_EVERY, Mirrors
 from cubelake.gateway.replication.source import CopySource
-from cubelake.gateway.replication.target import Drawer
+from cubelake.gateway.replication.target import Copier, Drawer
 from cubelake.gateway.runs.amending import Amender
 from cubelake.gateway.runs.answering import Answerer
 from cubelake.gateway.runs.checksums import LostFields
@@ -73,13 +71,17 @@ from cubelake.gateway.storage import open_storage
 from cubelake.gateway.subscriptions.crowd import Crowd
 from cubelake.gateway.subscriptions.cursors import Cursors
 from cubelake.gateway.subscriptions.logs import Logs
-from cubelake.gateway.upkeep.catalog.editions import GatewayList, record_edition
+from cubelake.gateway.upkeep.catalog.chores import (
+    DROP_EVERY,
+    GatewayList,
+    SpentClaims,
+    forget_spent_streams,
+    name_log_holders,
+    record_edition,
+    scrub_catalog,
+)
 from cubelake.gateway.upkeep.catalog.enrolment import enrol_disks
-from cubelake.gateway.upkeep.catalog.forgetting import forget_spent_streams
-from cubelake.gateway.upkeep.catalog.log_holders import name_log_holders
 from cubelake.gateway.upkeep.catalog.rereading import reread_stored_fields
-from cubelake.gateway.upkeep.catalog.scrubbing import scrub_catalog
-from cubelake.gateway.upkeep.catalog.spent_claims import DROP_EVERY, SpentClaims
 from cubelake.gateway.upkeep.catalog.timekeeping import keep_time
 from cubelake.gateway.upkeep.janitor import Janitor
 from cubelake.gateway.upkeep.readers import RunningRequests

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import logging
+import socket
 import sys
 from collections.abc import Callable
 from functools import partial
@@ -18,7 +19,6 @@ from cubelake.config import GatewayConfig
 from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.http.app import make_app
 from cubelake.gateway.http.common import ANONYMOUS
-from cubelake.gateway.http.listening import listen
 from cubelake.gateway.reading.calls import OpenResult
 from cubelake.grib.naming.headers import start_reader
 from cubelake.grib.values.validation import start_decoder
@@ -31,6 +31,8 @@ from cubelake.transport.tracing import traced
 log = logging.getLogger(__name__)
 LONGEST_URL = 256 << 10  # EDR puts polygons in it
 LONGEST_HEADER = 64 << 10  # A provider's token lists all of a user's groups.
+BACKLOG = 2048
+ACCEPTS_A_TURN = 32
 
 
 async def _load_undisturbed(catalog: Replica) -> None:
@@ -112,3 +114,24 @@ def _require_standing(gateway: Gateway, peers: Server) -> None:
     """Raises Unavailable if the gateway must not change the catalog."""
     gateway.gateways.editions.require_latest()
     peers.dispatcher.require_one_release(gateway.gateways.config.settings.lease)
+
+
+async def listen(
+    protocol: Callable[[], asyncio.BaseProtocol], address: str, port: int, patience: float
+) -> list[asyncio.Server]:
+    """Opens a listening socket that a late event loop still empties.
+
+    libuv accepts one connection a turn for each server, so the socket gets many servers. With one,
+    clients of an overloaded gateway waited seconds to be accepted and refused. The kernel ends a
+    connection whose peer takes none of its bytes for `patience` seconds.
+    """
+    loop = asyncio.get_running_loop()
+    first = await loop.create_server(protocol, address, port, backlog=BACKLOG)
+    for sock in first.sockets:  # Each connection inherits it.
+        milliseconds = int(min(1000 * patience, 2**31 - 1))
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, milliseconds)
+    return [first] + [
+        await loop.create_server(protocol, sock=sock.dup(), backlog=BACKLOG)
+        for sock in first.sockets
+        for _ in range(ACCEPTS_A_TURN - 1)
+    ]

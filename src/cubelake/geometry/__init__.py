@@ -5,18 +5,3 @@ from cubelake.geometry.grids.cache import needs_coordinates
 from cubelake.geometry.parsing.polytope import parse_feature
 from cubelake.geometry.selection import OffGrid, Selection, select
 from cubelake.geometry.trajectory import on_path
-
-__all__ = [
-    "Circles",
-    "Feature",
-    "OffGrid",
-    "Points",
-    "Polygons",
-    "Selection",
-    "Trajectory",
-    "is_points",
-    "needs_coordinates",
-    "on_path",
-    "parse_feature",
-    "select",
-]

@@ -17,23 +17,3 @@ from cubelake.grib.naming.headers import (
 from cubelake.grib.values.validation import validate
 from cubelake.grib.writer import FieldWriter
 from cubelake.model.arrays import Buffer
-
-__all__ = [
-    "MAX_MESSAGE_BYTES",
-    "Buffer",
-    "FieldWriter",
-    "Splitter",
-    "decode",
-    "describe",
-    "describe_stored",
-    "glance",
-    "identify",
-    "is_compressed",
-    "locate",
-    "packing_of",
-    "peek",
-    "place",
-    "recognize",
-    "scan",
-    "validate",
-]

@@ -26,24 +26,3 @@ from cubelake.kernel.tiles import (
     side_by_side,
     values_of,
 )
-
-__all__ = [
-    "DAMAGED",
-    "OK",
-    "OPAQUE",
-    "Extracted",
-    "StoredFields",
-    "build_index",
-    "compact_tile",
-    "decode_tile",
-    "doubles_of",
-    "extract",
-    "float_tile",
-    "has_strips",
-    "join_tiles",
-    "read_in_turns",
-    "readable_tile",
-    "seal",
-    "side_by_side",
-    "values_of",
-]

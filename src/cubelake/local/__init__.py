@@ -6,5 +6,3 @@ require_servers()
 
 from cubelake.local.cluster import LocalCluster  # noqa: E402
 from cubelake.local.layout import Shape  # noqa: E402
-
-__all__ = ["LocalCluster", "Shape"]

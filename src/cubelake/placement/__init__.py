@@ -4,5 +4,3 @@ from cubelake.placement.base import Layout
 from cubelake.placement.health import DiskHealth, SiteHealth
 from cubelake.placement.replicated import Refill, ReplicatedLayout
 from cubelake.placement.sealed import SealedLayout
-
-__all__ = ["DiskHealth", "Layout", "Refill", "ReplicatedLayout", "SealedLayout", "SiteHealth"]

@@ -8,18 +8,3 @@ from cubelake.query.parse.parser import jsonable, parse_request
 from cubelake.query.parse.spelling import canonical_value, parse_expiry
 from cubelake.query.request import Request, Timing
 from cubelake.query.schedules.schedule import Schedule
-
-__all__ = [
-    "Duplicate",
-    "Request",
-    "Schedule",
-    "Timing",
-    "VariableIndex",
-    "Verdict",
-    "canonical_value",
-    "incomplete",
-    "jsonable",
-    "judge",
-    "parse_expiry",
-    "parse_request",
-]

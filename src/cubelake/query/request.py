@@ -17,8 +17,8 @@ from cubelake.model.field import Variable
 from cubelake.model.moments import Beat, Moments
 from cubelake.model.reduction import Reduction
 from cubelake.query.limits import A_VALUE
+from cubelake.query.parse.date_times import has_times, read_again
 from cubelake.query.parse.spelling import DAY
-from cubelake.query.parse.written import has_times, read_again
 from cubelake.query.selection import Axis, KeyValues, column, day_column, days_of_years
 from cubelake.query.window import Window
 

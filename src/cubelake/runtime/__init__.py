@@ -5,5 +5,3 @@ runs the same servers by a subclass. Ruff refuses the calls that would go round 
 """
 
 from cubelake.runtime.system import Runtime, runtime
-
-__all__ = ["Runtime", "runtime"]

@@ -14,33 +14,3 @@ from cubelake.sealed.read.volume import Sealed
 from cubelake.sealed.write.building import Built, build
 from cubelake.sealed.write.planning import piece_cells
 from cubelake.sealed.write.recoding import Recoding
-
-__all__ = [
-    "BadHead",
-    "Built",
-    "Code",
-    "LostBytes",
-    "Merged",
-    "NotWholeLayers",
-    "Part",
-    "Recoding",
-    "Sealed",
-    "Served",
-    "Task",
-    "Unsealable",
-    "build",
-    "check_merged",
-    "depth_of",
-    "digests",
-    "from_plain_rows",
-    "headers",
-    "merge",
-    "messages",
-    "piece_cells",
-    "read_frames",
-    "read_ranges",
-    "run",
-    "split",
-    "sums",
-    "values",
-]

@@ -5,15 +5,3 @@ from cubelake.transport.call import Call, Credentials, Reply
 from cubelake.transport.congestion import LongLink
 from cubelake.transport.peer import Callee, Member, Peer
 from cubelake.transport.server import Server
-
-__all__ = [
-    "Bundling",
-    "Call",
-    "Callee",
-    "Credentials",
-    "LongLink",
-    "Member",
-    "Peer",
-    "Reply",
-    "Server",
-]

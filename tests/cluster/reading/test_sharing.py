@@ -18,7 +18,7 @@ from cubelake.gateway.coordinator.admission import (
     Admission,
     Slots,
 )
-from cubelake.gateway.http.listening import listen
+from cubelake.gateway.server import listen
 from cubelake.runtime import runtime
 from tests.lake import BOX, Simulation, eventually
 

@@ -8,7 +8,7 @@ import pytest
 
 from cubelake.client.write.step import LONGEST_STAY, Affinity
 from cubelake.client.write.upload import OutgoingUpload
-from cubelake.gateway.ingest import balance
+from cubelake.gateway.ingest import ingest
 from cubelake.gateway.ingest.fields import Terms
 from cubelake.runtime import Runtime, runtime
 from tests.cluster.failures.test_unlucky_timing import body, gateway_here, until
@@ -27,7 +27,7 @@ def clock(monkeypatch):
 
 def moves_and_spread(clock, writers, step=STEP):
     """Ten minutes in which each gateway's writers send a step every four seconds."""
-    intakes, moves = {url: balance.Intake() for url in writers}, 0
+    intakes, moves = {url: ingest.Intake() for url in writers}, 0
     for _ in range(150):
         for _ in range(8):
             clock.now += 0.5
@@ -70,8 +70,8 @@ def test_a_writer_that_is_always_sent_away_moves_ever_more_slowly():
 def test_a_receipt_names_the_idle_gateway_only_if_another_upload_competed(
     make_cluster, monkeypatch
 ):
-    monkeypatch.setattr(balance, "LARGE_STEP", 1)
-    monkeypatch.setattr(balance, "MARGIN_RATE", 0)
+    monkeypatch.setattr(ingest, "LARGE_STEP", 1)
+    monkeypatch.setattr(ingest, "MARGIN_RATE", 0)
     cluster, run, terms = make_cluster(gateways=2), Simulation(), Terms(running=True)
 
     async def main():

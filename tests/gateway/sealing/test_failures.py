@@ -4,8 +4,8 @@ import pytest
 
 from cubelake.config import Settings
 from cubelake.errors import Conflict
-from cubelake.gateway.upkeep.scheduler import Scheduler
 from cubelake.gateway.upkeep.sealing.sealer import Sealer
+from cubelake.gateway.upkeep.worklist import Scheduler
 from cubelake.host.process import Background
 
 

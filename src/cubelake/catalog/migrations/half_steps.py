@@ -14,9 +14,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog.runs import field_attempts
-from cubelake.catalog.state.hiding_codes import ranges_of, sequences_in
+from cubelake.catalog.state.hiding_codes import Leftover, ranges_of, sequences_in
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.leftovers import Leftover
 from cubelake.catalog.state.stream import Stream
 from cubelake.model.arrays import Flags, Ints
 from cubelake.runs import attempts

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.migrations.forms import before, began_in
-from cubelake.catalog.runs import epochs, numbering, site_orders, stamps
+from cubelake.catalog.runs import numbering, site_orders, stamps
 from cubelake.catalog.runs.hiding import (
     NO_STEPS,
     SAVED_AGAIN,
@@ -61,7 +61,7 @@ def _supersede_overtaken(state: State, stream: Stream) -> None:
     for alike in stream.alike(stream.schema.variables.tolist()):
         if not len(own := stream.in_state(WITHDRAWN, alike[0], steps)):
             continue
-        known = epochs.rows_for(simulation, numbers_of(simulation, stream.name, own))["epoch"]
+        known = stamps.rows_for(simulation, numbers_of(simulation, stream.name, own))["epoch"]
         members: defaultdict[tuple[str, int], list[int]] = defaultdict(list)
         for number in alike:
             if GRID_FILE_KEY not in (variable := tables.variables[number].variable).key:

@@ -17,8 +17,6 @@ from cubelake.catalog.state.indexed import State
 from cubelake.protocol.formats import FORMAT
 from cubelake.runs.record import RunRecord
 
-__all__ = ["older_changes"]  # It is imported for the forms that it notes.
-
 
 def is_older(state: State, record: r.AnyRecord) -> bool:
     return state.tables.format < FORMAT or isinstance(record, r.LearnOlder)

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from cubelake.catalog.migrations import older_changes, older_hiding, scheduling
 from cubelake.catalog.records import CopiedFields, Restart, Upgrade
 from cubelake.catalog.rules.scheduling import note_restart
-from cubelake.catalog.runs import epochs, hiding, numbering, site_orders
+from cubelake.catalog.runs import hiding, numbering, site_orders, stamps
 from cubelake.catalog.runs.same_bytes import name_steps
 from cubelake.catalog.runs.stamps import Stamps
 from cubelake.catalog.runs.step_expiry import share_expiries
@@ -230,8 +230,8 @@ def with_epochs(state: State, simulation: SimulationRow) -> SimulationRow:
             late.append((simulation.last, complex(0, restart.issued), *reach))
     return replace(
         simulation,
-        epochs=np.array(rows, epochs.EPOCH).tobytes(),
-        late=np.array(late, epochs.LATE).tobytes(),
+        epochs=np.array(rows, stamps.EPOCH).tobytes(),
+        late=np.array(late, stamps.LATE).tobytes(),
     )
 
 

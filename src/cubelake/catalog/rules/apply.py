@@ -8,7 +8,6 @@ from cubelake.catalog.rules import (
     drains,
     maintenance,
     mirroring,
-    overdue,
     releasing,
     revising,
     scheduling,
@@ -110,7 +109,7 @@ def apply(state: State, record: r.AnyRecord) -> int:
         case r.Expire():
             commits.expire(state, record.now)
         case r.FindOverdue():
-            return overdue.find(state, record)
+            return releasing.find(state, record)
         case r.KeepSnapshot():
             return _keep_snapshot(state, record)
         case r.DropSnapshot():

@@ -13,7 +13,6 @@ from cubelake.catalog.rules.forgetting import forgotten_steps
 from cubelake.catalog.runs import (
     apply_orders,
     elsewhere,
-    epochs,
     hiding,
     lost_orders,
     numbering,
@@ -225,7 +224,7 @@ def _log_steps(state: State, record: r.Commit) -> None:
     epoch = recording.epoch_of(state.tables, [run for run, _ in record.records_seen])
     for name, own in steps.items():
         before = state.tables.simulations[name].last
-        state.put_simulation(name, epochs.begin(state.tables.simulations[name], epoch))
+        state.put_simulation(name, stamps.begin(state.tables.simulations[name], epoch))
         numbering.log_saved(state, name, own)
         stamps.stamp(state, name, before, record.at, behind=record.behind)
 

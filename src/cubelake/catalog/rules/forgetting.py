@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from cubelake.catalog.rules import scheduling
 from cubelake.catalog.runs import cursors
-from cubelake.catalog.runs.altered import WITHDRAWALS
+from cubelake.catalog.runs.changes import WITHDRAWALS
 from cubelake.catalog.runs.numbering import LOG_ROW
 from cubelake.catalog.runs.publications import open_names
 from cubelake.catalog.state.extents import IN_VOLUME

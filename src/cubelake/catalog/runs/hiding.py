@@ -10,7 +10,7 @@ from typing import Literal
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog.runs import epochs, numbering, stamps
+from cubelake.catalog.runs import numbering, stamps
 from cubelake.catalog.runs.step_expiry import share_expiries
 from cubelake.catalog.state.hiding_codes import (
     KINDS,
@@ -182,7 +182,7 @@ def reinstate(
 def begin_changes(state: State, name: str, epoch: complex) -> int:
     """Notes that this entry makes the simulation's next changes. Returns its last one so far."""
     simulation = state.tables.simulations[name]
-    state.put_simulation(name, epochs.begin(simulation, epoch, state.index))
+    state.put_simulation(name, stamps.begin(simulation, epoch, state.index))
     return simulation.last
 
 

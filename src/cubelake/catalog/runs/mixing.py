@@ -11,9 +11,8 @@ from msgspec.structs import replace
 from cubelake.catalog.records import EndMixed
 from cubelake.catalog.runs import field_attempts, hiding, overtaking
 from cubelake.catalog.runs.field_attempts import Ranked
-from cubelake.catalog.state.hiding_codes import ranges_of
+from cubelake.catalog.state.hiding_codes import Leftover, ranges_of
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.leftovers import Leftover
 from cubelake.catalog.state.stream import Stream
 from cubelake.runs import attempts
 from cubelake.runs.attempts import NO_NUMBER, Claims, claims_in

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cubelake.catalog.runs import epochs, field_attempts, hiding
+from cubelake.catalog.runs import field_attempts, hiding, stamps
 from cubelake.catalog.runs.field_attempts import Ranked, ends
 from cubelake.catalog.runs.hiding import change_fields
 from cubelake.catalog.state.hiding_codes import SHOWN, Hiding, ranges_of, sequences_in
@@ -128,7 +128,7 @@ def hide_for_attempt(
         blank = Hiding((), None, state.index, "superseded", reason, attempt=int(rank.real))
         hiding.hide_as(state, selections, blank, rank)
     for simulation in map(state.tables.simulations.__getitem__, late_for):
-        late = epochs.with_late(simulation, rank, claims["first"].min(), claims["last"].max())
+        late = stamps.with_late(simulation, rank, claims["first"].min(), claims["last"].max())
         state.put_simulation(simulation.name, late)
 
 
@@ -139,7 +139,7 @@ def _late_for(state: State, run: RunName, claims: Claims, rank: np.complex128) -
     """
     restarts, names = attempts.is_open_ended(claims).any(), []
     for name in sorted(state.by_default_name[run.name].sources):
-        epoch = epochs.current(state.tables.simulations[name])
+        epoch = stamps.current(state.tables.simulations[name])
         is_late = rank <= epoch if restarts else rank < epoch
         if is_late and state.by_simulation[name].reaches(*ends(claims)):
             names.append(name)

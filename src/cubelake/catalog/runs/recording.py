@@ -48,7 +48,7 @@ def _records_of(tables: Tables, name: str) -> Iterable[RunRecord]:
 
 
 def epoch_of(tables: Tables, runs: Iterable[RunName]) -> complex:
-    """Returns the rank of the highest attempt at any of these simulations. See epochs.py."""
+    """Returns the rank of the highest attempt at any of these simulations. See stamps.py."""
     ranks = [claims_in(record_of(tables, run).claims)["rank"].max(initial=0) for run in runs]
     return complex(np.max([0j, *ranks]))
 

@@ -9,8 +9,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cubelake.catalog.runs import epochs
-from cubelake.catalog.runs.altered import WITHDRAWALS, Alterations, Numbers, all_variables
+from cubelake.catalog.runs import stamps
+from cubelake.catalog.runs.changes import WITHDRAWALS, Alterations, Numbers, all_variables
 from cubelake.catalog.runs.numbering import ChangeKind, log_rows, streams_of
 from cubelake.catalog.state.hiding_codes import SHOWN, Hiding, sequences_in
 from cubelake.catalog.state.indexed import State
@@ -100,7 +100,7 @@ class WholeLog:
             if self.last < simulation.last:
                 return False
         self._note_releases()
-        late = np.frombuffer(simulation.late, epochs.LATE)
+        late = np.frombuffer(simulation.late, stamps.LATE)
         for row in late[self._late_taken :][: CHANGES_A_TURN // 10]:
             self._move_forward(row)
             self._late_taken += 1
@@ -231,7 +231,7 @@ class WholeLog:
         steps: Ints,
         kind: int,
     ) -> None:
-        logged = epochs.rows_for(row, numbers)
+        logged = stamps.rows_for(row, numbers)
         self["slot"][numbers], self["sequence"][numbers] = self._state.spans.slot_of(stream), steps
         self["live"][numbers] = stream.are_live(steps)
         self["time"][numbers] = stream.moments(steps).sortable()

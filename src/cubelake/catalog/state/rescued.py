@@ -15,7 +15,7 @@ from cubelake.model.arrays import Flags
 
 
 class Overdue(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
-    """See rules/overdue.py."""
+    """See rules/releasing.py."""
 
     steps: dict[str, Ranges]  # by stream
     volumes: frozenset[int]  # and stripes, that have not been found

@@ -37,7 +37,7 @@ class SimulationRow(
     project: str = ""  # whose members alone may change it; empty if it is open
     published: bool = False  # Until then, only they may see it.
     stamps: bytes = b""  # see stamps.py
-    epochs: bytes = b""  # see epochs.py, from format 3 on
+    epochs: bytes = b""  # see stamps.py, from format 3 on
     late: bytes = b""  # likewise
     same_bytes: tuple[SameBytes, ...] = ()  # see same_bytes.py, from format 5 on
     ended_after: int = 0  # its last change before a rescue, once there are later ones

@@ -25,8 +25,15 @@ from cubelake.catalog.state.extents import (
     sequences_of,
     without_volume,
 )
-from cubelake.catalog.state.hiding_codes import KINDS, SHOWN, Hiding, HidingCodes, Ranges, Variables
-from cubelake.catalog.state.leftovers import Leftover
+from cubelake.catalog.state.hiding_codes import (
+    KINDS,
+    SHOWN,
+    Hiding,
+    HidingCodes,
+    Leftover,
+    Ranges,
+    Variables,
+)
 from cubelake.catalog.state.lifetimes import Lifetimes
 from cubelake.catalog.state.repeats import NO_REPEATS, Repeats
 from cubelake.catalog.state.schema import NO_TRACK, TRACK, Schema

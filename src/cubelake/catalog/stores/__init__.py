@@ -7,8 +7,6 @@ from cubelake.catalog.stores.sqlite import SqliteStore
 from cubelake.config import LakeConfig
 from cubelake.errors import BadRequest
 
-__all__ = ["ENTRY_LIMIT", "Checkpoint", "LogStore", "Page", "SqliteStore", "open_store"]
-
 
 def open_store(config: LakeConfig, site: str, process_name: str) -> LogStore:
     """The site's store. Nothing is opened until the first call."""

@@ -22,7 +22,7 @@ from cubelake.catalog.stores.base import (
     check_entry,
 )
 from cubelake.errors import CubelakeError, Unavailable
-from cubelake.kernel.lost_pages import count_lost_pages
+from cubelake.kernel.files import count_lost_pages
 from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)

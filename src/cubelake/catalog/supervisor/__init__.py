@@ -9,5 +9,3 @@ Every directory is doubted whenever its etcd is not running, and there are two w
 from cubelake.catalog.supervisor.calls import GetStatus, Status
 from cubelake.catalog.supervisor.etcd_process import find_etcd
 from cubelake.catalog.supervisor.server import serve
-
-__all__ = ["GetStatus", "Status", "find_etcd", "serve"]

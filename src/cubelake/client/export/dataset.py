@@ -13,7 +13,7 @@ import xarray as xr
 from numpy.typing import NDArray
 
 from cubelake.client.export import cf
-from cubelake.client.export.calendars import decoded, encoded
+from cubelake.client.export.calendars import decoded, encoded, period_bounds
 from cubelake.client.export.cube import Cube, KeyAxis, in_one_calendar
 from cubelake.client.export.labels import (
     Tally,
@@ -24,7 +24,6 @@ from cubelake.client.export.labels import (
     provenance,
     shared_keys,
 )
-from cubelake.client.export.periods import period_bounds
 from cubelake.client.export.places import Coordinates, Places, places_of
 from cubelake.client.progress import Progress
 from cubelake.client.results.extraction import Extraction

@@ -6,9 +6,9 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from cubelake.client.export.calendars import period_bounds
 from cubelake.client.export.labels import Tally, cell_methods, refuse_infinity
 from cubelake.client.export.lazy_json import Chained, encoded, write_json
-from cubelake.client.export.periods import period_bounds
 from cubelake.client.progress import Progress
 from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.series import Series

@@ -6,6 +6,7 @@ from typing import Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from cubelake.client.export.calendars import period_bounds
 from cubelake.client.export.labels import (
     ABSENT,
     Tally,
@@ -19,7 +20,6 @@ from cubelake.client.export.labels import (
     shared_keys,
     varying_keys,
 )
-from cubelake.client.export.periods import period_bounds
 from cubelake.client.progress import Progress
 from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.series import Series

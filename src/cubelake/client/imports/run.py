@@ -40,7 +40,7 @@ from cubelake.client.write.options import WriteOptions
 from cubelake.client.write.sources import holds_arrays
 from cubelake.client.write.spool import FileRange, Spool
 from cubelake.errors import BadGrib, BadRequest, Conflict, TooLarge
-from cubelake.grib.messages.bundles import is_a_note
+from cubelake.grib.messages.files import is_a_note
 from cubelake.model.field import key_text
 
 FILES_AT_ONCE = 16  # whose headers are read side by side, since each read may wait for a server

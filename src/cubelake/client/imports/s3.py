@@ -11,7 +11,7 @@ import botocore.config
 from botocore.exceptions import BotoCoreError, ClientError
 
 from cubelake.errors import BadGrib, BadRequest
-from cubelake.grib.messages.bundles import is_hidden
+from cubelake.grib.messages.files import is_hidden
 
 PIECE_BYTES = 1 << 20
 CONNECTIONS = 32

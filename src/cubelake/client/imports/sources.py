@@ -9,7 +9,7 @@ from urllib.parse import parse_qsl
 
 from cubelake.client.write.sources import holds_arrays
 from cubelake.errors import BadRequest
-from cubelake.grib.messages.bundles import is_hidden
+from cubelake.grib.messages.files import is_hidden
 from cubelake.host.extras import naming_extras
 
 if TYPE_CHECKING:

@@ -9,7 +9,7 @@ from typing import Any, BinaryIO
 
 from cubelake.client.write.unpacking import NETCDF, packs_netcdf
 from cubelake.errors import BadRequest
-from cubelake.grib.messages.bundles import is_a_note, is_hidden
+from cubelake.grib.messages.files import is_a_note, is_hidden
 from cubelake.model.arrays import Buffer
 
 _ZARR = ("zarr.json", ".zgroup")

@@ -11,8 +11,13 @@ from pathlib import Path, PurePosixPath
 
 from cubelake.client.resources.scratch import scratch_folder
 from cubelake.errors import BadGrib, BadRequest
-from cubelake.grib.messages.bundles import is_archive, is_hidden
-from cubelake.grib.messages.files import READ_BYTES, files_within, is_compressed
+from cubelake.grib.messages.files import (
+    READ_BYTES,
+    files_within,
+    is_archive,
+    is_compressed,
+    is_hidden,
+)
 from cubelake.model.arrays import Buffer
 
 NETCDF = (b"CDF\x01", b"CDF\x02", b"CDF\x05", b"\x89HDF")

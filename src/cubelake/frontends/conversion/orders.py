@@ -1,10 +1,14 @@
 """What a gateway and its workers say to each other."""
 
-from typing import Literal
+from collections.abc import Iterator
+from functools import partial
+from pathlib import Path
+from typing import BinaryIO, Literal
 
 import msgspec
+import xxhash
 
-from cubelake.errors import Missing
+from cubelake.errors import Missing, Unavailable
 
 Format = Literal[
     "json", "csv", "wide-csv", "netcdf", "parquet", "covjson", "polytope", "grib", "zarr"
@@ -20,6 +24,7 @@ MEDIA: dict[Format, tuple[str, str]] = {  # content type and suffix
     "grib": ("application/x-grib", ".grib"),
     "zarr": ("application/octet-stream", ""),  # one key of a store
 }
+CHUNK = 1 << 20
 
 
 class Crop(msgspec.Struct):
@@ -66,3 +71,20 @@ class Product(msgspec.Struct):
     derived: bool = False  # GRIB that was packed anew
     checksums: list[int] = []  # of each chunk of the file
     content: bytes = b""  # of a store's key, which has no file
+
+
+def checksums_of(path: Path) -> list[int]:
+    """An answer may lie on the gateway's disk for an hour, so each chunk of it has a checksum."""
+    with path.open("rb") as file:
+        return list(map(xxhash.xxh3_64_intdigest, iter(partial(file.read, CHUNK), b"")))
+
+
+def checked_chunks(
+    file: BinaryIO, checksums: list[int], span: range | None = None
+) -> Iterator[bytes]:
+    """The whole file, or that span of its bytes."""
+    start, stop = (0, len(checksums) * CHUNK) if span is None else (span.start, span.stop)
+    for at in range(file.seek(start - start % CHUNK), stop, CHUNK):
+        if xxhash.xxh3_64_intdigest(chunk := file.read(CHUNK)) != checksums[at // CHUNK]:
+            raise Unavailable("the answer's file was damaged on the gateway's disk: ask again")
+        yield chunk[max(start - at, 0) : stop - at]

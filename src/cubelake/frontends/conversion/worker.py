@@ -23,8 +23,14 @@ from cubelake.client.net.gateways import Endpoints
 from cubelake.client.read.download import Download
 from cubelake.client.result import Result
 from cubelake.errors import BadRequest, CubelakeError, Missing, StorageFull, TooLarge, Unavailable
-from cubelake.frontends.conversion.chunks import checksums_of
-from cubelake.frontends.conversion.orders import MEDIA, Assignment, Format, Order, Product
+from cubelake.frontends.conversion.orders import (
+    MEDIA,
+    Assignment,
+    Format,
+    Order,
+    Product,
+    checksums_of,
+)
 from cubelake.frontends.covjson import polytope, standard
 from cubelake.frontends.polytope.regridding import changes_the_grid, write_regridded
 from cubelake.frontends.polytope.requests import read_submission

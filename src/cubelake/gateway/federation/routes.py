@@ -1,6 +1,7 @@
 """Calling a site, this one or another, through whichever of its gateways answers."""
 
 import asyncio
+import contextlib
 import functools
 import itertools
 from collections import defaultdict
@@ -10,6 +11,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from cubelake.config import Settings
 from cubelake.errors import BadRequest, Unavailable
 from cubelake.membership.gateways import GatewayLink, Gateways
 from cubelake.runtime import runtime
@@ -178,3 +180,33 @@ async def _any_serves(links: list[GatewayLink]) -> bool:
     """By a new heartbeat, which tells a refusal from a gateway that has just gone."""
     await asyncio.gather(*(link.check() for link in links if link.up))
     return any(link.serving for link in links)
+
+
+class Asker:
+    """Calls other sites for a writer, whom a silent one must not hold up for long."""
+
+    def __init__(self, routes: Routes, settings: Settings) -> None:
+        self._routes, self._settings = routes, settings
+        self._overdue: dict[str, float] = {}  # by site: until when it counts as silent
+
+    @property
+    def others(self) -> list[str]:
+        return [name for name in self._routes.sites if name != self._routes.here]
+
+    async def note_writing(self, site: str) -> None:
+        """That site is about to save a step, so no account may go on answering for it."""
+        await self._routes.check_account(site)
+
+    async def ask(self, name: str, call: Call[R], work: float = 0.0) -> R:
+        """Calls a site. `work` is the seconds that it may take beyond those of any call.
+
+        A site that has just timed out is not asked, so that an upload waits for it only once.
+        """
+        if name == self._routes.here:
+            return await self._routes.ask(name, call, expected=1.0 + work)
+        if runtime().monotonic() >= self._overdue.get(name, 0.0):
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(self._settings.site_deadline + work):
+                    return await self._routes.ask(name, call, expected=0.1 + work)
+            self._overdue[name] = runtime().monotonic() + self._settings.heartbeat
+        raise Unavailable(f"{name} did not answer in time")

@@ -1,6 +1,7 @@
 """Saves an upload at this site."""
 
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+import math
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from dataclasses import replace
 from functools import cache, partial
 
@@ -11,7 +12,6 @@ from cubelake.config import Settings
 from cubelake.errors import BadRequest, Conflict, Forbidden, Unavailable
 from cubelake.gateway.federation.summaries import Summaries
 from cubelake.gateway.ingest import deposits
-from cubelake.gateway.ingest.balance import Intake
 from cubelake.gateway.ingest.committing.admissible import (
     by_calendar,
     refuse_a_second_calendar,
@@ -20,9 +20,13 @@ from cubelake.gateway.ingest.committing.admissible import (
 )
 from cubelake.gateway.ingest.committing.commit import Committer, Order
 from cubelake.gateway.ingest.committing.declaring import admit_schedule, declare, schedules_of
-from cubelake.gateway.ingest.committing.grid_files import accept_grid_files, admit_grid_files
 from cubelake.gateway.ingest.committing.originals import Original
-from cubelake.gateway.ingest.committing.owners import find_owners, opened_by
+from cubelake.gateway.ingest.committing.owners import (
+    accept_grid_files,
+    admit_grid_files,
+    find_owners,
+    opened_by,
+)
 from cubelake.gateway.ingest.committing.parts import Parts
 from cubelake.gateway.ingest.committing.restoring import Restorer
 from cubelake.gateway.ingest.committing.staged import with_project_that_waits
@@ -42,11 +46,16 @@ from cubelake.query import parse_expiry
 from cubelake.query.parse.schedules import read_schedule
 from cubelake.query.parse.spelling import in_some_calendar
 from cubelake.runtime import runtime
+from cubelake.scheduling.decay import Decaying
 from cubelake.scheduling.threads import Threads
 from cubelake.security.tokens import check_project, is_member
 
 LONGEST_NAME = 200
 MOST_PARTS = 10_000
+MEMORY = 15.0  # seconds over which the rate is averaged
+PAUSE = 10.0  # between two writers sent away, so that the first shows in the rates
+LARGE_STEP = 16 << 20
+MARGIN, MARGIN_RATE = 1.2, 10e6  # A move costs a volume, so it must gain this much.
 
 
 def check_name(kind: str, name: str) -> str:
@@ -246,3 +255,35 @@ class Ingest:
                     f"a step has one {cause}, but this one holds {key_of(view, first)}"
                     f" and {key_of(view, other)}"
                 )
+
+
+class Intake:
+    """Counts the bytes that uploads bring, to send writers of large steps to a lighter gateway."""
+
+    def __init__(self) -> None:
+        self.total = 0
+        self._rate = Decaying(MEMORY * math.log(2))
+        self._advised = -math.inf
+
+    def rate(self) -> float:
+        return self._rate.at(runtime().monotonic())
+
+    def count(self, size: int) -> None:
+        self.total += size
+        self._rate.set(self.rate() + size / MEMORY, runtime().monotonic())
+
+    def lighter(self, step: int, meanwhile: int, rates: Mapping[str, float]) -> str | None:
+        """A gateway that is less busy than this one would be without the step's writer.
+
+        `meanwhile` is what all uploads brought while the step's bytes came.
+        """
+        if step < LARGE_STEP or runtime().monotonic() - self._advised < PAUSE:
+            return None
+        others = max(0.0, 1 - step / meanwhile)
+        rest = self.rate() * others
+        choices = [url for url, rate in rates.items() if MARGIN * rate + MARGIN_RATE < rest]
+        if not choices:
+            return None
+        self._rate.set(rest, runtime().monotonic())
+        self._advised = runtime().monotonic()
+        return runtime().random.choice(choices)  # Busy gateways would all choose the lightest.

@@ -17,7 +17,7 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
-from cubelake.gateway.federation.asking import Asker
+from cubelake.gateway.federation.routes import Asker
 from cubelake.gateway.maintenance.backlogs import CHANGES_A_RECORD
 from cubelake.gateway.maintenance.calls import LogAccount, LogBacklog
 from cubelake.gateway.reading.fetching.reader import DIGEST_BYTES, FieldReader

@@ -19,8 +19,7 @@ from cubelake.catalog.records import (
 )
 from cubelake.catalog.state.rows import Maintenance
 from cubelake.errors import BadRequest, Conflict, Unavailable
-from cubelake.gateway.federation.asking import Asker
-from cubelake.gateway.federation.routes import Routes
+from cubelake.gateway.federation.routes import Asker, Routes
 from cubelake.gateway.maintenance.absent_catalog import in_maintenance, read_digests
 from cubelake.gateway.maintenance.backlogs import pass_records
 from cubelake.gateway.maintenance.calls import FetchPeriod, LogAccount, LogBacklog

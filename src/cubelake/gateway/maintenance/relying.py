@@ -14,8 +14,7 @@ from cubelake.catalog.records import Deferrable, EndAccount, HoldSteps, RelyOnAc
 from cubelake.catalog.state.rows import Account
 from cubelake.catalog.view import View
 from cubelake.errors import BadRequest, Unavailable
-from cubelake.gateway.federation.asking import Asker
-from cubelake.gateway.federation.routes import Routes
+from cubelake.gateway.federation.routes import Asker, Routes
 from cubelake.gateway.maintenance.absent_catalog import AbsentCatalog
 from cubelake.gateway.maintenance.backlogs import catch_up, keep
 from cubelake.gateway.maintenance.calls import (

@@ -12,8 +12,7 @@ from cubelake.catalog import records as r
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.rules.backlogs import CursorName, cursor_of
 from cubelake.errors import Unavailable
-from cubelake.gateway.federation.asking import Asker
-from cubelake.gateway.federation.routes import Routes
+from cubelake.gateway.federation.routes import Asker, Routes
 from cubelake.gateway.maintenance import backlogs
 from cubelake.gateway.maintenance.backlogs import pass_record_until, pass_records
 from cubelake.gateway.maintenance.calls import (

@@ -22,7 +22,7 @@ from cubelake.catalog.log.rebuilding import new_generation, replay
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.migrations.replaying import migrate
 from cubelake.catalog.rules import apply as rules
-from cubelake.catalog.rules import overdue
+from cubelake.catalog.rules import releasing
 from cubelake.catalog.rules.maintenance import allow_for_lost_period
 from cubelake.catalog.state import rescued
 from cubelake.catalog.state.hiding_codes import ranges_of
@@ -219,7 +219,7 @@ def _spare_steps(findings: Findings, now: float, until: float) -> None:
     for name, stream in tables.streams.items():
         expiries = stream.expiry_array()
         due[name] = np.flatnonzero((expiries != EXPIRED) & (expiries <= now)) + stream.first_kept
-    gone = overdue.without_bytes(tables, due, unfound)
+    gone = releasing.without_bytes(tables, due, unfound)
     for name, stream in tables.streams.items():
         steps = np.arange(stream.first_kept, stream.last + 1)
         for first, last in ranges_of(steps if findings.silent else without(steps, gone[name])):

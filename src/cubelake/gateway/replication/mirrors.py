@@ -12,7 +12,7 @@ from cubelake.catalog.rules.mirroring import MOST_MIRRORS, given_before
 from cubelake.catalog.state.rows import MirrorRow
 from cubelake.catalog.view import View
 from cubelake.errors import BadRequest, Forbidden, NotFound, TooLarge
-from cubelake.gateway.federation.asking import Asker
+from cubelake.gateway.federation.routes import Asker
 from cubelake.gateway.replication.feeds import CaughtUp, Feed, Means
 from cubelake.gateway.replication.target import sources_of
 from cubelake.gateway.runs.amending import check_one_is_meant

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import OPEN
-from cubelake.catalog.state.leftovers import why_mixed
+from cubelake.catalog.state.hiding_codes import why_mixed
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, CubelakeError, Forbidden, Incomplete, NotFound, Unavailable

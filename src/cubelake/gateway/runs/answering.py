@@ -12,7 +12,7 @@ from cubelake.catalog.records import NoteInquiry, NoteWriter, Reach, Record
 from cubelake.catalog.runs.numbering import latest_step
 from cubelake.catalog.state.spans import HIDDEN, SUPERSEDED
 from cubelake.catalog.view import View
-from cubelake.gateway.federation.asking import Asker
+from cubelake.gateway.federation.routes import Asker
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.runs.calls import (
     Compare,

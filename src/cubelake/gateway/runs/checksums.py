@@ -14,7 +14,7 @@ import numpy as np
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.state.indexed import Saved
 from cubelake.catalog.view import View
-from cubelake.gateway.federation.asking import Asker
+from cubelake.gateway.federation.routes import Asker
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.runs.calls import Place, Run
 from cubelake.model.moments import Moment, Moments

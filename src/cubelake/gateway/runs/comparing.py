@@ -10,7 +10,7 @@ from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
-from cubelake.gateway.federation.asking import Asker
+from cubelake.gateway.federation.routes import Asker
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.runs import checksums
 from cubelake.gateway.runs.answering import Answerer

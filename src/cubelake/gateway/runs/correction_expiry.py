@@ -19,7 +19,7 @@ from cubelake.catalog.state.hiding_codes import SUPERSEDED, Hiding, ranges_of, s
 from cubelake.catalog.state.spans import HIDDEN
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
-from cubelake.gateway.federation.asking import Asker
+from cubelake.gateway.federation.routes import Asker
 from cubelake.gateway.runs.answering import has_run, known_writers
 from cubelake.gateway.runs.calls import Run
 from cubelake.gateway.runs.spreading import Spreader

@@ -9,7 +9,7 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Learn
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
-from cubelake.gateway.federation.asking import Asker
+from cubelake.gateway.federation.routes import Asker
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.runs import older_news, sparing
 from cubelake.host.process import Background

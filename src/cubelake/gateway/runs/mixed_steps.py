@@ -16,7 +16,7 @@ from cubelake.catalog.state.spans import SUPERSEDED
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
-from cubelake.gateway.federation.asking import Asker
+from cubelake.gateway.federation.routes import Asker
 from cubelake.gateway.runs.answering import has_run, known_writers
 from cubelake.gateway.runs.calls import Place, Run
 from cubelake.gateway.runs.selecting import selections_of

@@ -9,7 +9,7 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.migrations.findings import Contest, digests_brought
 from cubelake.catalog.records import LearnOlder
 from cubelake.catalog.view import View
-from cubelake.gateway.federation.asking import Asker
+from cubelake.gateway.federation.routes import Asker
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.runs.calls import Compare, Place, Run, Span
 from cubelake.gateway.runs.comparing import comparison_of

@@ -16,7 +16,7 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import AddFacts, Commit, EndNewness, Learn
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
-from cubelake.gateway.federation.asking import Asker
+from cubelake.gateway.federation.routes import Asker
 from cubelake.gateway.runs.access import require_owner
 from cubelake.gateway.runs.spreading import Spreader
 from cubelake.membership.gateways import Gateways

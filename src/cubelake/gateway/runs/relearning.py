@@ -15,7 +15,7 @@ import numpy as np
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
-from cubelake.gateway.federation.asking import Asker
+from cubelake.gateway.federation.routes import Asker
 from cubelake.gateway.runs.spreading import CALLS_A_ROUND, RECORDS_A_CALL, offer
 from cubelake.membership.gateways import Gateways
 from cubelake.runs import holes

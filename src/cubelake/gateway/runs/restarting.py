@@ -13,7 +13,7 @@ from cubelake.catalog.records import AddFacts, Commit
 from cubelake.catalog.state.hiding_codes import sequences_in
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
-from cubelake.gateway.federation.asking import Asker
+from cubelake.gateway.federation.routes import Asker
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.runs import restart_ranges, restart_reach, sparing
 from cubelake.gateway.runs.access import require_owner

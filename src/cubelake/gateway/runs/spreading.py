@@ -14,7 +14,7 @@ from typing import Any
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import AddFacts, Learn
 from cubelake.errors import Unavailable
-from cubelake.gateway.federation.asking import Asker
+from cubelake.gateway.federation.routes import Asker
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes
 from cubelake.runs import doubt

@@ -13,7 +13,7 @@ import msgspec
 import xxhash
 from cachetools import LRUCache
 
-from cubelake.catalog.runs.altered import Numbers
+from cubelake.catalog.runs.changes import Numbers
 from cubelake.catalog.runs.same_bytes import hash_for
 from cubelake.catalog.view import View
 from cubelake.gateway.subscriptions.key_table import Key, KeyTable

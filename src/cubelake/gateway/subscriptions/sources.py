@@ -7,9 +7,8 @@ from collections.abc import Iterable, Iterator
 import numpy as np
 
 from cubelake.catalog.records import OPEN
-from cubelake.catalog.runs.altered import Alterations, Numbers, all_variables
 from cubelake.catalog.runs.bookmarks import Bookmark
-from cubelake.catalog.runs.changes import Change
+from cubelake.catalog.runs.changes import Alterations, Change, Numbers, all_variables
 from cubelake.catalog.runs.numbering import continued_by
 from cubelake.catalog.runs.whole_log import Act, WholeLog
 from cubelake.catalog.state.rows import SimulationRow

@@ -18,20 +18,20 @@ from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.upkeep import decisions
 from cubelake.gateway.upkeep.caching import Caching
 from cubelake.gateway.upkeep.catalog.checkpointing import Checkpointer
+from cubelake.gateway.upkeep.catalog.chores import look_for_overdue_steps
 from cubelake.gateway.upkeep.catalog.drains import note_removals
-from cubelake.gateway.upkeep.catalog.overdue import look_for_overdue_steps
 from cubelake.gateway.upkeep.crowding import CrowdingSearch
 from cubelake.gateway.upkeep.popularity import Popularity
 from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.reclaim import Reclaimer
 from cubelake.gateway.upkeep.repair import Repairer
-from cubelake.gateway.upkeep.scheduler import Scheduler
 from cubelake.gateway.upkeep.sealing import balance
 from cubelake.gateway.upkeep.sealing.sealer import Sealer
 from cubelake.gateway.upkeep.sealing.zoning import Zoning
 from cubelake.gateway.upkeep.second_copies import ShardCopier
 from cubelake.gateway.upkeep.standings import Standings
 from cubelake.gateway.upkeep.strays import Strays
+from cubelake.gateway.upkeep.worklist import Scheduler
 from cubelake.host.process import Background, Pacer
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.node_link import NodeLink

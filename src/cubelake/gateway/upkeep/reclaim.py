@@ -8,8 +8,8 @@ from cubelake.catalog.view import View
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.upkeep import decisions
 from cubelake.gateway.upkeep.readers import RunningRequests
-from cubelake.gateway.upkeep.scheduler import Scheduler
 from cubelake.gateway.upkeep.strays import Strays
+from cubelake.gateway.upkeep.worklist import Scheduler
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.slices import COUNT

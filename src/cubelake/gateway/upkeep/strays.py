@@ -20,8 +20,8 @@ from cubelake.gateway.locator import Locator
 from cubelake.gateway.upkeep.caching import Caching
 from cubelake.gateway.upkeep.decisions import Stray, fate_of_stray, spare_copy_deletion
 from cubelake.gateway.upkeep.readers import RunningRequests
-from cubelake.gateway.upkeep.scheduler import Scheduler
 from cubelake.gateway.upkeep.sealing.inspection import inspect, sound_shards
+from cubelake.gateway.upkeep.worklist import Scheduler
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.membership.recognition import hold_same_fields

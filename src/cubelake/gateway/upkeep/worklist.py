@@ -6,7 +6,9 @@ import math
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Iterable
 
+from cubelake.catalog.log.replica import Replica
 from cubelake.errors import Unavailable
+from cubelake.gateway.upkeep.sealing.backlog import Backlog
 from cubelake.host.process import UNREACHED_FOR, Background
 from cubelake.runtime import runtime
 
@@ -19,6 +21,10 @@ BURST = 8
 # Urgent jobs can come back for ever, and may wait for the very work that they would keep out.
 URGENT_IN_A_ROW = 7
 ASIDE_AFTER, MOST_ASIDE = 5.0, 2048  # seconds of a job's wait, and jobs that wait with no worker
+REPAIRS_A_NODE = 4  # Work falls on nodes at random, so with fewer many would stand idle.
+RECLAIMS = 64  # Most of them are waiting for readers.
+STRAYS = 16
+SURVEYS = 4
 
 
 class Allowance:
@@ -197,3 +203,30 @@ class Worklist:
                 why = Unavailable(f"volume {number}: {error}")
                 self._background.failures.show(self, self._name, why, 1.5 * REMIND_EVERY)
                 break
+
+
+class Scheduler:
+    """All the work that upkeep has yet to do, in one place.
+
+    The janitor adds work when it notices a change, and a job adds the work that follows from it. So
+    no kind of job starts another by itself. Each kind has its own queue and workers, since a job
+    may wait for one of another kind.
+    """
+
+    def __init__(self, catalog: Replica, node_count: int, background: Background) -> None:
+        self._catalog, self.background = catalog, background
+        self.repairs = Worklist(REPAIRS_A_NODE * node_count, background)
+        self.reclaims = Worklist(RECLAIMS, background)
+        self.strays = Worklist(STRAYS, background)
+        self.surveys = Worklist(SURVEYS, background)
+        self.sealing = Backlog(catalog, background.failures)
+
+    def reclaim(self, number: int) -> None:
+        """A volume that is wholly expired goes first: it frees the most, and leaves the catalog."""
+        if volume := self._catalog.view.volumes.get(number):
+            self.reclaims.add([number], urgent=self._catalog.view.is_spent(volume))
+
+    def clear(self) -> None:
+        """Drops the jobs that wait. Those that are running go on."""
+        for worklist in self.surveys, self.repairs, self.reclaims, self.strays:
+            worklist.clear()

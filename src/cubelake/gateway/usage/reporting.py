@@ -9,7 +9,7 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Owner
 from cubelake.catalog.view import View
 from cubelake.errors import BadRequest
-from cubelake.gateway.federation.asking import Asker
+from cubelake.gateway.federation.routes import Asker
 from cubelake.gateway.usage.counting import PUBLISHED_STARTS, Row, Run, Tally
 from cubelake.membership.gateways import Gateways
 from cubelake.model.run_names import base_in_name

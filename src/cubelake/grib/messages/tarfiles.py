@@ -9,7 +9,7 @@ from pathlib import PurePosixPath
 from typing import NamedTuple
 
 from cubelake.errors import BadGrib
-from cubelake.grib.messages.bundles import MESSAGE, NOTES, is_hidden
+from cubelake.grib.messages.files import MESSAGE, NOTES, is_hidden
 
 _log = logging.getLogger(__name__)
 

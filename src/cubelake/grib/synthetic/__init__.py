@@ -1,5 +1,3 @@
 """Made-up fields for demos, benchmarks and tests."""
 
 from cubelake.grib.synthetic.fields import MODELS, PARAMS, climate_field
-
-__all__ = ["MODELS", "PARAMS", "climate_field"]

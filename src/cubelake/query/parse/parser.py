@@ -15,7 +15,12 @@ from cubelake.protocol.snapshot import parse_snapshot
 from cubelake.query import limits
 from cubelake.query.joins import read_join
 from cubelake.query.limits import check_limit
-from cubelake.query.parse.date_times import check_no_runs_are_meant, read_date_times
+from cubelake.query.parse.date_times import (
+    as_written,
+    check_no_runs_are_meant,
+    needs_keeping,
+    read_date_times,
+)
 from cubelake.query.parse.lists import (
     Term,
     read_axis,
@@ -37,7 +42,6 @@ from cubelake.query.parse.spelling import (
 )
 from cubelake.query.parse.text import read_structure, read_text
 from cubelake.query.parse.valid import valid_window, window_of
-from cubelake.query.parse.written import as_written, needs_keeping
 from cubelake.query.request import Request, StepPart
 from cubelake.query.selection import ALL, KeyValues
 

@@ -6,5 +6,3 @@ only the numbers of inputs need to travel with partial results.
 
 from cubelake.reductions.planning.flows import Flow, ReductionPlan
 from cubelake.reductions.planning.kept import plan_reduction
-
-__all__ = ["Flow", "ReductionPlan", "plan_reduction"]

@@ -19,10 +19,9 @@ from cubelake.sealed.head import NOTE, Body, Head, lay_out
 from cubelake.sealed.notes import Frame, MessageOutline
 from cubelake.sealed.read.fetching import FAILURES, START, Served, run
 from cubelake.sealed.read.volume import Sealed
-from cubelake.sealed.write.checking import SheetCheck, sheet_slices
+from cubelake.sealed.write.checking import CubeProof, SheetCheck, sheet_slices
 from cubelake.sealed.write.cubes import write_cube_sheet
 from cubelake.sealed.write.planning import Cubing, SheetPlan, plan
-from cubelake.sealed.write.proving import CubeProof
 from cubelake.sealed.write.restating import Stored, restate
 from cubelake.sealed.write.scratch import NO_MEMORY, Scattered, Scratch
 from cubelake.sealed.write.sheets import SheetWriter, Written, write_sheet

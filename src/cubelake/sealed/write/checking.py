@@ -8,6 +8,7 @@ import xxhash
 
 from cubelake.host import buffers
 from cubelake.kernel import sheets
+from cubelake.kernel.layers import ENCODER_BYTES
 from cubelake.kernel.sheets import DESTINATION, SLACK, Records
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.slices import ROW
@@ -19,6 +20,8 @@ from cubelake.sealed.read.volume import Sealed
 from cubelake.sealed.write.sheets import Written
 
 RECORDS_AT_ONCE = 1 << 16
+SPARE_BYTES = 4096  # that an encoder may have held back from the last slab
+NO_DIGEST = bytes(16)
 
 
 def sheet_slices(volume: Sealed, sheet: int) -> Ints:
@@ -90,3 +93,69 @@ class SheetCheck:
         run(task, self._fetch)
         if len(served.damaged):
             raise BadScratch
+
+
+class CubeProof:
+    """Proof that a sheet of cubes gives every message back, a slab at a time."""
+
+    def __init__(
+        self, volume: Sealed, slices: Ints, fetch: Callable[[Ints], Buffer], headers: Records
+    ) -> None:
+        """`slices` have the sheet's rows, and `headers` are those of its messages' indexes."""
+        self._volumes, self._slices, self._fetch = {0: volume}, slices, fetch
+        self._bits, self._has_bitmap = (
+            headers["bits"].astype(np.int64),
+            headers["bitmap_offset"] > 0,
+        )
+        self._encoders = np.zeros((len(headers), ENCODER_BYTES), np.uint8)
+
+    def digests(
+        self, frames: Sequence[Frame], bitmap_of: Callable[[int], Buffer], cell_edges: list[int]
+    ) -> list[bytes]:
+        """Of the messages that the frames and the cubes make. One that cannot be made has none.
+
+        A bitmap comes before the data in a message, but is restored beside them. So the original,
+        from `bitmap_of`, goes into the digest, and the restored one must equal it.
+        """
+        hashes, bitmaps = [], []
+        for row, frame in enumerate(frames):
+            first, second, _ = frame.parts()
+            bitmap = bitmap_of(row) if frame.outline.bitmap_bytes else b""
+            hashes.append(xxhash.xxh3_128(b"".join([first, bitmap, second])))
+            bitmaps.append(xxhash.xxh3_128_digest(bitmap))
+        restored = [xxhash.xxh3_128() for _ in frames]
+        left = np.array([frame.outline.data_bytes for frame in frames])
+        edges = sorted({*(edge // 8 * 8 for edge in cell_edges[:-1]), cell_edges[-1]})
+        for cells in pairwise(edges):
+            for row, (bitmap, data) in enumerate(self._restore(cells, left)):
+                restored[row].update(bitmap)
+                hashes[row].update(data)
+        for own, frame in zip(hashes, frames, strict=True):
+            own.update(frame.parts()[-1])
+        return [
+            own.digest() if not rest and again.digest() == bitmap else NO_DIGEST
+            for own, again, bitmap, rest in zip(hashes, restored, bitmaps, left, strict=True)
+        ]
+
+    def _restore(self, cells: tuple[int, int], left: Ints) -> list[tuple[Buffer, Buffer]]:
+        """Each row's bytes of bitmap and of data. Those of data are taken off `left`."""
+        count = cells[1] - cells[0]
+        mask_bytes = count // 8 * self._has_bitmap
+        sizes = mask_bytes + count * (self._bits + 4) // 8 + SPARE_BYTES
+        room = buffers.take(int(sizes.sum()))
+        masks = sizes.cumsum() - sizes
+        data, base = masks + mask_bytes, sheets.address_of(room)
+        to = np.zeros(len(sizes), DESTINATION)
+        to["bitmap"], to["data"], to["limit"] = base + masks, base + data, base + masks + sizes
+        to["encoder"] = self._encoders.ctypes.data + ENCODER_BYTES * np.arange(len(sizes))
+        task = until_served(
+            lambda some, patches: sheets.restore(self._volumes, some, patches, to, cells),
+            self._slices,
+            served := Served(),
+        )
+        run(task, self._fetch)
+        if len(served.damaged):
+            raise BadScratch
+        left -= to["bits"] // 8
+        edges = zip(masks.tolist(), data.tolist(), (data + to["bits"] // 8).tolist(), strict=True)
+        return [(room[first:middle], room[middle:last]) for first, middle, last in edges]

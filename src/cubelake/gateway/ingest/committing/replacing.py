@@ -9,8 +9,8 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from cubelake.catalog.records import AddFacts, Correction, NoteRivals
+from cubelake.catalog.state.hiding_codes import why_mixed
 from cubelake.catalog.state.indexed import Saved
-from cubelake.catalog.state.leftovers import why_mixed
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.ingest.committing.claiming import Likeness, RunUpload

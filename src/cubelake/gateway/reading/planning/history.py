@@ -15,8 +15,7 @@ from cubelake.catalog.eras import Mark
 from cubelake.catalog.records import SameBytes
 from cubelake.catalog.runs.apply_orders import record_for
 from cubelake.catalog.runs.same_bytes import Notes, hash_for
-from cubelake.catalog.state.hiding_codes import KINDS, SHOWN, Hiding, sequences_in
-from cubelake.catalog.state.leftovers import why_mixed
+from cubelake.catalog.state.hiding_codes import KINDS, SHOWN, Hiding, sequences_in, why_mixed
 from cubelake.catalog.state.stream import EXPIRED, Stream
 from cubelake.catalog.view import View
 from cubelake.errors import Missing, Unavailable

@@ -31,7 +31,7 @@ from cubelake.gateway.runs.versions.calls import (
     LogMove,
     SelectHoldings,
 )
-from cubelake.gateway.runs.versions.twins import readable_twins
+from cubelake.gateway.runs.versions.whole_steps import readable_twins
 from cubelake.geometry import needs_coordinates
 from cubelake.model.arrays import Ints, distinct, without
 from cubelake.model.field import GRID_FILE_KEY

@@ -25,7 +25,7 @@ from cubelake.gateway.runs.versions.calls import FieldState
 from cubelake.gateway.runs.versions.choosing import Chosen
 from cubelake.gateway.runs.versions.gathering import Gathered, Gatherer
 from cubelake.gateway.runs.versions.table import Copy, Row
-from cubelake.gateway.runs.versions.twins import refuse_twins
+from cubelake.gateway.runs.versions.whole_steps import refuse_twins
 from cubelake.membership.nodes import Nodes
 from cubelake.model.moments import Moment, Moments
 from cubelake.protocol.api import Changed, Reinstated, Reinstatement, Withdrawal, Withdrawn

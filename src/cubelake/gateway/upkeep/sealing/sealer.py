@@ -17,7 +17,6 @@ from cubelake.config import Settings
 from cubelake.errors import CubelakeError
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.upkeep.readers import RunningRequests
-from cubelake.gateway.upkeep.scheduler import Scheduler
 from cubelake.gateway.upkeep.sealing import job as jobs
 from cubelake.gateway.upkeep.sealing import plan
 from cubelake.gateway.upkeep.sealing.assigning import JOBS_A_NODE, Round
@@ -27,6 +26,7 @@ from cubelake.gateway.upkeep.sealing.merging import FAMILIES_A_LOOK, Merger
 from cubelake.gateway.upkeep.sealing.plan import Unit
 from cubelake.gateway.upkeep.sealing.resealing import STRIPES_A_LOOK, Reviewer
 from cubelake.gateway.upkeep.strays import Strays
+from cubelake.gateway.upkeep.worklist import Scheduler
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes
 from cubelake.model.slices import COUNT
