@@ -80,17 +80,42 @@ def costs(site, change, number):
     }
 
 
-@pytest.mark.parametrize("change", [restart, restart_in_place, withdraw, backfill])
-def test_nothing_costs_more_than_twice_as_much(change):
-    orca, lynx = Site("orca"), Site("lynx")
-    lynx.save(START - 5, 0.5)
-    for number in range(1, HISTORY + 1):
-        if number == EARLY:
-            first = costs(orca, change, number)
-        else:
-            change(orca, number)
-        if number < HISTORY // 2 and number % 10 == 0:  # After that, the other site is silent.
-            lynx.hear(orca)
+class History:
+    """Several tests each add a part, since the whole takes minutes."""
+
+    def __init__(self, change):
+        self.change, self.orca, self.lynx = change, Site("orca"), Site("lynx")
+        self.lynx.save(START - 5, 0.5)
+        self.length, self.first = 0, {}
+
+    def lengthen(self, length):
+        """Returns what its last step cost."""
+        for number in range(self.length + 1, length + 1):
+            if number == EARLY:
+                self.first = costs(self.orca, self.change, number)
+            elif number == length:
+                lines = lines_run(lambda: self.change(self.orca, length))
+            else:
+                self.change(self.orca, number)
+            if number < HISTORY // 2 and number % 10 == 0:  # After that, the other site is silent.
+                self.lynx.hear(self.orca)
+        self.length = length
+        return lines
+
+
+@pytest.fixture(scope="module", params=[restart, restart_in_place, withdraw, backfill])
+def history(request):
+    return History(request.param)
+
+
+@pytest.mark.parametrize("length", [4000, 6500, 8500])
+def test_no_step_on_the_way_costs_more_than_twice_as_much(history, length):
+    assert history.lengthen(length) <= 2 * history.first["step"]
+
+
+def test_nothing_costs_more_than_twice_as_much(history):
+    history.lengthen(HISTORY)
+    change, orca, lynx, first = history.change, history.orca, history.lynx, history.first
     pages = []
     while lynx.record.lacks(orca.record.seen):
         pages.append(lines_run(lambda: lynx.hear(orca, 50)))
