@@ -174,7 +174,8 @@ def test_the_next_user_finds_nothing_of_the_last(browser, cluster, ending):  # n
         expect(card(page, "0005")).to_be_visible()
         typed = page.locator("input").evaluate_all("all => all.map(each => each.value).join()")
         kept = page.evaluate("JSON.stringify([history.state, Object.keys(sessionStorage)])")
-        left = page.locator("main").text_content() + page.url + typed + kept
+        address = page.url.removeprefix(cluster.url())  # Its port may have those digits.
+        left = page.locator("main").text_content() + address + typed + kept
         assert not re.search(rf"{expver}\b|1977", left) and "Lima" not in typed + page.url
         page.goto(link)
         expect(page.locator("#notice")).to_contain_text("Not found: there is no simulation named")
