@@ -16,6 +16,8 @@ from typing import Any, NoReturn
 from checks.simulation.machine import disks
 from checks.simulation.machine.loop import Loop
 from checks.simulation.machine.scheduler import Process, current, world
+from cubelake.runtime import runtime
+from cubelake.runtime.alarm import Alarm
 from cubelake.runtime.system import DiskSpace, FileIdentity, Runtime
 from cubelake.runtime.workers import Then, Workers
 
@@ -58,6 +60,13 @@ class SimulatedRuntime(Runtime):
         return lambda: thread.turns * 1e-5
 
     thread_progress = thread_clock
+
+    def process_time(self) -> float:
+        """A process always has a processor."""
+        return self.monotonic()
+
+    def alarm(self, ring: Callable[[], object]) -> Alarm:
+        return _LoopAlarm(ring)
 
     def workers(self, threads: int | None, name: str) -> Workers:
         return _PoolWorkers(self.thread_pool(threads, name))
@@ -113,6 +122,21 @@ class SimulatedRuntime(Runtime):
         database.path = path.resolve()
         self._process.at_death[database] = lambda _: database.close()
         return database
+
+
+class _LoopAlarm:
+    def __init__(self, ring: Callable[[], object]) -> None:
+        self._ring, self._loop, self._moment = ring, asyncio.get_running_loop(), 0.0
+
+    def set(self, moment: float) -> None:
+        def ring() -> None:
+            if self._moment == moment:
+                self._ring()
+
+        self._moment = moment
+        if moment and not self._loop.is_closed():
+            delay = moment - runtime().monotonic() + 1e-6
+            self._loop.call_soon_threadsafe(self._loop.call_later, delay, ring)
 
 
 class _PoolWorkers:

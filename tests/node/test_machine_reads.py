@@ -32,12 +32,21 @@ READ = Read("values", b"", RANGES.tobytes(), screened=True)
 SHORT, LONG = 0.02, 600.0
 
 
+async def until(condition):
+    async with asyncio.timeout(120):
+        while not condition():
+            await asyncio.sleep(0.005)
+
+
 class Machine:
     """Each of its disks has the same fields, which fill other rows of the answer."""
 
     def __init__(self, folder, paced=()):
         self.fields = varied_fields(np.random.default_rng(0), STEPS)
         self.reads, self.parts, self.threads = MachineReads(2), [], []
+        self.reads.crew._note = lambda *_: (
+            None
+        )  # It keeps its threads, however busy this machine is.
         self.gates = [threading.Event() for _ in range(3)]
         for at, gate in enumerate(self.gates):
             (bench := Bench(folder / str(at))).append(self.fields)
@@ -55,6 +64,9 @@ class Machine:
         self.threads.append(threading.current_thread())
         gate.wait()
         return plain(number)
+
+    def names(self):
+        return [thread.name.partition("_")[0] for thread in self.threads]
 
     async def call(self, hold):
         self.threads.clear()
@@ -85,7 +97,7 @@ def test_quick_disks_share_a_thread_and_one_that_takes_turns_has_its_own(tmp_pat
         machine = Machine(tmp_path, paced=[1])
         reply = await machine.call(LONG)
         assert machine.disks_served(reply) == [0, 1, 2] and not reply.value.left
-        assert Counter(thread.name for thread in machine.threads) == {"read": 2, "own": 1}
+        assert Counter(machine.names()) == {"read": 2, "own": 1}
         assert len(set(machine.threads)) == 2
 
     asyncio.run(scene())
@@ -117,12 +129,12 @@ def test_a_hung_disk_holds_up_the_others_for_one_deadline_and_takes_one_shared_t
             assert machine.disks_served(first, await machine.resume(first.value.left[2])) == [2]
             reply = await machine.call(1.0)
             assert machine.disks_served(reply) == [0, 2]
-            assert {thread.name for thread in machine.threads} == {"own"}
+            assert set(machine.names()) == {"own"}
         finally:
             machine.gates[1].set()
-        await machine.reads.disks["1"].stuck
+        await until(machine.reads.disks["1"].is_quick)
         assert machine.disks_served(await machine.call(LONG)) == [0, 1, 2]
-        assert {thread.name for thread in machine.threads} == {"read"}
+        assert set(machine.names()) == {"read"}
 
     asyncio.run(scene())
 
@@ -160,7 +172,7 @@ def test_a_disk_cuts_many_unsealed_fields_on_a_core_of_its_own(tmp_path, monkeyp
     async def scene():
         reply = await (machine := Machine(tmp_path, paced=[1])).call(LONG)
         assert machine.disks_served(reply) == [0, 1, 2] and not reply.value.left
-        assert {thread.name for thread in machine.threads} == {"own"}
+        assert set(machine.names()) == {"own"}
 
     monkeypatch.setattr(cutting, "MOST_SHARED_COPIES", STEPS - 1)
     asyncio.run(scene())

@@ -44,9 +44,6 @@ def tls_receive(
 def tls_send(
     session: bytearray, fd: int, parts: tuple[Buffer, ...], seconds: float, /
 ) -> tuple[int, bytes]: ...
-def tls_exchange(
-    session: bytearray, fd: int, data: Buffer, room: memoryview, seconds: float, /
-) -> int: ...
 def seal(index: Buffer, /) -> int: ...
 def extract(
     fds: NDArray[np.int32],

@@ -227,7 +227,7 @@ class ReadDisks(Call[Tiles]):
     hold: float  # seconds for which the reply waits for a disk, or twice that if it is a quick one
 
     @property
-    def suits_a_track(self) -> bool:
+    def suits_a_crew(self) -> bool:
         return not self.read.holders
 
 
@@ -467,6 +467,10 @@ class ReadRanges(Call[list[int]]):
     hold: float  # as in ReadDisks
     bulk: bool  # These two are as in Read.
     analyst: str
+
+    @property
+    def suits_a_crew(self) -> bool:
+        return True
 
 
 MOST_RANGES, MOST_RANGE_BYTES = 128, 3 << 20  # of a ReadRanges

@@ -36,6 +36,7 @@ class Node:
         self.server = Server(
             section.name, commons.credentials, {}, for_nodes=FOR_NODES, admit_guest=self._admit
         )
+        self.server.dispatcher.crew = commons.reads.crew
         self.server.serve(
             all_disks_of(section.name), {PulseDisks: self._pulse, **commons.reads.handlers()}
         )

@@ -132,7 +132,7 @@ class DiskService:
         watch = partial(watchdog.watch, "read", READ_SILENCES * silence)
         self._readers, self._bulk_readers = SharedPool(threads, watch), SharedPool(threads, watch)
         self._reducers = watchdog.pool(threads, "read", SYNC_SILENCES * silence)
-        self._disk_queue = DiskQueue(settings.disk_operations)
+        self._disk_queue = DiskQueue(settings.disk_operations, commons.reads.crew.is_starved)
         kernel.read_in_turns(take_turn, runtime().shows_cache)
         self._writers = watchdog.pool(threads, "write", SYNC_SILENCES * silence)
         self._log_writer = watchdog.pool(1, "write", SYNC_SILENCES * silence)

@@ -14,6 +14,7 @@ PREFIX = struct.Struct("<BIIQ")  # kind, call id, bytes of head, bytes of body
 BULK_PROTOCOL = "cubelake-bulk"
 TRACK = 1  # Without TLS, such a caller gives this as its greeting's call id.
 TRACK_GREETING = PREFIX.pack(0, TRACK, 0, 0)[:5]
+FOR_A_CREW = b"c"  # A greeting with this body has its connection passed on: see crew_server.py.
 
 
 class MessageKind(IntEnum):
@@ -54,18 +55,12 @@ def send(sock: Blocking, kind: MessageKind, head: bytes, body: Sequence[Buffer] 
     _cork(sock, False)
 
 
-def receive(sock: Blocking, size_limit: int, start: Buffer = b"") -> Message:
-    """A large body starts a page of memory. `start` has been taken already. Raises OSError."""
-    if (lacking := PREFIX.size - len(start)) > 0:
-        start = bytes(start) + _fill(sock, memoryview(bytearray(lacking)))
-    kind, _, head, body = PREFIX.unpack_from(start)
+def receive(sock: Blocking, size_limit: int) -> Message:
+    """A large body starts a page of memory. Raises OSError."""
+    kind, _, head, body = PREFIX.unpack(_fill(sock, memoryview(bytearray(PREFIX.size))))
     if head + body > size_limit:
         raise ConnectionAbortedError("the message is too large")
-    whole = start = memoryview(start)[PREFIX.size :]
-    if len(start) < head + body:
-        whole = buffers.take(head + body, page_at=head)
-        whole[: len(start)] = start
-        _fill(sock, whole[len(start) :])
+    whole = _fill(sock, buffers.take(head + body, page_at=head))
     return Message(kind, whole[:head], whole[head:])
 
 

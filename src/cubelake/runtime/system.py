@@ -18,6 +18,7 @@ from pathlib import Path
 from random import Random, SystemRandom
 from typing import IO, TYPE_CHECKING, Any, NamedTuple, NoReturn, TypeVar
 
+from cubelake.runtime.alarm import Alarm, TimerFile
 from cubelake.runtime.workers import ThreadWorkers, Workers
 
 T = TypeVar("T")
@@ -82,6 +83,14 @@ class Runtime:
     def thread_time(self) -> float:
         """The processor time of the calling thread."""
         return time.thread_time()
+
+    def process_time(self) -> float:
+        """That of all its threads."""
+        return time.process_time()
+
+    def alarm(self, ring: Callable[[], object]) -> Alarm:
+        """The present event loop calls `ring`."""
+        return TimerFile(ring)
 
     def thread_clock(self) -> Callable[[], float]:
         """Reads the processor time of the calling thread, from any thread, while that one lives."""

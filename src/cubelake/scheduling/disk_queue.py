@@ -127,8 +127,11 @@ def longest_wait() -> float:
 class DiskQueue:
     """Thread-safe."""
 
-    def __init__(self, operations: float | None = None) -> None:
-        """`operations` is the setting `disk_operations`."""
+    def __init__(
+        self, operations: float | None = None, is_starved: Callable[[], bool] = bool
+    ) -> None:
+        """`operations` is the setting `disk_operations`. A starved process cannot time its disk."""
+        self._is_starved = is_starved
         self._pace = 1 / (PACED_SHARE * operations) if operations else 0.0  # seconds a read
         self.is_paced = bool(operations)
         self._paced_until, self._rates_used_until = -math.inf, [-math.inf, -math.inf]
@@ -193,14 +196,15 @@ class DiskQueue:
         """Reads that have just ended. They too show how quick the disk is."""
         with self._lock:
             now = self._now()
-            if not self._running:
+            if not (self._running or self._is_starved()):
                 self._seconds += min(seconds, now - self._counted_until, LAPSE)
             self._count_busy_time(now)
             self._count_work(reads + size / BYTES_A_READ)
 
     def _count_work(self, work: float) -> None:
-        kept = math.exp(-work / MEASURED_WORK)
-        self._seconds, self._work = self._seconds * kept, (self._work + work) * kept
+        if not self._is_starved():
+            kept = math.exp(-work / MEASURED_WORK)
+            self._seconds, self._work = self._seconds * kept, (self._work + work) * kept
 
     def _use_rate(self, turn: DiskTurn, now: float) -> None:
         """A held disk has one rate for operations, and one for bytes. A long transfer takes two."""
@@ -221,7 +225,7 @@ class DiskQueue:
         self.longest_wait = (longest + seconds) / 2 if seconds > longest else longest * 0.998
 
     def _count_busy_time(self, now: float) -> None:
-        if self._running:
+        if self._running and not self._is_starved():
             self._seconds += min(now - self._counted_until, LAPSE)
         self._counted_until = now
 

@@ -115,11 +115,6 @@ class TlsSocket:
         if self._session.send(self._socket.fileno(), (data,), math.inf)[1]:
             raise ConnectionResetError
 
-    def exchange(self, data: Buffer, room: memoryview) -> int:
-        """Sends those, and takes the start of the next message, without the GIL in between."""
-        terms = self._socket.fileno(), data, room, ANSWER_EVERY
-        return _native.tls_exchange(self._session.addresses, *terms)
-
     def recv_into(self, room: memoryview) -> int:
         """Fills it."""
         rest = room

@@ -14,6 +14,7 @@ from cubelake.errors import CubelakeError, Forbidden, PeerBug, Problem, Unavaila
 from cubelake.protocol.formats import FORMAT
 from cubelake.protocol.messages import MessageKind
 from cubelake.runtime import runtime
+from cubelake.scheduling.crew import Crew, Job
 from cubelake.transport.call import Reply, split_address
 from cubelake.transport.connection import Connection
 
@@ -40,6 +41,16 @@ class Prompt(msgspec.Struct, frozen=True):
         return begun if isinstance(begun, Reply) else await begun()
 
 
+class Queued(msgspec.Struct, frozen=True):
+    """A call that is a job for a crew. `finish` answers with what that leaves to the event loop."""
+
+    job: Job
+    finish: Callable[[Callable[[], Awaitable[Any]]], Awaitable[Answered]]
+
+    def __call__(self) -> Awaitable[Answered]:
+        return self.finish(self.job)
+
+
 class Grant(NamedTuple):
     """What a greeting opens."""
 
@@ -52,6 +63,7 @@ class Grant(NamedTuple):
 class Dispatcher:
     def __init__(self, name: str, admit_guest: Callable[[bytes], Grant | None]) -> None:
         self.name, self._admit_guest = name, admit_guest
+        self.crew: Crew | None = None  # a node's
         self.grants: dict[bytes, Grant] = {}  # by greeting
         self.absent: dict[str, str] = {}  # why an addressee is not served
         self._other_release_heard = -math.inf
@@ -101,10 +113,11 @@ class Dispatcher:
                 else functools.partial(handler, call, body)
             )
         except Exception as error:
-            return self._problem(error, is_understood=call is not None)
+            return self.problem(error, is_understood=call is not None)
         if isinstance(work, Reply):
             return MessageKind.REPLY, work
-        return functools.partial(self._finish, grant, addressee, handlers, work)
+        finish = functools.partial(self._finish, grant, addressee, handlers)
+        return Queued(work, finish) if isinstance(work, Job) else functools.partial(finish, work)
 
     def _without_format(self, head: memoryview) -> memoryview:
         """A client's deposit has none, since the gateway that gave its ticket has checked it."""
@@ -124,9 +137,9 @@ class Dispatcher:
                 raise self._absence_of(addressee)
             return MessageKind.REPLY, result if isinstance(result, Reply) else Reply(result)
         except Exception as error:
-            return self._problem(error, is_understood=True)
+            return self.problem(error, is_understood=True)
 
-    def _problem(self, error: Exception, *, is_understood: bool) -> Answered:
+    def problem(self, error: Exception, *, is_understood: bool) -> Answered:
         if isinstance(error, CubelakeError):
             return MessageKind.PROBLEM, Reply(error.to_problem())
         log.error("a call failed", exc_info=error)

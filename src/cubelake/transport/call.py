@@ -24,8 +24,8 @@ class Call(msgspec.Struct, Generic[R], tag=True, forbid_unknown_fields=True, omi
     """Subclass `Call[ReplyType]`. The class name is the method."""
 
     @property
-    def suits_a_track(self) -> bool:
-        """Whether it mostly needs no event loop, and soon ends by itself: see tracks.py."""
+    def suits_a_crew(self) -> bool:
+        """Whether it mostly needs no event loop at its node: see crew_server.py."""
         return False
 
 

@@ -1,7 +1,6 @@
 """Makes calls to one process, over kept connections."""
 
 import asyncio
-import functools
 import itertools
 from collections.abc import Hashable, Sequence
 from operator import attrgetter
@@ -11,7 +10,7 @@ import msgspec
 
 from cubelake.errors import CubelakeError, PeerBug, Problem, Unavailable
 from cubelake.model.arrays import Buffer
-from cubelake.protocol.messages import TRACK, MessageKind
+from cubelake.protocol.messages import FOR_A_CREW, TRACK, MessageKind
 from cubelake.runtime import runtime
 from cubelake.scheduling.tasks import note_seen
 from cubelake.transport.bulk_channel import LEAST_BYTES, BulkChannel, Carriers, Destination
@@ -27,11 +26,11 @@ from cubelake.transport.call import (
 from cubelake.transport.connection import CONNECT_WAIT, Connection, Outcome, framed, is_worn
 from cubelake.transport.encrypted import Encrypted, HandshakeRefused
 from cubelake.transport.spreading import NAME_BYTES, PARTS, Gathering, Sections
-from cubelake.transport.tracks import Tracks
 
 R = TypeVar("R")
 RUNS_ANOTHER_RELEASE = "runs another release"
 NOT_UNDERSTOOD = ("ValidationError", "the call needs format")  # begin such releases' replies
+CREW_LINES = 2  # to a node, so that two of its threads can send at once
 _CALLS = attrgetter("calls")
 
 
@@ -129,7 +128,8 @@ class Asking(Connection):
 class Line:
     """A connection that is made when needed, and made again when lost."""
 
-    def __init__(self) -> None:
+    def __init__(self, *, for_a_crew: bool = False) -> None:
+        self.for_a_crew = for_a_crew
         self.connection: Asking | None = None
         self.dialling: asyncio.Task[Asking | None] | None = None
         self.calls = 0
@@ -233,7 +233,7 @@ class Peer(Callee):
         self._certified_as = certified_as or host
         self._distant, self._spread = distant, spread
         self._lines = [Line() for _ in range(lines)]
-        self._tracks, self._window = Tracks(functools.partial(self._open, is_track=True)), window
+        self._crew_lines, self._window = [Line(for_a_crew=True) for _ in range(CREW_LINES)], window
         self._destination = Destination(name, host, port, credentials, self._certified_as, distant)
         self.carriers = Carriers(self._destination)
         self._replaced: set[Asking] = set()  # worn connections that still have calls
@@ -251,11 +251,7 @@ class Peer(Callee):
         self, callee: Callee, call: Call[R], bundling: Bundling | None
     ) -> asyncio.Future[Reply[R]] | None:
         """None if it would have to wait for a connection."""
-        if callee is self and call.suits_a_track and (track := self._tracks.take()):
-            awaited = Awaited(call, self, track.loop.create_future())
-            track.call(encode_call(call), awaited.settle)
-            return awaited.reply
-        line = min(self._lines, key=_CALLS)
+        line = self._line_for(call)
         if not (line.connection and line.connection.transport) or line.connection.is_full:
             return None
         return self._send(line, line.connection, callee, call, (), bundling)
@@ -284,7 +280,6 @@ class Peer(Callee):
         """Fail every running call, and drop the connections. A later call dials again."""
         self.bulk_channel.close()
         self.carriers.drop_idle()
-        self._tracks.close()
         for connection in self._connections():
             connection.abort()
 
@@ -295,7 +290,17 @@ class Peer(Callee):
                     awaited.settle(None)
 
     def _connections(self) -> list[Asking]:
-        return [*(line.connection for line in self._lines if line.connection), *self._replaced]
+        lines = self._lines + self._crew_lines
+        return [*(line.connection for line in lines if line.connection), *self._replaced]
+
+    def _line_for(self, call: Call[Any]) -> Line:
+        """A line for a crew is made when it is first wanted, and no call waits for that."""
+        if call.suits_a_crew:
+            line = min(self._crew_lines, key=_CALLS)
+            if line.connection and line.connection.transport:
+                return line
+            self._dial(line)
+        return min(self._lines, key=_CALLS)
 
     def _close_replaced(self) -> None:
         for connection in [one for one in self._replaced if not one.waiting]:
@@ -321,7 +326,7 @@ class Peer(Callee):
         if large_reply or (body and sum(map(len, body)) >= LEAST_BYTES):
             outcome = await callee.bulk_channel.exchange(encode_call(call, callee.address), body)
             return _reply_to(call, callee.name, outcome)
-        line = min(self._lines, key=_CALLS)
+        line = self._line_for(call)
         line.calls += 1
         try:
             connection = await self._connection_of(line)
@@ -371,7 +376,7 @@ class Peer(Callee):
         return awaited.reply
 
     def _renew(self, worn: Asking) -> None:
-        for line in self._lines:
+        for line in self._lines + self._crew_lines:
             if line.connection is worn and worn.transport:
                 self._dial(line)
         self._close_replaced()
@@ -385,9 +390,9 @@ class Peer(Callee):
             line.dialling = asyncio.create_task(self._connect(line))
         return line.dialling
 
-    async def _open(self, connection: Connection, *, is_track: bool = False) -> bool:
+    async def _open(self, connection: Connection, *, for_a_crew: bool) -> bool:
         tls = self._credentials.tls
-        session = tls.calling(self._certified_as, bulk=is_track) if tls else None
+        session = tls.calling(self._certified_as, bulk=for_a_crew) if tls else None
         secured = session and Encrypted(session, connection)
         try:
             async with asyncio.timeout(CONNECT_WAIT):
@@ -402,11 +407,13 @@ class Peer(Callee):
         self.refused, self.distrust = False, None
         self.certificate_end = session.peer_end() if session else None
         greeting = self._credentials.greeting(self._destination.name)
-        connection.send(MessageKind.GREETING, TRACK * is_track, greeting)
+        connection.send(
+            MessageKind.GREETING, TRACK * for_a_crew, greeting, [FOR_A_CREW * for_a_crew]
+        )
         return True
 
     async def _connect(self, line: Line) -> Asking | None:
-        if not await self._open(connection := Asking()):
+        if not await self._open(connection := Asking(), for_a_crew=line.for_a_crew):
             return None
         if self._distant:
             name = runtime().random.randbytes(NAME_BYTES)

@@ -1,7 +1,7 @@
 """Answers a request's one call to a node, for all its disks. See journal/one-call-a-machine.md.
 
-Quick disks are read together on one thread, which on a track is the one that received the call. Any
-other is read on one of its own, where it waits for its turns.
+Quick disks are read together as one job of the node's crew, whose threads also receive and reply.
+Any other is read on one of its own, where it waits for its turns.
 A disk that is late holds up no other: its part goes on as an ordinary Read.
 A node that stands in for another gathers once for all its quick disks, and its helpers read their
 ranges in the same way as values.
@@ -9,11 +9,10 @@ ranges in the same way as values.
 
 import asyncio
 import contextlib
-import math
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from functools import partial
 from itertools import repeat
-from typing import Any, TypeVar
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -27,77 +26,62 @@ from cubelake.node.reads.standing_in import stand_in
 from cubelake.node.shards.gathering import Wanted
 from cubelake.node.shards.reading import WantedLayer, step
 from cubelake.runtime import runtime
-from cubelake.scheduling.shared_queue import SharedQueue, SharedTurn
+from cubelake.scheduling.crew import Crew, Job
 from cubelake.scheduling.spent import Spent, spending
-from cubelake.scheduling.tasks import abandon, note_seen, until_all_end
-from cubelake.scheduling.threads import Threads
+from cubelake.scheduling.tasks import abandon, until_all_end
 from cubelake.transport import Reply
 from cubelake.transport.admission import Prompt
 from cubelake.transport.server import Handlers
 from cubelake.transport.tracing import log_call, traced
-from cubelake.transport.track_server import Track, Watch, current_track
 
-T = TypeVar("T")
 Done = tuple[Reply[Tiles], dict[int, bytes]]  # with what is left of each part that was tried
 Begun = Reply[Tiles] | Callable[[], Awaitable[Any]]  # or what the event loop is to do
 USERS = 4  # that can each have all their threads at once
-MOST_THREADS = 512  # with those that a hung disk keeps
+# Of a job, in the fair queue. A rebuild needs many, on many machines, so none waits out the queue.
+CUT_COSTS, REBUILD_COSTS = (1.0, 4.0), (0.1, 1.0)  # for a small answer, and for a large one
 
 
 class MachineReads:
     def __init__(self, threads: int) -> None:
-        """One analyst has so many threads for small answers, and as many for large."""
+        """One analyst has so many threads."""
         self.disks: dict[str, DiskReads] = {}  # those that are served, by addressee
-        # A rebuild needs many turns, on many machines. It would wait out the queue for each.
-        self._cuts, self._rebuilds = (
-            {bulk: SharedQueue(USERS * threads, each=threads) for bulk in (False, True)}
-            for _ in range(2)
-        )
-        self._threads, self._cutter = Threads(MOST_THREADS, "read"), Cutter(in_turns=False)
+        self.crew, self._cutter = Crew(USERS * threads, each=threads), Cutter(in_turns=False)
         self.handle = traced(self._read, lambda call: call.read.request, SLOW_CALL)
 
     def handlers(self) -> Handlers:
-        return {ReadDisks: Prompt(self._begin), ReadRanges: self.read_ranges}
+        return {ReadDisks: Prompt(self._begin), ReadRanges: Prompt(self.read_ranges)}
 
     def _begin(self, call: ReadDisks) -> Begun:
-        track = current_track.get()
-        reply = (
-            self._read_here(call, track) if track and call.parts and not call.read.holders else None
-        )
-        return reply or partial(self.handle, call, memoryview(b""))
+        """One job does it all, if all the disks are quick."""
+        began, read, disks = runtime().monotonic(), call.read, [*filter(None, self._disks_of(call))]
+        slices = [part.slices for part in call.parts]
+        is_plain = len(disks) == len(slices) > 0 and all(map(DiskReads.is_quick, disks))
+        if read.holders or not (
+            is_plain and (read.screened or all(map(DiskReads.may_cut, disks, repeat(read), slices)))
+        ):
+            return partial(self.handle, call, memoryview(b""))
 
-    def _read_here(self, call: ReadDisks, track: Track) -> Begun | None:
-        """None unless all the disks are quick."""
+        def cut() -> Begun:
+            if any(map(DiskReads.is_stuck, disks)):
+                return partial(self.handle, call, memoryview(b""))
+            reply, left, _ = self._cutter.cut(read, disks, slices)
+            if disks != self._disks_of(call):  # What was found is void.
+                reply, left = Reply(Tiles([]), []), slices
+            elif any(left) and any(map(has_many_copies, disks, left)):
+                parts = [Part(part.disk, own) for part, own in zip(call.parts, left, strict=True)]
+                return partial(self._read_rest, replace(call, parts=parts), reply)
+            if (seconds := _completed(disks, reply, left, began).value.spent.inside) >= SLOW_CALL:
+                log_call({"call": "ReadDisks", "outcome": "ok"}, seconds)
+            return reply
 
-        def instead(stuck: Watch) -> Reply[Tiles]:
-            turn.end()
+        def instead(stuck: Job) -> Reply[Tiles]:
+            _blame(disks, stuck)
             spending.set(Spent())
-            for disk in disks:  # Nothing tells which of them it waits for.
-                disk.stuck = stuck
-            return _completed(disks, Reply(Tiles([]), []), list(slices), began)
+            return _completed(disks, Reply(Tiles([]), []), slices, began)
 
         spending.set(Spent())
-        began, read = runtime().monotonic(), call.read
-        names, slices = zip(*call.parts, strict=True)
-        disks: list[DiskReads] = list(filter(None, map(self.disks.get, names)))
-        if len(disks) < len(names) or not all(map(DiskReads.is_quick, disks)):
-            return None
-        if not (read.screened or all(map(DiskReads.may_cut, disks, repeat(read), slices))):
-            return None
-        with (turn := SharedTurn(self._cuts[read.bulk], read.analyst)) as has_waited:
-            if has_waited and (track.is_abandoned() or any(map(DiskReads.is_stuck, disks))):
-                return None
-            track.watch(call.hold, instead)
-            request_id.set(read.request)
-            reply, left, _ = self._cutter.cut(read, disks, slices)
-        if disks != list(map(self.disks.get, names)):  # What was found is void.
-            reply, left = Reply(Tiles([]), []), list(slices)
-        elif any(left) and any(map(has_many_copies, disks, left)):
-            rest = replace(call, parts=list(map(Part, names, left)))
-            return partial(self._read_rest, rest, reply)
-        if (seconds := _completed(disks, reply, left, began).value.spent.inside) >= SLOW_CALL:
-            log_call({"call": "ReadDisks", "outcome": "ok"}, seconds)
-        return reply
+        request_id.set(read.request)
+        return Job(self.crew, cut, instead, read.analyst, CUT_COSTS[read.bulk], call.hold)
 
     async def _read_rest(self, call: ReadDisks, first: Reply[Tiles]) -> Reply[Tiles]:
         extend(reply := await self.handle(call, memoryview(b"")), first)
@@ -147,8 +131,8 @@ class MachineReads:
             reply, left, _ = self._cutter.cut(call.read, [*free.values()], slices)
             return reply, dict(zip(free, left, strict=True))
 
-        terms = disks, self._cuts[call.read.bulk], call.read.analyst, call.hold
-        done = await self._together(cut, *terms)
+        terms = call.read.analyst, CUT_COSTS[call.read.bulk], call.hold
+        done = await self._together(cut, disks, *terms)() if disks else None
         reply, left = done or (Reply(Tiles([]), []), {})
         rest = {at: disks[at] for at, own in left.items() if own and call.read.holders}
         if rest and (done := await self._stand_in(call, rest, left)):
@@ -163,66 +147,59 @@ class MachineReads:
         gatherer = runtime().random.choice([*disks.values()]).gatherer(call.read)
         parts = [(disk.disk, left[at]) for at, disk in disks.items()]
         steps = CpuCounter(parts[0][0].counters).count_steps(stand_in(call.read, parts, gatherer))
-        terms = disks, self._rebuilds[call.read.bulk], call.read.analyst, call.hold
+        terms = disks, call.read.analyst, REBUILD_COSTS[call.read.bulk], call.hold
         got: object = None
 
         def go_on(_: object) -> Wanted | WantedLayer | tuple[Reply[Tiles], list[bytes]]:
             return step(steps, got)
 
         with contextlib.closing(gatherer):
-            while done := await self._together(go_on, *terms):
+            while done := await self._together(go_on, *terms)():
                 assert not isinstance(done, WantedLayer)
                 if not isinstance(done, Wanted):
                     return done[0], dict(zip(disks, done[1], strict=True))
                 got = await gatherer.get(done)
         return None
 
-    async def read_ranges(self, call: ReadRanges, body: object = None) -> Reply[list[int]]:
+    def read_ranges(self, call: ReadRanges) -> Job:
         disks = [self.disks.get(part.disk) for part in call.parts]
         quick = {at: disk for at, disk in enumerate(disks) if disk and disk.is_quick()}
+        nothing = Reply(list(range(len(disks))), [b""])
 
-        def copy(free: dict[int, DiskReads]) -> Reply[list[int]] | None:
-            return copy_ranges(call.parts, {at: one.disk for at, one in free.items()})
+        def copy(free: dict[int, DiskReads]) -> Reply[list[int]]:
+            done = copy_ranges(call.parts, {at: one.disk for at, one in free.items()})
+            is_valid = disks == [self.disks.get(part.disk) for part in call.parts]
+            return done if done and is_valid else nothing
 
-        done = await self._together(copy, quick, self._rebuilds[call.bulk], call.analyst, call.hold)
-        if done and disks == [self.disks.get(part.disk) for part in call.parts]:
-            return done
-        return Reply(list(range(len(disks))), [b""])
+        terms = call.analyst, REBUILD_COSTS[call.bulk], call.hold
+        return self._together(copy, quick, *terms, otherwise=nothing)
 
-    async def _together(
+    def _together(
         self,
-        work: Callable[[dict[int, DiskReads]], T],
+        work: Callable[[dict[int, DiskReads]], object],
         disks: dict[int, DiskReads],
-        queue: SharedQueue,
         analyst: str,
+        cost: float,
         hold: float,
-    ) -> T | None:
-        """Runs it on one thread for those of the disks that are not stuck, or gives up.
+        otherwise: object = None,
+    ) -> Job:
+        """For those of the disks that are not stuck when its turn comes."""
+        free: dict[int, DiskReads] = {}
 
-        A thread that only lacks a processor is waited for, since a second would lack it too.
-        """
-        if not disks:
-            return None
-        probes: list[Callable[[], float]] = []
+        def run() -> object:
+            free.update({at: disk for at, disk in disks.items() if not disk.is_stuck()})
+            return work(free) if free else otherwise
 
-        def run() -> T:
-            probes.append(runtime().thread_progress())
-            return work(disks)
+        def instead(stuck: Job) -> object:
+            _blame(free.values(), stuck)
+            return otherwise
 
-        async with SharedTurn(queue, analyst):
-            if not (disks := {at: d for at, d in disks.items() if not d.is_stuck()}):
-                return None
-            running, seen = self._threads.run(run), math.nan
-            running.add_done_callback(note_seen)
-            while True:
-                await until_all_end([running], hold)
-                if running.done():
-                    return running.result()
-                if probes and seen == (seen := probes[0]()):
-                    break
-        for disk in disks.values():  # Nothing tells which of them it waits for.
-            disk.stuck = running
-        return None
+        return Job(self.crew, run, instead, analyst, cost, hold)
+
+
+def _blame(disks: Iterable[DiskReads], stuck: Job) -> None:
+    for disk in disks:  # Nothing tells which of them it waits for.
+        disk.stuck = stuck
 
 
 def _completed(

@@ -7,6 +7,7 @@ from cubelake.kernel.sheets import read_shards
 from cubelake.node.calls import LENGTH, MOST_RANGE_BYTES, STRIPE, ShardPart
 from cubelake.node.storage.disk import Disk
 from cubelake.runtime import runtime
+from cubelake.scheduling.spent import spending
 from cubelake.transport import Reply
 
 WIDTH = LENGTH + 1
@@ -27,10 +28,10 @@ def copy_ranges(parts: list[ShardPart], disks: Mapping[int, Disk]) -> Reply[list
             sizes[at] = sum(table[LENGTH::WIDTH])
     if not 0 < (size := sum(sizes.values())) <= MOST_RANGE_BYTES:
         return None
-    if not read_shards(
-        shards, b"".join([parts[n].ranges for n in sizes]), data := buffers.take(size)
-    ):
+    ranges, asked = b"".join([parts[n].ranges for n in sizes]), runtime().monotonic()
+    if not read_shards(shards, ranges, data := buffers.take(size)):
         return None
+    spending.get().disk += runtime().monotonic() - asked
     for at, size in sizes.items():
         disks[at].counters["shard_read_bytes"] += size
     disk.counters["read_cpu_microseconds"] += round((runtime().thread_time() - began) * 1e6)

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 from operator import attrgetter
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -21,6 +21,7 @@ from cubelake.node.shards.reading import Collect, drive
 from cubelake.node.storage.disk import Disk
 from cubelake.node.storage.sharing import DiskContext
 from cubelake.runtime import runtime
+from cubelake.scheduling.crew import Job
 from cubelake.scheduling.disk_queue import SLOW_READ
 from cubelake.scheduling.spent import Spent, spending
 from cubelake.scheduling.tasks import abandon
@@ -28,7 +29,6 @@ from cubelake.scheduling.threads import Threads
 from cubelake.transport import Reply
 from cubelake.transport.bundles import is_bundled
 from cubelake.transport.tracing import traced
-from cubelake.transport.track_server import Watch
 
 log = logging.getLogger(__name__)
 SLOW_CALL = 0.25  # seconds, from which a read is logged
@@ -53,7 +53,7 @@ class DiskReads:
     ) -> None:
         self.disk, self.queue = disk, context.queue
         # A read that it shared with other disks, unless it has since shown that it is not to blame.
-        self.stuck: asyncio.Future[Any] | Watch | None = None
+        self.stuck: Job | None = None
         self._context, self._peers, self._pools, self._collect = context, peers, pools, collect
         self._cutter, self._screen = Cutter(in_turns=True), Screen(disk)
         self._cpu, self._aprons = CpuCounter(disk.counters), aprons
@@ -64,7 +64,7 @@ class DiskReads:
         return call.screened or not self._screen.is_needed(replace(call, slices=slices))
 
     def is_stuck(self) -> bool:
-        if (stuck := self.stuck) and stuck.done():
+        if (stuck := self.stuck) and stuck.is_over:
             self.stuck = stuck = None
         return stuck is not None
 

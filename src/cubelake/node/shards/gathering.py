@@ -64,7 +64,7 @@ class OwnNode(Protocol):
     @property
     def disks(self) -> Container[str]: ...
 
-    async def read_ranges(self, call: ReadRanges) -> Reply[list[int]]: ...
+    def read_ranges(self, call: ReadRanges) -> Callable[[], Awaitable[Reply[list[int]]]]: ...
 
 
 class Peers:
@@ -133,7 +133,7 @@ class Peers:
     ) -> Reply[list[int]]:
         """From the node of that disk."""
         if self._own_node and self.is_here(source):
-            return await self._own_node.read_ranges(call)
+            return await self._own_node.read_ranges(call)()
         helpers = [part.disk for part in call.parts]
         if source.node:
             source = msgspec.structs.replace(source, name=all_disks_of(source.node))

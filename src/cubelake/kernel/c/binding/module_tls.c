@@ -225,40 +225,11 @@ static PyObject *py_receive(PyObject *module, PyObject *args) {
     return outcome;
 }
 
-/* Sends some bytes over a blocking socket. Then it takes the next message's prefix, and as much of
- * its head as fits the room and comes in time. Gives the bytes that it has taken. */
-static PyObject *py_exchange(PyObject *module, PyObject *args) {
-    const Py_ssize_t head_at = 5, prefix = 17; /* as in protocol/messages.py */
-    Shift shift = {0};
-    Py_buffer given, taken;
-    double seconds;
-    if (!PyArg_ParseTuple(args, "O&iy*w*d", session_in, &shift.tls, &shift.fd, &given, &taken,
-                          &seconds))
-        return NULL;
-    Cursor part = {given.buf, given.len}, refused = {""}, room = {taken.buf, prefix};
-    bool goes_on = taken.len >= prefix && begin_shift(&shift, INFINITY);
-    Py_BEGIN_ALLOW_THREADS
-    goes_on = goes_on && send_parts(&shift, &part, &part + 1, &refused) && !refused.left;
-    shift.deadline = now() + seconds;
-    if ((goes_on = goes_on && receive_into(&shift, &room)) && !room.left) {
-        room.left = Py_MIN((Py_ssize_t)load_little((uint8_t *)taken.buf + head_at, 4), taken.len - prefix);
-        shift.deadline = now() + seconds;
-        goes_on = receive_into(&shift, &room);
-    }
-    Py_END_ALLOW_THREADS
-    const Py_ssize_t count = room.at - (char *)taken.buf;
-    free(shift.batch);
-    RELEASE(&given, &taken);
-    if (!goes_on && !PyErr_Occurred()) PyErr_SetNone(PyExc_ConnectionResetError);
-    return goes_on ? PyLong_FromSsize_t(count) : NULL;
-}
-
 PyMethodDef tls_methods[] = {
     {"tls_session", py_session, METH_O, NULL},
     {"tls_encrypt", py_encrypt, METH_VARARGS, NULL},
     {"tls_decrypt", py_decrypt, METH_VARARGS, NULL},
     {"tls_receive", py_receive, METH_VARARGS, NULL},
     {"tls_send", py_send, METH_VARARGS, NULL},
-    {"tls_exchange", py_exchange, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };

@@ -1,4 +1,4 @@
-"""A node answers on the thread that received the call."""
+"""A node's crew receives the calls for values, answers them in turn, and replies."""
 
 import asyncio
 import contextlib
@@ -7,6 +7,7 @@ import itertools
 import os
 import socket
 import threading
+import time
 import weakref
 from functools import partial
 
@@ -23,14 +24,18 @@ from cubelake.model.slices import expand, rows_of, table_of
 from cubelake.node.calls import Part, ReadDisks
 from cubelake.node.reads import cutting
 from cubelake.protocol import messages
-from cubelake.protocol.messages import MessageKind
+from cubelake.protocol.messages import FOR_A_CREW, MessageKind
+from cubelake.runtime.system import Runtime
+from cubelake.scheduling.crew import Job
+from cubelake.scheduling.disk_queue import DiskQueue
+from cubelake.scheduling.tasks import abandon
 from cubelake.security.sessions import TlsSocket
-from cubelake.transport import Credentials, Peer, Server, bulk_server, tracks
+from cubelake.transport import Credentials, Peer, Server, track_server
 from cubelake.transport.call import encode_call, reply_decoder
-from cubelake.transport.track_server import SHORT_BYTES
+from cubelake.transport.connection import STAGING_BYTES
 from tests.kernel.fields import cut, encode
 from tests.node.bench import CELLS
-from tests.node.test_machine_reads import LONG, RANGES, READ, SHORT, STEPS, Machine
+from tests.node.test_machine_reads import LONG, RANGES, READ, SHORT, STEPS, Machine, until
 from tests.sealed.volumes import NUMBER, Site, build
 
 NODE, GATEWAY = "orca-node-1", "orca-gateway-1"
@@ -41,12 +46,6 @@ FIRST_ROW, ROWS = 3 * STEPS, COLUMNS * DEPTH  # of the stripe's fields, in an an
 @pytest.fixture(scope="module")
 def config(tmp_path_factory):
     return LocalCluster(tmp_path_factory.mktemp("lake")).configure(tls=True).config
-
-
-async def until(condition):
-    async with asyncio.timeout(120):
-        while not condition():
-            await asyncio.sleep(0.005)
 
 
 class Served(Machine):
@@ -62,10 +61,11 @@ class Served(Machine):
             self._caller = Credentials(b"secret")
         server, self._port = Server(NODE, node, self.reads.handlers()), reserve_port()
         self.peer = Peer(NODE, "127.0.0.1", self._port, self._caller)
+        server.dispatcher.crew = self.reads.crew
         await server.start("127.0.0.1", self._port)
         try:
-            await self.peer.begin(ReadDisks(READ, [], LONG))
-            await until(lambda: self.peer._tracks.idle)
+            for line in self.peer._crew_lines:
+                await self.peer._dial(line)
             yield self
         finally:
             for gate in self.gates:
@@ -85,7 +85,7 @@ class Served(Machine):
         return super().disks_served(*replies)
 
     def names(self):
-        return {thread.name.partition("_")[0] for thread in self.threads}
+        return set(super().names())
 
     def connect(self):
         """As a carrier does. It has little room for what it has not read."""
@@ -94,29 +94,29 @@ class Served(Machine):
         sock.connect(("127.0.0.1", self._port))
         secured = TlsSocket(self._caller.tls.calling("127.0.0.1", bulk=True), sock)
         secured.shake_hands()
-        messages.send(secured, MessageKind.GREETING, self._caller.greeting(NODE))
+        messages.send(secured, MessageKind.GREETING, self._caller.greeting(NODE), [FOR_A_CREW])
         return sock, secured
 
 
 @pytest.mark.parametrize("tls", [False, True])
-def test_quick_disks_are_read_by_the_tracks_thread_and_any_other_as_before(config, tmp_path, tls):
+def test_quick_disks_are_read_without_the_event_loop_and_any_other_with_it(config, tmp_path, tls):
     async def scene():
         async with Served(tmp_path, paced=[2]).serving(config, tls) as machine:
             assert machine.disks_served(await machine.ask()) == [0, 1, 2]
             assert machine.names() == {"read", "own"}
             machine.parts.pop()
+            machine.reads.handle = None
             assert machine.disks_served(await machine.ask()) == [0, 1]
-            assert machine.names() == {"track"}
+            assert machine.names() == {"read"}
 
     uvloop.run(scene())
 
 
-def test_another_thread_takes_over_the_track_of_one_that_is_stuck(config, tmp_path):
+def test_another_thread_takes_over_from_one_that_is_stuck(config, tmp_path):
     async def scene():
         async with Served(tmp_path).serving(config) as machine:
             machine.gates[1].clear()
             first = await machine.ask(SHORT)
-            (stuck,) = set(machine.threads)
             assert [(one.part, one.ticket) for one in first.value.left] == [(0, 0), (1, 0), (2, 0)]
             while machine.disks_served(await machine.ask(10 * SHORT)) != [0, 2]:
                 pass  # This machine was too busy for so short a deadline.
@@ -124,38 +124,85 @@ def test_another_thread_takes_over_the_track_of_one_that_is_stuck(config, tmp_pa
             machine.gates[1].set()
             await until(machine.reads.disks["1"].is_quick)
             assert machine.disks_served(await machine.ask()) == [0, 1, 2]
-            assert machine.names() == {"track"} and stuck not in machine.threads
-            assert len(machine.peer._tracks.open) == 1
+            assert machine.names() == {"read"}
 
     uvloop.run(scene())
 
 
-def test_tracks_and_the_shared_connection_wait_in_one_fair_queue(config, tmp_path, monkeypatch):
+def test_the_crews_connections_and_the_loops_wait_in_one_fair_queue(config, tmp_path):
     async def scene():
         async with Served(tmp_path).serving(config) as machine:
-            queue, pool = machine.reads._cuts[False].queue, machine.peer._tracks
-            while len(pool.idle) < tracks.MOST_TRACKS:
-                await asyncio.gather(*[machine.ask() for _ in range(tracks.MOST_TRACKS)])
+            queue = machine.reads.crew.queue
             machine.gates[1].clear()
-            greedy = [machine.ask(analyst="greedy") for _ in range(6)]
+            greedy = [machine.ask(analyst="greedy") for _ in range(4)]
+            await until(lambda: queue.present == 4)
+            greedy += [machine.ask(analyst="greedy", holders=b"\x90") for _ in range(2)]
             await until(lambda: queue.present == 6)
             assert queue.waiting == 4
-            greedy.pop(0).cancel()  # It keeps its track, so nobody else gets its reply.
             machine.parts = machine.parts[:1]
             assert machine.disks_served(await machine.ask(analyst="modest")) == [0]
             machine.gates[1].set()
             for reply in await asyncio.gather(*greedy):
                 assert machine.disks_served(reply) == [0, 1, 2]
-            await until(lambda: len(pool.idle) == tracks.MOST_TRACKS and not queue.present)
+            await until(lambda: not queue.present)
 
-    monkeypatch.setattr(tracks, "MOST_TRACKS", 4)
     uvloop.run(scene())
 
 
-def test_closing_fails_a_tracks_call_and_leaves_nothing_at_the_node(config, tmp_path, monkeypatch):
+@pytest.mark.parametrize("leaving", ["cancels", "closes"])
+def test_a_waiting_call_is_dropped_when_its_caller(config, tmp_path, leaving):
+    async def scene():
+        async with Served(tmp_path).serving(config) as machine:
+            queue, counters = machine.reads.crew.queue, machine.reads.disks["0"].disk.counters
+            machine.gates[1].clear()
+            calls = [machine.ask() for _ in range(6)]
+            await until(lambda: queue.present == 6 and len(machine.reads.crew._looks) == 2)
+            if leaving == "closes":
+                machine.peer.close()
+            else:
+                abandon(calls)
+            await until(lambda: queue.present == 2)
+            machine.gates[1].set()
+            await until(lambda: not queue.present)
+            assert counters["reads"] == 2
+
+    uvloop.run(scene())
+
+
+def test_a_starved_node_reads_on_one_thread_and_does_not_blame_its_disks(
+    config, tmp_path, monkeypatch
+):
+    async def scene():
+        async with Served(tmp_path).serving(config) as machine:
+            del (crew := machine.reads.crew)._note
+            while not crew.is_starved():
+                await Job(crew, partial(time.sleep, 0.05), repr, "", 1, LONG)()
+            (disk := DiskQueue(None, crew.is_starved)).note_out_of_turn(1, 4096, 1.0)
+            assert disk.seconds_a_read == DiskQueue().seconds_a_read
+            machine.gates[1].clear()
+            calls = [machine.ask(analyst=str(number)) for number in range(8)]
+            await until(lambda: machine.threads)
+            assert crew.queue.present - crew.queue.waiting == 1
+            machine.gates[1].set()
+            for reply in await asyncio.gather(*calls):
+                assert machine.disks_served(reply) == [0, 1, 2]
+            monkeypatch.setattr(Runtime, "process_time", lambda _: time.monotonic())
+            while crew._wanted == 1:
+                await Job(crew, partial(time.sleep, 0.05), repr, "", 1, LONG)()
+            together = threading.Barrier(8)
+            jobs = [Job(crew, together.wait, repr, str(n), 1, LONG) for n in range(8)]
+            await asyncio.gather(*[job() for job in jobs])
+
+    monkeypatch.setattr(Runtime, "process_time", lambda _: 0.0)
+    monkeypatch.setattr("cubelake.scheduling.crew.STARVED_LOOK", LONG)
+    monkeypatch.setattr("cubelake.scheduling.crew.STARVED_FOR", LONG)
+    uvloop.run(scene())
+
+
+def test_closing_fails_a_call_and_leaves_nothing_at_the_node(config, tmp_path, monkeypatch):
     made = weakref.WeakSet()
 
-    def noted(*arguments, plain=bulk_server.Track):
+    def noted(*arguments, plain=track_server.CrewConnection):
         made.add(track := plain(*arguments))
         return track
 
@@ -170,7 +217,7 @@ def test_closing_fails_a_tracks_call_and_leaves_nothing_at_the_node(config, tmp_
             machine.gates[1].set()
             await until(lambda: gc.collect() >= 0 and not made)
 
-    monkeypatch.setattr(bulk_server, "Track", noted)
+    monkeypatch.setattr(track_server, "CrewConnection", noted)
     uvloop.run(scene())
 
 
@@ -249,7 +296,7 @@ def on_a_socket(config, folder, stripe, scene):
 
 
 def reached(machine, disk):
-    """Stops the track's thread at that disk's unsealed fields, which come after all sealed ones."""
+    """Stops the job's thread at that disk's unsealed fields, which come after all sealed ones."""
     there, own = threading.Event(), machine.reads.disks[str(disk)].disk
     own.volume = partial(lambda plain, number: there.set() or plain(number), own.volume)
     machine.gates[disk].clear()
@@ -262,7 +309,7 @@ def test_a_caller_that_does_not_read_holds_no_turn(config, tmp_path, stripe):
         send_call(machine, secured)
         assert there.wait(120)
         machine.gates[1].set()
-        asyncio.run(until(lambda: not machine.reads._cuts[False].queue.present))
+        asyncio.run(until(lambda: not machine.reads.crew.queue.present))
         assert not len(stripe.check(*receive(secured)))
 
     on_a_socket(config, tmp_path, stripe, scene)
@@ -340,7 +387,7 @@ class Dropping:
 
 def test_a_shard_may_be_dropped_under_a_read_and_a_reply_may_break_off(config, tmp_path, stripe):
     def scene(machine, sock, secured):
-        queue, rng = machine.reads._cuts[False].queue, np.random.default_rng(0)
+        queue, rng = machine.reads.crew.queue, np.random.default_rng(0)
         for parts in range(3):
             broken, own = machine.connect()
             with broken:
@@ -359,8 +406,8 @@ def test_a_shard_may_be_dropped_under_a_read_and_a_reply_may_break_off(config, t
     on_a_socket(config, tmp_path, stripe, scene)
 
 
-def test_any_bytes_are_answered_or_end_their_track(config, tmp_path, stripe):
-    """A sanitizer sees the rest. Sizes lie around that of the room which a track keeps."""
+def test_any_bytes_are_answered_or_end_their_connection(config, tmp_path, stripe):
+    """A sanitizer sees the rest. Sizes lie around that of the room for short messages."""
 
     def garbled(rng, machine):
         slices = bytearray(machine.parts[0].slices * int(rng.choice([1, 1, 1, 1, 1, 455, 456])))
@@ -370,23 +417,23 @@ def test_any_bytes_are_answered_or_end_their_track(config, tmp_path, stripe):
         head = encode_call(ReadDisks(read, [Part("0", bytes(slices))], LONG))
         sizes = [len(head), 0]
         if rng.random() < 0.5:
-            odd = [0, 1, len(head) - 1, SHORT_BYTES - 17, SHORT_BYTES - 16, 2**24]
+            odd = [0, 1, len(head) - 1, STAGING_BYTES - 17, STAGING_BYTES - 16, 2**24]
             sizes[rng.integers(2)] = int(rng.choice(odd))
         kind = MessageKind.CALL if rng.random() < 0.9 else rng.integers(256)
-        return messages.PREFIX.pack(kind, 0, *sizes) + head
+        is_a_call = kind == MessageKind.CALL and sum(sizes) <= len(head)
+        return messages.PREFIX.pack(kind, 0, *sizes) + head, is_a_call
 
     def scene(machine, *_):
-        rng, outcomes = np.random.default_rng(0), set()
-        for _ in range(80):
+        outcomes = set()
+        for rng in map(np.random.default_rng, range(80)):
             sock, secured = machine.connect()
             with sock, contextlib.suppress(OSError):
-                message = garbled(rng, machine)
+                message, is_a_call = garbled(rng, machine)
                 edges = [0, *sorted(rng.choice([1, 5, 16, 17, 18, 4000], 2)), len(message)]
                 for start, stop in itertools.pairwise(edges):
                     secured.sendall(message[start:stop])
                 sock.sendall(rng.bytes(rng.choice([0, 0, 0, 40])))
-                sock.shutdown(socket.SHUT_WR)
-                while True:
+                if is_a_call:
                     outcomes.add(messages.receive(secured, 1 << 30).kind)
         assert {MessageKind.REPLY, MessageKind.PROBLEM} <= outcomes
         sock, secured = machine.connect()
