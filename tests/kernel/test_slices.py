@@ -19,6 +19,9 @@ def test_slices_are_counted_and_dealt_by_volume(count):
     shares = [[8, 0], [], [1, 2, 3, 4], [5, 6, 7]]
     expected = [[row for row in table.tolist() if row[0] in share] for share in shares]
     assert [own.tolist() for own in slices.deal(table, shares)] == expected
+    numbers = {0: 1 << 62, 3: 4}
+    expected = [[[numbers.get(row[0], row[0]), *row[1:]] for row in own] for own in expected]
+    assert [own.tolist() for own in slices.deal(table, shares, numbers)] == expected
 
 
 def test_no_slice_is_left_out_of_a_deal():

@@ -1,18 +1,18 @@
 """Where a volume is now: the catalog's disks, joined with the nodes that have them."""
 
 from collections.abc import Container, Iterable, Sequence
+from itertools import compress
 
 import msgspec
-import numpy as np
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.storage_view import StorageView
-from cubelake.kernel.slices import count_fields
+from cubelake.kernel.slices import count_fields, deal
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Ints
-from cubelake.model.slices import SLOT_POSITIONS, VOLUME
+from cubelake.model.slices import SLOT_POSITIONS
 from cubelake.node.calls import Holders, Origin
 from cubelake.placement import Layout, ReplicatedLayout, SealedLayout
 from cubelake.runtime import runtime
@@ -30,10 +30,14 @@ class Located:
         self.numbers = list(self.fields)
         self.volumes = list(map(view.volumes.get, self.numbers))
 
-    @property
-    def which(self) -> Ints:
-        """The place of each slice's volume among them."""
-        return np.searchsorted(self.numbers, self.slices[:, VOLUME])
+    def only(self, numbers: list[int]) -> "Located":
+        """Those in these volumes, which are in ascending order."""
+        some, others = Located.__new__(Located), self.fields.keys() - numbers
+        some.slices = deal(self.slices, [numbers, others])[0] if others else self.slices
+        some.fields = dict(zip(numbers, map(self.fields.__getitem__, numbers), strict=True))
+        some.numbers = numbers
+        some.volumes = list(compress(self.volumes, map(some.fields.__contains__, self.numbers)))
+        return some
 
 
 class Locator:

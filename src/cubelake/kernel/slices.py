@@ -1,6 +1,6 @@
 """Passes over tables of slices, by which a gateway plans and routes each read."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 
@@ -30,8 +30,10 @@ def count_fields(slices: Ints) -> dict[int, int]:
     return _native.count_fields(np.ascontiguousarray(slices, INT64))
 
 
-def deal(slices: Ints, shares: Sequence[Sequence[int]]) -> list[Ints]:
-    """The slices of each share's volumes, in their order."""
+def deal(
+    slices: Ints, shares: Sequence[Iterable[int]], numbers: dict[int, int] | None = None
+) -> list[Ints]:
+    """The slices of each share's volumes, in their order. Some volumes may get other `numbers`."""
     places = {volume: place for place, volumes in enumerate(shares) for volume in volumes}
-    dealt = _native.deal_slices(np.ascontiguousarray(slices, INT64), places, len(shares))
-    return list(map(table_of, dealt))
+    table = np.ascontiguousarray(slices, INT64)
+    return list(map(table_of, _native.deal_slices(table, places, len(shares), numbers or {})))

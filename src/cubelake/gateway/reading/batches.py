@@ -170,7 +170,9 @@ class Batcher:
         site_result, request = plan.site_result, call.request
         reads, total, gaps, work = {}, SiteCost(whole_bytes=site_result.whole_bytes), [], 0
         held: dict[str, Encoded] = {}
-        counts = {name: int(slices[:, COUNT].sum()) for name, slices in plan.slices.items()}
+        counts = site_result.rows
+        if call.nearer:
+            counts = {name: int(slices[:, COUNT].sum()) for name, slices in plan.slices.items()}
         for name, slices in plan.slices.items():
             grid, rows = self._catalog.view.grids[name], counts[name]
             try:

@@ -39,7 +39,7 @@ class FieldReader:
             return
         for call, slices, cost in reads:
             for own, some in calls_across(self._locator.locate(slices), call):
-                if not full.isdisjoint(self.fanout(own, cost).machines_for(some)):
+                if not full.isdisjoint(self.fanout(own, cost).machines_for(some.slices)):
                     site = self._nodes.site
                     raise Overloaded(f"the nodes of {site} are too busy", retry_after=2.0)
 

@@ -19,7 +19,6 @@ from cubelake.catalog.state.rows import Volume
 from cubelake.errors import Unavailable
 from cubelake.gateway.locator import Located
 from cubelake.gateway.reading.fetching.places import Places, by_owner
-from cubelake.gateway.reading.fetching.second_copies import renumbered
 from cubelake.kernel.slices import deal
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
@@ -61,31 +60,27 @@ def route(
     `cost` is the estimate for one field, and `pace` what reads really take beside theirs.
     `copies` has the disk of each second copy that may be asked.
     """
-    portion, slices = PORTION / min(pace, 1.0), located.slices
-    sealed_cost = cost * (SEALED_COST if call.ranges and not call.reduce else 1)
+    portion = PORTION / min(pace, 1.0)
+    costs = cost, cost * (SEALED_COST if call.ranges and not call.reduce else 1)
     places = Places(nodes, located, call, tried, slow, copies)
-    owned, fields = {}, located.fields.__getitem__
-    for node, own in places.at.items():
-        numbers = [*map(places.renumbered.get, own, own)] if places.renumbered else own
-        owned[node] = Bundle(sealed_cost * sum(map(fields, own)), numbers)
-    held, to_rebuild = _bundles(nodes, located, call, places, (cost, sealed_cost), portion)
-    if places.renumbered:
-        slices = renumbered(slices, places.renumbered)
-    seed = xxhash.xxh32_intdigest(call.ranges)
-    if held:
-        for node, bundle in owned.items():
-            held[node].insert(0, bundle)
-        loads = {node: (node.name, node.reading + nodes.waits.recent(node)) for node in held}
-        shares: dict[NodeLink, list[int]] = {}
-        for node, bundle in _cover(held, loads, seed, portion):
-            shares.setdefault(node, []).extend(bundle.volumes)
-    else:
-        shares = {node: bundle.volumes for node, bundle in owned.items()}
-    for node, bundle in _stand_ins(nodes, to_rebuild, seed, portion) if to_rebuild else ():
-        shares[node] = shares.get(node, []) + bundle.volumes
-    if len(shares) == 1:
-        return dict.fromkeys(shares, slices)
-    return dict(zip(shares, deal(slices, list(shares.values())), strict=True))
+    shares: dict[NodeLink, list[int]] = places.at
+    if places.others:
+        held, to_rebuild = _bundles(nodes, located, call, places, costs, portion)
+        seed = xxhash.xxh32_intdigest(call.ranges)
+        if held:
+            for node, own in shares.items():
+                fields = sum(map(located.fields.__getitem__, own))
+                held[node].insert(0, Bundle(costs[1] * fields, own))
+            loads = {node: (node.name, node.reading + nodes.waits.recent(node)) for node in held}
+            shares = defaultdict(list)
+            for node, bundle in _cover(held, loads, seed, portion):
+                shares[node] += bundle.volumes
+        for node, bundle in _stand_ins(nodes, to_rebuild, seed, portion) if to_rebuild else ():
+            shares[node] += bundle.volumes
+    if len(shares) == 1 and not places.renumbered:
+        return dict.fromkeys(shares, located.slices)
+    dealt = deal(located.slices, list(shares.values()), places.renumbered)
+    return dict(zip(shares, dealt, strict=True))
 
 
 def rebuilt(

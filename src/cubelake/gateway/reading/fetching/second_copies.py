@@ -4,10 +4,10 @@ A read asks for one by its own number, in place of the stripe's. So a disk that 
 one of another stripe, gives nothing. See journal/second-copies.md.
 """
 
-from collections.abc import Iterable, Mapping, Set
+from collections.abc import Iterable, Set
 
+from cubelake.kernel.slices import count_fields, deal
 from cubelake.model.arrays import Ints
-from cubelake.model.slices import VOLUME
 from cubelake.node.calls import original_of
 from cubelake.runtime import runtime
 
@@ -47,13 +47,7 @@ class SecondCopies:
             self.disks.pop(number, None)
 
 
-def renumbered(slices: Ints, numbers: Mapping[int, int]) -> Ints:
-    """The same slices, with each of these volumes asked for by another number."""
-    slices = slices.copy()
-    slices[:, VOLUME] = [numbers.get(number, number) for number in slices[:, VOLUME].tolist()]
-    return slices
-
-
 def in_originals(slices: Ints) -> Ints:
     """The same slices, with those of second copies back in their stripes."""
-    return renumbered(slices, {n: original_of(n) for n in set(slices[:, VOLUME].tolist())})
+    originals = {number: original_of(number) for number in count_fields(slices)}
+    return deal(slices, [originals], originals)[0]

@@ -14,7 +14,6 @@ from cubelake import kernel
 from cubelake.gateway.locator import Located, Locator
 from cubelake.gateway.reading.fetching.fanout import Fanout, Fetched
 from cubelake.host import buffers
-from cubelake.kernel.slices import deal
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.slices import table_of
 from cubelake.node.calls import Read, Tile, Tiles
@@ -34,15 +33,15 @@ async def read_across(
         fetched = await fanout_of(call).read(located.slices, located=located)
         is_long = call.ranges and any(len(one.body) > LONGEST_TILE for one in fetched.replies)
         return (is_long and _joined([fetched], sum(located.fields.values()))) or fetched
-    parts = await all_of([fanout_of(own).read(some) for own, some in calls])
+    parts = await all_of([fanout_of(own).read(at.slices, located=at) for own, at in calls])
     return _joined(parts, sum(located.fields.values())) or await fanout_of(call).read(slices)
 
 
-def calls_across(located: Located, call: Read) -> list[tuple[Read, Ints]]:
+def calls_across(located: Located, call: Read) -> list[tuple[Read, Located]]:
     """One for each shard that shares a stripe's cells with another, and one for any others."""
     spread = _spread(located, call) if call.ranges and call.grid_cells else {}
     if not (shards := sorted({shard for own in spread.values() if own[1:] for shard in own})):
-        return [(call, located.slices)]
+        return [(call, located)]
     takers: dict[int | None, list[int]] = {shard: [] for shard in shards}
     for number, volume in zip(located.numbers, located.volumes, strict=True):
         own = spread.get(number, shards[:1])
@@ -55,8 +54,7 @@ def calls_across(located: Located, call: Read) -> list[tuple[Read, Ints]]:
     calls = []
     for taker, numbers in takers.items():
         named = () if taker is None else (taker, *(n for n in shards if n != taker))
-        some, _ = deal(located.slices, [numbers, [*located.fields.keys() - numbers]])
-        calls.append((replace(call, shards=named), some))
+        calls.append((replace(call, shards=named), located.only(numbers)))
     return calls
 
 

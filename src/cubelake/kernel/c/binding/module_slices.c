@@ -156,11 +156,29 @@ static bool find_shares(const Slice *slices, size_t count, PyObject *places, siz
     return true;
 }
 
+/* Gives these slices the numbers that a dict has for their volumes. False after an error. */
+static bool renumber(Slice *slices, size_t count, PyObject *numbers) {
+    int64_t old = 0, new = 0;
+    for (size_t i = 0; i < count; i++) {
+        if (!i || slices[i].volume != old) {
+            PyObject *volume = PyLong_FromLongLong(old = slices[i].volume);
+            PyObject *number = volume ? PyDict_GetItemWithError(numbers, volume) : NULL;
+            Py_XDECREF(volume);
+            new = number ? PyLong_AsLongLong(number) : old;
+            if (PyErr_Occurred()) return false;
+        }
+        slices[i].volume = new;
+    }
+    return true;
+}
+
 static PyObject *py_deal_slices(PyObject *module, PyObject *args) {
     Py_buffer given;
-    PyObject *places;
+    PyObject *places, *numbers;
     unsigned shares;
-    if (!PyArg_ParseTuple(args, "y*O!I", &given, &PyDict_Type, &places, &shares)) return NULL;
+    if (!PyArg_ParseTuple(args, "y*O!IO!", &given, &PyDict_Type, &places, &shares, &PyDict_Type,
+                          &numbers))
+        return NULL;
     const Slice *slices = given.buf;
     const size_t count = ROWS_IN(given, Slice);
     size_t *found = PyMem_Calloc(count + shares, sizeof *found);
@@ -175,6 +193,8 @@ static PyObject *py_deal_slices(PyObject *module, PyObject *args) {
         if (!own) Py_CLEAR(dealt);
     }
     for (size_t i = 0; dealt && i < count; i++) *ends[found[i]]++ = slices[i];
+    for (size_t n = 0; dealt && PyDict_Size(numbers) && n < shares; n++)
+        if (!renumber(ends[n] - sizes[n], sizes[n], numbers)) Py_CLEAR(dealt);
     PyMem_Free(found), PyMem_Free(ends);
     PyBuffer_Release(&given);
     return dealt;
