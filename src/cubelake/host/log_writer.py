@@ -3,6 +3,7 @@
 import contextlib
 import logging
 import os
+import queue
 import threading
 from collections.abc import Callable
 
@@ -15,10 +16,10 @@ class LogWriter(logging.Handler):
         """`tell_of_dropped` makes the line that stands for so many others."""
         super().__init__()
         self._fd, self._tell_of_dropped = fd, tell_of_dropped
-        self._changed = threading.Condition()
-        self._lines: list[str] = []
-        self._waiting = self._dropped = 0  # The first includes what is being written.
-        self._thread: threading.Thread | None = None
+        self._lines = queue.SimpleQueue[str | threading.Event]()  # An event is set when reached.
+        # Only writers change the first two, and only the thread the others.
+        self._added = self._dropped = self._written = self._told = 0
+        self._adding = threading.Lock()
 
     def emit(self, record: logging.LogRecord) -> None:
         try:
@@ -27,38 +28,34 @@ class LogWriter(logging.Handler):
             self.handleError(record)
 
     def write(self, line: str) -> None:
-        with self._changed:
-            if self._waiting >= MOST_WAITING:
+        with self._adding:
+            if not self._added:
+                threading.Thread(target=self._keep_writing, name="log", daemon=True).start()
+            if self._added - self._written >= MOST_WAITING:
                 self._dropped += 1
-                return
-            self._add(line)
-            self._changed.notify_all()
-            if not self._thread:
-                self._thread = threading.Thread(target=self._keep_writing, name="log", daemon=True)
-                self._thread.start()
+            else:
+                self._added += len(line)
+                self._lines.put(line)
 
     def flush(self) -> None:
-        with self._changed:
-            self._changed.wait_for(lambda: not self._waiting, LAST_WAIT)
-
-    def _add(self, line: str) -> None:
-        self._lines.append(line)
-        self._waiting += len(line)
+        if self._written < self._added:
+            self._lines.put(reached := threading.Event())
+            reached.wait(LAST_WAIT)
 
     def _keep_writing(self) -> None:
         while True:
-            with self._changed:
-                self._changed.wait_for(lambda: self._lines)
-                lines, self._lines = self._lines, []
-            # Line by line, since other processes may write to the same pipe.
-            for line in lines:
-                data = f"{line}\n".encode()
-                with contextlib.suppress(OSError):  # A full disk fails no request.
-                    while data:
-                        data = data[os.write(self._fd, data) :]
-            with self._changed:
-                self._waiting -= sum(map(len, lines))
-                if self._dropped:
-                    self._add(self._tell_of_dropped(self._dropped))
-                    self._dropped = 0
-                self._changed.notify_all()
+            if isinstance(line := self._lines.get(), str):
+                self._send(line)
+                self._written += len(line)
+            else:
+                line.set()
+            if (count := self._dropped - self._told) and self._lines.empty():
+                self._told += count
+                self._send(self._tell_of_dropped(count))
+
+    def _send(self, line: str) -> None:
+        """Line by line, since other processes may write to the same pipe."""
+        data = f"{line}\n".encode()
+        with contextlib.suppress(OSError):  # A full disk fails no request.
+            while data:
+                data = data[os.write(self._fd, data) :]
