@@ -121,6 +121,7 @@ class Access:
         self._inside: dict[tuple[str, str], float] = {}
         self._unrevoked: set[Identity] = set()  # by the revocations and the config in `_basis`
         self._basis: object = None
+        self._fingerprint: tuple[object, tuple[int, float]] = None, (0, 0.0)  # with its basis
         self._lead, self._voted_at = 0.0, -math.inf  # of the site's time, over this machine's
         self.handlers: Handlers = {MergeRevocations: self._merge, NameFolderToken: self._name_token}
 
@@ -347,9 +348,13 @@ class Access:
         return any(revoked.get(name, -1.0) > readmitted for name in _blockers(scope, subject))
 
     def fingerprint(self) -> tuple[int, float]:
-        revoked = self._catalog.view.revoked
-        packed = msgspec.msgpack.encode(dict(revoked), order="deterministic")
-        return len(revoked), float(xxhash.xxh3_64_intdigest(packed) >> 12) if revoked else 0.0
+        """Every heartbeat carries it, and each analyst's token adds to the revocations."""
+        view = self._catalog.view
+        if self._fingerprint[0] != (basis := (view, view.revoked_at)):
+            packed = msgspec.msgpack.encode(dict(view.revoked), order="deterministic")
+            hashed = float(xxhash.xxh3_64_intdigest(packed) >> 12) if view.revoked else 0.0
+            self._fingerprint = basis, (len(view.revoked), hashed)
+        return self._fingerprint[1]
 
     async def record_issue(self, subject: str, site: str | None) -> float:
         """Returns a new token's place among revocations: after those known here, and no others.
