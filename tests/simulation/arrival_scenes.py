@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import gc
 import threading
 import time
 from collections import Counter
@@ -10,10 +11,12 @@ import pytest
 
 import cubelake
 from cubelake.catalog.log.freshness import Freshness
+from cubelake.catalog.log.noticeboard import News
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.stores.sqlite import SqliteStore
 from cubelake.gateway.coordinator.agreement import Agreement
 from cubelake.gateway.coordinator.answer import Answer
+from cubelake.gateway.coordinator.site_stream import SiteStream
 from cubelake.gateway.operations.access import Access
 from cubelake.gateway.reading.arrival import arrival
 from cubelake.gateway.reading.fetching.fanout import Fetched
@@ -186,3 +189,16 @@ def a_token_that_only_the_old_catalog_refuses_is_let_in(cluster):
 
     Access.identify = refuse_until_caught_up
     RUN.check(point(lake), DAYS)
+
+
+@scene()
+def an_answer_is_freed_without_the_collector(cluster):
+    """Its bytes would otherwise stay for seconds, and then stall the event loop."""
+    lake = with_slow_rounds(cluster)["kestrel"][0]
+    lake.ingest(RUN.steps(DAYS))
+    gc.collect()
+    gc.set_debug(gc.DEBUG_SAVEALL)
+    RUN.check(point(lake), DAYS)
+    time.sleep(1)
+    gc.collect()
+    assert not [one for one in gc.garbage if isinstance(one, SiteStream | News)]

@@ -47,16 +47,35 @@ def sites_asked(routes: Routes, request: query.Request) -> list[str]:
     return list(filter(then.__contains__, names))
 
 
+async def _listing(
+    shared: Shared,
+    order: SiteOrder,
+    name: str,
+    mark: str | None,
+    request: query.Request | None = None,
+) -> SiteStream:
+    request = replace(request or order.request, as_of={name: mark} if mark else None)
+    own = replace(order, request=request, want="keys", guess=None, keeping=None)
+    try:
+        terms = shared.routes, name, own, shared.admission
+        return await SiteStream.open(*terms, [], FetchedCells(), eager=False)
+    except Conflict as error:
+        raise _for_another_read(name, error, order, bool(mark)) from None
+
+
+def _for_another_read(
+    name: str, error: Conflict, order: SiteOrder, has_mark: bool
+) -> CubelakeError:
+    """A mark that the caller did not give may be of an account that has ended since."""
+    is_the_callers = order.request.as_of or not has_mark
+    return error if is_the_callers else Unavailable(f"{name} must be read anew: {error}")
+
+
 class SiteStreams:
     """With `eager`, the first batches are asked for together with each result."""
 
     def __init__(self, shared: Shared, order: SiteOrder, *, eager: bool = False) -> None:
-        routes, threads, judge, admission = (
-            shared.routes,
-            shared.threads,
-            shared.judge,
-            shared.admission,
-        )
+        routes, judge = shared.routes, shared.judge
         self.names = sites_asked(routes, order.request)
         is_read = order.want in ("values", "messages")
         self._nearer = shared.nearest.guess(order.request, self.names) if is_read else {}
@@ -64,15 +83,17 @@ class SiteStreams:
             self._skip_nothing(name)
         self.passed_over: list[str] = []  # late sites, which were not known to be needed
         self.uncompared: list[Missing] = []
-        self._routes, self._summaries, self._admission = routes, judge.summaries, admission
+        self._routes, self._summaries, self._admission = routes, judge.summaries, shared.admission
         if len(self.names) > 1:
             keeping = replace(order.keeping or Keeping(), has_company=True)
             order = replace(order, keeping=keeping)
         self._order, self._eager, self._then = order, eager, order.request.as_of or {}
         self._streams: dict[str, SiteStream] = {}  # in order. It is replaced, and never changed.
         self._corrected: set[str] = set()  # the sites that have skipped too much
+        # Not a method, or the answer's bytes would lie in a cycle until the collector came.
+        self.listing = functools.partial(_listing, shared, order)
         self._agreement = Agreement(
-            routes, threads, judge.known, self.listing, is_fixed=bool(self._then)
+            routes, shared.threads, judge.known, self.listing, is_fixed=bool(self._then)
         )
         self._known, self._cells = judge.known, FetchedCells()
 
@@ -235,23 +256,6 @@ class SiteStreams:
             stream.close()
         self.forget_cells()
 
-    async def listing(
-        self, name: str, mark: str | None, request: query.Request | None = None
-    ) -> SiteStream:
-        as_of = {name: mark} if mark else None
-        request = replace(request or self._order.request, as_of=as_of)
-        order = replace(self._order, request=request, want="keys", guess=None, keeping=None)
-        try:
-            terms = self._routes, name, order, self._admission
-            return await SiteStream.open(*terms, [], self._cells, eager=False)
-        except Conflict as error:
-            raise self._for_another_read(name, error, bool(mark)) from None
-
-    def _for_another_read(self, name: str, error: Conflict, has_mark: bool) -> CubelakeError:
-        """A mark that the caller did not give may be of an account that has ended since."""
-        is_the_callers = self._then or not has_mark
-        return error if is_the_callers else Unavailable(f"{name} must be read anew: {error}")
-
     async def _open_stream(
         self,
         name: str,
@@ -276,7 +280,7 @@ class SiteStreams:
             try:
                 stream = await SiteStream.open(*terms, eager=self._eager)
             except Conflict as error:
-                raise self._for_another_read(name, error, bool(reread)) from None
+                raise _for_another_read(name, error, self._order, bool(reread)) from None
             found = self._streams | {name: stream}
             self._streams = {site: found[site] for site in self.names if site in found}
             self._agreement.note(name, stream.opened.history, known)
