@@ -215,6 +215,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [What the last testers found](testing-format-6.md) | New testers still find bugs, a third of them made by earlier fixes. It links [all the promises](promise-check/all-promises.md), and what checked each |
 | [Quicker tests](quick-tests.md) | Setting up side by side, the order of tests, and what `--quick` chooses |
 | [One release at a time](one-release-at-a-time.md) | Why a lake is upgraded while stopped, how the live rules came to know one format, and each deleted test beside its replacement |
+| [The size of the source](size-of-the-source.md) | What was deleted, where nothing was found, and the lines that each feature would give |
 | [Where the time goes](where-the-time-goes.md) | The main job on 63 machines: a point takes twice the limit at 50,000 an hour and seven times at 500,000, mostly waiting for other machines |
 | [The time after the one call](time-after-one-call.md) | Again 63 machines, with the builds in turn: at 500,000 an hour 0.02 to 7.7% are refused, where 4.7 and 9.2% were. Small stripes without aprons still cost most points a second call |
 | [After tracks and second copies](time-after-tracks.md) | The third table on 63 machines: no refusals at 500,000 an hour, a paused machine, and 1,000,000 an hour |
