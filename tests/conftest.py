@@ -67,6 +67,12 @@ def make_module_cluster(tmp_path_factory):
     yield from cluster_factory(tmp_path_factory)
 
 
+@pytest.fixture
+def patient_client(monkeypatch):
+    """It leaves no gateway for a short stall. A second try would find the first one's work done."""
+    monkeypatch.setattr("cubelake.client.net.lateness.LATE", 30)
+
+
 @pytest.fixture(scope="session")
 def run_cli():
     """Runs the real command, and by default insists that it succeeds."""

@@ -67,7 +67,7 @@ def test_a_step_in_parts_appears_only_whole(lake):
     run.check_readable(lake, [0])
 
 
-def test_racing_writers_commit_each_step_once(make_cluster):
+def test_racing_writers_commit_each_step_once(make_cluster, patient_client):
     cluster, run = make_cluster(gateways=2), Simulation()
     steps = [run.steps([day]) for day in range(25)]
 
