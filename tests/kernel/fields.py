@@ -132,10 +132,12 @@ def decoded(tile, rows, cells):
 
 def decode_by_both(tile, out, spans):
     """As `kernel.decode_tile`, and the reader of clients without a kernel must agree."""
-    without = out.copy()
+    without, wide = out.copy(), np.pad(out, [(0, 0), (1, 20)])
     kernel.decode_tile(tile, out, spans)
     portable.decode_tile(tile, without, np.array(spans, np.int64).reshape(-1, 2))
     assert without.tobytes() == out.tobytes()
+    kernel.decode_tile(tile, wide, spans, (1, 1 + out.shape[1]))
+    assert wide.tobytes() == np.pad(out, [(0, 0), (1, 20)]).tobytes()
 
 
 class Shelf:

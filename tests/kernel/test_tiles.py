@@ -62,6 +62,11 @@ def test_rows_land_at_their_spans(shelf, reader, packed):
     kernel.decode_tile(tile, out, [[4, 2], [1, 1]])
     assert np.array_equal(out[[4, 5, 1]], values)
     assert not out[[0, 2, 3]].any()
+    kernel.decode_tile(tile, wide := np.zeros((6, 15)), [[4, 2], [1, 1]], (2, 12))
+    assert np.array_equal(wide, np.pad(out, [(0, 0), (2, 3)]))
+    for band in (-1, 9), (6, 16), (2, 13):
+        with pytest.raises(CubelakeError):
+            kernel.decode_tile(tile, wide, [[0, 3]], band)
     for spans in ([[4, 3]], [[0, 2]], [[-1, 3]], [[0, 4], [4, -1]], [[2**62, 3]]):
         with pytest.raises(CubelakeError, match="do not fit"):
             kernel.decode_tile(tile, out, spans)

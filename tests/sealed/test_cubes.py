@@ -74,6 +74,9 @@ def test_shards_that_cut_their_own_strips_give_the_whole_between_them(tmp_path, 
     [(pieces, spans)] = kernel.join_tiles(parts)
     found = np.empty((len(fields), cells - 14))
     kernel.decode_tile(b"".join(pieces), found, [0, len(fields)])
+    wide = np.zeros((len(fields), found.shape[1] + 20))
+    kernel.decode_tile(b"".join(pieces), wide, [0, len(fields)], (1, 1 + found.shape[1]))
+    assert wide.tobytes() == np.pad(found, [(0, 0), (1, 19)]).tobytes()
     assert site.wrong_values(list(fields), ranges, dict(zip(rows_of(spans), found))) == []  # noqa: B905
 
 

@@ -60,7 +60,14 @@ def extract(
 ) -> tuple[bytes, int, int, float]: ...
 def series_tile(floats: Buffer, /) -> bytes: ...
 def decode_tile(
-    tile: Buffer, out: NDArray[np.float64], rows: int, cells: int, spans: NDArray[np.int64], /
+    tile: Buffer,
+    out: NDArray[np.float64],
+    rows: int,
+    width: int,
+    start: int,
+    stop: int,
+    spans: NDArray[np.int64],
+    /,
 ) -> None: ...
 def term_sums(
     values: NDArray[np.float64],

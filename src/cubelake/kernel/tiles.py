@@ -123,18 +123,24 @@ def side_by_side(tiles: Sequence[Buffer]) -> Buffer:
     return buffers.joined([*head, *lengths, scalings, *records, bytes(_STRIPS_PADDING)])
 
 
-def decode_tile(tile: Buffer, out: NDArray[np.float64], spans: ArrayLike) -> None:
+def decode_tile(
+    tile: Buffer, out: NDArray[np.float64], spans: ArrayLike, band: tuple[int, int] | None = None
+) -> None:
     """Write a tile's rows to `out`, at `spans`: pairs of first row and count.
 
-    Threads may fill different rows of one matrix at once.
+    Threads may fill different rows of one matrix at once, or different bands of its columns.
     """
     if out.ndim != 2 or out.dtype != np.float64 or not out.flags.carray:
         raise ValueError("out must be a writable, C-contiguous float64 matrix")
     pairs = np.require(spans, np.int64, ("C", "A")).reshape(-1, 2)
+    rows, width = out.shape
+    start, stop = band or (0, width)
     try:
+        if not 0 <= start <= stop <= width:
+            raise ValueError("its band lies outside the answer")
         if _native:
-            _native.decode_tile(tile, out, out.shape[0], out.shape[1], pairs)
+            _native.decode_tile(tile, out, rows, width, start, stop, pairs)
         else:
-            portable.decode_tile(tile, out, pairs)
+            portable.decode_tile(tile, out[:, start:stop], pairs)
     except ValueError as error:
         raise CubelakeError(f"a tile of values cannot be read: {error}") from error

@@ -134,6 +134,8 @@ class Whole(HorizontalAxes):
         return self.grid.cells(self._rectangle.rows[row], column)
 
     def ways(self, places: Ints) -> Iterator[Way]:
+        if self._rectangle is None and len(places) == self._spec.size and _ascend(places):
+            yield Way({"area": "global"}, partial(_by_index, places))
         cells = self.cells(places)
         pick: Callable[[Series], Floats | None] = partial(_by_index, cells.index)
         on_earth = np.isfinite(cells.latitude)  # A hemisphere's corners may not be.
@@ -240,6 +242,10 @@ class FeatureAxes(HorizontalAxes):
         _, latitude, longitude = self.cells
         within = (latitude >= south) & (latitude <= north)
         return np.flatnonzero(within & (fold(longitude - west) <= east - west))
+
+
+def _ascend(places: Ints) -> bool:
+    return bool((places[1:] > places[:-1]).all())
 
 
 def _points(cells: FoundCells) -> dict[str, Any]:

@@ -2,7 +2,6 @@
 
 from collections import deque
 from concurrent.futures import Future
-from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,7 +17,7 @@ from cubelake.client.results.reduced import ReducedAssembly
 from cubelake.client.results.regions import SentQuery
 from cubelake.client.results.series import places_in
 from cubelake.errors import TooLarge
-from cubelake.model.arrays import Buffer, Ints, aranges
+from cubelake.model.arrays import Ints
 from cubelake.protocol.answer import Basis, End, Partials, SiteResult, Values
 
 HAND_OVER_FROM = 1 << 18  # a smaller tile decodes faster than another thread wakes
@@ -36,13 +35,12 @@ class _TileDecoder:
     def decode_next(
         self, length: int, matrix: NDArray[np.float64], spans: Ints, band: tuple[int, int] | None
     ) -> None:
-        decode = partial(_decode_band, slice(*band)) if band else kernel.decode_tile
         if length < HAND_OVER_FROM:
-            decode(self._reader.read(length), matrix, spans)
+            kernel.decode_tile(self._reader.read(length), matrix, spans, band)
             return
         buffer = self._buffer(length)
         tile = self._reader.fill(buffer[:length])
-        self._running.append((pool().submit(decode, tile, matrix, spans), buffer))
+        self._running.append((pool().submit(kernel.decode_tile, tile, matrix, spans, band), buffer))
         self._bytes_running += len(buffer)
 
     def finish(self) -> None:
@@ -57,10 +55,6 @@ class _TileDecoder:
             if len(buffer) >= length:
                 return buffer
         return np.empty(length + length // 4, np.uint8).data
-
-
-def _decode_band(band: slice, tile: Buffer, matrix: NDArray[np.float64], spans: Ints) -> None:
-    matrix[aranges(*spans.T), band] = kernel.values_of(tile)
 
 
 def assemble(

@@ -5,10 +5,11 @@ import os
 import tempfile
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import DTypeLike, NDArray
 
 from cubelake.client.resources.scratch import map_scratch_file, scratch_folder
 from cubelake.errors import TooLarge
+from cubelake.host import buffers
 from cubelake.host.limits import memory_allowed
 
 MEMORY_SHARE = 0.25
@@ -18,6 +19,13 @@ SURELY_ALLOWED = 4 << 20  # bytes, for which nobody need look the limit up
 @functools.cache
 def default_memory_limit() -> int:
     return int(memory_allowed() * MEMORY_SHARE)
+
+
+def empty_matrix(rows: int, cells: int, dtype: DTypeLike = np.float64) -> NDArray:
+    """A large one takes the memory of one that has just been dropped."""
+    if (size := rows * cells * np.dtype(dtype).itemsize) < buffers.GRAIN:
+        return np.empty((rows, cells), dtype)
+    return np.frombuffer(buffers.take(size), dtype).reshape(rows, cells)
 
 
 class Budget:
@@ -30,7 +38,7 @@ class Budget:
         size = rows * cells * 8
         if not size or self._allows(self._used + size):
             self._used += size
-            return np.empty((rows, cells))  # NumPy asks for huge pages from 4 MB up
+            return empty_matrix(rows, cells)
         folder = scratch_folder()
         with tempfile.TemporaryFile(prefix="cubelake-", dir=folder) as file:
             try:

@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 from cubelake.client.resources.threads import concatenate, take_columns
 from cubelake.client.results.continued import with_continuations_joined
 from cubelake.client.results.ledger import Fragment
+from cubelake.client.results.memory import empty_matrix
 from cubelake.client.results.ordering import (
     first_moment,
     moment_at,
@@ -366,7 +367,9 @@ class Series:
     def _gather(self, start: int, stop: int) -> NDArray:
         sources, rows = (column[start:stop] for column in self._interleaving)
         matrix = self.fragments[0].matrix
-        block = np.empty((len(rows), matrix.shape[1]), matrix.dtype)
+        block = empty_matrix(len(rows), matrix.shape[1], matrix.dtype)
+        if all(fragment.matrix is matrix for fragment in self.fragments):
+            return matrix.take(rows, 0, block, "clip")
         for source in np.unique(sources):
             own = sources == source
             block[own] = self.fragments[source].matrix[rows[own]]

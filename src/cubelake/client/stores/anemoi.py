@@ -19,6 +19,8 @@ from cubelake.errors import BadRequest
 CUBE_STEPS = 32
 LEVELS, MEMBERS = "levelist", ("number", "realization")
 DATA, DIMENSIONS = "data", ("time", "variable", "ensemble", "cell")
+# Of the values that are not NaN: their count, mean, squared deviations, least and most.
+Moments = tuple[float, float, float, float, float]
 
 
 class Column(NamedTuple):
@@ -41,16 +43,18 @@ def write_anemoi(export: Export, view: xr.Dataset) -> None:
     data = ZarrArray(unread, (1, *shape[1:]))
     steps = CUBE_STEPS * max(1, BLOCK_VALUES // (CUBE_STEPS * math.prod(shape[2:])))
     steps = min(steps, CUBE_STEPS * max(1, 4 * BLOCK_VALUES // (CUBE_STEPS * math.prod(shape[1:]))))
-    spans = (range(len(dates))[at : at + steps] for at in range(0, len(dates), steps))
+    spans = [range(len(dates))[at : at + steps] for at in range(0, len(dates), steps)]
     export.begin(view)
-    export.run([partial(_write_dates, export, data, columns, span) for span in spans], at_once=2)
+    statistics = _Statistics(export, data)
+    jobs = [partial(_write_dates, export, data, columns, statistics, span) for span in spans]
+    export.run(jobs, at_once=2)
 
     labels = {"dates": xr.Variable("time", dates)}
     for name in "latitude", "longitude":
         own = view[name].variable.set_dims({one: view.sizes[one] for one in places})
         labels[f"{name}s"] = xr.Variable("cell", own.transpose(*places).values.ravel())
     labels["longitudes"] %= 360
-    for name, own in _statistics(export, data, frequency).items():
+    for name, own in statistics.pooled(frequency).items():
         labels[name] = xr.Variable("variable", own)
     arrays = {name: whole_array(own) for name, own in labels.items()}
     for name, array in arrays.items():
@@ -105,7 +109,9 @@ def _columns(view: xr.Dataset, places: list[str]) -> Iterator[Column]:
                 raise BadRequest(f"{label} lacks some dates or members: select those that all have")
 
 
-def _write_dates(export: Export, data: ZarrArray, columns: list[Column], dates: range) -> None:
+def _write_dates(
+    export: Export, data: ZarrArray, columns: list[Column], statistics: "_Statistics", dates: range
+) -> None:
     if all(export.has(DATA, (date, 0, 0, 0)) for date in dates):
         return
     size = math.prod(data.chunks)
@@ -117,25 +123,63 @@ def _write_dates(export: Export, data: ZarrArray, columns: list[Column], dates: 
         for date, values in zip(block, layers, strict=True):
             date[0, at] = values.reshape(data.chunks[2:])
 
-    def write(date: int, values: NDArray) -> None:
+    def write(date: int, values: NDArray, before: NDArray | None) -> None:
         export.write(DATA, (date, 0, 0, 0), data.packed(values))
+        statistics.study(date, values, before)
 
     with ThreadPoolExecutor(THREADS, "cubelake-export") as threads:
         list(threads.map(read, range(len(columns))))
-        list(threads.map(write, dates, block))
+        list(threads.map(write, dates, block, [None, *block]))
 
 
-def _moments(values: NDArray) -> tuple[float, ...]:
-    """Of the values that are not NaN: their count, mean, squared deviations, least and most."""
+class _Statistics:
+    """Of the values as they were written, and of their changes from one date to the next."""
+
+    def __init__(self, export: Export, data: ZarrArray) -> None:
+        self._export, self._data = export, data
+        self._values: dict[int, list[Moments]] = {}  # by date, and then by variable
+        self._changes: dict[int, list[Moments]] = {}
+
+    def study(self, date: int, values: NDArray, before: NDArray | None) -> None:
+        rows = values.reshape(self._data.chunks[1], -1)
+        scratch = np.empty(rows.shape[1])
+        self._values[date] = [_moments(row, scratch) for row in rows]
+        if before is not None:
+            self._changes[date] = [
+                _moments(np.subtract(row, earlier, scratch, dtype=np.float64), scratch)
+                for row, earlier in zip(rows, before.reshape(rows.shape), strict=True)
+            ]
+
+    def pooled(self, frequency: str) -> dict[str, NDArray]:
+        """It reads back what an earlier try wrote, and the dates at each block's edges."""
+
+        def read(date: int) -> NDArray:
+            content = CODEC.decode(self._export.file(DATA, (date, 0, 0, 0)).read_bytes())
+            return np.frombuffer(content, self._data.dtype)
+
+        def complete(date: int) -> None:
+            if date not in (self._changes if date else self._values):
+                self.study(date, read(date), read(date - 1) if date else None)
+
+        dates = range(self._data.counts[0])
+        with ThreadPoolExecutor(BLOCKS_AT_ONCE, "cubelake-export") as threads:
+            list(threads.map(complete, dates))
+        changes = _pooled([self._changes[date] for date in dates[1:]]) if dates[1:] else {}
+        named = {f"statistics_tendencies_{frequency}_{name}": own for name, own in changes.items()}
+        return _pooled([self._values[date] for date in dates]) | named
+
+
+def _moments(values: NDArray, scratch: NDArray) -> Moments:
     if np.isnan(least := values.min()):
         values = values[~np.isnan(values)]
-        return _moments(values) if len(values) else (0, 0, 0, np.nan, np.nan)
-    most, mean = values.max(), values.mean(dtype=np.float64)
-    deviations = np.subtract(values, mean, dtype=np.float64)
+        return _moments(values, scratch) if len(values) else (0, 0, 0, np.nan, np.nan)
+    most, deviations = values.max(), scratch[: len(values)]
+    deviations[:] = values
+    deviations -= (mean := deviations.mean())
     return len(values), mean, np.einsum("i,i", deviations, deviations), least, most
 
 
-def _pooled(moments: list[list[tuple[float, ...]]]) -> dict[str, NDArray]:
+def _pooled(moments: list[list[Moments]]) -> dict[str, NDArray]:
     """Each variable's statistics, from its moments at each date."""
     counts, means, squares, least, most = np.array(moments, np.float64).transpose(2, 0, 1)
     count = np.where(counts.any(axis=0), counts.sum(axis=0), np.nan)
@@ -143,22 +187,3 @@ def _pooled(moments: list[list[tuple[float, ...]]]) -> dict[str, NDArray]:
     deviation = np.sqrt((squares + counts * (means - mean) ** 2).sum(axis=0) / count)
     extremes = {"minimum": np.fmin.reduce(least), "maximum": np.fmax.reduce(most)}
     return {"mean": mean, "stdev": deviation} | extremes
-
-
-def _statistics(export: Export, data: ZarrArray, frequency: str) -> dict[str, NDArray]:
-    """Of the values as they were written, and of their changes from one date to the next."""
-
-    def read(date: int) -> NDArray:
-        content = CODEC.decode(export.file(DATA, (date, 0, 0, 0)).read_bytes())
-        return np.frombuffer(content, data.dtype).reshape(data.chunks[1], -1)
-
-    def study(date: int) -> tuple[list, list]:
-        rows, change = read(date), partial(np.subtract, dtype=np.float64)
-        changes = map(change, rows, read(date - 1)) if date else ()
-        return list(map(_moments, rows)), list(map(_moments, changes))
-
-    with ThreadPoolExecutor(BLOCKS_AT_ONCE, "cubelake-export") as threads:
-        values, (_, *changes) = zip(*threads.map(study, range(data.counts[0])), strict=True)
-    tendencies = _pooled(changes) if changes else {}
-    named = {f"statistics_tendencies_{frequency}_{name}": own for name, own in tendencies.items()}
-    return _pooled(list(values)) | named

@@ -97,9 +97,10 @@ static PyObject *py_extract(PyObject *module, PyObject *args) {
 
 static PyObject *py_decode_tile(PyObject *module, PyObject *args) {
     Py_buffer tile, out, spans;
-    Py_ssize_t rows, cells;
-    if (!PyArg_ParseTuple(args, "y*w*nny*", &tile, &out, &rows, &cells, &spans)) return NULL;
-    Matrix matrix = {out.buf, rows, cells};
+    Py_ssize_t rows, stride, start, stop;
+    if (!PyArg_ParseTuple(args, "y*w*nnnny*", &tile, &out, &rows, &stride, &start, &stop, &spans))
+        return NULL;
+    Matrix matrix = {(double *)out.buf + start, rows, stop - start, stride};
     DecodeResult result;
     Py_BEGIN_ALLOW_THREADS
     result = tile_decode(tile.buf, tile.len, &matrix, spans.buf, spans.len / sizeof(Span));

@@ -76,7 +76,7 @@ typedef struct {
 
 typedef struct {
     double *values;
-    size_t rows, cells;
+    size_t rows, cells, stride; /* The stride is larger for a band of a wider matrix. */
 } Matrix;
 
 typedef enum {

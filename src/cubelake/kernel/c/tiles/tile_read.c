@@ -53,10 +53,14 @@ static bool take_packed_row(Input *input, size_t cells, uint8_t *spare_mask, dou
 
 static DecodeResult decode_floats(Input *input, const Matrix *out, const Span *spans,
                                   size_t span_count) {
+    size_t together; /* rows */
     for (const Span *span = spans; span < spans + span_count; span++)
-        if (!take(input, out->values + span->first * out->cells,
-                  span->count * out->cells * sizeof(double)))
-            return TILE_DAMAGED;
+        for (int64_t row = span->first; row < span->first + span->count; row += together) {
+            together = out->stride == out->cells ? span->count : 1;
+            if (!take(input, out->values + row * out->stride,
+                      together * out->cells * sizeof(double)))
+                return TILE_DAMAGED;
+        }
     return DECODED;
 }
 
@@ -67,7 +71,7 @@ static DecodeResult decode_packed(Input *input, const Matrix *out, const Span *s
     bool valid = true;
     for (const Span *span = spans; span < spans + span_count; span++)
         for (int64_t row = span->first; valid && row < span->first + span->count; row++)
-            valid = take_packed_row(input, out->cells, spare_mask, out->values + row * out->cells);
+            valid = take_packed_row(input, out->cells, spare_mask, out->values + row * out->stride);
     free(spare_mask);
     return valid ? DECODED : TILE_DAMAGED;
 }

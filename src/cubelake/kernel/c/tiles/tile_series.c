@@ -159,8 +159,8 @@ DecodeResult decode_series(Input *input, const Matrix *out, const Span *spans, s
             for (size_t i = 0, now; i < count; i += now, done += now) {
                 while (done == (size_t)span->count) span++, done = 0;
                 now = MIN(count - i, span->count - done);
-                double *to = out->values + (span->first + done) * out->cells + cell;
-                for (size_t n = 0; n < now; n++) to[n * out->cells] = values[i + n];
+                double *to = out->values + (span->first + done) * out->stride + cell;
+                for (size_t n = 0; n < now; n++) to[n * out->stride] = values[i + n];
             }
         }
     }

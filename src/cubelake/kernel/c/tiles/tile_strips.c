@@ -129,10 +129,10 @@ static bool decode_parts(Input *input, Strips strips, const Matrix *out, const S
             RowHeader header;
             Scaling scaling;
             while (done == span->count) span++, done = 0;
-            double *first = out->values + span->first * out->cells;
+            double *row = out->values + (span->first + done) * out->stride;
+            size_t own = out->stride == out->cells ? span->count - done : 1; /* rows to spoil */
             if (!take_scaling(&scalings, &header, &scaling) ||
-                !decode_row(strips, factors_of(&scaling), first + done * out->cells,
-                            first + span->count * out->cells))
+                !decode_row(strips, factors_of(&scaling), row, row + own * out->cells))
                 return false;
         }
         for (size_t i = 0; i < strips.count; i++)
