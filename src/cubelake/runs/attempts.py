@@ -179,6 +179,8 @@ def lengthening(claims: Claims, new: np.void) -> np.void | None:
 
 def merged(claims: Claims, others: Claims) -> Claims:
     """Returns the claims of both, in order of birth, each in its latest form."""
+    if not len(others):
+        return claims
     touched = np.isin(claims["born"], others["born"])
     latest: dict[tuple[float, int], tuple[float, bytes]] = {}
     for row in joined([chosen(claims, touched), others]):

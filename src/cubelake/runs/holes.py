@@ -24,6 +24,8 @@ def stamps_of(record: RunRecord) -> Stamps:
 
 def passed_over(record: RunRecord, seen: Versions, held: Stamps) -> RunRecord:
     """Returns the facts that a copy has `seen`, but does not hold, as news."""
+    if stamps_of(record).tobytes() == held.tobytes():  # A starting gateway asks this of every run.
+        return RunRecord(record.run)
     claims, rows, reached = claims_in(record.claims), [], {}
     known = set(held.tolist())
     orders = {

@@ -9,6 +9,7 @@ import numpy as np
 
 from cubelake.catalog.summaries.listing import TimeExtent
 from cubelake.gateway.federation.summaries import PackedVariables, StreamSummary, unpack_variables
+from cubelake.model.caching import cached_property
 from cubelake.model.calendars import GREGORIAN, Calendar
 from cubelake.model.dating import Dating, dating_of
 from cubelake.model.field import GRID_FILE_KEY, Variable
@@ -35,38 +36,38 @@ class VariableGroup:
     variables: tuple[Variable, ...]
     cadences: tuple[bytes, ...]  # each variable's packed schedule
 
-    @functools.cached_property
+    @cached_property
     def schedule(self) -> Schedule:
         return Schedule.merged(frozenset(self.cadences))
 
-    @functools.cached_property
+    @cached_property
     def records(self) -> list[tuple[Variable, bytes]]:
         """Each distinct schedule of each parameter, with one of the variables that have it."""
         pairs = zip(self.variables, self.cadences, strict=True)
         return list({(v.key["param"], v.key.get("levtype"), s): (v, s) for v, s in pairs}.values())
 
-    @functools.cached_property
+    @cached_property
     def keys(self) -> list[dict[str, str]]:
         """The keys that name the simulation. A control and its members have different ones."""
         distinct = {tuple(simulation_keys(variable).items()) for variable in self.variables}
         return list(map(dict, sorted(distinct)))
 
-    @functools.cached_property
+    @cached_property
     def params(self) -> dict[str, Variable]:
         return {variable.key["param"]: variable for variable in self.variables}
 
-    @functools.cached_property
+    @cached_property
     def grids(self) -> frozenset[str]:
         return frozenset(variable.key["gridspec"] for variable in self.variables)
 
-    @functools.cached_property
+    @cached_property
     def last_saved(self) -> int:
         """A valid time that it has reached, even if those steps have since been withdrawn."""
         own = self.schedule
         lead = own.lead_bounds[int(own.first == own.last)]
         return _valid_times(self.dating, ((own.last, int(lead)),))[0]
 
-    @functools.cached_property
+    @cached_property
     def pairs(self) -> frozenset[tuple[str, str]]:
         """Every key and value, with the names of parameters as values of `param`."""
         names = (name for v in self.params.values() for name in (v.short_name, v.long_name))
