@@ -1,9 +1,12 @@
 """Bringing an archive in and reading it out: `import` beside `ingest`, Zarr beside `extract`, and
-`export` beside `download`. Every value is checked. It starts a lake of its own.
-It needs the extra `dev`, and about 12 times the archive in TMPDIR.
+`export` beside `download`. Every value is checked. Each way in has a new lake, and each of its
+clients one core. The lake's CPU counts until all is sealed. An earlier release only ingests.
+It needs the extra `dev`, and about seven times the archive in TMPDIR.
 """
 
 import argparse
+import contextlib
+import os
 import resource
 import shutil
 import statistics
@@ -11,13 +14,13 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from datetime import datetime, timedelta
 from functools import partial
 from pathlib import Path
 
 import numpy as np
-import psutil
 import xarray as xr
 import zarr
 
@@ -40,93 +43,76 @@ def write_file(folder: Path, nside: int, days: int, job: tuple[str, int]) -> Non
 
 def make_archive(folder: Path, nside: int, days: int) -> int:
     """A file for each variable and 32 days. Returns the bytes."""
-    folder.mkdir()
-    jobs = [(param, first) for param in PARAMS for first in range(0, days, 32)]
-    with ProcessPoolExecutor() as pool:
-        list(pool.map(partial(write_file, folder, nside, days), jobs))
+    if not folder.exists():
+        folder.mkdir(parents=True)
+        jobs = [(param, first) for param in PARAMS for first in range(0, days, 32)]
+        with ProcessPoolExecutor() as pool:
+            list(pool.map(partial(write_file, folder, nside, days), jobs))
     return sum(path.stat().st_size for path in folder.iterdir())
-
-
-def size_of(folder: Path, param: str) -> int:
-    return sum(path.stat().st_size for path in folder.glob(f"{param}-*"))
 
 
 def fields_in(folder: Path, param: str) -> list[bytes]:
     return [bytes(one) for path in sorted(folder.glob(f"{param}-*")) for one in scan(path)]
 
 
-def run(cluster: LocalCluster, *commands: list) -> tuple[float, float, float]:
-    """Runs them side by side. Returns the seconds, their CPU seconds, and those of the lake."""
-    servers = [psutil.Process(cluster.pid(name)) for name in cluster.names()]
+@contextlib.contextmanager
+def new_lake() -> Iterator[LocalCluster]:
+    with tempfile.TemporaryDirectory() as name, LocalCluster(Path(name, "lake")) as cluster:
+        yield cluster.up(sites=[SITE], gateways=8, nodes=6)
+
+
+def run(cluster: LocalCluster, name: str, size: int, *commands: list, writes: bool = False) -> None:
+    """Runs them side by side."""
 
     def of_the_lake() -> float:
-        return sum(sum(one.cpu_times()[:2]) for one in servers)
+        servers = (one for own in cluster.names() for one in cluster.processes.family(own))
+        return sum(sum(one.cpu_times()[:4]) for one in servers)
 
     def cpu() -> float:
         return sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
 
-    began, before, lakes = time.monotonic(), cpu(), of_the_lake()
+    lakes, before, began = of_the_lake(), cpu(), time.monotonic()
     started = [
         subprocess.Popen([sys.executable, "-m", "cubelake", *one], stdout=subprocess.DEVNULL)
         for one in commands
     ]
+    for one, core in zip(started, sorted(os.sched_getaffinity(0))[::-2], strict=False):
+        if writes:
+            os.sched_setaffinity(one.pid, [core])
     assert not any([one.wait() for one in started])
-    return time.monotonic() - began, cpu() - before, of_the_lake() - lakes
+    seconds, clients = time.monotonic() - began, cpu() - before
+    if writes:
+        cluster.connect().seal()
+    spent = f"CPU s: client {clients:.1f}, lake {of_the_lake() - lakes:.0f}"
+    print(f"{name}: {seconds:.1f} s, {size / 1e6 / seconds:.0f} MB/s; {spent}")
 
 
-def show(name: str, size: int, seconds: float, cpu: float, lakes: float) -> None:
-    rate = f"{size / 1e6 / seconds:4.0f} MB/s"
-    print(f"{name:18} {seconds:5.1f} s {rate}; CPU seconds: client {cpu:.1f}, lake {lakes:.1f}")
+def bring_in(cluster: LocalCluster, archive: Path, size: int, verb: str, workers: int = 1) -> None:
+    command = [verb, cluster.folder, archive, "--site", SITE]
+    shares = [["--worker", f"{n + 1}/{workers}"] * (workers > 1) for n in range(workers)]
+    run(cluster, f"{verb} x {workers}", size, *(command + own for own in shares), writes=True)
+    request = {"param": PARAMS[1], "date": "all"}
+    assert cluster.connect().download(request).messages() == fields_in(archive, PARAMS[1])
 
 
-def bring_in(cluster: LocalCluster, lake: Lake, archive: Path, size: int) -> None:
-    def command(verb: str, expver: str, *more: str) -> list:
-        return [verb, cluster.folder, archive, "--site", SITE, "--set", f"expver={expver}", *more]
-
-    ways = {
-        "ingest": [command("ingest", "w001")],
-        "import": [command("import", "w002")],
-        "import, 4 workers": [command("import", "w003", "--worker", f"{n}/4") for n in range(1, 5)],
-    }
-    for number, (name, commands) in enumerate(ways.items(), 1):
-        show(name, size, *run(cluster, *commands))
-        lake.seal()
-        request = {"expver": f"w00{number}", "param": PARAMS[1], "date": "all"}
-        assert lake.download(request).messages() == fields_in(archive, PARAMS[1])
-        cost = lake.cost(request, feature={"type": "timeseries", "points": [[50, 10]]})
-        print(f"{'':20} a series then takes {cost.sites[SITE].disk_reads} reads")
-    print(f"a repeat takes {run(cluster, command('import', 'w002'))[0]:.1f} s")
-
-
-def read_out(cluster: LocalCluster, archive: Path, out: Path) -> None:
-    keys, size = (
-        "expver=w002,param=2t/msl,date=all",
-        size_of(archive, "2t") + size_of(archive, "msl"),
-    )
-    show(
-        "download", size, *run(cluster, ["download", cluster.folder, keys, "-o", out / "out.grib"])
-    )
-    last = decode(fields_in(archive, "2t")[-1])
-    for name, options in {
-        "maps": ["--chunks", "maps"],
-        "series": ["--chunks", "series"],
-        "anemoi": ["--layout", "anemoi"],
-    }.items():
-        path = out / f"{name}.zarr"
-        show(
-            f"export, {name}", size, *run(cluster, ["export", cluster.folder, path, keys, *options])
-        )
-        store = zarr.open_group(path, mode="r")
-        if name == "anemoi":
+def read_out(cluster: LocalCluster, archive: Path, size: int) -> None:
+    keys, out = "param=all,date=all", cluster.folder / "out"
+    run(cluster, "download", size, ["download", cluster.folder, keys, "-o", out])
+    out.unlink()
+    last = decode(bytes([*scan(max(archive.glob("2t-*")))][-1]))
+    for options in ["--chunks", "maps"], ["--chunks", "series"], ["--layout", "anemoi"]:
+        run(cluster, f"export {options[1]}", size, ["export", cluster.folder, out, keys, *options])
+        store = zarr.open_group(out, mode="r")
+        if "anemoi" in options:
             found = store["data"][-1, store.attrs["variables"].index("2t"), 0]
         else:
             found = store["2t"][-1]
         assert found.tobytes() == last.astype(found.dtype).tobytes()
-        shutil.rmtree(path)
+        shutil.rmtree(out)
 
 
 def read_series(lake: Lake, archive: Path) -> None:
-    lake.import_archive(archive, set={"expver": "long"})
+    lake.import_archive(archive, set={"expver": "long"}, select={"param": "2t"})
     lake.seal()
     values, keys = np.array(list(map(decode, fields_in(archive, "2t")))), {"expver": "long"}
     view = lake.open_dataset(keys)
@@ -146,7 +132,7 @@ def read_series(lake: Lake, archive: Path) -> None:
             own.append(time.monotonic() - began)
             assert found.tobytes() == values[:, cell].tobytes()
     for name, own in waits.items():
-        print(f"a series by {name:14} {statistics.median(own) * 1e3:6.1f} ms")
+        print(f"a series by {name}: {statistics.median(own) * 1e3:.1f} ms")
 
 
 def main() -> None:
@@ -154,16 +140,24 @@ def main() -> None:
     parser.add_argument("--nside", type=int, default=256)
     parser.add_argument("--days", type=int, default=768)
     parser.add_argument("--series-days", type=int, default=10957, help="at nside 8")
+    parser.add_argument("--keep", type=Path, help="a folder for the archives, for later runs")
+    parser.add_argument("--ingest", action="store_true", help="also where there is `import`")
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as name, LocalCluster(Path(name, "lake")) as cluster:
-        folder = Path(name)
-        size = make_archive(folder / "archive", options.nside, options.days)
-        make_archive(folder / "long", 8, options.series_days)
-        lake = cluster.up(sites=[SITE], gateways=8, nodes=6).connect()
+    with tempfile.TemporaryDirectory() as name:
+        archive, long = ((options.keep or Path(name)) / own for own in ("archive", "long"))
+        size = make_archive(archive, options.nside, options.days)
         print(f"{size / 1e9:.2f} GB of GRIB")
-        bring_in(cluster, lake, folder / "archive", size)
-        read_out(cluster, folder / "archive", folder)
-        read_series(lake, folder / "long")
+        if options.ingest or not hasattr(Lake, "import_archive"):
+            with new_lake() as cluster:
+                bring_in(cluster, archive, size, "ingest")
+        if hasattr(Lake, "import_archive"):
+            with new_lake() as cluster:
+                bring_in(cluster, archive, size, "import", workers=4)
+            with new_lake() as cluster:
+                bring_in(cluster, archive, size, "import")
+                read_out(cluster, archive, size)
+                make_archive(long, 8, options.series_days)
+                read_series(cluster.connect(), long)
 
 
 if __name__ == "__main__":

@@ -14,10 +14,11 @@ import click
 
 from benchmarks.hard_traffic.crowds import herd, runs
 from benchmarks.hard_traffic.rig import Trial
-from benchmarks.hard_traffic.series import hours, starts
+from benchmarks.hard_traffic.series import hours, members, starts
 from benchmarks.hard_traffic.wide import climate, frames, places
 
-CASES = {case.__name__: case for case in (starts, hours, frames, climate, places, runs, herd)}
+ALL = starts, members, hours, frames, climate, places, runs, herd
+CASES = {case.__name__: case for case in ALL}
 
 
 @click.command(help=__doc__)

@@ -134,3 +134,14 @@ def checked(result: Result, expected: Callable[[Series], Any], within: float = 0
     (series,) = result.series()
     values = series.values
     return result, lambda: np.testing.assert_allclose(values, expected(series), 0, within)
+
+
+def all_checked(result: Result, pool: Pool, numbers: list[np.ndarray]) -> Checked:
+    """Likewise, for series of these of the pool's fields."""
+    found = [(series.values, series.index) for series in result.series()]
+
+    def check() -> None:
+        for (values, cells), own in zip(found, numbers, strict=True):
+            np.testing.assert_array_equal(values, pool.values(own, cells))
+
+    return result, check

@@ -74,7 +74,12 @@ def base_in_name(name: str, simulation: str) -> int | None:
 
 
 def simulation_name(variable: Variable) -> str:
-    return "_".join([_UNSAFE.sub("-", part) for part in _name_parts(variable).values()])
+    return "_".join(map(_safe, _name_parts(variable).values()))
+
+
+@functools.lru_cache(1024)
+def _safe(part: str) -> str:
+    return _UNSAFE.sub("-", part)
 
 
 def exact_name(variable: Variable) -> str:

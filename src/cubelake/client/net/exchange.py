@@ -1,6 +1,7 @@
 """One HTTP request and its reply. Every failure leaves here as a typed error."""
 
 import contextlib
+import gc
 import ssl
 from collections.abc import Iterator, Mapping, Sequence
 from typing import TypeVar
@@ -17,6 +18,7 @@ from cubelake.protocol.formats import FORMAT, FORMAT_HEADER
 T = TypeVar("T")
 CERTIFICATE_EXPIRED = 10  # OpenSSL's code
 JOIN_BELOW = 1 << 18  # copying a chunk this small is cheaper than two more system calls
+LARGE_JSON = 1 << 20
 
 
 class GatewayLost(Unavailable):
@@ -109,10 +111,17 @@ class Exchange:
 
     def read_json(self, kind: type[T]) -> T:
         self.await_reply()
+        body = self.read_rest()
+        # The collector would take three times as long as the decoding, and find nothing.
+        if pauses := len(body) > LARGE_JSON and gc.isenabled():
+            gc.disable()
         try:
-            return msgspec.json.decode(self.read_rest(), type=kind)
+            return msgspec.json.decode(body, type=kind)
         except msgspec.MsgspecError as error:
             raise CubelakeError(f"{self._endpoint.url} is no cubelake gateway: {error}") from error
+        finally:
+            if pauses:
+                gc.enable()
 
     def read_lines(self) -> Iterator[bytes]:
         """Yields each whole line of the reply as it comes."""

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import math
+from array import array
 from collections import defaultdict
 from itertools import chain
 from typing import NamedTuple
@@ -22,6 +23,7 @@ from cubelake.host.process import Background
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes
 from cubelake.protocol.api import Access, LastKnownVariable, Listing, SiteListing, StreamListing
+from cubelake.protocol.simulations import SiteState
 from cubelake.query import Request
 from cubelake.runtime import runtime
 from cubelake.security.tokens import Projects
@@ -124,13 +126,22 @@ class Summaries:
             return []
         return await self._search(name).live(request, projects)
 
-    async def listing(self, projects: Projects) -> Listing:
-        names, sites = list(self._routes.sites), []
+    async def refresh_all(self) -> list[SiteState]:
+        names = list(self._routes.sites)
         answered = await asyncio.gather(*map(self._refresh, names))
-        for name, fresh in zip(names, answered, strict=True):
-            heard = self.heard(name)
-            closed = fresh and name in self._catalog.view.sites_in_maintenance
-            sites.append(SiteListing(name, fresh, heard.when, heard.as_users_see(projects), closed))
+        closed = self._catalog.view.sites_in_maintenance
+        return [
+            SiteState(name, fresh, self.heard(name).when, fresh and name in closed)
+            for name, fresh in zip(names, answered, strict=True)
+        ]
+
+    async def listing(self, projects: Projects) -> Listing:
+        sites = []
+        for one in await self.refresh_all():
+            streams = self.heard(one.site).as_users_see(projects)
+            sites.append(
+                SiteListing(one.site, one.reachable, one.heard, streams, one.in_maintenance)
+            )
         return Listing(sites)
 
     async def last_known(
@@ -226,12 +237,18 @@ class Summaries:
 def unpack_variables(packed: PackedVariables) -> list[LastKnownVariable]:
     pages = list(map(_recent_page, packed.pages))
     near = pages[0] if len(pages) == 1 else dict(chain.from_iterable(map(dict.items, pages)))
-    return [near[number] for number in unpack_members(packed.members).tolist() if number in near]
+    return [near[number] for number in _numbers(packed.members) if number in near]
 
 
 _recent_page = functools.lru_cache(32)(read_page)  # A hundred small runs share one.
 
 
 @functools.lru_cache(1 << 16)
+def _numbers(members: bytes) -> array:
+    """Unpacking frees the GIL, for which a thread then waits 5 ms if the event loop is busy."""
+    return array("i", unpack_members(members).tolist())
+
+
+@functools.lru_cache(1 << 16)
 def _pages_of(members: bytes) -> list[int]:
-    return sorted(set((unpack_members(members) // VARIABLES_A_PAGE).tolist()))
+    return sorted({number // VARIABLES_A_PAGE for number in _numbers(members)})

@@ -92,8 +92,7 @@ class Directory:
         self._shown: dict[str, tuple[object, Simulation]] = {}
 
     async def survey(self, projects: Projects) -> LiveFields:
-        listing = await self._summaries.listing(projects)
-        sites = [SiteState(s.site, s.reachable, s.heard, s.in_maintenance) for s in listing.sites]
+        sites = await self._summaries.refresh_all()
         streams = {each.site: self._summaries.live_streams(each.site) for each in sites}
         hidden = {site: self._summaries.hidden(site, projects) for site in streams}
         access = {site: self._summaries.access(site, projects) for site in streams}

@@ -2,7 +2,8 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterable
-from typing import TypeVar
+from operator import attrgetter
+from typing import Any, TypeVar
 
 import numpy as np
 import xxhash
@@ -28,6 +29,8 @@ K = TypeVar("K", bound=Hashable)
 T = TypeVar("T")
 AccessBySite = dict[str, dict[str, Access]]  # and then by stream, for those that have a project
 UNNAMED = ("", "unknown", "~")
+_TOTALS: dict[str, Any] = {"first": min, "last": max, "fields": sum, "bytes": sum}
+_TOTALS |= {"first_expiry": min, "last_expiry": max}
 NEIGHBOURS = 3  # spacings on each side that show what is usual there
 
 
@@ -44,17 +47,25 @@ def natural(value: str) -> tuple[float, str]:
 
 def names_of(params: dict[str, Variable]) -> dict[str, str]:
     """For each param's id, a name by which a request gets that parameter alone."""
-    uses = Counter(variable.short_name for variable in params.values())
-    return {
-        id: id if own.short_name in UNNAMED or uses[own.short_name] > 1 else own.short_name
-        for id, own in params.items()
-    }
+    names = {id: own.short_name for id, own in params.items()}
+    unfit = set(UNNAMED)
+    if len(set(names.values())) < len(names):
+        unfit.update(name for name, uses in Counter(names.values()).items() if uses > 1)
+    return {id: id if name in unfit else name for id, name in names.items()}
 
 
-def _shared_keys(keys: list[dict[str, str]]) -> dict[str, list[str]]:
-    """Returns the values of each name that all of the keys have."""
+def _shared_keys(keys: list[dict[str, str]]) -> dict[str, str]:
+    """Returns the values of each name that all of the keys have, joined by slashes."""
+    if len(keys) == 1:
+        return keys[0]
     shared = [name for name in keys[0] if all(name in key for key in keys)]
-    return {name: sorted({key[name] for key in keys}) for name in shared}
+    return {name: "/".join(sorted({key[name] for key in keys})) for name in shared}
+
+
+def _totals(parts: list[GroupSteps]) -> dict[str, Any]:
+    """The members that a Simulation and a Holding have in common."""
+    columns = zip(*map(attrgetter(*_TOTALS), parts), strict=True)
+    return {name: join(own) for (name, join), own in zip(_TOTALS.items(), columns, strict=True)}
 
 
 def summarize(
@@ -67,28 +78,20 @@ def summarize(
     in_detail: bool = False,
 ) -> Simulation:
     groups = list(dict.fromkeys(part.group for part in parts))
-    values = _shared_keys([key for group in groups for key in group.keys])
-    fixed = [name for name, own in values.items() if len(own) == 1]
+    keys = [key for group in groups for key in group.keys]
     names = names_of({id: own for group in groups for id, own in group.params.items()})
-    is_partial = not all(one.reachable for one in sites)
     holdings = [_holding(own, sites) for own in grouped(parts, lambda part: part.site).values()]
-    first, last = min(part.first for part in parts), max(part.last for part in parts)
+    first, last = (totals := _totals(parts))["first"], totals["last"]
     calendar = key_for(calendar_at(last)).get(CALENDAR_KEY, "")
     saved = [own.last_saved for own in groups if not (own.by_run or own.schedule.empty)]
     saved += [time for part in parts for time in part.furthest]
     return Simulation(
         name=parts[0].simulation,
-        keys={name: "/".join(own) for name, own in values.items()} | parts[0].run,
+        keys=_shared_keys(keys) | parts[0].run,
         dated=any({"date", "year"} & set(group.variables[0].axes) for group in groups),
-        first=first,
-        last=last,
-        fields=sum(part.fields for part in parts),
-        bytes=sum(part.bytes for part in parts),
-        first_expiry=min(part.first_expiry for part in parts),
-        last_expiry=max(part.last_expiry for part in parts),
-        sites=sorted(holdings, key=lambda holding: holding.first),
+        sites=sorted(holdings, key=attrgetter("first")),
         params=sorted(names.values()),
-        parameters=_parameters(parts, names, fixed, spell=is_partial) if in_detail else [],
+        parameters=_parameters(parts, names, keys, sites) if in_detail else [],
         found=variables_found(parts, facts, search),
         access=list(dict.fromkeys(access[one.site].get(one.stream, Access()) for one in parts)),
         schedules=describe(parts[0].simulation, (own for one in groups for own in one.records)),
@@ -100,6 +103,7 @@ def summarize(
         credits=facts.credits,
         frequencies=sorted(set(map(frequency_of, groups)) - {""}),
         extents=facts.extents,
+        **totals,
     )
 
 
@@ -115,20 +119,20 @@ def _holding(parts: list[GroupSteps], sites: list[SiteState]) -> Holding:
         reachable=state.reachable,
         in_maintenance=state.in_maintenance,
         streams=sorted({part.stream for part in parts}),
-        first=min(part.first for part in parts),
-        last=max(part.last for part in parts),
         steps=count_steps(parts),
-        fields=sum(part.fields for part in parts),
         gaps=find_gaps(parts),
-        bytes=sum(part.bytes for part in parts),
-        first_expiry=min(part.first_expiry for part in parts),
-        last_expiry=max(part.last_expiry for part in parts),
+        **_totals(parts),
     )
 
 
 def _parameters(
-    parts: list[GroupSteps], names: dict[str, str], fixed: list[str], spell: bool
+    parts: list[GroupSteps],
+    names: dict[str, str],
+    of_run: list[dict[str, str]],
+    sites: list[SiteState],
 ) -> list[Parameter]:
+    fixed = [name for name, own in of_run[0].items() if all(k.get(name) == own for k in of_run)]
+    spell = not all(one.reachable for one in sites)
     by_group = grouped(parts, lambda part: part.group)
     held = defaultdict(list)
     for group in by_group:

@@ -142,7 +142,8 @@ class SiteReads:
         request_id.set(call.request_id)
         analyst.set(call.analyst)
         watch = Stopwatch()
-        if call.size not in (None, "small"):  # Its lists are matched on the loop.
+        # Its lists are matched on the loop, and so are a forecast's starts joined.
+        if call.size not in (None, "small") or self.plans.joins_many_starts(call.request):
             await self._turnstile.enter(call.analyst)
             watch.lap("planning")
         opening, may_resume = Opening(call, watch, self._catalog.pinned()), False

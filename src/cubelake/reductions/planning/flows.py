@@ -573,7 +573,8 @@ def _numbered(levels: list[_Level]) -> tuple[Ints, tuple[GroupedStage, ...]]:
             order, starts, factors, edges = shared
             steps.append(GroupedStage(stage, starts, factors))
             continue
-        taken = aranges((sizes.cumsum() - sizes)[order], sizes[order])
+        is_last = order is edges  # so all its inputs are in order
+        taken = slice(None) if is_last else aranges((sizes.cumsum() - sizes)[order], sizes[order])
         starts = np.append(0, sizes[order].cumsum())
         steps.append(
             GroupedStage(stage, starts, {name: own[taken] for name, own in factors.items()})

@@ -161,7 +161,7 @@ def _numbers_sent(
 ) -> tuple[Ints, Ints, Ints, Ints]:
     """The last four members of SiteInputs."""
     results = finished = inputs
-    places = between = np.arange(len(inputs))
+    places = between = inputs if len(inputs) == len(flow.leaves) else np.arange(len(inputs))
     may_cut, kind, branches = np.ones(len(inputs), bool), np.array([[1], [0]]), 1
     sent: list[tuple[Ints, Ints]] = []
 

@@ -206,7 +206,7 @@ def _times(
     axes = parts[0].series.variable.axes
     history = Timetable(axes, datings[0], list(stocks), Timelines())
     ones = np.broadcast_to(np.int64(1), len(base))
-    runs = np.repeat([one.series.precedence for one in parts], [len(one.rows) for one in parts])
+    runs = end_to_end([np.broadcast_to(one.series.precedence, len(one.rows)) for one in parts])
     rows = Moments(base, lead), begin, end, ones, np.ones(len(base), bool)
     return Times(*rows, history, changes_grid=changes_grid, runs=runs)
 

@@ -77,14 +77,14 @@ class Planner:
         prepared = prepared or Prepared(view, Selection(view, request.keys_only(), listing=listing))
         self._prepared, self._past = prepared, PlannedHistory()
         self._bounds: dict[Calendar, tuple[int, int]] = {}
-        self._links: dict[str, list[str]] = {}
+        self.links: dict[str, list[str]] = {}
         self._cutters = {group: self._cutter_for(group) for group in prepared.groups}
         self._past.names = sorted(self._past.bounds)
 
     def steps_taken(self) -> object:
         """If it is not None, other dates with the same give the same plan, but for `past_of`."""
         windows = list(map(Cutter.plain_windows, self._cutters.values()))
-        return None if None in windows else (windows, self._links)
+        return None if None in windows else (windows, self.links)
 
     def past_of(self, plan: Plan) -> PlannedHistory:
         return msgspec.structs.replace(plan.past, bounds=self._past.bounds)
@@ -113,7 +113,7 @@ class Planner:
         steps = self._request.axes.get("step") if "step" in group.timing.axes else None
         leads = steps.bounds if steps and not steps.every else None
         near, links = chained(group.streams, ends, group.variables, leads, self._most_fields)
-        self._links |= links
+        self.links |= links
         return Cutter(self._request, group, [*map(copy.copy, near)], ends, self._most_fields)
 
     def _base_bounds(self, calendar: Calendar) -> tuple[int, int]:
@@ -132,7 +132,7 @@ class Planner:
         result, prepared = plan.site_result, self._prepared
         result.cadences, result.alternatives = prepared.cadences, prepared.selection.alternatives
         result.contexts, result.holes = prepared.evidence.contexts, prepared.evidence.holes
-        plan.links = self._links
+        plan.links = self.links
         takers = defaultdict[str, list[Taker]](list)  # by grid, in row order
         yield from self._add_series(plan, takers)
         for grid, own in takers.items():

@@ -17,12 +17,14 @@ from cubelake.gateway.reading.planning.plan import Plan, Planner
 from cubelake.gateway.reading.planning.prepared import Prepared
 from cubelake.gateway.reading.planning.selection import Selection
 from cubelake.gateway.reading.planning.undated import refuse_passing_over
+from cubelake.model.moments import DAY
 from cubelake.query import Request
 
 KEPT_BYTES = 32 << 20
 # About the memory of each selection, of each series and variable in it, and of each stream.
 LEAST_BYTES, SERIES_BYTES, VARIABLE_BYTES, STREAM_BYTES = 8192, 600, 100, 400
 KEY_GROWS = 32  # from its encoded bytes to its objects
+MANY_STARTS = 256
 
 
 class _Kept(msgspec.Struct):
@@ -41,6 +43,14 @@ class Plans:
         self._site, self._most_fields = site, most_fields
         self._view: View | None = None
         self._kept = LRUCache[bytes, _Kept](KEPT_BYTES, lambda kept: kept.size)
+        self._of_many_starts = LRUCache[int, None](64)  # the keys that lately had them
+
+    def joins_many_starts(self, request: Request) -> bool:
+        """A guess, from earlier requests for the same keys."""
+        if not (self._of_many_starts and _digest_of_keys(request) in self._of_many_starts):
+            return False
+        first, last = request.base_bounds()
+        return last - first > MANY_STARTS // 4 * DAY
 
     async def plan(self, view: View, request: Request, *, listing: bool = False) -> Plan:
         """The catalog must be pinned. The caller may replace the result's members only."""
@@ -60,6 +70,8 @@ class Plans:
         else:
             planner = Planner(view, self._site, request, self._most_fields, prepared=prepared)
             steps = planner.steps_taken()
+            if sum(map(len, planner.links.values())) >= MANY_STARTS:
+                self._of_many_starts[_digest_of_keys(request)] = None
             if kept and steps and steps == kept.steps:  # Its dates differ beyond this site's.
                 plan, past = kept.plan, planner.past_of(kept.plan)
             else:
@@ -97,6 +109,10 @@ class Plans:
         is_current = before.is_current(view)
         self.outcomes["kept" if is_current else "extended"] += 1
         return before if is_current else Prepared(view, before.selection)
+
+
+def _digest_of_keys(request: Request) -> int:
+    return hash(msgspec.msgpack.encode(request.keys))
 
 
 def _reader_of(view: View) -> object:
