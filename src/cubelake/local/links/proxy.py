@@ -103,10 +103,6 @@ def _has_hung_up(caller: socket.socket) -> bool:
     return bool(poll.poll(0))
 
 
-if __name__ == "__main__":
-    uvloop.run(Proxy(Path(sys.argv[1])).run())
-
-
 class Relay:
     """Moves the bytes of one direction of one connection, at the times that the model gives.
 
@@ -178,3 +174,7 @@ class Relay:
 async def _until(moment: float) -> None:
     if (wait := moment - time.monotonic()) > 0.0005:
         await asyncio.sleep(wait)
+
+
+if __name__ == "__main__":
+    uvloop.run(Proxy(Path(sys.argv[1])).run())
