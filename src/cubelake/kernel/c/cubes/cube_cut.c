@@ -145,14 +145,16 @@ static bool make_room(CubeCut *cut, size_t columns) {
     return !cut->masked || room_in(&cut->missing, values);
 }
 
-/* A whole layer has a loop of its own, which the compiler turns into a few vectors. */
-#define COPY_STEPS(Type, values)                                                           \
-    for (unsigned n = 0; n < count; n++) {                                                 \
-        Type *restrict to = (Type *)columns + wanted[n].column * stride + run.first;       \
-        if (run.count == LAYER_ROWS)                                                       \
-            for (unsigned i = 0; i < LAYER_ROWS; i++) to[i] = values[wanted[n].slot][i];   \
-        else                                                                               \
-            for (unsigned i = 0; i < run.count; i++) to[i] = values[wanted[n].slot][run.step + i]; \
+/* A whole layer has a loop of its own, which the compiler turns into a few vectors.
+ * It does so only if no store could change where the next value comes from. */
+#define COPY_STEPS(Type, values)                                                     \
+    for (unsigned n = 0; n < count; n++) {                                           \
+        Type *restrict to = (Type *)columns + wanted[n].column * stride + run.first; \
+        const typeof(**values) *restrict from = values[wanted[n].slot];              \
+        if (run.count == LAYER_ROWS)                                                 \
+            for (unsigned i = 0; i < LAYER_ROWS; i++) to[i] = from[i];               \
+        else                                                                         \
+            for (size_t i = 0; i < run.count; i++) to[i] = from[run.step + i];       \
     }
 
 /* From `narrow` unless that is NULL. */
