@@ -67,7 +67,7 @@ def test_all_but_one_batch_count_against_the_analyst_until_they_are_sent_or_forg
     assert [site.quota.take("ann") for _ in range(3)] == [True, True, False]
 
 
-@pytest.mark.parametrize(("rows", "count"), [(7_000, 1), (33_000, 1), (220_000, 13)])
+@pytest.mark.parametrize(("rows", "count"), [(7_000, 1), (33_000, 1), (220_000, 7)])
 def test_batches_grow_to_save_a_round_trip_but_only_so_far(rows, count):
     batches = _fill_batches([("grid", rows, GridRead(Read("values", b""), 0.0, 266, 125))])
     sizes = [part.stop - part.start for [part] in batches]

@@ -13,6 +13,7 @@ from cubelake.transport.spreading import PARTS, SECTION_BYTES, Gathering, spread
 
 class Fetch(Call[int]):
     size: int
+    takes_sections: bool = True
 
 
 def body_of(size):
@@ -80,6 +81,14 @@ def test_a_long_reply_comes_in_sections_to_a_caller_that_wants_windows(monkeypat
             assert len(reply.buffers) == (count if window else 1)
 
     run_far_apart(scenario, monkeypatch, window)
+
+
+def test_a_reply_comes_in_one_buffer_unless_its_call_takes_sections(monkeypatch):
+    async def scenario(peer, transports):
+        reply = await peer.call(Fetch(size := 2 * SECTION_BYTES, takes_sections=False))
+        assert bytes(reply.body) == body_of(size)
+
+    run_far_apart(scenario, monkeypatch, 1)
 
 
 def test_a_long_reply_that_lacks_a_section_fails(monkeypatch):

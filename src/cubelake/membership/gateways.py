@@ -86,9 +86,8 @@ class GatewayLink(Link):
         )
         if distant:
             self.small = peer(lines=DISTANT_LINES, distant=True, spread=True)
-            wide = functools.partial(peer, distant=True, window=BATCH_WINDOW)
-            self.first_batches = wide(lines=DISTANT_LINES, spread=True)
-            self.bulk = wide(lines=BULK_LINES)
+            wide = functools.partial(peer, distant=True, spread=True, window=BATCH_WINDOW)
+            self.first_batches, self.bulk = wide(lines=DISTANT_LINES), wide(lines=BULK_LINES)
         else:
             self.small = peer()
             self.first_batches = self.bulk = peer()

@@ -28,6 +28,11 @@ class Call(msgspec.Struct, Generic[R], tag=True, forbid_unknown_fields=True, omi
         """Whether it mostly needs no event loop at its node: see crew_server.py."""
         return False
 
+    @property
+    def takes_sections(self) -> bool:
+        """Whether its caller can use a reply's body in several buffers: see spreading.py."""
+        return False
+
 
 def encode_call(call: Call[Any], address: bytes = b"") -> bytes:
     """Puts the format first, as a bare number, where a process of any release looks for it."""

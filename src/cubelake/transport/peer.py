@@ -211,8 +211,8 @@ class Peer(Callee):
     """A process, and the connections to it. Each call takes the least busy of `lines`.
 
     `distant`: it is across a long link, where each line's TCP window is kept open, to at least
-    `window` bytes. With `spread`, replies come over several lines, and a long one then has
-    several buffers. Those that want no `window` are spread only between machines.
+    `window` bytes. With `spread`, replies come over several lines. Those that want a `window`
+    are spread only if their call takes sections, and others only between machines.
     """
 
     def __init__(
@@ -237,7 +237,7 @@ class Peer(Callee):
         self._destination = Destination(name, host, port, credentials, self._certified_as, distant)
         self.carriers = Carriers(self._destination)
         self._replaced: set[Asking] = set()  # worn connections that still have calls
-        self._ids = itertools.count()
+        self._ids, self._turns = itertools.count(), itertools.count(0, PARTS)
         self.refused = False  # the last dial found the machine up and nothing listening
         self.distrust: str | None = None  # why the last dial's TLS handshake was refused
         self.certificate_end: float | None = None  # of the peer's, when it was last reached
@@ -270,6 +270,11 @@ class Peer(Callee):
     @property
     def is_connected(self) -> bool:
         return any(connection.transport for connection in self._connections())
+
+    @property
+    def load(self) -> float:
+        """Its running calls for each line."""
+        return sum(map(_CALLS, self._lines)) / len(self._lines)
 
     @property
     def received(self) -> int:
@@ -349,7 +354,8 @@ class Peer(Callee):
         """Cancelling the future cancels the call."""
         call_id, head = next(self._ids) & 0xFFFFFFFF, encode_call(call, callee.address)
         awaited = Awaited(call, callee, connection.loop.create_future())
-        spread = self._to_spread_over(call_id) if connection.name else []
+        is_spread = connection.name and (call.takes_sections or not self._window)
+        spread = self._to_spread_over() if is_spread else []
         for one in (listening := [connection, *spread]):
             one.waiting[call_id] = awaited
 
@@ -381,9 +387,9 @@ class Peer(Callee):
                 self._dial(line)
         self._close_replaced()
 
-    def _to_spread_over(self, turn: int) -> list[Asking]:
+    def _to_spread_over(self) -> list[Asking]:
         live = [own for line in self._lines if (own := line.connection) and own.transport]
-        return (live * 2)[turn % len(live) :][:PARTS] if len(live) >= PARTS else []
+        return (live * 2)[next(self._turns) % len(live) :][:PARTS] if len(live) >= PARTS else []
 
     def _dial(self, line: Line) -> asyncio.Task[Asking | None]:
         if line.dialling is None or line.dialling.done():

@@ -373,7 +373,7 @@ class SiteStream:
         self._ahead.ask(self._draw, FIRST_WINDOW, count)
 
     def _width(self) -> int:
-        return max(1, min(self._window.width(), self._widest) // self._weight)
+        return math.ceil(min(self._window.width(), self._widest) / self._weight)
 
     def _draw(self, number: int) -> asyncio.Task[Drawn]:
         place = self._ticket, number

@@ -34,13 +34,15 @@ class Route(msgspec.Struct, frozen=True):
     handlers: Handlers | None = None  # with which it answers for a site in maintenance
 
     async def call(self, call: Call[R], *, bulk: bool = False, first: bool = False) -> Reply[R]:
-        """An answer's `first` batch goes apart from other `bulk`, so that it waits behind none."""
+        """An answer's `first` batch has lines apart from other `bulk`, and takes the less busy."""
         if self.link is None:
             result = await (self.handlers or self.routes.handlers)[type(call)](
                 call, memoryview(b"")
             )
             return result if isinstance(result, Reply) else Reply(result)
-        peer = self.link.first_batches if first else self.link.bulk if bulk else self.link.small
+        peer = self.link.bulk if bulk else self.link.small
+        if first and self.link.first_batches.load <= peer.load:
+            peer = self.link.first_batches
         self.link.requests += 1
         try:
             return await peer.call(call)

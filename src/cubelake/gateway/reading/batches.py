@@ -54,7 +54,7 @@ T = TypeVar("T")
 BATCH_BYTES = 2 << 20
 # Batches of values are so many times that, which saves calls. The first is asked for with the
 # result, and holds a small basin. An answer that has no other is a short one.
-GROWTH, FIRST_GROWTH = 2, 5
+GROWTH, FIRST_GROWTH = 4, 5
 # Sealed messages are gathered from every piece of their grid, at one price for many neighbours.
 SEALED_BATCH_BYTES = 8 << 20
 BAND_ROWS = 256  # that a batch has of sealed fields, so that it shares few cubes with others

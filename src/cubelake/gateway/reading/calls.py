@@ -178,6 +178,10 @@ class ReadBatch(Call[BatchEnd]):
     ticket: str
     number: int
 
+    @property
+    def takes_sections(self) -> bool:
+        return True
+
 
 class ReductionInputs(msgspec.Struct, array_like=True):
     """What a site must know of the whole answer, to reduce its result."""
