@@ -7,8 +7,8 @@ import uvloop
 
 from cubelake.errors import Unavailable
 from cubelake.local.ports import reserve_port
-from cubelake.transport import Call, Credentials, Peer, Reply, Server
-from cubelake.transport.spreading import PARTS, SECTION_BYTES, Gathering, spread
+from cubelake.transport import Call, Credentials, LongLink, Peer, Reply, Server
+from cubelake.transport.spreading import FEWEST_PARTS, PARTS, SECTION_BYTES, Gathering, spread
 
 
 class Fetch(Call[int]):
@@ -20,13 +20,15 @@ def body_of(size):
     return random.Random(size).randbytes(size)
 
 
-@pytest.mark.parametrize("late", range(PARTS))
+@pytest.mark.parametrize(
+    ("count", "late"), [(count, late) for count in (FEWEST_PARTS, PARTS) for late in range(count)]
+)
 @pytest.mark.parametrize("size", [1, 14_001, 75_003])
-def test_any_part_may_be_late(late, size):
-    parts, gathering = spread(b"head", [body_of(size)[:7], body_of(size)[7:]]), Gathering()
+def test_any_part_may_be_late(count, late, size):
+    parts, gathering = spread(b"head", [body_of(size)[:7], body_of(size)[7:]], count), Gathering()
     del parts[late]
     *early, whole = [gathering.add(memoryview(head), body) for head, body in reversed(parts)]
-    assert early == [None] * (PARTS - 2)
+    assert early == [None] * (count - 2)
     assert tuple(map(bytes, whole)) == (b"head", body_of(size))
 
 
@@ -58,6 +60,23 @@ def test_replies_pass_a_connection_that_is_stalled(monkeypatch):
             assert (reply.value, bytes(reply.body)) == (size, body_of(size))
 
     run_far_apart(scenario, monkeypatch)
+
+
+@pytest.mark.parametrize(
+    ("has_bbr", "size", "count"), [(True, 75_000, 3), (True, 900_000, 6), (False, 75_000, 6)]
+)
+def test_a_reply_has_fewer_parts_where_those_fit_open_windows(monkeypatch, has_bbr, size, count):
+    counts = []
+    monkeypatch.setattr(LongLink, "_control_by", lambda *_: has_bbr)
+    monkeypatch.setattr(
+        "cubelake.transport.server.spread", lambda *terms: counts.append(terms[2]) or spread(*terms)
+    )
+
+    async def scenario(peer, transports):
+        assert bytes((await peer.call(Fetch(size))).body) == body_of(size)
+
+    run_far_apart(scenario, monkeypatch)
+    assert counts == [count]
 
 
 def test_a_call_fails_with_a_connection_that_has_one_of_its_parts(monkeypatch):

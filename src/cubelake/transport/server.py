@@ -24,8 +24,15 @@ from cubelake.transport.call import Credentials
 from cubelake.transport.congestion import BURST_BYTES, LongLink
 from cubelake.transport.connection import NO_CALL, TRAILER_DELAY, Connection
 from cubelake.transport.encrypted import behind
-from cubelake.transport.filler import Filler
-from cubelake.transport.spreading import NAME_BYTES, PARTS, SECTION_BYTES, in_sections, spread
+from cubelake.transport.filler import LEAST_WINDOW, Filler
+from cubelake.transport.spreading import (
+    FEWEST_PARTS,
+    NAME_BYTES,
+    PARTS,
+    SECTION_BYTES,
+    in_sections,
+    spread,
+)
 
 Handlers = dict[type, Handler]  # by the type of call
 LATER_TRAILERS = 3  # after a large reply, while it has not all arrived
@@ -192,7 +199,11 @@ class Answering(Connection):
             return
         lines = self._lines(names) if names else []
         if size in BURST_BYTES and sum(not line.is_full for line in lines) == PARTS:
-            for line, (label, part) in zip(lines, spread(value, reply.buffers), strict=True):
+            are_open = self._long_link and self._long_link.has_bbr  # their windows
+            count = FEWEST_PARTS if are_open and size < (FEWEST_PARTS - 1) * LEAST_WINDOW else PARTS
+            for line, (label, part) in zip(
+                lines, spread(value, reply.buffers, count), strict=False
+            ):
                 line.send_burst(MessageKind.PART, call_id, label, [part], len(part))
         elif size > SECTION_BYTES and lines and self._asks_window:
             lines.sort(key=lambda line: line.last_long)

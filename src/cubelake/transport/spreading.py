@@ -12,20 +12,21 @@ import numpy as np
 
 from cubelake.model.arrays import Buffer
 
-PARTS = 6  # The parity adds a fifth.
+# Six parts of a point fit TCP's first window. Three are as seldom late, for half the messages.
+PARTS, FEWEST_PARTS = 6, 3
 NAME_BYTES = 8  # of a connection, which its caller chooses
-PART = struct.Struct("<BII")  # which part, and the bytes of the reply's head and of all of it
+PART = struct.Struct("<BBII")  # which part, of how many, and the bytes of the head and of the whole
 SECTION = struct.Struct("<BB")  # which section, and of how many. The first has the reply's head.
 SECTION_BYTES = 3 << 19  # at most, while there are further connections
 
 
-def spread(head: bytes, body: Sequence[Buffer]) -> list[tuple[bytes, memoryview]]:
+def spread(head: bytes, body: Sequence[Buffer], count: int) -> list[tuple[bytes, memoryview]]:
     """The head and body of each part's message."""
     size = len(head) + sum(map(len, body))
-    padded = b"".join([head, *body, bytes(-size % (PARTS - 1))])
-    rows = np.frombuffer(padded, np.uint8).reshape(PARTS - 1, -1)
+    padded = b"".join([head, *body, bytes(-size % (count - 1))])
+    rows = np.frombuffer(padded, np.uint8).reshape(count - 1, -1)
     parts = [*rows, np.bitwise_xor.reduce(rows)]
-    return [(PART.pack(at, len(head), size), part.data) for at, part in enumerate(parts)]
+    return [(PART.pack(at, count, len(head), size), part.data) for at, part in enumerate(parts)]
 
 
 def in_sections(head: bytes, body: Sequence[Buffer], most: int) -> list[tuple[bytes, list[Buffer]]]:
@@ -62,13 +63,13 @@ class Gathering:
 
     def add(self, head: memoryview, body: memoryview) -> tuple[memoryview, memoryview] | None:
         """The reply's head and body, once all parts but one are there."""
-        (at, head_bytes, size), parts = PART.unpack(head), self._parts
+        (at, count, head_bytes, size), parts = PART.unpack(head), self._parts
         parts[at] = body
-        if len(parts) < PARTS - 1:
+        if len(parts) < count - 1:
             return None
-        if PARTS - 1 in parts:
-            [late] = set(range(PARTS)) - parts.keys()
-            rows = np.frombuffer(b"".join(parts.values()), np.uint8).reshape(PARTS - 1, -1)
+        if count - 1 in parts:
+            [late] = set(range(count)) - parts.keys()
+            rows = np.frombuffer(b"".join(parts.values()), np.uint8).reshape(count - 1, -1)
             parts[late] = np.bitwise_xor.reduce(rows).data
-        whole = memoryview(b"".join(map(parts.__getitem__, range(PARTS - 1))))
+        whole = memoryview(b"".join(map(parts.__getitem__, range(count - 1))))
         return whole[:head_bytes], whole[head_bytes:size]
