@@ -34,9 +34,12 @@ A gateway still reads the store each second, and stops answering 3 s after it la
 - A site with etcd and a single gateway asked nobody, and now asks two boards.
 - The sequencer's reply no longer carries the entries. Its caller asks the boards for them.
 
-## A wrong guess
+## Wrong guesses
 
-A board whose turn was new to the reader first counted as one that had failed, so the reader waited for another. But the third board is asked only when one is paused, and is then new. That read would have waited half a second. It now goes to the store at once.
+A board whose turn was new to the reader first counted as one that had failed, so the reader waited for another. But the third board is asked only when one is paused, and was then new. That read would have waited half a second.
+
+Going to the store at once was wrong too. A member that is lost may have led etcd, so every read would have waited a second for the election, which none did before.
+Now gateways learn all three turns from the status that they ask for each second anyway. A new turn sends a round to the third board, and to the store only if that is late as well.
 
 ## The tests
 

@@ -66,12 +66,10 @@ async def site(folder, count):
         stack.callback(background.cancel)
         starting = (gateway(folder / "catalog", log) for _ in range(count))
         own = [Gateway(await stack.enter_async_context(g), boards, background) for g in starting]
-        for one in own:
+        for one in own * 2:  # The first post changes the turns.
+            for link in one.links:
+                one.replica.shortcut.note_turn(link, link.board.turn)
             await one.replica.sync()
-        for one, pair in itertools.product(own, PAIRS):
-            one.reach(pair)
-            await one.replica.current()
-            one.reach(range(3))
             one.store_reads = 0
         yield boards, own
 
@@ -110,16 +108,30 @@ def test_a_round_asks_two_boards_for_all_who_wait_however_many_gateways(tmp_path
     asyncio.run(main())
 
 
-def test_a_board_that_has_forgotten_counts_only_once_the_store_is_read(tmp_path):
+@pytest.mark.parametrize("fault", ["dead", "paused"])
+def test_a_board_that_has_forgotten_counts_only_once_the_store_is_read(tmp_path, fault):
     async def main():
         async with site(tmp_path, 2) as (boards, (writer, reader)):
             writer.reach([0, 1])
-            reader.reach([1, 2])
+            reader.reach([1, 2], fault)
             await writer.drain("a")
             boards[1].clear(reader.replica.state.generation)
             for _ in range(2):
                 assert await reader.draining() == {"a"}
                 assert reader.store_reads == 1
+
+    asyncio.run(main())
+
+
+def test_a_board_that_has_forgotten_is_gone_round_without_the_store(tmp_path, monkeypatch):
+    """Its member may have been the leader, and then the store answers nobody for a second."""
+    monkeypatch.setattr(freshness, "OTHERS_AFTER", 60)
+
+    async def main():
+        async with site(tmp_path, 2) as (boards, (writer, reader)):
+            await writer.drain("a")
+            boards[0].clear()
+            assert (await reader.draining(), reader.store_reads) == ({"a"}, 0)
 
     asyncio.run(main())
 

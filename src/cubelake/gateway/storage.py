@@ -48,6 +48,7 @@ def open_storage(
         catalog.witness = supervisors = Supervisors(peers, catalog.sync, stalls)
         background.repeat(supervisors.watch, ASK_EVERY)
         catalog.shortcut = freshness = Freshness(catalog, peers)
+        supervisors.note_board = freshness.note_turn
         background.repeat(freshness.serve, 0)
     return catalog, nodes
 

@@ -8,7 +8,9 @@ a gateway counts it again once it has read the store. See journal/noticeboards.m
 
 import asyncio
 import contextlib
+from collections.abc import Callable
 from functools import partial
+from itertools import filterfalse
 from typing import Generic, TypeVar
 
 import msgspec
@@ -17,6 +19,7 @@ from cubelake.catalog.log.noticeboard import ENTRY_BYTES, AskNews, News, Post
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
+from cubelake.host.process import Background
 from cubelake.runtime import runtime
 from cubelake.transport import Call, Peer, Reply
 
@@ -34,9 +37,12 @@ class _Poll(msgspec.Struct, Generic[R]):
     unasked: list[Peer]
     unheard: int
     needed: int
+    counts: Callable[[Peer, R], bool]
     over: asyncio.Future[None]
     replies: dict[Peer, R] = {}
     timer: asyncio.TimerHandle | None = None
+    is_late: bool = False
+    has_refused: bool = False  # a reply, so that the store is better than a late board
 
     async def run(self, at_once: int, wait: float) -> dict[Peer, R]:
         self._ask(at_once)
@@ -53,17 +59,24 @@ class _Poll(msgspec.Struct, Generic[R]):
             board.begin(self.call).add_done_callback(partial(self._hear, board))
 
     def _ask_the_others(self, wait: float) -> None:
-        self.timer = self.over.get_loop().call_later(wait, self._end)
-        self._ask(len(self.unasked))
+        self.is_late, self.timer = True, self.over.get_loop().call_later(wait, self._end)
+        self._go_on(len(self.unasked))
 
     def _hear(self, board: Peer, reply: asyncio.Future[Reply[R]]) -> None:
         self.unheard -= 1
         if not (reply.cancelled() or reply.exception()):
-            self.replies[board] = reply.result().value
-        elif not self.over.done():
-            self._ask(1)
-        if not len(self.replies) < self.needed <= len(self.replies) + self.unheard:
+            if self.counts(board, value := reply.result().value):
+                self.replies[board] = value
+            else:
+                self.has_refused = True
+        self._go_on(board not in self.replies)
+
+    def _go_on(self, more: int) -> None:
+        is_open = len(self.replies) < self.needed <= len(self.replies) + self.unheard
+        if not is_open or (self.is_late and self.has_refused):
             self._end()
+        elif more and not self.over.done():
+            self._ask(more)
 
     def _end(self) -> None:
         if not self.over.done():
@@ -76,12 +89,12 @@ class Freshness:
         self._majority = len(boards) // 2 + 1
         self._turns: dict[Peer, tuple[int, float]] = {}  # each one's, and when it was first seen
         self._readers: list[asyncio.Future[View]] = []  # who wait for the next round
-        self._has_readers = asyncio.Event()
+        self._has_readers, self._syncing = asyncio.Event(), Background()
 
     async def post(self, generation: int, index: int, entry: bytes = b"") -> None:
         """Comes between the store's commit and applying the entry. Raises Unavailable."""
         call = Post(generation, index, entry if len(entry) <= ENTRY_BYTES else b"")
-        await self._ask_most(call, len(self._boards), POST_WAIT)
+        await self._ask_most(call, len(self._boards), POST_WAIT, lambda board, reply: True)
 
     def catch_up(self) -> asyncio.Future[View]:
         """As `Replica.sync`, but it goes on while the caller does something else."""
@@ -99,11 +112,10 @@ class Freshness:
                 with contextlib.suppress(Unavailable):
                     is_fresh = await self._take_news()
             finally:
-                for reader in readers:
-                    if not (is_fresh or reader.done()):
-                        self._ask_store(reader)
-                    elif not reader.done():
-                        reader.set_result(self._catalog.view)
+                if is_fresh:
+                    _answer(readers, self._catalog.view)
+                else:
+                    self._syncing.spawn(self._ask_store(readers))
 
     async def _take_news(self) -> bool:
         """Returns whether the catalog now has all that was applied anywhere before this call."""
@@ -113,9 +125,7 @@ class Freshness:
         state, logged = catalog.state, catalog.log_replicas.highest() - 1  # The last may be open.
         call = AskNews(state.generation, state.index)
         least = max(logged, catalog.committed_elsewhere)
-        replies = await self._ask_most(call, self._majority, NEWS_WAIT)
-        if max(map(self._turn_seen_at, replies, replies.values())) >= catalog.store_read_at:
-            return False
+        replies = await self._ask_most(call, self._majority, NEWS_WAIT, self._has_forgotten_nothing)
         lasts = [news.last for news in replies.values()]
         if (last := max(lasts)) > state.index:
             entries = max((news.entries for news in replies.values()), key=len)
@@ -130,14 +140,21 @@ class Freshness:
         catalog.note_current(began)
         return True
 
-    def _turn_seen_at(self, board: Peer, news: News) -> float:
-        if board not in self._turns or self._turns[board][0] != news.turn:
-            self._turns[board] = news.turn, runtime().monotonic()
-        return self._turns[board][1]
+    def note_turn(self, board: Peer, turn: int) -> None:
+        """Before the board is needed. By then, the store may be electing a leader."""
+        if board not in self._turns or self._turns[board][0] != turn:
+            self._turns[board] = turn, runtime().monotonic()
 
-    async def _ask_most(self, call: Call[R], at_once: int, wait: float) -> dict[Peer, R]:
+    def _has_forgotten_nothing(self, board: Peer, news: News) -> bool:
+        """Nothing, that is, which this gateway lacks."""
+        self.note_turn(board, news.turn)
+        return self._turns[board][1] < self._catalog.store_read_at
+
+    async def _ask_most(
+        self, call: Call[R], at_once: int, wait: float, counts: Callable[[Peer, R], bool]
+    ) -> dict[Peer, R]:
         over = asyncio.get_running_loop().create_future()
-        poll = _Poll(call, self._boards[::-1], len(self._boards), self._majority, over)
+        poll = _Poll(call, self._boards[::-1], len(self._boards), self._majority, counts, over)
         replies = await poll.run(at_once, wait)
         if len(replies) < self._majority:
             silent = ", ".join(one.name for one in self._boards if one not in replies)
@@ -145,18 +162,15 @@ class Freshness:
         self._boards.sort(key=replies.__contains__, reverse=True)
         return replies
 
-    def _ask_store(self, reader: asyncio.Future[View]) -> None:
-        syncing = asyncio.create_task(self._catalog.sync())
-        syncing.add_done_callback(partial(_pass_on, reader))
-        reader.add_done_callback(lambda _: syncing.cancel())
+    async def _ask_store(self, readers: list[asyncio.Future[View]]) -> None:
+        try:
+            _answer(readers, await self._catalog.sync())
+        except Unavailable as error:
+            for reader in filterfalse(asyncio.Future.done, readers):
+                reader.set_exception(error)
+                reader.exception()  # Its request may have ended for another reason.
 
 
-def _pass_on(reader: asyncio.Future[View], syncing: asyncio.Task[View]) -> None:
-    error = None if syncing.cancelled() else syncing.exception()
-    if syncing.cancelled() or reader.done():
-        reader.cancel()
-    elif error:
-        reader.set_exception(error)
-        reader.exception()  # Its request may have ended for another reason.
-    else:
-        reader.set_result(syncing.result())
+def _answer(readers: list[asyncio.Future[View]], view: View) -> None:
+    for reader in filterfalse(asyncio.Future.done, readers):
+        reader.set_result(view)

@@ -40,7 +40,7 @@ class Noticeboard:
         self.clear()
 
     def clear(self, generation: int = 0) -> None:
-        self._turn = runtime().random.getrandbits(62)
+        self.turn = runtime().random.getrandbits(62)
         self._generation, self._last = generation, 0
         self._entries = FIFOCache[int, bytes](KEPT_BYTES, lambda one: LEAST_BYTES + len(one))
 
@@ -53,7 +53,7 @@ class Noticeboard:
         return Reply(None)
 
     def _tell(self, call: AskNews) -> Reply[News]:
-        news = News(self._turn, self._last if call.generation == self._generation else 0, [])
+        news = News(self.turn, self._last if call.generation == self._generation else 0, [])
         for index in range(call.after + 1, news.last + 1):
             if index not in self._entries:
                 break

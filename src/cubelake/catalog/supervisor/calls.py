@@ -18,6 +18,7 @@ class Status(msgspec.Struct):
     note: str  # for operators: what it last did, or waits for
     turn: str = ""  # lapses when its etcd stops
     confirmed: bool = False  # in this turn, a gateway has believed the catalog
+    board_turn: int = 0  # of its noticeboard
 
 
 class DirectoryState(msgspec.Struct):

@@ -61,7 +61,7 @@ class Member:
 
     def status(self) -> Status:
         condition = self._phase, self._serving, self._audited, self._etcd.pid, self._note
-        return Status(*condition, self._turn, self._confirmed)
+        return Status(*condition, self._turn, self._confirmed, self.noticeboard.turn)
 
     def confirm(self, turn: str) -> None:
         if turn == self._turn and not self._confirmed:

@@ -25,6 +25,7 @@ class Supervisors:
     ) -> None:
         """`sync` returns once this gateway believes the catalog."""
         self._peers, self._sync, self._stalls = peers, sync, stalls
+        self.note_board: Callable[[Peer, int], None] = lambda peer, turn: None
         self._confirmed_at = self._no_restart_at = self._restart_seen_at = -math.inf
 
     def is_confirmed(self) -> bool:
@@ -44,6 +45,8 @@ class Supervisors:
         began = runtime().monotonic()
         answers = zip(self._peers, await statuses(self._peers), strict=True)
         voters = {peer: one for peer, one in answers if one and one.phase == "voting"}
+        for peer, one in voters.items():
+            self.note_board(peer, one.board_turn)
         self._confirmed_at = began if any(one.confirmed for one in voters.values()) else -math.inf
         new = {peer: one.turn for peer, one in voters.items() if one.turn and not one.confirmed}
         if len(new) < len(voters):
