@@ -4,7 +4,7 @@
 
 The source had grown from 124,396 lines of Python at 8d14093c to 133,439, and was to return to the first figure "by deleting mechanisms, and never by packing lines". No documented feature, useful message, stored format or promise was to be lost.
 
-**That was missed.** The deletions below remove 1,165 lines of the 9,043. No way to the rest was found but dropping features, which [the last table](#what-features-would-give) prices.
+**That was missed.** The deletions below remove 1,171 lines of the 9,043. No way to the rest was found but dropping features, which [the last table](#what-features-would-give) prices.
 
 Lines are counted by `find src -name '*.py' | xargs cat | wc -l`. Of the 133,439, in 1,099 files, 88,395 were code, 21,756 blank, 12,952 imports, 9,558 docstrings and 778 comments.
 
@@ -13,10 +13,12 @@ Lines are counted by `find src -name '*.py' | xargs cat | wc -l`. Of the 133,439
 | Change | Lines |
 | --- | --- |
 | 116 small files joined the neighbour with which they shared a job. Each reason in their headers moved to the class or function that it is about. | 822 |
-| A view's 47 properties that only passed a table on became one getter, and three commands hand their options on without naming each twice. A few members that nothing used went too. | 214 |
+| A view's 47 properties that only passed a table on became one getter, and three commands hand their options on without naming each twice. A few members that nothing used went too. | 220 |
 | Inner packages listed their names twice, as imports and in `__all__`. | 129 |
 
 A client, a node and a gateway each load as many modules of other libraries at their start as before. Nothing was timed.
+
+One merge broke the proxy of local links, until 8a19b5e03: its entry point came to stand before a class that it needs. Neither the linter nor the type checker sees that, and the proxy's own tests had not been run. The source's statements were then compared before and after all the merges, and differ only in names and in repeated definitions.
 
 ## Where there was nothing
 

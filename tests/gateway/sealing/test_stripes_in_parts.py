@@ -27,9 +27,7 @@ class FullSite(PaperSite):
     def __init__(self, stripes):
         super().__init__(6)
         self.names, self.backlog = list(self.nodes.all), Backlog(self, Failures())
-        self.reviewer = Reviewer(
-            self.backlog, self.nodes, Locator(self, self.nodes, None), self.settings
-        )
+        self.reviewer = Reviewer(self.backlog, Locator(self, self.nodes, None), self.settings)
         self.used = Counter()
         for _ in range(stripes):
             volumes = [self.closed_volume() for _ in range(VOLUMES)]

@@ -22,8 +22,6 @@ from cubelake.model.run_names import simulation_name
 from cubelake.model.slices import picked, rows_of, spans_of
 from cubelake.runs.orders import Origin, code_of
 
-KEPT_BYTES = 16 << 20
-
 
 class Copied(NamedTuple):
     series: dict[int, CopiedSeries]  # by their places in the result

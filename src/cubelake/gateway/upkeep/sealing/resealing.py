@@ -9,7 +9,6 @@ from cubelake.gateway.upkeep.sealing import plan
 from cubelake.gateway.upkeep.sealing.assigning import Round
 from cubelake.gateway.upkeep.sealing.backlog import STUCK_FROM, Backlog
 from cubelake.gateway.upkeep.sealing.plan import Decay, Unit
-from cubelake.membership.nodes import Nodes
 from cubelake.placement import SealedLayout
 from cubelake.placement.health import WAITED_FOR
 from cubelake.runtime import runtime
@@ -19,11 +18,8 @@ CHEAP_PAUSE = 4  # times `seal_after`
 
 
 class Reviewer:
-    def __init__(
-        self, backlog: Backlog, nodes: Nodes, locator: Locator, settings: Settings
-    ) -> None:
-        self._backlog, self._nodes, self._locator = backlog, nodes, locator
-        self._settings = settings
+    def __init__(self, backlog: Backlog, locator: Locator, settings: Settings) -> None:
+        self._backlog, self._locator, self._settings = backlog, locator, settings
 
     def due_again(self, site: Round, hurried_before: int) -> Iterator[tuple[int, Unit]]:
         """Reviews a few stripes, and yields the family and the parts of each one that is due.

@@ -58,7 +58,7 @@ class Sealer:
         self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
         self._locator, self._requests, self._settings = locator, requests, settings
         self._scheduler, self._backlog, self._strays = scheduler, scheduler.sealing, strays
-        self._reviewer = Reviewer(self._backlog, nodes, locator, settings)
+        self._reviewer = Reviewer(self._backlog, locator, settings)
         self._merger = Merger(self._backlog, settings)
         self._turns = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(JOBS_A_NODE))
         self._on_duty = False
