@@ -16,6 +16,7 @@ import numpy as np
 
 import cubelake
 from checks.simulation.machine.scheduler import current
+from cubelake.gateway.coordinator import joint_points
 from cubelake.gateway.reading import batches
 from cubelake.protocol.messages import MessageKind
 from cubelake.transport.connection import Connection
@@ -142,6 +143,19 @@ def a_starved_gateway_passes_its_requests_to_a_sibling(cluster):
     waits_of(storm.offer(50, 2))
     storm.slowness[cluster.names(role="gateway")[1]] = 5
     assert max(waits_of(storm.offer(50, 6))[-150:]) < 1
+
+
+@scene()
+def gateways_whose_loops_are_full_refuse_the_excess_and_keep_the_rest_quick(cluster):
+    storm, gateways = Storm(cluster), cluster.names(role="gateway")
+    storm.slowness = dict.fromkeys(gateways, 2)  # So no machine is the reason.
+    joint_points.MOST_FIELDS = 0  # Or a crowd's points would cost less.
+    answered = len(waits_of(storm.offer(40, 4)))
+    capacity = answered / (2 * np.mean([storm.worked[name] for name in gateways]))
+    points = storm.offer(lambda at: (2 if at < 8 else 0.7) * capacity, 12)
+    assert sum(4 <= sent + wait < 8 for sent, wait in points if wait) >= 0.9 * 4 * capacity
+    assert np.median([wait for sent, wait in points if wait and 4 < sent < 8]) < 1
+    waits_of([one for one in points if one[0] >= 10])
 
 
 @scene()

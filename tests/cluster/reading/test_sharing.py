@@ -37,7 +37,8 @@ def test_a_crowd_waits_its_turn_and_only_the_greedy_are_refused(monkeypatch):
             async with admission.opening(analyst):
                 inside.add(asyncio.current_task())
                 most = max(most, len(inside))
-                await asyncio.sleep(0)
+                for _ in range(2 * MOST_TURNS):  # so long that all could have begun
+                    await asyncio.sleep(0)
                 inside.remove(asyncio.current_task())
 
         analysts = ["greedy"] * 100 + [f"analyst-{number}" for number in range(2000)]

@@ -31,6 +31,7 @@ LONGEST_TURN, LONGEST_WORK = 0.25, 2.0
 AWAITING_SITES = 256  # requests, each of which may hold a batch of every site that has answered
 # Of the Load of requests that are being planned, and of those that wait for a large answer's place.
 FEWEST, PATIENCE, LARGE_PATIENCE = 8, 0.2, 1.5
+ENTERING = 2  # requests that begin together. The next do so two turns of the event loop later.
 WAITING, WAITING_EACH = 4096, 64
 LARGE_ANSWERS, LARGE_ANSWERS_EACH = 48, 24
 LARGE_WAITING = 512
@@ -211,6 +212,7 @@ class Admission:
     )  # of those, and those at work
     _awaiting: set[Turn] = field(default_factory=set)
     _surveying: FairQueue = field(default_factory=lambda: FairQueue(MOST_TURNS))
+    _entering: FairQueue = field(default_factory=lambda: FairQueue(ENTERING))
     _surveys: Turnstile = field(default_factory=Turnstile)
 
     @contextlib.asynccontextmanager
@@ -232,6 +234,7 @@ class Admission:
                 self._line.pop(opening.turn, None)
                 if not opening.turn.started:
                     raise Overloaded("the lake is too busy", retry_after=1.0)
+                await self._enter_loop(analyst)
                 opening.make_way_after(LONGEST_TURN)
                 yield opening
             finally:
@@ -245,6 +248,11 @@ class Admission:
         """A request waits unread, so it is let in as a point until it proves to be more."""
         if self._load.refuses(opening.ticket._replace(is_large=True)):
             raise Overloaded("the lake is too busy for anything but points", retry_after=5.0)
+
+    async def _enter_loop(self, analyst: str) -> None:
+        """The rest wait here, and count as load. In a full loop they would wait uncounted."""
+        turn = await self._entering.turn(analyst).__aenter__()
+        asyncio.get_running_loop().call_soon(turn.end)
 
     def _join_line(self, own: Turn) -> Opening:
         if self._load.refuses(ticket := Ticket.of(request_id.get())):
