@@ -1,27 +1,39 @@
-import pytest
+import contextlib
 
-from cubelake.node.calls import SourceNode
+import pytest
+import uvloop
+
+from cubelake.local.ports import reserve_port
+from cubelake.node.calls import SourceNode, all_disks_of
 from cubelake.node.connections import Connections
-from cubelake.transport import Credentials
-from cubelake.transport.bulk_channel import Carrier
+from cubelake.transport import Call, Credentials, Server
+
+
+class Hello(Call[None]):
+    pass
 
 
 @pytest.mark.parametrize("node", ["", "machine"])
-def test_a_deposit_is_not_fetched_on_connections_from_before_its_node_restarted(node, monkeypatch):
-    monkeypatch.setattr(Carrier, "is_open", lambda _: True)
-    connections, source = (
-        Connections(Credentials(b"secret")),
-        SourceNode("n2", "127.0.0.1", 1, node),
-    )
+def test_a_deposit_is_not_fetched_on_connections_from_before_its_node_restarted(node):
+    async def hear(call, body):
+        return None
 
-    def carrier_for(incarnation):
-        carriers = connections.to_process(source, incarnation).peer.carriers
-        carriers.give_back(carrier := carriers.take())
-        return carrier
+    async def scenario():
+        credentials, port = Credentials(b"secret"), reserve_port()
+        connections, source = Connections(credentials), SourceNode("n2", "127.0.0.1", port, node)
+        server = Server("n2", credentials, {Hello: hear})
+        server.serve(all_disks_of(node), {})
+        await server.start("127.0.0.1", port)
 
-    before = carrier_for(1)
-    assert carrier_for(1) is before
-    assert carrier_for(2) is not before
+        async def opened_by(incarnation):
+            before = set(server.connections)
+            await connections.to_process(source, incarnation).call(Hello(), large_reply=True)
+            return len(server.connections - before)
+
+        with contextlib.closing(server):
+            assert [await opened_by(incarnation) for incarnation in (1, 1, 2)] == [1, 0, 1]
+
+    uvloop.run(scenario())
 
 
 def test_a_node_s_disks_share_a_connection_that_follows_its_name():

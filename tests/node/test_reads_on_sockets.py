@@ -29,14 +29,15 @@ from cubelake.runtime.system import Runtime
 from cubelake.scheduling.crew import Job
 from cubelake.scheduling.disk_queue import DiskQueue
 from cubelake.scheduling.tasks import abandon
-from cubelake.security.sessions import TlsSocket
-from cubelake.transport import Credentials, Peer, Server, track_server
+from cubelake.transport import Credentials, Peer, Server
 from cubelake.transport.call import encode_call, reply_decoder
 from cubelake.transport.connection import STAGING_BYTES
+from cubelake.transport.crew_server import CrewConnection
 from tests.kernel.fields import cut, encode
 from tests.node.bench import CELLS
 from tests.node.test_machine_reads import LONG, RANGES, READ, SHORT, STEPS, Machine, until
 from tests.sealed.volumes import NUMBER, Site, build
+from tests.tls_socket import TlsSocket
 
 NODE, GATEWAY = "orca-node-1", "orca-gateway-1"
 STRIPE, COLUMNS, DEPTH = 99, 6, 600
@@ -88,13 +89,14 @@ class Served(Machine):
         return set(super().names())
 
     def connect(self):
-        """As a carrier does. It has little room for what it has not read."""
+        """It has little room for what it has not read."""
         sock = socket.socket()
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
         sock.connect(("127.0.0.1", self._port))
-        secured = TlsSocket(self._caller.tls.calling("127.0.0.1", bulk=True), sock)
+        secured = TlsSocket(self._caller.tls.calling("127.0.0.1"), sock)
         secured.shake_hands()
         messages.send(secured, MessageKind.GREETING, self._caller.greeting(NODE), [FOR_A_CREW])
+        assert messages.receive(secured, 64).kind == MessageKind.GREETING
         return sock, secured
 
 
@@ -202,9 +204,9 @@ def test_a_starved_node_reads_on_one_thread_and_does_not_blame_its_disks(
 def test_closing_fails_a_call_and_leaves_nothing_at_the_node(config, tmp_path, monkeypatch):
     made = weakref.WeakSet()
 
-    def noted(*arguments, plain=track_server.CrewConnection):
-        made.add(track := plain(*arguments))
-        return track
+    def noted(*arguments, plain=CrewConnection):
+        made.add(connection := plain(*arguments))
+        return connection
 
     async def scene():
         async with Served(tmp_path).serving(config) as machine:
@@ -217,7 +219,7 @@ def test_closing_fails_a_call_and_leaves_nothing_at_the_node(config, tmp_path, m
             machine.gates[1].set()
             await until(lambda: gc.collect() >= 0 and not made)
 
-    monkeypatch.setattr(track_server, "CrewConnection", noted)
+    monkeypatch.setattr("cubelake.transport.server.CrewConnection", noted)
     uvloop.run(scene())
 
 

@@ -9,9 +9,9 @@ from datetime import timedelta
 import pytest
 
 from cubelake.local import LocalCluster
-from cubelake.security.sessions import TlsSocket
 from cubelake.transport import Credentials
 from tests.properties import ROUNDS
+from tests.tls_socket import TlsSocket
 
 BODY = bytes(range(256)) * 80  # two records
 

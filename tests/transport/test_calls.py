@@ -12,11 +12,11 @@ from cubelake.local import LocalCluster
 from cubelake.local.ports import reserve_port
 from cubelake.security.keys import encode_keys, keys_file
 from cubelake.transport import Call, Credentials, Peer, Reply, Server, connection
-from cubelake.transport.bulk_channel import CARRIERS, LEAST_BYTES
+from cubelake.transport.peer import LARGE_BYTES, LARGE_CALLS
 from cubelake.transport.server import Answering
 
 CREDENTIALS = Credentials(b"secret")
-LARGE = bytes(LEAST_BYTES)
+LARGE = bytes(LARGE_BYTES)
 
 
 class Echo(Call[int]):
@@ -62,7 +62,7 @@ def test_concurrent_calls_of_every_size_keep_their_bytes():
     uvloop.run(scenario())
 
 
-@pytest.mark.parametrize("size", [LEAST_BYTES // 10, LEAST_BYTES])
+@pytest.mark.parametrize("size", [LARGE_BYTES // 10, LARGE_BYTES])
 def test_a_worn_connection_is_replaced_and_no_call_fails(monkeypatch, size):
     monkeypatch.setattr(connection, "KEY_BYTES", 10 * size)
     made, connection_made = [], Answering.connection_made
@@ -86,7 +86,7 @@ def test_a_worn_connection_is_replaced_and_no_call_fails(monkeypatch, size):
     uvloop.run(scenario())
 
 
-@pytest.mark.parametrize("size", [0, LEAST_BYTES])
+@pytest.mark.parametrize("size", [0, LARGE_BYTES])
 @pytest.mark.parametrize("how", ["cancel", "disconnect"])
 def test_a_caller_that_leaves_ends_the_work(how, size):
     async def scenario():
@@ -180,13 +180,15 @@ def test_large_encrypted_messages_keep_their_bytes_among_small_and_cancelled_one
 def test_a_peer_holds_few_large_bodies_and_closing_fails_those_that_wait():
     async def scenario():
         async with serving() as (peer, hanging):
-            calls = [asyncio.create_task(peer.call(Hang(), [LARGE])) for _ in range(3 * CARRIERS)]
-            assert [await hanging.get() for _ in range(CARRIERS)] == ["began"] * CARRIERS
+            calls = [
+                asyncio.create_task(peer.call(Hang(), [LARGE])) for _ in range(3 * LARGE_CALLS)
+            ]
+            assert [await hanging.get() for _ in range(LARGE_CALLS)] == ["began"] * LARGE_CALLS
             assert await peer.ask(Echo(1)) == 1
             peer.close()
             outcomes = await asyncio.gather(*calls, return_exceptions=True)
             assert all(isinstance(outcome, Unavailable) for outcome in outcomes)
-            assert [await hanging.get() for _ in range(CARRIERS)] == ["ended"] * CARRIERS
+            assert [await hanging.get() for _ in range(LARGE_CALLS)] == ["ended"] * LARGE_CALLS
             assert (await peer.call(Echo(2), [LARGE])).body == LARGE
 
     uvloop.run(scenario())
@@ -196,7 +198,7 @@ def test_a_large_call_times_out_on_a_peer_that_reads_nothing():
     async def scenario():
         with socket.create_server(("127.0.0.1", port := reserve_port())) as deaf:
             peer = Peer("a", *deaf.getsockname(), CREDENTIALS)
-            for _ in range(CARRIERS + 1):
+            for _ in range(LARGE_CALLS + 1):
                 with pytest.raises(Unavailable, match="did not answer"):
                     await peer.call(Echo(1), [LARGE] * 64, timeout=0.05)
 

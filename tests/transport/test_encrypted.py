@@ -19,7 +19,7 @@ from cubelake.gateway.http.app import before_headers
 from cubelake.gateway.server import listen
 from cubelake.local import LocalCluster
 from cubelake.local.ports import reserve_port
-from cubelake.security.sessions import Session, Tls, TlsSocket
+from cubelake.security.sessions import Session, Tls
 from cubelake.security.tls import TlsFiles
 from cubelake.transport import Call, Credentials, Peer, Reply, Server, connection, encrypted
 from cubelake.transport.encrypted import RECORD_BYTES, SLICE_BYTES, behind
@@ -170,29 +170,6 @@ def test_a_peer_may_change_its_keys_but_not_without_end(config, monkeypatch):
                     await change_keys(client, 10_000)
 
     asyncio.run(scenario())
-
-
-def test_a_bulk_connection_keeps_no_answers_to_changes_of_keys(config):
-    session = Tls(TlsFiles.of(config.tls.folder, "orca-node-1")).answering()
-
-    def receive(listener):
-        with listener.accept()[0] as sock:
-            secured, room = TlsSocket(session, sock), bytearray(5)
-            secured.shake_hands()
-            secured.recv_into(memoryview(room))
-            return room
-
-    async def scenario():
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            listener.settimeout(60)
-            async with openssl_client(listener) as client:
-                receiving = asyncio.ensure_future(asyncio.to_thread(receive, listener))
-                await change_keys(client, 300)
-                client.stdin.write(b"hello")
-                assert await receiving == b"hello"
-
-    asyncio.run(scenario())
-    assert session.outgoing() == b""
 
 
 def test_all_that_was_sent_arrives_before_the_end(config):

@@ -11,8 +11,8 @@ from cubelake.errors import Forbidden, Unavailable
 from cubelake.local.ports import reserve_port
 from cubelake.protocol.messages import MessageKind
 from cubelake.transport import Bundling, Call, Credentials, Member, Peer, Reply, Server
-from cubelake.transport.bulk_channel import CARRIERS, LEAST_BYTES
 from cubelake.transport.connection import Connection
+from cubelake.transport.peer import LARGE_BYTES, LARGE_CALLS
 
 NAMES = ["a 1", "b 2", "c 3"]
 GATEWAY = Credentials(b"secret")
@@ -104,8 +104,8 @@ def test_no_reply_waits_for_a_call_that_is(how):
 def test_a_hung_member_does_not_keep_large_calls_from_the_others():
     async def scenario():
         async with serving() as ((hung, other, _), _, _):
-            large = [bytes(LEAST_BYTES)]
-            calls = [hung.call(Name(hang=True), large) for _ in range(2 * CARRIERS)]
+            large = [bytes(LARGE_BYTES)]
+            calls = [hung.call(Name(hang=True), large) for _ in range(2 * LARGE_CALLS)]
             waiting = asyncio.gather(*calls, return_exceptions=True)
             await asyncio.sleep(0)
             assert (await other.call(Name(), large, 60)).value == other.name

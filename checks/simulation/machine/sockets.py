@@ -1,4 +1,4 @@
-"""Blocking sockets on the simulated network, for the client and for bulk transfers."""
+"""Blocking sockets on the simulated network, for the client."""
 
 import socket
 from collections.abc import Callable

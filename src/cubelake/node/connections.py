@@ -39,7 +39,7 @@ class Connections:
         if self._incarnations.get(callee) != incarnation:
             self._incarnations[callee] = incarnation
             callee.close()
-            callee.peer.carriers.drop_idle()
+            callee.peer.drop_idle()
         return callee
 
     def _peer(self, key: Key) -> Peer:

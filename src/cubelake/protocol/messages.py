@@ -1,4 +1,4 @@
-"""The messages that calls between processes are made of, and how a thread exchanges them."""
+"""The messages that calls between processes are made of, and how a client exchanges them."""
 
 import socket
 import struct
@@ -10,10 +10,6 @@ from cubelake.host import buffers
 from cubelake.model.arrays import Buffer
 
 PREFIX = struct.Struct("<BIIQ")  # kind, call id, bytes of head, bytes of body
-# Offered in a TLS handshake (ALPN) by a caller that makes one call at a time.
-BULK_PROTOCOL = "cubelake-bulk"
-TRACK = 1  # Without TLS, such a caller gives this as its greeting's call id.
-TRACK_GREETING = PREFIX.pack(0, TRACK, 0, 0)[:5]
 FOR_A_CREW = b"c"  # A greeting with this body has its connection passed on: see crew_server.py.
 
 

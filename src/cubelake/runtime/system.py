@@ -5,7 +5,6 @@ import fcntl
 import math
 import os
 import shutil
-import socket
 import sqlite3
 import threading
 import time
@@ -137,14 +136,10 @@ class Runtime:
     # Connections
 
     def event_loop(self) -> asyncio.AbstractEventLoop:
-        """It makes and accepts every connection but those of `connect`."""
+        """It makes and accepts every connection."""
         import uvloop
 
         return uvloop.new_event_loop()
-
-    def connect(self, address: tuple[str, int], timeout: float) -> socket.socket:
-        """A blocking socket, for a thread."""
-        return socket.create_connection(address, timeout)
 
     # Disks
 

@@ -7,8 +7,6 @@ which may predate the wide AES instructions. This uses the one in `cryptography`
 import contextlib
 import functools
 import ipaddress
-import math
-import socket
 import struct
 
 import service_identity
@@ -18,11 +16,8 @@ from OpenSSL import SSL
 
 from cubelake.kernel import _native
 from cubelake.model.arrays import Buffer
-from cubelake.protocol.messages import BULK_PROTOCOL
 from cubelake.security.tls import TlsFiles
 
-HANDSHAKE_BYTES = 1 << 16
-ANSWER_EVERY = 0.1  # seconds, or answers to a peer's changes of keys could pile up
 # AES-128 saves about a fifth where AES has no wide instructions.
 CIPHERS = b"TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256"
 CIPHERS_OF_TLS_1_2 = b"ECDHE+AESGCM:ECDHE+CHACHA20"
@@ -98,43 +93,6 @@ class Session:
         return self.outgoing()
 
 
-class TlsSocket:
-    """Over a blocking socket, which its owner closes. For one thread at a time."""
-
-    def __init__(self, session: Session, sock: socket.socket) -> None:
-        self._session, self._socket, self.setsockopt = session, sock, sock.setsockopt
-        session.keep_buffers()
-
-    def shake_hands(self) -> None:
-        received = b""
-        while not self._advance_handshake(received):
-            if not (received := self._socket.recv(HANDSHAKE_BYTES)):
-                raise ConnectionResetError
-
-    def sendall(self, data: Buffer) -> None:
-        if self._session.send(self._socket.fileno(), (data,), math.inf)[1]:
-            raise ConnectionResetError
-
-    def recv_into(self, room: memoryview) -> int:
-        """Fills it."""
-        rest = room
-        while rest:
-            count, ended = self._session.receive(self._socket.fileno(), rest, ANSWER_EVERY)
-            if ended:
-                raise ConnectionResetError
-            if answers := self._session.outgoing():
-                self._socket.sendall(answers)
-            rest = rest[count:]
-        return len(room)
-
-    def _advance_handshake(self, received: bytes) -> bool:
-        try:
-            return self._session.shake_hands(received)
-        finally:
-            if reply := self._session.outgoing():
-                self._socket.sendall(reply)
-
-
 class Tls:
     """Presents this process's certificate, and trusts the federation's authority alone."""
 
@@ -154,11 +112,9 @@ class Tls:
         context.set_mode(SSL.MODE_RELEASE_BUFFERS)  # or an idle connection keeps 34 kB
         context.clear_mode(_lib.SSL_MODE_ENABLE_PARTIAL_WRITE)
 
-    def calling(self, host: str, *, bulk: bool = False) -> Session:
+    def calling(self, host: str) -> Session:
         connection = SSL.Connection(self._context)
         connection.set_verify(SSL.VERIFY_PEER)
-        if bulk:
-            connection.set_alpn_protos([BULK_PROTOCOL.encode()])
         if not _is_address(host):
             connection.set_tlsext_host_name(host.encode("idna"))
         connection.set_connect_state()

@@ -25,7 +25,7 @@ from cubelake.scheduling.crew import Crew, Job
 from cubelake.security.sessions import Session
 from cubelake.transport.admission import Answered, Dispatcher, Grant, Queued
 from cubelake.transport.call import Reply
-from cubelake.transport.connection import STAGING_BYTES, Connection
+from cubelake.transport.connection import NO_CALL, STAGING_BYTES, Connection
 
 log = logging.getLogger(__name__)
 SHIFT, MOST_PARTS = 0.002, 64  # of one call that sends: seconds under TLS, and buffers
@@ -47,9 +47,11 @@ class CrewConnection(Connection):
         """Only now is no thread using the descriptor."""
         self._socket.close()
 
-    async def serve(self, grant: Grant) -> None:
+    async def serve(self, grant: Grant, loop_has_left: asyncio.Event) -> None:
         """Until the connection ends, or this is cancelled."""
+        await loop_has_left.wait()
         self._grant = grant
+        self._reply(NO_CALL, MessageKind.GREETING, Reply(None))
         self._socket.setblocking(False)
         self._crew.attend(fd := self._socket.fileno(), self._stirred)
         try:
@@ -57,6 +59,8 @@ class CrewConnection(Connection):
         finally:
             self._ended.set()
             self._crew.leave(fd)
+            with contextlib.suppress(OSError):
+                self._socket.shutdown(socket.SHUT_RDWR)
             self._receive = self._send = lambda: None  # They held it in a cycle.
             while self._calls:
                 self._calls.popitem()[1].cancel()
@@ -141,9 +145,7 @@ class CrewConnection(Connection):
                 return
         count = len(self._records)
         while count == len(self._records):
-            count = 0  # The session may have kept records that came with the greeting.
-            with contextlib.suppress(BlockingIOError):
-                count = self._socket.recv_into(self._records)
+            count = self._socket.recv_into(self._records)
             records, is_full = self._records[:count], True
             while is_full:
                 taken, ended = self._tls.decrypt(records, room := self.get_buffer(-1))

@@ -196,6 +196,12 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
         self._closing = True
         self._send()
 
+    def leave(self) -> None:
+        """Closes the loop's descriptor but not the session, which another goes on with."""
+        self._closing = True
+        self._session.keep_buffers()
+        self._socket.close()
+
     def abort(self) -> None:
         self._closing = True
         self._socket.abort()

@@ -10,10 +10,9 @@ import msgspec
 
 from cubelake.errors import CubelakeError, PeerBug, Problem, Unavailable
 from cubelake.model.arrays import Buffer
-from cubelake.protocol.messages import FOR_A_CREW, TRACK, MessageKind
+from cubelake.protocol.messages import FOR_A_CREW, MessageKind
 from cubelake.runtime import runtime
-from cubelake.scheduling.tasks import note_seen
-from cubelake.transport.bulk_channel import LEAST_BYTES, BulkChannel, Carriers, Destination
+from cubelake.scheduling.tasks import abandon, note_seen
 from cubelake.transport.bundles import Bundle, Bundling, split_replies
 from cubelake.transport.call import (
     Call,
@@ -23,6 +22,7 @@ from cubelake.transport.call import (
     encode_call,
     reply_decoder,
 )
+from cubelake.transport.congestion import stop_pacing
 from cubelake.transport.connection import CONNECT_WAIT, Connection, Outcome, framed, is_worn
 from cubelake.transport.encrypted import Encrypted, HandshakeRefused
 from cubelake.transport.spreading import NAME_BYTES, PARTS, Gathering, Sections
@@ -31,6 +31,8 @@ R = TypeVar("R")
 RUNS_ANOTHER_RELEASE = "runs another release"
 NOT_UNDERSTOOD = ("ValidationError", "the call needs format")  # begin such releases' replies
 CREW_LINES = 2  # to a node, so that two of its threads can send at once
+LARGE_BYTES = 1 << 20  # of a body, from which on a call has a connection to itself
+LARGE_CALLS = 4  # at a time to one addressee, which thus holds at most so many bodies
 _CALLS = attrgetter("calls")
 
 
@@ -80,6 +82,7 @@ class Asking(Connection):
         super().__init__()
         self.name = b""  # if the server may spread replies over it
         self.waiting: dict[int, Awaited[Any]] = {}
+        self.greeted = asyncio.Event()  # by a crew, or else lost
         self._bundles: dict[Hashable, tuple[Bundle, list[Buffer]]] = {}  # that are yet to be sent
 
     def bundle(self, call_id: int, head: bytes, body: Sequence[Buffer], bundling: Bundling) -> None:
@@ -105,6 +108,8 @@ class Asking(Connection):
                 if awaited := self.waiting.get(reply.call_id):
                     awaited.settle((reply.kind, memoryview(reply.value), own), reply.held)
             return
+        if kind == MessageKind.GREETING:
+            return self.greeted.set()
         awaited = self.waiting.get(call_id)
         if not awaited or awaited.reply.done():
             return
@@ -121,6 +126,7 @@ class Asking(Connection):
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
+        self.greeted.set()
         for awaited in self.waiting.values():
             awaited.settle(None)
 
@@ -140,7 +146,8 @@ class Callee:
 
     def __init__(self, name: str, address: bytes) -> None:
         self.name, self.address = name, address
-        self.bulk_channel = BulkChannel(self.peer.carriers)
+        self.large_calls: list[asyncio.Task[Any]] = []  # running or waiting
+        self.large_turns = asyncio.Semaphore(LARGE_CALLS)
 
     @property
     def peer(self) -> "Peer":
@@ -203,7 +210,6 @@ class Member(Callee):
         self.address = encode_address(addressee)
 
     def close(self) -> None:
-        self.bulk_channel.close()
         self.peer.fail_calls_to(self)
 
 
@@ -234,8 +240,8 @@ class Peer(Callee):
         self._distant, self._spread = distant, spread
         self._lines = [Line() for _ in range(lines)]
         self._crew_lines, self._window = [Line(for_a_crew=True) for _ in range(CREW_LINES)], window
-        self._destination = Destination(name, host, port, credentials, self._certified_as, distant)
-        self.carriers = Carriers(self._destination)
+        self._addressee = name
+        self._idle: list[Asking] = []  # for large calls
         self._replaced: set[Asking] = set()  # worn connections that still have calls
         self._ids, self._turns = itertools.count(), itertools.count(0, PARTS)
         self.refused = False  # the last dial found the machine up and nothing listening
@@ -258,9 +264,7 @@ class Peer(Callee):
 
     def address_as(self, addressee: str) -> None:
         self.close()
-        self._destination = self._destination._replace(name=addressee)
-        self.carriers = Carriers(self._destination)
-        self.bulk_channel = BulkChannel(self.carriers)
+        self._addressee = addressee
 
     def warm(self) -> None:
         for line in self._lines:
@@ -283,12 +287,18 @@ class Peer(Callee):
 
     def close(self) -> None:
         """Fail every running call, and drop the connections. A later call dials again."""
-        self.bulk_channel.close()
-        self.carriers.drop_idle()
+        abandon(self.large_calls)
+        self.drop_idle()
         for connection in self._connections():
             connection.abort()
 
+    def drop_idle(self) -> None:
+        """Later large calls make new connections."""
+        while self._idle:
+            self._idle.pop().abort()
+
     def fail_calls_to(self, callee: Callee) -> None:
+        abandon(callee.large_calls)
         for connection in self._connections():
             for awaited in connection.waiting.values():
                 if awaited.callee is callee:
@@ -328,9 +338,16 @@ class Peer(Callee):
         large_reply: bool,
         bundling: Bundling | None,
     ) -> Reply[R]:
-        if large_reply or (body and sum(map(len, body)) >= LEAST_BYTES):
-            outcome = await callee.bulk_channel.exchange(encode_call(call, callee.address), body)
-            return _reply_to(call, callee.name, outcome)
+        if large_reply or (body and sum(map(len, body)) >= LARGE_BYTES):
+            callee.large_calls.append(task := asyncio.create_task(self._alone(callee, call, body)))
+            try:
+                await asyncio.wait([task])
+            finally:
+                callee.large_calls.remove(task)
+                abandon([task])
+            if task.cancelled():
+                raise self._unreachable(callee)
+            return task.result()
         line = self._line_for(call)
         line.calls += 1
         try:
@@ -338,9 +355,33 @@ class Peer(Callee):
         finally:
             line.calls -= 1
         if not (connection and connection.transport):
-            why = f": it {self.distrust}" if self.distrust else ""
-            raise Unavailable(f"{callee.name} cannot be reached{why}")
+            raise self._unreachable(callee)
         return await self._send(line, connection, callee, call, body, bundling)
+
+    async def _alone(self, callee: Callee, call: Call[R], body: Sequence[Buffer]) -> Reply[R]:
+        """Cancelling it drops the connection, and with that the rest of either body."""
+        async with callee.large_turns:
+            self._idle = [one for one in self._idle if one.transport]
+            connection = self._idle.pop() if self._idle else await self._open()
+            if not (connection and connection.transport):
+                raise self._unreachable(callee)
+            if not self._distant:
+                stop_pacing(connection.transport.get_extra_info("socket"))
+            is_kept = True
+            try:
+                return await self._send(Line(), connection, callee, call, body)
+            except asyncio.CancelledError:
+                is_kept = False
+                raise
+            finally:
+                if is_kept and not is_worn(connection.sent + connection.received):
+                    self._idle.append(connection)
+                else:
+                    connection.abort()
+
+    def _unreachable(self, callee: Callee) -> Unavailable:
+        why = f": it {self.distrust}" if self.distrust else ""
+        return Unavailable(f"{callee.name} cannot be reached{why}")
 
     def _send(
         self,
@@ -396,9 +437,9 @@ class Peer(Callee):
             line.dialling = asyncio.create_task(self._connect(line))
         return line.dialling
 
-    async def _open(self, connection: Connection, *, for_a_crew: bool) -> bool:
-        tls = self._credentials.tls
-        session = tls.calling(self._certified_as, bulk=for_a_crew) if tls else None
+    async def _open(self, *, for_a_crew: bool = False) -> Asking | None:
+        tls, connection = self._credentials.tls, Asking()
+        session = tls.calling(self._certified_as) if tls else None
         secured = session and Encrypted(session, connection)
         try:
             async with asyncio.timeout(CONNECT_WAIT):
@@ -409,18 +450,23 @@ class Peer(Callee):
         except OSError as error:
             self.refused = isinstance(error, ConnectionRefusedError)
             self.distrust = _distrust(error) if isinstance(error, HandshakeRefused) else None
-            return False
+            return None
         self.refused, self.distrust = False, None
         self.certificate_end = session.peer_end() if session else None
-        greeting = self._credentials.greeting(self._destination.name)
-        connection.send(
-            MessageKind.GREETING, TRACK * for_a_crew, greeting, [FOR_A_CREW * for_a_crew]
-        )
-        return True
+        greeting = self._credentials.greeting(self._addressee)
+        connection.send(MessageKind.GREETING, 0, greeting, [FOR_A_CREW * for_a_crew])
+        return connection
 
     async def _connect(self, line: Line) -> Asking | None:
-        if not await self._open(connection := Asking(), for_a_crew=line.for_a_crew):
+        if not (connection := await self._open(for_a_crew=line.for_a_crew)):
             return None
+        if line.for_a_crew:  # What it sent before would be read by the wrong thread.
+            try:
+                async with asyncio.timeout(CONNECT_WAIT):
+                    await connection.greeted.wait()
+            except TimeoutError:
+                connection.abort()
+                return None
         if self._distant:
             name = runtime().random.randbytes(NAME_BYTES)
             is_spread = self._spread and (self._window or connection.leaves_machine)

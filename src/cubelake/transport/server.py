@@ -8,8 +8,9 @@ from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 import msgspec
 
 from cubelake.model.arrays import Buffer
-from cubelake.protocol.messages import MessageKind
+from cubelake.protocol.messages import FOR_A_CREW, MessageKind
 from cubelake.runtime import runtime
+from cubelake.scheduling.tasks import abandon
 from cubelake.transport.admission import (
     GREETING_BYTES,
     GREETING_WAIT,
@@ -18,12 +19,12 @@ from cubelake.transport.admission import (
     Grant,
     Handler,
 )
-from cubelake.transport.bulk_server import Sorter
 from cubelake.transport.bundles import Bundle, HeldReplies, decode_bundle, is_bundled
 from cubelake.transport.call import Credentials
-from cubelake.transport.congestion import BURST_BYTES, LongLink
+from cubelake.transport.congestion import BURST_BYTES, LongLink, stop_pacing
 from cubelake.transport.connection import NO_CALL, TRAILER_DELAY, Connection
-from cubelake.transport.encrypted import behind
+from cubelake.transport.crew_server import CrewConnection
+from cubelake.transport.encrypted import Encrypted, behind
 from cubelake.transport.filler import LEAST_WINDOW, Filler
 from cubelake.transport.spreading import (
     FEWEST_PARTS,
@@ -52,11 +53,11 @@ class Server:
         """`for_nodes` are the calls that the site's storage nodes may make."""
         self.dispatcher = Dispatcher(name, admit_guest)
         self.connections: set[Connection] = set()
+        self.passed_on: set[asyncio.Task[None]] = set()  # connections, to the crew
         self.named: dict[bytes, Answering] = {}
         self.filler = Filler()
         self._credentials = credentials
         self._listener: asyncio.Server | None = None
-        self._sorter: Sorter | None = None
         self._for_nodes = for_nodes
         self._services: dict[str, Mapping[type, Handler]] = {}
         self._services_for_nodes: dict[str, Mapping[type, Handler]] = {}
@@ -84,18 +85,14 @@ class Server:
         """`distant`: callers come over long links."""
         tls, is_node = self._credentials.tls, bool(self._credentials.storage_site)
         protocol = behind(tls, lambda: Answering(self, distant), mutual=not is_node)
-        if is_node and runtime().has_descriptors:
-            self._sorter = Sorter(self.dispatcher, tls, protocol)
-            protocol = self._sorter.protocol
         loop = asyncio.get_running_loop()
         self._listener = await loop.create_server(protocol, host, port, backlog=1024)
 
     def close(self) -> None:
         if self._listener:
             self._listener.close()
-        if self._sorter:
-            self._sorter.close()
         self.filler.close()
+        abandon(self.passed_on)
         for connection in list(self.connections):
             connection.abort()
 
@@ -111,6 +108,7 @@ class Answering(Connection):
         self._asks_window = False  # Only such a caller takes a reply in sections.
         self.last_long = 0.0  # when it last carried one
         self._grant: Grant | None = None
+        self._lost = asyncio.Event()
         self._name = self._spread_over = b""  # the latter for the next call
         self._running: dict[int, asyncio.Task[None]] = {}
         self._bundled: dict[int, HeldReplies] = {}  # for those of them that came in a bundle
@@ -120,6 +118,8 @@ class Answering(Connection):
         self._server.connections.add(self)
         if self._distant:
             self._long_link = LongLink.under(transport)
+        else:
+            stop_pacing(transport.get_extra_info("socket"))
         self._eviction = self.loop.call_later(GREETING_WAIT, self.abort)
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -129,10 +129,13 @@ class Answering(Connection):
         self._eviction.cancel()
         for task in self._running.values():
             task.cancel(CUT_OFF)
+        self._lost.set()
 
     def on_message(self, kind: int, call_id: int, head: memoryview, body: memoryview) -> None:
         if not self._grant:
             self._admit(kind, head)
+            if self._grant and body == FOR_A_CREW:
+                self._pass_on(self._grant)
         elif kind == MessageKind.CALL:
             names, self._spread_over = self._spread_over, b""
             self._begin(call_id, head, body, names)
@@ -160,6 +163,20 @@ class Answering(Connection):
                 self._eviction = self.loop.call_later(lasts, self.abort)
         else:
             self.abort()
+
+    def _pass_on(self, grant: Grant) -> None:
+        """To the node's crew, once the loop has sent its last byte. The caller waits meanwhile."""
+        dispatcher, transport = self._server.dispatcher, self.transport
+        if not (transport and dispatcher.crew and runtime().has_descriptors) or grant.lasts:
+            return self.send(MessageKind.GREETING, NO_CALL, b"")
+        sock, tls = transport.get_extra_info("socket").dup(), transport.get_extra_info("sslcontext")
+        successor = CrewConnection(dispatcher.crew, dispatcher, sock, tls)
+        self._server.passed_on.add(task := asyncio.create_task(successor.serve(grant, self._lost)))
+        task.add_done_callback(self._server.passed_on.discard)
+        if isinstance(transport, Encrypted):
+            transport.leave()
+        else:
+            transport.close()
 
     def _begin_all(self, bundle: Bundle, body: memoryview) -> None:
         held, context = HeldReplies(self, bundle), contextvars.copy_context()

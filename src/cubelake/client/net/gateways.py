@@ -33,7 +33,6 @@ from cubelake.errors import (
 )
 from cubelake.protocol.answer import CALL_HEADER, CHAINED_HEADER, FILLED_IN_HEADER, MAY_MOVE_HEADER
 from cubelake.protocol.api import IDEMPOTENCY_KEY, Sites, with_address
-from cubelake.protocol.messages import BULK_PROTOCOL
 from cubelake.scheduling.hedging import HedgeBudget
 
 T = TypeVar("T")
@@ -146,8 +145,7 @@ class Endpoints:
         # By process, since a child may be forked while another thread holds its parent's.
         self._read_tokens_locks: dict[int, threading.Lock] = {}
         self._credential = token
-        self._tls = functools.cache(lambda: _trusting(ca))
-        self.node_tls = functools.cache(lambda: _offering_bulk(_trusting(ca)))
+        self.tls = functools.cache(lambda: _trusting(ca))
         self.rests_from_nodes = defaultdict[str, Rest](Rest)  # by site
         self.deposit_paces: dict[str, float] = {}  # by site: the last one's seconds a byte
         self._timeouts = timeouts
@@ -444,12 +442,7 @@ class Endpoints:
             return exchange.read_json(Sites)
 
     def _endpoint(self, url: str) -> Endpoint:
-        return self._endpoints.setdefault(url, Endpoint(url, self._tls, self._timeouts))
-
-
-def _offering_bulk(context: ssl.SSLContext) -> ssl.SSLContext:
-    context.set_alpn_protocols([BULK_PROTOCOL])
-    return context
+        return self._endpoints.setdefault(url, Endpoint(url, self.tls, self._timeouts))
 
 
 def _trusting(ca: Path | str | None) -> ssl.SSLContext:

@@ -104,7 +104,7 @@ class OutgoingUpload:
             sock.settimeout(wait)
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             if secure:
-                sock = self._gateways.node_tls().wrap_socket(sock, server_hostname=permit.host)
+                sock = self._gateways.tls().wrap_socket(sock, server_hostname=permit.host)
                 stack.callback(sock.close)
             view = memoryview(message)
             body = [view[at : at + SLICE_BYTES] for at in range(0, len(view), SLICE_BYTES)]
