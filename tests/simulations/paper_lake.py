@@ -12,7 +12,6 @@ from cubelake.gateway.ingest.committing.steps import appends_for, number_steps
 from cubelake.gateway.ingest.fields import Terms, UploadedField
 from cubelake.gateway.runs.amending import Target
 from cubelake.gateway.runs.calls import StepQuery
-from cubelake.gateway.runs.checksums import LostFields
 from cubelake.gateway.runs.mirror_expiry import MirrorExpiries
 from cubelake.gateway.runs.mixed_steps import MixedSteps
 from cubelake.gateway.runs.spreading import Spreader
@@ -68,8 +67,8 @@ class Lake:
         routes = SimpleNamespace(here=site.name, sites=self.sites, check_site=str, ask=self._ask)
         asker = SimpleNamespace(others=sorted(self.sites.keys() - {site.name}), ask=self._ask)
         spreader, gatherer = Spreader(catalog, nodes, None, asker), Gatherer(routes, threads)
-        servers = spreader, HoldingsServer(catalog, reader, site.name), LostFields(catalog, reader)
-        rest = RestServer(catalog, site.name, MirrorExpiries(nodes.now, 0.0, lambda _: False))
+        servers = spreader, HoldingsServer(catalog, reader, site.name)
+        rest = RestServer(catalog, MirrorExpiries(nodes.now, 0.0, lambda _: False))
         self._handlers[site.name] = {
             k: v
             for one in (*servers, rest, MixedSteps(catalog, None, asker))

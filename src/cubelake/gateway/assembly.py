@@ -49,7 +49,6 @@ from cubelake.gateway.replication.source import CopySource
 from cubelake.gateway.replication.target import Copier, Drawer
 from cubelake.gateway.runs.amending import Amender
 from cubelake.gateway.runs.answering import Answerer
-from cubelake.gateway.runs.checksums import LostFields
 from cubelake.gateway.runs.comparing import Comparer
 from cubelake.gateway.runs.correction_expiry import Confirmer, Outlaster
 from cubelake.gateway.runs.learning import Learner
@@ -255,9 +254,8 @@ class Gateway:
             registry,
             self.restarter,
             HoldingsServer(catalog, reader, site, self.mirrors.keep_steps, lambda: asker.others),
-            LostFields(catalog, reader),
             outlaster,
-            RestServer(catalog, site, self._mirrored),
+            RestServer(catalog, self._mirrored),
             grid_files,
             self.declarer,
             self.publisher,
@@ -286,9 +284,8 @@ class Gateway:
             Restarter(catalog, self.nodes, asker, spreader, reader),
             MixedSteps(catalog, self.gateways, asker),
             HoldingsServer(catalog, reader, site),
-            LostFields(catalog, reader),
             Outlaster(catalog, asker),
-            RestServer(catalog, site, self._mirrored),
+            RestServer(catalog, self._mirrored),
             Declarer(catalog, self.nodes, routes, spreader),
             Publisher(catalog, routes, spreader),
             Summarizer(catalog, site),

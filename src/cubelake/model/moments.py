@@ -40,6 +40,10 @@ class Moments:
         """One exact number for each, in the order of moments, to search and intersect by."""
         return self.base + 1j * self.lead
 
+    @classmethod
+    def of_sortable(cls, times: NDArray[np.complex128]) -> "Moments":
+        return cls(times.real.astype(np.int64), times.imag.astype(np.int64))
+
     def pairs(self) -> list[Moment]:
         return list(zip(self.base.tolist(), self.lead.tolist(), strict=True))
 

@@ -14,6 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog.runs import field_attempts
+from cubelake.catalog.runs.mixing import add_mark, put_marks
 from cubelake.catalog.state.hiding_codes import Leftover, ranges_of, sequences_in
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Stream
@@ -43,7 +44,7 @@ def note_leftovers(state: State, record: RunRecord, new: Claims) -> None:
                 for alike in stream.alike(sorted(fields.variables)) if len(left) else ():
                     if own := ranges_of(shown.readable(alike[0], left)):
                         one = Leftover(own, frozenset(alike), attempt, state.index)
-                        _note(state, stream, replace(one, is_presumed=not scope.changes))
+                        add_mark(state, stream, replace(one, is_presumed=not scope.changes))
 
 
 def note_uncompared(state: State, attempt: Attempt, selections: list[FieldSelection]) -> None:
@@ -51,24 +52,14 @@ def note_uncompared(state: State, attempt: Attempt, selections: list[FieldSelect
     mender = Attempt(attempt.number + 1, attempt.number + 1)
     for one in selections:
         leftover = Leftover(one.steps, one.variables or frozenset(), mender, state.index)
-        _note(state, state.tables.streams[one.stream], leftover)
-
-
-def _note(state: State, stream: Stream, leftover: Leftover) -> None:
-    if leftover not in stream.leftovers:
-        stream.leftovers += (leftover,)
-        state.note_change(stream)
+        add_mark(state, state.tables.streams[one.stream], leftover)
 
 
 def end_leftovers(state: State, record: RunRecord, new: Claims) -> None:
     """Takes any sites' new claims and findings, which the record has by now."""
     for stream in field_attempts.streams_reached(state, record.run, new):
-        if all(one.ended for one in stream.leftovers):
-            continue
-        now = tuple(own for one in stream.leftovers for own in _split(state, record, stream, one))
-        if now != stream.leftovers:
-            stream.leftovers = now
-            state.note_change(stream)
+        parts = [own for one in stream.leftovers for own in _split(state, record, stream, one)]
+        put_marks(state, stream, parts)
 
 
 def _split(state: State, record: RunRecord, stream: Stream, one: Leftover) -> list[Leftover]:

@@ -15,6 +15,7 @@ from cubelake.catalog.rules import scheduling
 from cubelake.catalog.runs import hiding, numbering, projects, publications, stamps
 from cubelake.catalog.runs.numbering import ChangeKind, Logged
 from cubelake.catalog.runs.publications import change_owner, open_names, runs_in
+from cubelake.catalog.runs.recording import record_of
 from cubelake.catalog.runs.step_expiry import share_expiries
 from cubelake.catalog.state.hiding_codes import Hiding
 from cubelake.catalog.state.indexed import State
@@ -30,7 +31,9 @@ from cubelake.runs.record import FieldSelection, RunName, RunRecord
 
 def is_born_published(state: State, stream: Stream, owner: Owner) -> bool:
     """Before format 5, a record listed the names under which its run was published."""
-    records = (_record(state, RunName(name, owner.project)) for name in stream.default_names)
+    records = (
+        record_of(state.tables, RunName(name, owner.project)) for name in stream.default_names
+    )
     return owner.published or (
         any(stream.simulation in one.published for one in records)
         and _are_all_published(state, stream.simulation, owner.project)
@@ -52,22 +55,18 @@ def migrate_publications(state: State) -> None:
     for name in sorted(name for name, row in tables.simulations.items() if row.published):
         live = (one for one in state.by_simulation[name] if one.expiries)
         for run in sorted(runs_in(state, live), key=str):
-            record = _record(state, RunName(run.name, tables.simulations[name].project))
+            record = record_of(state.tables, RunName(run.name, tables.simulations[name].project))
             state.put_record(record.run, replace(record, published=record.published | {str(run)}))
     open_names.present(state, set[str]().union(*state.unpublished.values()))
-    for record in (_record(state, run) for run in sorted(tables.lapsed) if run.project):
+    for record in (record_of(state.tables, run) for run in sorted(tables.lapsed) if run.project):
         if not (record.sites or doubt.is_stand_in(record.run.project)):
             state.put_record(record.run, replace(record, sites=frozenset([tables.site])))
-
-
-def _record(state: State, run: RunName) -> RunRecord:
-    return state.tables.runs.get(run.name, {}).get(run.project) or RunRecord(run)
 
 
 def _are_all_published(state: State, name: str, project: str) -> bool:
     """Whether every run that has that name here is. Another site may have other runs under it."""
     runs = {run for one in state.by_simulation[name] if one.expiries for run in one.default_names}
-    records = (_record(state, RunName(run, project)) for run in runs)
+    records = (record_of(state.tables, RunName(run, project)) for run in runs)
     return state.tables.format < 4 or all(name in record.published for record in records)
 
 

@@ -93,17 +93,6 @@ def keys_taken(
     return [one for one in selections if one.steps]
 
 
-def out_of_reach(
-    state: State, before: RunRecord, new: Claims, scopes: Scopes
-) -> list[FieldSelection]:
-    """Returns the fields with no number that new claims name, and are too low to hide."""
-    selections = (
-        one.selection((one.claimed != NO_NUMBER) & (one.before.imag < 0) & ~one.are_replaced)
-        for one in _reached(state, before, new, scopes)
-    )
-    return [one for one in selections if one.steps]
-
-
 def _reached(state: State, before: RunRecord, new: Claims, scopes: Scopes) -> Iterator[_Reached]:
     for code in np.unique(new["scope"]).tolist():
         claims = attempts.chosen(new, attempts.has_scope(new, [code]))

@@ -395,7 +395,7 @@ def keep_due_steps(state: State, now: float) -> None:
     for stream, own in by_stream(state, fields):
         if stream.next_expiry <= now:
             steps = stream.unfreed(None, steps_in(own))
-            are_due = np.take(stream.expiry_array(), steps - stream.first_kept) <= now
+            are_due = stream.expiries_of(steps) <= now
             stream.lengthen(steps[are_due], now + RESPITE)
             state.note_change(stream)
             share_expiries(state, [(stream, steps[are_due])])

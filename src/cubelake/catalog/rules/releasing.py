@@ -110,7 +110,7 @@ def find(state: State, record: FindOverdue) -> bool:
         steps = {name: sequences_in(own) for name, own in overdue.steps.items()}
         for name, own in without_bytes(tables, steps, unfound).items():
             if (stream := tables.streams.get(name)) and len(live := own[stream.are_live(own)]):
-                expiries = stream.expiry_array()[live - stream.first_kept]
+                expiries = stream.expiries_of(live)
                 stream.shorten(live[expiries <= overdue.until], LONG_AGO)
                 state.note_change(stream)
     return True

@@ -66,9 +66,13 @@ def _mark(state: State, record: RunRecord, uploads: Claims, fields: Ranked) -> N
         are_below = fields.last < attempts.ranks_at(claims, fields.member, times, NO_NUMBER)
         beside = frozenset(number for number, code in codes.items() if scope.variables != {code})
         mark = Leftover(ranges_of(fields.steps[are_below]), beside, attempt, state.index, 0, True)
-        if mark.steps and beside and not scope.repeats and mark not in stream.leftovers:
-            stream.leftovers += (mark,)
-            state.note_change(stream)
+        if mark.steps and beside and not scope.repeats:
+            add_mark(state, stream, mark)
+
+
+def add_mark(state: State, stream: Stream, mark: Leftover) -> None:
+    if mark not in stream.leftovers:
+        put_marks(state, stream, [*stream.leftovers, mark])
 
 
 def end_mended(state: State, record: RunRecord, streams: Iterable[Stream]) -> None:
@@ -79,7 +83,7 @@ def end_mended(state: State, record: RunRecord, streams: Iterable[Stream]) -> No
             marked = field_attempts.among(state, record, [one.of(stream.name)] * (not one.ended))
             mended = [own.only(own.last >= one.attempt.rank).selection for own in marked]
             parts += _split(state, stream, one, mended)
-        _put(state, stream, parts)
+        put_marks(state, stream, parts)
 
 
 def end_marks(state: State, told: EndMixed) -> None:
@@ -88,7 +92,7 @@ def end_marks(state: State, told: EndMixed) -> None:
         for one in stream.leftovers:
             is_meant = one.is_presumed and not one.ended and one.entry <= told.seen
             parts += _split(state, stream, one, whole * is_meant)
-        _put(state, stream, parts)
+        put_marks(state, stream, parts)
 
 
 def _split(
@@ -104,7 +108,7 @@ def _split(
     ]
 
 
-def _put(state: State, stream: Stream, marks: list[Leftover]) -> None:
+def put_marks(state: State, stream: Stream, marks: list[Leftover]) -> None:
     if tuple(marks) != stream.leftovers:
         stream.leftovers = tuple(marks)
         state.note_change(stream)

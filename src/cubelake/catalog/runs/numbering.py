@@ -69,11 +69,6 @@ def continuations(streams_in: Callable[[str], Streams], name: str) -> list[str]:
     return names
 
 
-def without_side(stream: str) -> str:
-    side = _SIDE_STREAM.fullmatch(stream)
-    return side[1] if side else stream
-
-
 def streams_of(state: State, simulation: str) -> Streams:
     """Returns a simulation's streams. A side stream's own name gives that stream alone."""
     if streams := state.by_simulation.get(simulation):

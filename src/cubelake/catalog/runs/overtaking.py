@@ -102,14 +102,9 @@ def hide_restarted(
 
 def supersede_expired(state: State, selections: list[FieldSelection], reason: str) -> None:
     """Nothing older is due in a restarted range. Subscribers need not hear of what had expired."""
-    blank, by_stream = (
-        Hiding((), None, state.index, "superseded", reason, again=True),
-        defaultdict(list),
-    )
-    for one in selections:
-        by_stream[one.stream].append(one)
-    for name, own in by_stream.items():
-        if change_fields(stream := state.tables.streams[name], own, SHOWN, blank):
+    blank = Hiding((), None, state.index, "superseded", reason, again=True)
+    for stream, own in hiding.by_stream(state, selections):
+        if change_fields(stream, own, SHOWN, blank):
             state.note_change(stream)
 
 

@@ -39,7 +39,7 @@ def _share(state: State, streams: Streams, chosen: list[tuple[Stream, Ints]]) ->
     for other in streams.reaching(*ends, HIDDEN):
         own = other.readable(None, other.steps_between(*ends))
         _, at, among = np.intersect1d(moments, other.moments(own).sortable(), True, True)
-        expiries = other.expiry_array()[own[among] - other.first_kept]
+        expiries = other.expiries_of(own[among])
         latest[at] = np.maximum(latest[at], expiries)
         parts.append((other, own[among], at, expiries))
     for other, own, at, expiries in parts:
@@ -52,7 +52,7 @@ def _share(state: State, streams: Streams, chosen: list[tuple[Stream, Ints]]) ->
 def of_the_name(state: State, stream: Stream) -> Streams:
     """The streams in which a run went on after a rescue are among them."""
     own = numbering.streams_of(state, stream.simulation)
-    first = numbering.without_side(stream.simulation)
+    first = numbering.continued_by(stream.simulation)
     if not numbering.streams_of(state, first).any_terminated:
         return own
     names = numbering.continuations(lambda name: numbering.streams_of(state, name), first)

@@ -115,8 +115,7 @@ class WholeLog:
         return numbers[np.lexsort((times, ~opens, self["epoch"][numbers]))]
 
     def moments(self, which: Ints | Flags) -> Moments:
-        times = self["time"][which]
-        return Moments(times.real.astype(np.int64), times.imag.astype(np.int64))
+        return Moments.of_sortable(self["time"][which])
 
     def by_fields(self, which: Flags) -> ByFields:
         """Groups the numbers of those changes by their variables."""

@@ -237,7 +237,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         """The sequences of those of the ascending moments that it has."""
         if not len(moments):
             return np.zeros(0, np.int64)
-        steps = self.steps_between(moments[:1].pairs()[0], moments[-1:].pairs()[0])
+        steps = self.steps_between(*moments.ends())
         return steps[np.isin(self.moments(steps).sortable(), moments.sortable())]
 
     def steps_of(self, variable: int, among: Ints) -> Ints:
@@ -347,6 +347,9 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
 
     def expiry_array(self) -> NDArray[np.float64]:
         return np.frombuffer(self.expiries, "<f8")
+
+    def expiries_of(self, sequences: Ints) -> NDArray[np.float64]:
+        return self.expiry_array()[sequences - self.first_kept]
 
     def are_live(self, sequences: Ints) -> NDArray[np.bool_]:
         if not self.expiries:
@@ -482,6 +485,9 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
             flags[max(first - self.first_kept, 0) : max(last + 1 - self.first_kept, 0)] = False
         return flags
 
+    def _due(self, now: float) -> Ints:
+        return np.flatnonzero(self._may_expire() & (self.expiry_array() <= now)) + self.first_kept
+
     def restore_expiries(self, sequences: Ints) -> None:
         """Undoes `shorten`."""
         if own := [sequence for sequence in sequences.tolist() if sequence in self.freed]:
@@ -490,16 +496,14 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
 
     def note_lifetimes(self, now: float, entry: int, kept_since: float = math.inf) -> None:
         """Call it before that entry expires the steps that are due."""
-        expiries, savings = self.expiry_array(), np.frombuffer(self.savings, SAVING)
-        due = np.flatnonzero(self._may_expire() & (expiries <= now)) + self.first_kept
+        due, savings = self._due(now), np.frombuffer(self.savings, SAVING)
         saved = np.append(0, savings["entry"])[np.searchsorted(savings["first"], due, "right")]
         known = self.lifetimes or Lifetimes(earlier=self.expired_at)
         self.lifetimes = known.plus(due, saved, entry, kept_since)
 
     def note_endings(self, now: float) -> None:
         """Call it before the steps that are due expire."""
-        due = np.flatnonzero(self._may_expire() & (self.expiry_array() <= now)) + self.first_kept
-        rows = np.array([(*one, now) for one in hiding_codes.ranges_of(due)], ENDING)
+        rows = np.array([(*one, now) for one in hiding_codes.ranges_of(self._due(now))], ENDING)
         self.endings = (self.endings + rows.tobytes())[-EXPIRED_CHECKSUMS * ENDING.itemsize :]
 
     def ended_at(self, sequence: int) -> float:
@@ -516,11 +520,10 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
 
     def expire(self, now: float) -> list[int]:
         """Expires the steps that are due, of which there must be one. Returns their volumes."""
-        expiries = self.expiry_array().copy()
-        due = np.flatnonzero(self._may_expire() & (expiries <= now))
+        expiries, sequences = self.expiry_array().copy(), self._due(now)
+        due = sequences - self.first_kept
         due_bytes = self._bytes_of(due, expiries != EXPIRED)
         expiries[due] = EXPIRED
-        sequences = due + self.first_kept
         self._set_expiries(expiries)
         if self.freed:
             self.freed = {step: at for step, at in self.freed.items() if self.expiry(step)}

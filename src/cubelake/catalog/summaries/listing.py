@@ -60,7 +60,7 @@ class Tally(NamedTuple):
 
 def tally(stream: Stream) -> Tally:
     live = stream.readable(None, np.arange(stream.first_kept, stream.last + 1))
-    expiries, fields = stream.expiry_array()[live - stream.first_kept], _readable_fields(stream)
+    expiries, fields = stream.expiries_of(live), _readable_fields(stream)
     return Tally(
         stream.changed,
         stream.axes,

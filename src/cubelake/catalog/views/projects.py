@@ -36,6 +36,10 @@ class ProjectView(SimulationView):
     def owner_by_name(self, stream: str) -> Owner | None:
         return projects.owner_by_name(self._state, stream)
 
+    def project_by_name(self, stream: str) -> str:
+        """It is empty for an open run, and for a name that the site does not have."""
+        return owner.project if (owner := self.owner_by_name(stream)) else ""
+
     def runs_under(self, name: str) -> set[SingleRun]:
         return runs_in(self._state, numbering.streams_of(self._state, name))
 

@@ -15,7 +15,7 @@ from cubelake.catalog.records import (
 from cubelake.catalog.rules.backlogs import is_outdated, merged
 from cubelake.catalog.state.rows import Account, Backlog
 from cubelake.gateway.maintenance.calls import Backlogs, FetchDeferred, ListRecords
-from cubelake.gateway.runs.spreading import RECORDS_A_CALL, Ask, FetchNews, relay
+from cubelake.gateway.runs.spreading import Ask, FetchNews, relay
 from cubelake.runs.record import RunName, Versions, is_behind, news_until
 from cubelake.transport import Call
 
@@ -66,8 +66,7 @@ async def catch_up(
 async def pass_records(ask: Ask, source: str, target: str, since: int = -1) -> int:
     """Returns the entry at the source up to which the target now has its runs' records."""
     runs, reached = await ask(source, ListRecords(since))
-    for at in range(0, len(runs), RECORDS_A_CALL):
-        await relay(ask, runs[at : at + RECORDS_A_CALL], source, target)
+    await relay(ask, runs, source, target)
     return int(reached)
 
 

@@ -262,9 +262,7 @@ class FeedPass(Pass):
     def choose(self, offers: Offers) -> tuple[Offers, MirrorBasis]:
         offer, most = self._lacking(offers[self._feed.site]), self._most_steps
         times = (Moments.unpack(one.moments).sortable() for one in offer.steps)
-        steps = [
-            (int(t.real), int(t.imag)) for t in distinct(np.concatenate([[], *times])).tolist()
-        ]
+        steps = Moments.of_sortable(distinct(np.concatenate([[], *times]))).pairs()
         if most and len(steps) > most:
             offer = replace(offer, until=steps[most - 1])
         self._round, self._most_steps = (offer.simulation, steps[:most]), most and 2 * most

@@ -134,7 +134,7 @@ class OtherNames:
             numbers, moments = [n for n in here if n is not None], Moments.unpack(one.moments)
             for stream, alike, steps in held_with(view, numbers, moments):
                 steps = stream.readable(alike[0], steps)
-                short = stream.expiry_array()[steps - stream.first_kept] < self._owed(stream, steps)
+                short = stream.expiries_of(steps) < self._owed(stream, steps)
                 expires = self._expiries.of_order(self._row.order)
                 records += [Lengthen(stream.name, *at, expires) for at in ranges_of(steps[short])]
         return records

@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import OPEN
 from cubelake.catalog.state.hiding_codes import why_mixed
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
@@ -191,7 +190,7 @@ def _grid_files(view: View, call: ListSteps) -> list[tuple[GridSpec, str]]:
         if len(one.readable) and _may_copy(view, call, one):
             numbers = one.variables or one.stream.schema.variables.tolist()
             grids = changed.intersection(view.variable(n).key["gridspec"] for n in numbers)
-            files.update((grid, _project_of(view, one.stream.source)) for grid in grids)
+            files.update((grid, view.project_by_name(one.stream.source)) for grid in grids)
     return [
         (view.grids[grid], project)
         for grid, project in sorted(files)
@@ -218,7 +217,7 @@ def _first_offer(
     left = sum(_count(one) for own in by_simulation.values() for one in own)
     for name, groups in sorted(by_simulation.items()):
         is_unread = any(one.stream.name in view.unread for one in groups)
-        if is_unread or doubt.is_stand_in(_project_of(view, name)):
+        if is_unread or doubt.is_stand_in(view.project_by_name(name)):
             refuse(Unavailable(f"the project or the keys of {name!r} are not settled yet"))
         elif groups := _without_mixed_steps(view, groups, refuse):
             return _offer_of(view, groups, left, chosen)
@@ -258,15 +257,11 @@ def _news(one: Chosen, entry: int, again: dict[str, Moment]) -> Chosen:
 
 
 def _may_copy(view: View, call: ListSteps, one: Chosen) -> bool:
-    return is_member(call.steps.projects, _project_of(view, one.stream.source))
-
-
-def _project_of(view: View, simulation: str) -> str:
-    return (view.owner_by_name(simulation) or OPEN).project
+    return is_member(call.steps.projects, view.project_by_name(one.stream.source))
 
 
 def _offer_of(view: View, groups: list[Chosen], left: int, chosen: list[Chosen]) -> Offer:
-    project = _project_of(view, name := groups[0].stream.source)
+    project = view.project_by_name(name := groups[0].stream.source)
     until = _end_of_offer(groups)
     numbers = sorted({number for one in groups for number in one.variables or ()})
     variables = {number: view.variable(number) for number in numbers}

@@ -97,8 +97,7 @@ class Drawer:
                 failed_at, work.done.arrived = work.position, 0
                 await work.recover(error, failures)
             else:
-                await self._declare(offers)
-                await self._copy_spacing(offers)
+                await self._copy_schedules(offers)
 
     async def _take_turn(self, work: Pass, offers: Offers) -> None:
         queues, done = [*work.queues, self._turns], work.done
@@ -156,30 +155,19 @@ class Drawer:
             terms = Terms(FOR_GOOD, projects=projects)
             await self._round(file, terms, analyst, Copied(self._routes.here), is_awaited)
 
-    async def _declare(self, offers: Offers) -> None:
+    async def _copy_schedules(self, offers: Offers) -> None:
         """What was declared before records were kept is only with the source's variables."""
-        view, news = self._catalog.view, defaultdict(list)
-        for offer in offers.values():
-            for theirs, packed in offer.schedules.items():
-                declared = Schedule.unpack(packed).declared
-                number = view.numbers.get(offer.variables[theirs].identity)
-                if number is None or Schedule.unpack(view.cadence(number)).declared.includes(
-                    declared
-                ):
-                    continue
-                news[declared].append(number)
-        for declared, numbers in news.items():
-            await self._catalog.propose(Declare(numbers, declared.pack()))
-
-    async def _copy_spacing(self, offers: Offers) -> None:
         view, alike = self._catalog.view, defaultdict(list)
         for offer in offers.values():
             for theirs, packed in offer.schedules.items():
                 if (number := view.numbers.get(offer.variables[theirs].identity)) is not None:
                     alike[view.cadence(number), packed].append(number)
-        for (packed, original), numbers in alike.items():
-            if (own := Schedule.unpack(packed)) != own.spaced_like(Schedule.unpack(original)):
-                await self._catalog.propose(CopySpacing(numbers, original))
+        for (here, there), numbers in alike.items():
+            own, original = Schedule.unpack(here), Schedule.unpack(there)
+            if not own.declared.includes(original.declared):
+                await self._catalog.propose(Declare(numbers, original.declared.pack()))
+            if own != own.spaced_like(original):
+                await self._catalog.propose(CopySpacing(numbers, there))
 
 
 def _terms(offers: Offers, expires: str | None, mirror: MirrorBasis | None = None) -> Terms:

@@ -2,13 +2,13 @@
 
 import asyncio
 import math
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable
 
 import numpy as np
 from cachetools import LRUCache
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import NoteInquiry, NoteWriter, Reach, Record
+from cubelake.catalog.records import NoteInquiry, NoteWriter, Reach
 from cubelake.catalog.runs.numbering import latest_step
 from cubelake.catalog.state.spans import HIDDEN, SUPERSEDED
 from cubelake.catalog.view import View
@@ -36,7 +36,7 @@ from cubelake.runs import doubt
 from cubelake.runs.attempts import Senders, end_of, member_of
 from cubelake.runs.orders import Version
 from cubelake.runtime import runtime
-from cubelake.scheduling.tasks import note_seen
+from cubelake.scheduling.tasks import all_of, note_seen
 from cubelake.transport.server import Handlers
 
 NOTE_WAIT = 1.0  # A site whose catalog takes no changes saves nothing, and must still answer.
@@ -55,16 +55,13 @@ class Answerer:
             Tell: self._take_news,
         }
 
-    async def _propose(self, records: Sequence[Record]) -> None:
-        await asyncio.gather(*map(self._catalog.propose, records))
-
     async def _survey(self, call: Survey, body: memoryview) -> Surveyed:
         view, names = await self._catalog.current(), sorted({span.run.name for span in call.spans})
         if call.caller in view.sites_in_maintenance:
             await self._asker.note_writing(call.caller)
         unheard = [name for name in names if not view.is_written_at(name, call.caller)]
         notes = [NoteWriter(name, call.caller) for name in unheard if not call.rehearsing]
-        _, is_noted = await asyncio.gather(self._propose(notes), self._note_inquiry(call))
+        is_noted, *_ = await all_of([self._note_inquiry(call), *map(self._catalog.propose, notes)])
         view, spans = self._catalog.view, call.spans
         held = [_held(view, one) for one in spans]
         writers = known_writers(view, [span.run for span in spans], self._asker.others)
@@ -152,8 +149,8 @@ class Answerer:
         return summarize(view, self._here, view.readable_among(selections))
 
     async def _take_news(self, call: Tell, body: memoryview) -> None:
-        await self._catalog.current()
-        await self._propose([one for one in call.rivals if not self._catalog.view.has_noted(one)])
+        view = await self._catalog.current()
+        await all_of([self._catalog.propose(one) for one in call.rivals if not view.has_noted(one)])
 
 
 def known_writers(view: View, runs: Collection[Run], sites: Iterable[str]) -> list[str]:

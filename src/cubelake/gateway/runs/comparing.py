@@ -12,7 +12,6 @@ from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.gateway.federation.routes import Asker
 from cubelake.gateway.reading.fetching.reader import FieldReader
-from cubelake.gateway.runs import checksums
 from cubelake.gateway.runs.answering import Answerer
 from cubelake.gateway.runs.calls import (
     Compare,
@@ -27,7 +26,7 @@ from cubelake.gateway.runs.calls import (
     Survey,
     Surveyed,
 )
-from cubelake.gateway.runs.checksums import CompareExpired
+from cubelake.gateway.runs.checksums import CompareExpired, CompareLost
 from cubelake.gateway.runs.spreading import Spreader
 from cubelake.membership.gateways import Gateways
 from cubelake.model.field import Variable
@@ -121,7 +120,9 @@ class Comparer:
         return here | await answers_from(sites, lambda site: self._asker.ask(site, call))
 
     async def are_same(self, site: str, digests: dict[Place, bytes]) -> dict[Place, bool]:
-        return await checksums.are_same(self._asker, site, digests)
+        """Returns whether each lost field at the site had its digest, where that is known."""
+        call = CompareLost([*digests.items()])
+        return dict(await self._asker.ask(site, call, len(digests) / 1e4)) if digests else {}
 
     async def expired_with(
         self, run: Run, digests: dict[Key, bytes], silent: list[str]

@@ -7,15 +7,14 @@ An extension that comes later still finds the correction: see `Amender.extend`.
 """
 
 import math
-from collections import defaultdict
 from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
 import numpy as np
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import OPEN, Commit, ConfirmCorrection, Correction, Lengthen
-from cubelake.catalog.state.hiding_codes import SUPERSEDED, Hiding, ranges_of, sequences_in
+from cubelake.catalog.records import Commit, ConfirmCorrection, Correction, Lengthen
+from cubelake.catalog.state.hiding_codes import SUPERSEDED, Hiding, sequences_in
 from cubelake.catalog.state.spans import HIDDEN
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
@@ -23,6 +22,7 @@ from cubelake.gateway.federation.routes import Asker
 from cubelake.gateway.runs.answering import has_run, known_writers
 from cubelake.gateway.runs.calls import Run
 from cubelake.gateway.runs.spreading import Spreader
+from cubelake.gateway.runs.versions.table import lengthenings
 from cubelake.membership.gateways import Gateways
 from cubelake.model.arrays import Ints
 from cubelake.model.field import Variable
@@ -97,7 +97,7 @@ class Outlaster:
             for number, stream in _streams_with(view, keys):
                 if len(steps := _corrected(stream, number, moments, call.of_attempts)):
                     places = _places(stream, steps, moments)
-                    until = np.where(stream.are_held(steps), math.inf, _expiries(stream, steps))
+                    until = np.where(stream.are_held(steps), math.inf, stream.expiries_of(steps))
                     latest[places] = np.maximum(latest[places], until)
                 if view.holds:
                     steps = _released(view, stream, number, stream.steps_at(moments))
@@ -205,7 +205,7 @@ def _released(view: View, stream: Stream, variable: int, steps: Ints) -> Ints:
 
 
 def _keys_of(view: View, stream: Stream, numbers: list[int], steps: Ints) -> Keys:
-    project = (view.owner_by_name(stream.name) or OPEN).project
+    project = view.project_by_name(stream.name)
     return Keys(project, [*map(view.variable, numbers)], stream.moments(steps).pack())
 
 
@@ -236,27 +236,17 @@ def _sources(view: View, keys: Keys) -> list[str]:
 
 
 def _for_whole_steps(view: View, source: str, moments: Moments, expires: float) -> list[Lengthen]:
-    first, last = moments[:1].pairs()[0], moments[-1:].pairs()[0]
     records = []
-    for stream in view.streams_in(source).reaching(first, last, HIDDEN):
+    for stream in view.streams_in(source).reaching(*moments.ends(), HIDDEN):
         steps = stream.readable(None, stream.steps_at(moments))
         records += _lengthenings(stream, steps, np.full(len(steps), expires))
     return records
 
 
 def _lengthenings(stream: Stream, steps: Ints, expiries: np.ndarray) -> list[Lengthen]:
-    short, by_expiry = _expiries(stream, steps) < expiries, defaultdict(list)
-    for step, expires in zip(steps[short].tolist(), expiries[short].tolist(), strict=True):
-        by_expiry[expires].append(step)
-    return [
-        Lengthen(stream.name, *ends, expires)
-        for expires, own in by_expiry.items()
-        for ends in ranges_of(np.array(own))
-    ]
-
-
-def _expiries(stream: Stream, steps: Ints) -> np.ndarray:
-    return stream.expiry_array()[steps - stream.first_kept]
+    short = stream.expiries_of(steps) < expiries
+    places = ((stream.name, step) for step in steps[short].tolist())
+    return lengthenings(zip(places, expiries[short].tolist(), strict=True))
 
 
 def _places(stream: Stream, steps: Ints, moments: Moments) -> Ints:

@@ -32,10 +32,12 @@ from cubelake.transport.server import Handlers
 class SentTogether(NamedTuple):
     """One member's readable or withdrawn fields in a stream, which the same attempts have sent."""
 
+    source: str
     stream: str
     member: int
     variables: dict[int, int]  # the site's own number for each code
     moments: bytes
+    expiries: list[float]
     senders: Senders
     is_readable: bool
 
@@ -138,5 +140,7 @@ def _described(view: View, call: DescribeSteps) -> Iterator[SentTogether]:
             variables = {codes[number]: number for number in group.variables}
             for senders, own in group.standing().by_senders():
                 for is_readable in set(own.are_readable.tolist()):
-                    at = stream.moments(own.steps[own.are_readable == is_readable]).pack()
-                    yield SentTogether(stream.name, own.member, variables, at, senders, is_readable)
+                    steps = own.steps[own.are_readable == is_readable]
+                    place = stream.source, stream.name, own.member, variables
+                    times = stream.moments(steps).pack(), stream.expiries_of(steps).tolist()
+                    yield SentTogether(*place, *times, senders, is_readable)

@@ -13,7 +13,7 @@ from cubelake.catalog.view import View
 from cubelake.gateway.runs.calls import Occupants, Place, Span
 from cubelake.model.arrays import Ints
 from cubelake.model.moments import Moment, Moments
-from cubelake.runs.attempts import Senders, Times
+from cubelake.runs.attempts import Senders
 
 
 def occupants_of(
@@ -55,7 +55,7 @@ def _in_stream(
             for state, time in zip(states, times, strict=True):
                 by_state[state].append(time)
             for (rank, is_sent, is_readable), own in by_state.items():
-                packed = pack_times(np.array(own))
+                packed = Moments.of_sortable(np.array(own)).pack()
                 yield Occupants(member, packed, (rank.real, rank.imag), is_sent, is_readable)
 
 
@@ -71,7 +71,3 @@ def senders_of(view: View, default_name: str, places: Iterable[Place]) -> dict[P
                 pairs = itertools.product(alike.steps.tolist(), numbers & {*group.variables})
                 found |= {Place(name, *pair): senders for pair in pairs}
     return found
-
-
-def pack_times(times: Times) -> bytes:
-    return Moments(times.real.astype(np.int64), times.imag.astype(np.int64)).pack()

@@ -23,21 +23,18 @@ from cubelake.runtime import runtime
 from cubelake.transport import Call
 
 
-class Brought(Call[dict[int, bytes] | None]):
+class Brought(Call[dict[int, bytes]]):
     """Asks for the digests that an attempt brought to a site, by their places among the fields."""
 
     site: str
     attempt: Attempt
     fields: Compare
-    is_direct: bool = True  # whether it is sent to that site itself
 
 
 async def answer(
     catalog: Replica, asker: Asker, call: Brought, body: memoryview
-) -> dict[int, bytes] | None:
+) -> dict[int, bytes]:
     """The digests that the site has kept outlast the fields, which may have been withdrawn."""
-    if not call.is_direct:
-        return None
     asked = call.fields
     readable = (await asker.ask(call.site, asked)).digests
     identities = (asked.variables[at].identity for at in np.frombuffer(asked.which, "<i8").tolist())
@@ -71,7 +68,7 @@ async def _brought(
     moments, numbers = [at for _, at in keys], sorted({number for number, _ in keys})
     span = Span(Run(run.name, None, run.project), min(moments), max(moments))
     call = Brought(contest.site, contest.attempt, comparison_of(view, span, numbers, keys))
-    told = await asker.ask(contest.site, call, len(keys) / 1e4) or {}
+    told = await asker.ask(contest.site, call, len(keys) / 1e4)
     return {
         places[at]: fingerprint(view.variable(keys[at][0]), moments[at], digest)
         for at, digest in told.items()

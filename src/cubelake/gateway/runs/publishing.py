@@ -6,7 +6,6 @@ from collections import defaultdict
 import msgspec
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import OPEN
 from cubelake.catalog.runs.publications import SingleRun
 from cubelake.catalog.state.spans import ALL_TIME
 from cubelake.catalog.view import View
@@ -103,8 +102,7 @@ class Publisher:
 
 def _under(view: View, names: set[str]) -> FoundRuns:
     runs = {
-        name: {((view.owner_by_name(name) or OPEN).project, run) for run in view.runs_under(name)}
-        for name in names
+        name: {(view.project_by_name(name), run) for run in view.runs_under(name)} for name in names
     }
     published = {one for own in runs.values() for one in own if view.is_published(*one)}
     found = FoundRuns(runs, published)

@@ -12,7 +12,6 @@ import numpy as np
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import NoteRivals, NoteSameBytes, NoteSenders
 from cubelake.catalog.runs import same_bytes
-from cubelake.catalog.state.hiding_codes import sequences_in
 from cubelake.catalog.state.indexed import Saved
 from cubelake.catalog.state.stream import Stream
 from cubelake.errors import Unavailable
@@ -22,11 +21,11 @@ from cubelake.gateway.runs.calls import Compared, Key, Place, Run, Span, Tell
 from cubelake.gateway.runs.checksums import CompareExpired, compare_lost, equal_to
 from cubelake.gateway.runs.comparing import Comparer
 from cubelake.gateway.runs.occupants import senders_of
-from cubelake.gateway.runs.selecting import selections_of
+from cubelake.gateway.runs.selecting import Chosen, selections_of, shown_since
 from cubelake.gateway.subscriptions.calls import CompareSteps
 from cubelake.gateway.subscriptions.naming import hash_of
 from cubelake.membership.gateways import Gateways
-from cubelake.model.arrays import Ints, distinct
+from cubelake.model.arrays import Ints
 from cubelake.model.moments import Moment, Moments, ends_of
 from cubelake.runs.attempts import Senders
 from cubelake.runs.orders import Version
@@ -270,13 +269,8 @@ def _place(saved: Saved, variable: int) -> Place:
 
 
 def _shown_since(stream: Stream, entry: int) -> Ints:
-    """The steps that have gained a readable field since an entry, by being saved or reinstated."""
-    first = max(stream.last_at(entry) + 1, stream.first_kept)
-    later = stream.hidings[stream.count_hidings_by(entry) :]
-    back = [sequences_in(hiding.steps) for hiding in later if hiding.kind == "reinstated"]
-    return stream.readable(
-        None, distinct(np.concatenate([np.arange(first, stream.last + 1), *back]))
-    )
+    kept = Chosen(stream, None, np.arange(stream.first_kept, stream.last + 1))
+    return shown_since(kept, entry).readable
 
 
 def _ends(stream: Stream, steps: Ints) -> tuple[Moment, Moment]:

@@ -130,10 +130,9 @@ class Declarer:
         if is_foreign(view, chosen, call.steps.projects):
             raise Forbidden("only the writers of its project may change a simulation")
         for one in chosen:
-            owner = view.owner_by_name(one.stream.name)
             for number in one.variables or one.stream.schema.variables.tolist():
                 variable, record = view.variable(number), view.cadence(number)
-                run = RunName(simulation_name(variable), owner.project if owner else "")
+                run = RunName(simulation_name(variable), view.project_by_name(one.stream.name))
                 kind = run, variable.key["param"], variable.key.get("levtype"), record
                 found[kind] = Scheduled(run, variable, record)
         return list(found.values())

@@ -88,24 +88,20 @@ def select_in_turn(
 def count(view: View, chosen: list[Chosen]) -> StepCounts:
     """Counts the chosen steps. One that lies in several streams counts once."""
 
-    def moments(steps: Callable[[Chosen], Ints]) -> np.ndarray:
-        own = (one.stream.moments(steps(one)).sortable() for one in chosen)
-        return distinct(np.concatenate([np.zeros(0, complex), *own]))
-
     def expired(one: Chosen) -> Ints:
         return one.stream.unhidden(one.sample, one.steps[~one.stream.are_live(one.steps)])
 
-    live = moments(lambda one: one.readable)
-    gone = without(moments(expired), live)
-    expiries = [one.stream.expiry_array()[one.readable - one.stream.first_kept] for one in chosen]
+    live = _times((one.stream, one.readable) for one in chosen)
+    gone = without(_times((one.stream, expired(one)) for one in chosen), live)
+    expiries = [one.stream.expiries_of(one.readable) for one in chosen]
     return StepCounts(
         live=len(live),
         expired=len(gone),
         first_expiry=min((float(own.min()) for own in expiries if len(own)), default=None),
         sources=sorted({one.stream.source for one in chosen}),
         keys=run_keys(view, chosen),
-        live_at=_packed(live),
-        expired_at=_packed(gone),
+        live_at=Moments.of_sortable(live).pack(),
+        expired_at=Moments.of_sortable(gone).pack(),
     )
 
 
@@ -116,13 +112,8 @@ def run_keys(view: View, chosen: list[Chosen]) -> dict[str, dict[str, str]]:
     return {simulation_name(variable): simulation_keys(variable) for variable in variables}
 
 
-def _packed(times: np.ndarray) -> bytes:
-    return Moments(times.real.astype(np.int64), times.imag.astype(np.int64)).pack()
-
-
 def is_foreign(view: View, chosen: list[Chosen], projects: Projects) -> bool:
-    owners = (view.owner_by_name(one.stream.name) for one in chosen)
-    theirs = {owner.project for owner in owners if owner}
+    theirs = {view.project_by_name(one.stream.name) for one in chosen}
     theirs = theirs.union(*(view.projects_placed_by(one.stream.source) for one in chosen))
     return not all(is_member(projects, project) for project in theirs)
 
@@ -166,7 +157,7 @@ def summarize(view: View, site: str, selections: list[FieldSelection]) -> list[C
     for source, own in sorted(by_source.items()):
         ends = [one.stream.moment(int(at)) for one in own for at in one.steps[[0, -1]]]
         first, last = (time_key(own[0].stream.axes, *at) for at in (min(ends), max(ends)))
-        steps = _count_moments((one.stream, one.steps) for one in own)
+        steps = len(_times((one.stream, one.steps) for one in own))
         summaries.append(Changed(site, source, steps, _count_fields(own), first, last))
     return summaries
 
@@ -183,9 +174,9 @@ def _count_fields(chosen: list[Chosen]) -> int:
     )
 
 
-def _count_moments(steps: Iterable[tuple[Stream, Ints]]) -> int:
+def _times(steps: Iterable[tuple[Stream, Ints]]) -> np.ndarray:
     moments = (stream.moments(own).sortable() for stream, own in steps)
-    return len(distinct(np.concatenate([np.zeros(0, complex), *moments])))
+    return distinct(np.concatenate([np.zeros(0, complex), *moments]))
 
 
 def _by_name(view: View, name: str) -> list[Chosen]:

@@ -43,8 +43,9 @@ class FetchNews(Call[list[tuple[RunRecord, bool]]]):
 
 async def relay(ask: Ask, runs: Sequence[RunName], source: str, target: str) -> None:
     """Gives one site what another knows of these records."""
-    if await offer(ask, runs, source, target):
-        raise Unavailable(f"{target} cannot compare its fields with a higher attempt's yet")
+    for at in range(0, len(runs), RECORDS_A_CALL):
+        if await offer(ask, runs[at : at + RECORDS_A_CALL], source, target):
+            raise Unavailable(f"{target} cannot compare its fields with a higher attempt's yet")
 
 
 async def offer(ask: Ask, runs: Sequence[RunName], source: str, target: str) -> set[RunName]:

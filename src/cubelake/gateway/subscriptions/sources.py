@@ -6,7 +6,6 @@ from collections.abc import Iterable, Iterator
 
 import numpy as np
 
-from cubelake.catalog.records import OPEN
 from cubelake.catalog.runs.bookmarks import Bookmark
 from cubelake.catalog.runs.changes import Alterations, Change, Numbers, all_variables
 from cubelake.catalog.runs.numbering import continued_by
@@ -43,8 +42,8 @@ def names_of(view: View, followed: Followed) -> list[str]:
 
 
 def runs_in(view: View, name: str) -> list[RunName]:
-    kinds, owner = view.streams_in(name).of_each_kind(), view.owner_by_name(name) or OPEN
-    return sorted({RunName(own, owner.project) for one in kinds for own in one.default_names})
+    kinds, project = view.streams_in(name).of_each_kind(), view.project_by_name(name)
+    return sorted({RunName(own, project) for one in kinds for own in one.default_names})
 
 
 def forecast_start(name: str, defaults: Iterable[str]) -> int | None:
@@ -165,7 +164,7 @@ class SourceReader:
 
     def _describe(self, name: str, heard: Bookmark) -> SiteSource:
         view, runs = self._view, runs_in(self._view, name)
-        defaults, project = [run.name for run in runs], (view.owner_by_name(name) or OPEN).project
+        defaults, project = [run.name for run in runs], view.project_by_name(name)
         simulation = "+".join(merged_as(name, defaults)) if self._selection.request else name
         in_doubt = doubt.is_stand_in(project)
         return SiteSource(

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from dataclasses import replace
 
 from cubelake.catalog.records import Commit
-from cubelake.catalog.runs.numbering import without_side
+from cubelake.catalog.runs.numbering import continued_by
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict
 from cubelake.gateway.ingest.committing.owners import Owners
@@ -50,7 +50,7 @@ def under_old_names(
     """Gives each field the name that a writer chose for its key, here or else at another site."""
     readable, withdrawn = defaultdict[Key, Names](dict), defaultdict[Key, Names](dict)
     for (key, site), place in sorted(others.places.items()):
-        readable[key].setdefault(without_side(place.stream), site)
+        readable[key].setdefault(continued_by(place.stream), site)
     for (key, site), name in sorted(others.withdrawn_in.items()):
         withdrawn[key].setdefault(name, site)
     runs_here = functools.cache(lambda name: runs_under(view, name))
@@ -66,7 +66,7 @@ def under_old_names(
         if names := [*filter(None, [here]), *elsewhere]:
             name = next((own for own in names if own != one.stream), one.stream)
             named[one.key] = (
-                name if name == one.stream else view.continuations(without_side(name))[-1]
+                name if name == one.stream else view.continuations(continued_by(name))[-1]
             )
             of_step.setdefault((one.stream, member(one.variable), one.moment), named[one.key])
             if name not in (here, one.stream):

@@ -161,7 +161,7 @@ def refuse_an_outsider(
         return
     names = {simulation_name(one) for one in variables if GRID_FILE_KEY not in one.key}
     taken = {view.project_by_keys(name) or "" for name in names}
-    taken.update((view.owner_by_name(name) or OPEN).project for name in streams)
+    taken.update(view.project_by_name(name) for name in streams)
     _require_member(taken, terms)
 
 

@@ -12,7 +12,7 @@ from cubelake.gateway.federation.routes import Routes
 from cubelake.gateway.runs.amending import Target, check_names_agree, check_one_is_meant
 from cubelake.gateway.runs.calls import StepQuery
 from cubelake.gateway.runs.checksums import CompareLost
-from cubelake.gateway.runs.spreading import RECORDS_A_CALL, relay
+from cubelake.gateway.runs.spreading import relay
 from cubelake.gateway.runs.versions.calls import (
     DigestFields,
     FindHoldings,
@@ -127,13 +127,9 @@ class Gatherer:
             seen[run].append(versions)
         differing = [run for run, own in seen.items() if own.count(own[0]) < len(own)]
         others = [site for site in found if site != here]
-        await all_of([self._relay(differing, site, here) for site in others])
-        await all_of([self._relay(differing, here, site) for site in others])
+        await all_of([relay(self.ask, differing, site, here) for site in others])
+        await all_of([relay(self.ask, differing, here, site) for site in others])
         return bool(differing)
-
-    async def _relay(self, runs: list[RunName], source: str, target: str) -> None:
-        for at in range(0, len(runs), RECORDS_A_CALL):
-            await relay(self.ask, runs[at : at + RECORDS_A_CALL], source, target)
 
     async def _compare(self, rows: list[Row]) -> None:
         """Finds the digests of each row's versions. A lost one's step may have a checksum."""

@@ -9,10 +9,11 @@ import numpy as np
 
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import OPEN, Correction, Release
+from cubelake.catalog.records import Correction, Release
 from cubelake.catalog.runs.apply_orders import record_for
 from cubelake.catalog.runs.overtaking import apart_from
 from cubelake.catalog.state.hiding_codes import KINDS, Hiding, ranges_of, sequences_in
+from cubelake.catalog.state.indexed import Saved
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Forbidden, Unavailable
@@ -20,6 +21,7 @@ from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.runs import selecting
 from cubelake.gateway.runs.answering import has_run
 from cubelake.gateway.runs.calls import Place, Run
+from cubelake.gateway.runs.checksums import CompareLost, compare_lost
 from cubelake.gateway.runs.correction_expiry import awaits_removed_site
 from cubelake.gateway.runs.selecting import Chosen
 from cubelake.gateway.runs.versions.calls import (
@@ -58,21 +60,18 @@ class HoldingsServer:
             SelectHoldings: self._select,
             FindHoldings: self._find,
             DigestFields: self._digest,
+            CompareLost: self._compare_lost,
             LogMove: self._log,
         }
 
-    async def _view(self) -> View:
-        await self._catalog.sync()
-        return self._catalog.view
-
     async def _select(self, call: SelectHoldings, body: memoryview) -> Holdings:
-        view = await self._view()
+        view = await self._catalog.sync()
         found = selected(view.narrowed(call.steps.projects), self._here, call)
         found.corrections = [*view.corrections.values(), *_held_among(view, found.holdings)]
         return found
 
     async def _find(self, call: FindHoldings, body: memoryview) -> Holdings:
-        return with_keys(await self._view(), self._here, call)
+        return with_keys(await self._catalog.sync(), self._here, call)
 
     async def _digest(self, call: DigestFields, body: memoryview) -> list[bytes | None]:
         with self._catalog.pinned():
@@ -80,6 +79,19 @@ class HoldingsServer:
             addresses = [_live_address(view, place) for place in call.places]
             found = iter(await self._reader.digests([*filter(None, addresses)], verify=call.verify))
         return [next(found) if address else None for address in addresses]
+
+    async def _compare_lost(self, call: CompareLost, body: memoryview) -> list[tuple[Place, bool]]:
+        with self._catalog.pinned():
+            view, digests = await self._catalog.current(), dict(call.digests)
+            lost = {
+                place: Saved(stream, place.sequence, address)
+                for place in digests
+                if (stream := view.stream(place.stream))
+                and (address := stream.address(place.variable, place.sequence))
+            }
+            sent = {one.address: digests[place] for place, one in lost.items()}
+            known = await compare_lost(self._reader, [*lost.values()], sent)
+        return [(place, known[one.address]) for place, one in lost.items() if one.address in known]
 
     async def _log(self, call: LogMove, body: memoryview) -> bool:
         """A release is turned down if its steps last longer than their keepers were told."""
@@ -178,9 +190,7 @@ def _describe(view: View, site: str, chosen: list[Chosen], since: Mark) -> list[
                     Fields.of(origin, variables, stream.moments(steps), logged),
                     variables,
                     ranges_of(steps),
-                    stream.expiry_array()[
-                        steps[stream.are_live(steps)] - stream.first_kept
-                    ].tolist(),
+                    stream.expiries_of(steps[stream.are_live(steps)]).tolist(),
                     stream.live_bytes // max(1, stream.live_fields),
                     "shown" if not hiding or hiding.kind == "reinstated" else hiding.kind,
                     (hiding.order or OrderName(0, hiding.at, "")) if hiding else None,
@@ -199,7 +209,7 @@ def _by_run(
 ) -> Iterator[tuple[RunName, Stream, list[int], Ints]]:
     """Yields variables of one run that are alike, and the chosen steps that have them."""
     for stream, variables, steps in chosen:
-        project, by_name = (view.owner_by_name(stream.name) or OPEN).project, defaultdict(list)
+        project, by_name = view.project_by_name(stream.name), defaultdict(list)
         for number in sorted(variables or stream.schema.variables.tolist()):
             variable = view.variable(number)
             is_grid = GRID_FILE_KEY in variable.key

@@ -142,6 +142,13 @@ def fields_by_record(copies: Iterable[Copy]) -> dict[RunName, list[Fields]]:
     return found
 
 
+def moments_by_run(copies: Iterable[Copy]) -> dict[RunName, Moments]:
+    moments = defaultdict[RunName, set[Moment]](set)
+    for one in copies:
+        moments[one.holding.run].add(one.moment)
+    return {run: Moments.of(sorted(own)) for run, own in moments.items()}
+
+
 def selections_of(copies: Iterable[Copy]) -> tuple[FieldSelection, ...]:
     """Returns one site's copies by its own numbers."""
     steps = defaultdict(list)

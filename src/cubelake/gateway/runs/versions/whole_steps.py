@@ -8,57 +8,29 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
-import msgspec
-import numpy as np
-
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import OPEN, Commit, Lengthen
+from cubelake.catalog.records import Commit, Lengthen
 from cubelake.catalog.runs.twins import shared_by_twins
-from cubelake.catalog.state.hiding_codes import SHOWN, WITHDRAWN, sequences_in
-from cubelake.catalog.state.spans import SUPERSEDED
-from cubelake.catalog.state.stream import Stream
+from cubelake.catalog.state.hiding_codes import sequences_in
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict
 from cubelake.gateway.runs.answering import has_run
 from cubelake.gateway.runs.calls import Run
 from cubelake.gateway.runs.mirror_expiry import Arrival, MirrorExpiries
+from cubelake.gateway.runs.mixed_steps import DescribeSteps, SentTogether
 from cubelake.gateway.runs.versions import table
 from cubelake.gateway.runs.versions.calls import FindHoldings, Twin
 from cubelake.gateway.runs.versions.gathering import Gatherer
 from cubelake.gateway.runs.versions.table import Copy
-from cubelake.model.arrays import Ints, without
 from cubelake.model.field import Variable, key_text
 from cubelake.model.moments import Moment, Moments
-from cubelake.runs.attempts import member_of
 from cubelake.runs.orders import code_of
 from cubelake.runs.record import FieldSelection, RunName
+from cubelake.scheduling.tasks import all_of
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 
-
-class Part(NamedTuple):
-    """Live fields that one stream has of one member's steps."""
-
-    site: str
-    source: str
-    stream: str
-    run: str
-    member: int
-    is_readable: bool  # or else withdrawn
-    moments: bytes
-    expiries: list[float]
-
-
-class Parts(msgspec.Struct):
-    parts: list[Part]
-    members: dict[int, int]  # of the named variables, by their codes
-
-
-class FindRest(Call[Parts]):
-    """Asks what the site has of these steps, apart from the named fields."""
-
-    steps: list[tuple[RunName, bytes]]  # with packed moments
-    named: tuple[FieldSelection, ...]
+Told = dict[RunName, dict[str, list[SentTogether]]]  # by site
 
 
 class KeepReturning(Call[None]):
@@ -68,24 +40,33 @@ class KeepReturning(Call[None]):
     lengthen: list[Lengthen]
 
 
-class Rest:
-    """All the sites' parts of some steps."""
+class Part(NamedTuple):
+    site: str
+    fields: SentTogether
+    expires: float
 
-    def __init__(self, answers: list[Parts]) -> None:
-        self._members = {code: member for own in answers for code, member in own.members.items()}
-        self._parts = defaultdict[tuple[str, Moment], list[tuple[Part, float]]](list)
-        for part in (part for own in answers for part in own.parts):
-            moments = Moments.unpack(part.moments).pairs()
-            for moment, expires in zip(moments, part.expiries, strict=True):
-                self._parts[part.run, moment].append((part, expires))
+
+class Rest:
+    """All the sites' parts of some steps, apart from the named fields."""
+
+    def __init__(self, told: Told, named: list[Copy]) -> None:
+        taken = defaultdict[tuple[str, str, Moment], set[int]](set)
+        for copy in named:
+            taken[copy.site, copy.holding.stream, copy.moment] |= copy.codes
+        self._members = dict[int, int]()  # by variables' codes
+        self._parts = defaultdict[tuple[str, Moment], list[Part]](list)
+        groups = ((run, site, one) for run in told for site in told[run] for one in told[run][site])
+        for run, site, one in groups:
+            self._members |= dict.fromkeys(one.variables, one.member)
+            for at, expires in zip(Moments.unpack(one.moments).pairs(), one.expiries, strict=True):
+                if not taken[site, one.stream, at].issuperset(one.variables):
+                    self._parts[run.name, at].append(Part(site, one, expires))
 
     def forbids_freeing(self, copy: Copy) -> bool:
         """Whether a withdrawn field would go with it, though its step can be read elsewhere."""
-        parts = [part for part, _ in self._parts[copy.step]]
-        beside = [
-            one for one in parts if (one.site, one.stream) == (copy.site, copy.holding.stream)
-        ]
-        readable = {one.member for one in parts if one.is_readable}
+        parts, place = self._parts[copy.step], (copy.site, copy.holding.stream)
+        beside = [one for site, one, _ in parts if (site, one.stream) == place]
+        readable = {one.member for _, one, _ in parts if one.is_readable}
         is_emptied = not any(one.is_readable for one in beside)
         return is_emptied and any(one.member in readable for one in beside)
 
@@ -94,9 +75,10 @@ class Rest:
         short, lasts = [], set()
         for one in copies:
             members = {self._members.get(code) for code in one.codes}
-            rest = [o for o in self._parts[one.step] if o[0].is_readable and o[0].member in members]
-            place, needed = (one.site, one.holding.source), max((at for _, at in rest), default=0)
-            shared = (at for part, at in rest if (part.site, part.source) == place)
+            parts = (part for part in self._parts[one.step] if part.fields.is_readable)
+            rest = [part for part in parts if part.fields.member in members]
+            place, needed = (one.site, one.holding.source), max((at for *_, at in rest), default=0)
+            shared = (at for site, fields, at in rest if (site, fields.source) == place)
             if max([one.expires, *shared]) >= needed:
                 lasts.add((one.codes, one.moment))
             else:
@@ -104,16 +86,16 @@ class Rest:
         return [one for one in short if (one.codes, one.moment) not in lasts]
 
 
+async def steps_of(gatherer: Gatherer, copies: Iterable[Copy]) -> Told:
+    """Asks what each site has in their steps. All must answer."""
+    steps = table.moments_by_run(copies)
+    calls = (DescribeSteps(Run(run.name, None, run.project), steps[run].pack()) for run in steps)
+    told = await all_of([gatherer.ask_all(dict.fromkeys(gatherer.sites, one)) for one in calls])
+    return dict(zip(steps, told, strict=True))
+
+
 async def rest_of(gatherer: Gatherer, named: list[Copy]) -> Rest:
-    """Every site must answer."""
-    moments = defaultdict[RunName, set[Moment]](set)
-    for one in named:
-        moments[one.holding.run].add(one.moment)
-    steps = [(run, Moments.of(sorted(own)).pack()) for run, own in moments.items()]
-    calls = {
-        site: FindRest(steps, table.selections_of(_at(site, named))) for site in gatherer.sites
-    }
-    return Rest([*(await gatherer.ask_all(calls)).values()] if named else [])
+    return Rest(await steps_of(gatherer, named), named)
 
 
 async def keep_returning(gatherer: Gatherer, copies: list[Copy]) -> None:
@@ -130,37 +112,9 @@ def _at(site: str, copies: list[Copy]) -> Iterator[Copy]:
 
 
 class RestServer:
-    def __init__(self, catalog: Replica, site: str, mirrors: MirrorExpiries) -> None:
-        self._catalog, self._here, self._mirrors = catalog, site, mirrors
-        self.handlers: Handlers = {FindRest: self._find, KeepReturning: self._keep}
-
-    async def _find(self, call: FindRest, body: memoryview) -> Parts:
-        view, parts = await self._catalog.sync(), []
-        for (name, project), packed in call.steps:
-            moments = Moments.unpack(packed)
-            streams = view.streams_by_default_name(name).reaching(*moments.ends(), SUPERSEDED)
-            for stream in streams if has_run(view, Run(name, None, project)) else ():
-                named = [one for one in call.named if one.stream == stream.name]
-                parts += self._parts_in(view, name, stream, stream.steps_at(moments), named)
-        numbers = {number for one in call.named for number in one.variables or ()}
-        codes = view.variable_codes()
-        return Parts(parts, {codes[n]: member_of(view.variable(n)) for n in sorted(numbers)})
-
-    def _parts_in(
-        self, view: View, run: str, stream: Stream, steps: Ints, named: list[FieldSelection]
-    ) -> list[Part]:
-        steps, found = steps[stream.are_live(steps)], defaultdict(list)
-        for alike in stream.alike(view.variables_of_run(stream, run)):
-            for member, naming in {_kind_of(view, number, named) for number in alike}:
-                own = without(steps, sequences_in(sum((named[at].steps for at in naming), ())))
-                for state in SHOWN, WITHDRAWN:
-                    found[member, state == SHOWN].append(stream.in_state(state, alike[0], own))
-        place, parts = (self._here, stream.source, stream.name, run), []
-        for kind in sorted(found):
-            if len(own := np.unique(np.concatenate(found[kind]))):
-                expiries = stream.expiry_array()[own - stream.first_kept].tolist()
-                parts.append(Part(*place, *kind, stream.moments(own).pack(), expiries))
-        return parts
+    def __init__(self, catalog: Replica, mirrors: MirrorExpiries) -> None:
+        self._catalog, self._mirrors = catalog, mirrors
+        self.handlers: Handlers = {KeepReturning: self._keep}
 
     async def _keep(self, call: KeepReturning, body: memoryview) -> None:
         view = await self._catalog.sync()
@@ -169,15 +123,10 @@ class RestServer:
             await self._catalog.propose(Commit([], lengthen, {}))
 
 
-def _kind_of(view: View, number: int, named: list[FieldSelection]) -> tuple[int, tuple[int, ...]]:
-    naming = (at for at, one in enumerate(named) if number in (one.variables or ()))
-    return member_of(view.variable(number)), tuple(naming)
-
-
 def _arrivals(view: View, fields: tuple[FieldSelection, ...]) -> Iterator[Arrival]:
     for one in fields:
         if stream := view.stream(one.stream):
-            project = (view.owner_by_name(stream.name) or OPEN).project
+            project = view.project_by_name(stream.name)
             steps, variables = sequences_in(one.steps), frozenset(one.variables or ())
             for at, moment in zip(steps.tolist(), stream.moments(steps).pairs(), strict=True):
                 yield Arrival((stream.name, at), stream.source, project, moment, variables)

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import functools
 import itertools
-from collections import defaultdict
 
 import numpy as np
 from msgspec.structs import replace
@@ -18,16 +17,16 @@ from cubelake.errors import BadRequest, Forbidden, NotFound, Unavailable
 from cubelake.gateway.runs.access import require_owner
 from cubelake.gateway.runs.amending import Target, described
 from cubelake.gateway.runs.calls import Run, Span, Survey
-from cubelake.gateway.runs.mixed_steps import CheckMarks, DescribeSteps, SentTogether
+from cubelake.gateway.runs.mixed_steps import CheckMarks
 from cubelake.gateway.runs.spreading import Spreader
 from cubelake.gateway.runs.versions import choosing, table, whole_steps
 from cubelake.gateway.runs.versions.calls import FieldState
 from cubelake.gateway.runs.versions.choosing import Chosen
 from cubelake.gateway.runs.versions.gathering import Gathered, Gatherer
 from cubelake.gateway.runs.versions.table import Copy, Row
-from cubelake.gateway.runs.versions.whole_steps import refuse_twins
+from cubelake.gateway.runs.versions.whole_steps import Told, refuse_twins
 from cubelake.membership.nodes import Nodes
-from cubelake.model.moments import Moment, Moments
+from cubelake.model.moments import Moment
 from cubelake.protocol.api import Changed, Reinstated, Reinstatement, Withdrawal, Withdrawn
 from cubelake.protocol.snapshot import is_unheard, parse_snapshot, snapshot_text
 from cubelake.runs import attempts
@@ -42,7 +41,6 @@ from cubelake.security.tokens import Identity
 LONGEST_REASON = 500
 SHORTEST_TURN = 3.0  # seconds
 Named = dict[RunName, list[Fields]]
-Told = dict[RunName, dict[str, list[SentTogether]]]  # by site
 
 
 class Withdrawer:
@@ -75,9 +73,8 @@ class Withdrawer:
         done.sites = [site for site in self._gatherer.sites if site in done.sites]
         _permit(target, rows, done.sites, frees=asked.free)
         if not asked.dry_run and (done.hidden or asked.free):
-            as_of = tuple((site, Mark.parse(mark).entry) for site, mark in marks.items())
-            order = Order("withdrawn", (), reason, done.free_at or 0.0, rank, as_of=as_of)
-            order = replace(order, eras=tuple(Mark.parse(one).era for one in marks.values()))
+            order = Order("withdrawn", (), reason, done.free_at or 0.0, rank)
+            order = order.having_seen({site: Mark.parse(mark) for site, mark in marks.items()})
             rest = await whole_steps.rest_of(self._gatherer, copies)
             kept = {one.step for one in copies if rest.forbids_freeing(one)}
             freed, spared = await self._threads.run(_apart, named, kept)
@@ -127,29 +124,23 @@ class Withdrawer:
 
     async def _hold_uploads(self, copies: list[Copy], look_took: float) -> None:
         """Takes a turn at their steps, as an upload does. See catalog/runs/elsewhere.py."""
-        moments = defaultdict[Run, list[Moment]](list)
-        for one in copies:
-            moments[Run(one.holding.run.name, None, one.holding.run.project)].append(one.moment)
-        spans = [Span(run, min(own), max(own)) for run, own in moments.items()]
+        moments = table.moments_by_run(copies).items()
+        spans = [Span(Run(name, None, project), *own.ends()) for (name, project), own in moments]
         turn = min(SHORTEST_TURN + 4 * look_took, 0.9 * LONGEST_TURN)
         call = Survey(self._nodes.site, spans, saving=True, rehearsing=True, turn=turn)
         await all_of([self._gatherer.ask(site, call) for site in self._gatherer.sites])
 
     async def _attempts_around(self, rows: list[Row]) -> Told:
         """Asks every site about the withdrawn fields' steps, in runs with several attempts."""
-        moments, told = defaultdict[RunName, set[Moment]](set), Told()
-        for one in (one for row in rows for one in table.live(row.copies, "withdrawn")):
-            moments[one.holding.run].add(one.moment)
-        for run, own in moments.items():
+
+        @functools.cache
+        def has_attempts(run: RunName) -> bool:
             claims = attempts.replacing(claims_in(self._catalog.view.record(run).claims))
-            if len(np.unique(claims["rank"])) > 1:
-                call = DescribeSteps(
-                    Run(run.name, None, run.project), Moments.of(sorted(own)).pack()
-                )
-                sites = self._gatherer.sites
-                answers = await all_of([self._gatherer.ask(site, call) for site in sites])
-                told[run] = dict(zip(sites, answers, strict=True))
-        return told
+            return len(np.unique(claims["rank"])) > 1
+
+        withdrawn = (one for row in rows for one in table.live(row.copies, "withdrawn"))
+        meant = (one for one in withdrawn if has_attempts(one.holding.run))
+        return await whole_steps.steps_of(self._gatherer, meant)
 
     async def _look(
         self, target: Target, sites: list[str], as_of: str | None, caller: Identity | None
