@@ -304,3 +304,17 @@ def other_bytes_for_part_of_an_expired_upload_mix_the_step(cluster):
     lynx.ingest(NEW.field(0), attempt=2)
     heal(cluster, "lynx")
     assert read(lynx)[1], "two attempts' fields pass for a whole step"
+
+
+@scene("in service", "closed")
+def a_takeover_with_one_rivals_bytes_hides_the_other_at_a_site_that_is(cluster, how):
+    kestrel, orca, lynx = start(cluster)
+    orca.ingest(OLD.field(0) + OLD.field(0, "msl"), attempt=1)
+    cut(cluster, "kestrel")
+    kestrel.ingest(step := NEW.field(0) + OLD.field(0, "msl"), attempt=2)
+    heal(cluster, "kestrel")
+    if how == "closed":
+        orca.maintenance("orca")
+    assert lynx.ingest(step, attempt=3).hidden
+    orca.maintenance("orca", end=True)
+    assert read(lynx) == ({NEW.field(0), OLD.field(0, "msl")}, [])

@@ -10,11 +10,13 @@ import pytest
 from cubelake.model.moments import DAY, Moments
 from cubelake.runs import attempts
 from cubelake.runs.attempts import claims_in
+from cubelake.runs.orders import Order
 from cubelake.runs.record import (
     FieldSelection,
     RunName,
     RunRecord,
     Withdrawal,
+    in_turns,
     merge,
     news_since,
     stamped,
@@ -100,3 +102,14 @@ def test_evenly_spaced_steps_make_one_claim_which_leaves_the_steps_between_alone
         record = stating(record, facts, "orca", day)
     assert len(claims := claims_in(record.claims)) == 1
     assert attempts.ranks_at(claims, 1, days(0, 1, 98, 100).sortable()).tolist() == [2, 0, 2, 0]
+
+
+def test_no_piece_has_an_uploads_claims_without_its_order():
+    attempt = attempts.Attempt(2, 2)
+    claims = attempts.joined([attempts.claim_steps(attempt, one, days(1)) for one in MEMBERS])
+    order = Order("superseded", (), attempt=(2.0, 0.0))
+    upload = RunRecord(RUN, claims=claims.tobytes(), orders={"orca": (order,)})
+    record = stating(RunRecord(RUN), upload, "orca", 1e9)
+    record = stating(record, RunRecord(RUN, orders={"orca": (order,)}), "orca", 1e9 + 1)
+    for piece in news_since(record, {}, 1), next(in_turns(record, {})):
+        assert len(claims_in(piece.claims)) == 2 and len(piece.orders["orca"]) == 1

@@ -27,6 +27,7 @@ from cubelake.runs.scopes import Scopes, scopes_of
 
 Versions = dict[str, float]  # a stamp for each site
 _STAMP = attrgetter("stamp")
+ONE_CALL = 1e-3  # seconds between the stamps of its facts, at most
 
 
 class RunName(NamedTuple):
@@ -194,7 +195,8 @@ def news_since(record: RunRecord, seen: Versions, most: int | None = None) -> Ru
             *map(_STAMP, _between(record.orders.get(site, ()), after, last)[:most]),
         ]
         stamps = np.sort(np.append(claims["stamp"][newer], ordered))
-        reached[site] = float(stamps[most - 1]) if most and len(stamps) >= most else last
+        end = float(stamps[most - 1]) if most and len(stamps) >= most else last
+        reached[site] = min(last, _end_of_upload(record, site, end))
         parts.append(attempts.chosen(claims, newer & (claims["stamp"] <= reached[site])))
     # No fact may overtake an earlier one of another site.
     cut = min((at for site, at in reached.items() if at < record.seen[site]), default=math.inf)
@@ -214,8 +216,8 @@ def news_since(record: RunRecord, seen: Versions, most: int | None = None) -> Ru
 def in_turns(news: RunRecord, seen: Versions) -> Iterator[RunRecord]:
     """Parts news into the pieces that a site would have taken, had it heard each fact at once.
 
-    A fact's stamp is above all that its site had heard. A piece has an attempt's uploads, its
-    restarts, or orders of one kind.
+    A fact's stamp is above all that its site had heard. A piece has an attempt's uploads with
+    the last one's orders, its restarts, or orders of one kind.
     """
     claims, facts = claims_in(news.claims), list[tuple[float, str, object]]()
     for site in news.seen:
@@ -229,15 +231,28 @@ def in_turns(news: RunRecord, seen: Versions) -> Iterator[RunRecord]:
     for site, given in given_between(news.orders, seen, news.seen).items():
         facts += [(order.stamp, site, order.kind) for order in given]
     for (stamp, *kind), (_, *following) in itertools.pairwise(sorted(facts, key=itemgetter(0))):
-        if kind != following:
-            yield (piece := _until(news, seen, stamp))
+        if kind != following and (piece := _until(news, seen, stamp)).seen:
+            yield piece
             seen = seen | piece.seen
     yield news_since(news, seen)
 
 
 def _until(record: RunRecord, seen: Versions, stamp: float) -> RunRecord:
-    reached = {site: min(last, stamp) for site, last in record.seen.items()}
-    return news_since(replace(record, seen=reached), seen)
+    ends = {site: _end_of_upload(record, site, stamp) for site in record.seen}
+    return news_until(record, seen, ends)
+
+
+def _end_of_upload(record: RunRecord, site: str, stamp: float) -> float:
+    """Returns the stamp, or else that of the last order of an upload whose claims reach it.
+
+    A site that took the claims first would pass its field to the attempt that is to hide it.
+    """
+    later = _between(record.orders.get(site, ()), stamp, stamp + ONE_CALL)
+    if not (own := [*itertools.takewhile(attrgetter("attempt"), later)]):
+        return stamp
+    claims = claims_in(record.claims)
+    stamps = claims["stamp"][claims["site"] == attempts.code_of(site)]
+    return own[-1].stamp if ((stamp - ONE_CALL < stamps) & (stamps <= stamp)).any() else stamp
 
 
 def news_until(record: RunRecord, seen: Versions, until: Versions) -> RunRecord:
