@@ -56,6 +56,10 @@ class Trial:
     interval: float  # between a writer's steps; 0 for no pause
     start: float
     end: float
+    expires_whole: bool = False  # The window begins at a run's end, for all its steps.
+
+    def life_of(self, day: int) -> float:
+        return self.window + self.expires_whole * (self.run_steps - 1 - day) * self.interval
 
     def recipe(self, expver: str, day: int, level: int) -> tuple[int, float]:
         """Which file a field is made of, and what is added to its values."""
@@ -129,8 +133,8 @@ def write(trial: Trial, writer: int, events: "multiprocessing.Queue[Saved | Meas
         sleep_until(due)
         while time.time() < trial.end + PATIENCE:
             try:
-                size = 0
-                with lake.step(expires=f"{trial.window:.0f}s", set={"expver": expver}) as step:
+                size, life = 0, f"{trial.life_of(day):.0f}s"
+                with lake.step(expires=life, set={"expver": expver}) as step:
                     for level in range(1, trial.levels + 1):
                         step.put(message := fields.make(expver, day, level))
                         size += len(message)
@@ -263,6 +267,7 @@ def check(trial: Trial, saved: list[Saved], answers: list[Answer]) -> None:
 @click.option("--rate", default=0.0, help="MB/s of all these writers; 0 for as fast as they can.")
 @click.option("--seconds", default=120.0, help="0 only makes the fields.")
 @click.option("--window", default=60.0, help="Seconds after which a step expires.")
+@click.option("--expire-whole", is_flag=True, help="Count the window from the end of a step's run.")
 @click.option("--run-steps", default=20, help="Of one simulation.")
 @click.option("--reads", default=5.0, help="Point series a second.")
 @click.option("--downloads", default=0.0, help="Whole fields a second.")
@@ -291,6 +296,7 @@ def main(address: str, token: str, ca: str, **options: Any) -> None:
         interval,
         start,
         start + seconds,
+        options["expire_whole"],
     )
     processes = multiprocessing.get_context("spawn")
     events, observer = processes.Queue(), Observer(trial)

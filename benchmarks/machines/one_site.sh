@@ -2,8 +2,9 @@
 # The steps of true-size ingest at one site, whose nodes each have a machine and a small disk.
 # LAKE is the federation's folder, which every machine needs at that path. STORE holds a machine's
 # data, and LOGS its logs and records. Each node has a flash tier and a main one, as two folders.
-# A run has RUN_STEPS (64) steps, which live for WINDOW (180) seconds. Its layers merge and leave
-# flash 30 s after its end. NSIDE (2048) makes the fields smaller. rehearse.sh takes every step.
+# A generator has WRITERS (2). A run has RUN_STEPS (64) steps, and expires WINDOW (120) seconds after
+# its end. Its layers merge and leave flash 15 s after the last is sealed. NSIDE (2048) makes the
+# fields smaller. rehearse.sh takes every step.
 #
 #   describe "GATEWAY..." "NODE..."     once: writes LAKE. The first three gateways have etcd
 #   serve HOST          on each of those, and again after a power cut: starts its servers
@@ -16,13 +17,14 @@
 set -eu
 nside=${NSIDE:-2048}
 true_size=(python "$(dirname "$0")/../true_size.py" "$LAKE" --nside "$nside" --keep "${FIELDS:-$STORE}")
+true_size+=(--distinct 16) # Fewer would compress as cubes.
 
 hosts_file() {
   local gateways catalog host
   read -ra gateways <<< "$1"
   catalog=${gateways[*]:0:3}
   printf '%s\n' "config: $LAKE" "data: $STORE" "settings:"
-  printf '  %s\n' "repair_after: 30" "abandon_after: 30" "sealing_memory: 4400000000"
+  printf '  %s\n' "repair_after: 30" "abandon_after: 15" "sealing_memory: 4400000000"
   cubelake bench settings --nside "$nside" | sed -E 's/ ?--setting ([a-z_]+)=([0-9]+)/  \1: \2\n/g'
   printf '%s\n' "sites:" "  site1:"
   printf '    %s\n' "gateways: [${1// /,}]" "catalog: [${catalog// /,}]" "nodes:"
@@ -44,9 +46,10 @@ case ${1:?a step} in
     ;;
   prepare) "${true_size[@]}" --seconds 0 ;;
   write)
-    "${true_size[@]}" --generator "$2" --generators "$3" --rate $(($4 / $3)) --seconds "$5" \
-      --start-at "$6" --writers 2 --run-steps "${RUN_STEPS:-64}" --window "${WINDOW:-180}" \
-      --reads 0.25 --downloads 0.003 --records "$LOGS/$6-$2.json" "${@:7}"
+    "${true_size[@]}" --generator "$2" --generators "$3" --rate "$(awk "BEGIN {print $4 / $3}")" \
+      --seconds "$5" --start-at "$6" --writers "${WRITERS:-2}" --run-steps "${RUN_STEPS:-64}" \
+      --window "${WINDOW:-120}" --expire-whole --reads 0.25 --downloads 0.003 \
+      --records "$LOGS/$6-$2.json" "${@:7}"
     ;;
   watch) python -m benchmarks.machines watch "$LAKE" --seconds "$2" --start-at "$3" ;;
   resume) cubelake site resume "$LAKE" site1 --yes ;;

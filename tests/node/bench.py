@@ -15,7 +15,7 @@ from cubelake.node.reads.cutting import Cutter
 from cubelake.node.reads.reading import Reading
 from cubelake.node.storage.disk import Disk
 from cubelake.node.storage.removal import Remover
-from cubelake.scheduling.disk_queue import DiskQueue
+from cubelake.scheduling.disk_queue import DiskQueue, disk_user
 from tests.kernel.fields import cut, decode_by_both, encode, patchwork, with_holes
 
 VOLUME = 7
@@ -73,10 +73,10 @@ class Bench:
         ranges = np.array(ranges)
         piece = np.array([VOLUME, column, first, count, stride, 0])
         call = Read("values", piece.tobytes(), ranges.tobytes(), request=request)
-        reply, part = (
-            read_alone(self.disk, call),
-            SimpleNamespace(disk=self.disk, queue=DiskQueue()),
-        )
+        reply, queue = read_alone(self.disk, call), DiskQueue()
+        if user := disk_user.get():
+            queue = user.queue
+        part = SimpleNamespace(disk=self.disk, queue=queue)
         short, left, _ = contextvars.copy_context().run(
             Cutter(in_turns=True).cut, call, [part], [call.slices]
         )

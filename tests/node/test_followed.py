@@ -4,8 +4,10 @@ import asyncio
 import errno
 import itertools
 import os
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextvars import copy_context
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -14,13 +16,15 @@ from cubelake import kernel
 from cubelake.host.buffers import PAGE
 from cubelake.local import LocalCluster
 from cubelake.node import budgets, table
-from cubelake.node.copies.followed import HALF_LIFE, SEEKS_A_CUT
+from cubelake.node.calls import Read
+from cubelake.node.copies.followed import FIELDS_AT_ONCE, HALF_LIFE, SEEKS_A_CUT
 from cubelake.node.copies.loading import load_followed
 from cubelake.node.copies.memory import FieldMemory, Slot
 from cubelake.node.copies.repairing import read_verified
+from cubelake.node.storage.sharing import SharedPool
 from cubelake.scheduling.disk_queue import BYTES_A_READ, DiskQueue, DiskUser, disk_user, take_turn
 from tests.kernel.fields import encode
-from tests.node.bench import CELLS, VOLUME, Bench, varied_fields
+from tests.node.bench import CELLS, VOLUME, Bench, read_alone, varied_fields
 
 CUTS = 10  # whose seeks take as long as reading a field does
 REQUESTS = map(str, itertools.count())
@@ -119,6 +123,30 @@ def test_new_steps_enter_as_they_are_appended_but_only_of_followed_series(bench)
     bench.append(FIELDS[6:7], first=2, column=1)
     assert bench.kept == bench.from_memory(count=3) == 3
     assert bench.disk.counters["open_steps_loaded_bytes"] == 2 * SIZE
+
+
+def test_a_cut_that_seeks_ends_once_its_caller_has_left(tmp_path):
+    (bench := Followed(tmp_path, memory=room_for(0))).append(FIELDS * 4)
+    slices, cells = np.array([VOLUME, 0, 0, 32, 1, 0]), np.array([0, 1])
+    extract, cut, begun, go_on = kernel.extract, [], threading.Event(), threading.Event()
+
+    def extract_slowly(fds, *rest):
+        cut.append(len(fds))
+        begun.set()
+        go_on.wait()
+        return extract(fds, *rest)
+
+    async def leave():
+        pool, call = SharedPool(1, lambda job: job()), Read("values", *map(bytes, [slices, cells]))
+        reading = pool.run(read_alone, bench.disk, call)
+        await asyncio.to_thread(begun.wait)
+        reading.cancel()
+        go_on.set()
+        await pool.run(int)  # which waits for the same thread
+
+    with mock.patch.object(kernel, "extract", extract_slowly):
+        asyncio.run(leave())
+    assert cut == [FIELDS_AT_ONCE]
 
 
 def test_a_disk_that_need_not_seek_takes_no_memory(bench, queue):

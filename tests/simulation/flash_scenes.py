@@ -4,6 +4,7 @@ import asyncio
 import collections
 import functools
 import shutil
+import threading
 import time
 from pathlib import Path
 
@@ -20,6 +21,7 @@ from cubelake.gateway.upkeep.sealing.assigning import SHARDS_A_HARD_DISK
 from cubelake.gateway.upkeep.sealing.pacing import SitePace
 from cubelake.gateway.upkeep.sealing.repair import StripeRepairer
 from cubelake.node.calls import Delete
+from cubelake.node.copies.followed import FollowedFields
 from cubelake.node.journal import ENTRY, Journal
 from cubelake.node.shards.building import Builder
 from cubelake.node.shards.file import Shard
@@ -413,6 +415,23 @@ def a_sealed_volume_leaves_memory_though_a_slow_request_keeps_its_copies(cluster
     RunningRequests.outlast = lambda *_, **__: asyncio.sleep(3600)
     write(lake, range(31, 33), pause=15)
     assert stripes(cluster) and len(copies(cluster)) == 2 and not in_memory()
+
+
+@scene()
+def a_read_that_seeks_to_open_steps_goes_on_in_their_stripe_once_they_are_sealed(cluster):
+    def cut_slowly(followed, *rest):
+        for part in cut(followed, *rest):
+            time.sleep(100)
+            yield part
+
+    DiskQueue.seconds_a_read, cut = 1 / 150, FollowedFields.cut
+    write(lake := start(cluster, nodes=3, settings=LAYERS), range(31))
+    FollowedFields.cut, Watchdog.watch = cut_slowly, lambda watchdog, kind, deadline, work: work()
+    (sealing := threading.Thread(target=lambda: (time.sleep(10), lake.seal()))).start()
+    began, point = time.monotonic(), {"type": "timeseries", "points": [[48, 11]]}
+    assert len(lake.extract({"param": "2t", "date": "all"}, feature=point)) == 31
+    assert 10 < time.monotonic() - began < 20
+    sealing.join()
 
 
 @scene("busy", "silent")

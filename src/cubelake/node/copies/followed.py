@@ -8,12 +8,12 @@ or seals a field reads the disk. See journal/open-steps-in-memory.md.
 
 import logging
 from collections import Counter
-from collections.abc import Callable, Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 
 from cubelake import kernel
+from cubelake.errors import Unavailable
 from cubelake.kernel import StoredFields
 from cubelake.model.arrays import Buffer, Flags, Ints
 from cubelake.model.ranges import as_ranges
@@ -21,6 +21,7 @@ from cubelake.node import table
 from cubelake.node.calls import Read
 from cubelake.node.copies.memory import Demand, FieldMemory, Slot
 from cubelake.node.copies.volume import VolumeCopy, address_keys
+from cubelake.node.storage.sharing import has_caller_left
 from cubelake.node.table import AT_COLUMN, AT_POSITION, LENGTH, OFFSET
 from cubelake.scheduling.disk_queue import BYTES_A_READ, SLOW_READ, disk_user, longest_wait
 
@@ -31,11 +32,7 @@ FOLLOWED_FROM, FORGOTTEN_BELOW = 4.0, 0.5  # cuts
 SEEKS_A_CUT = 2  # to the index, and to the values
 OVERLOADED_FROM = 0.5  # seconds for which small answers wait for a turn
 LOADED_AT_ONCE = 256 << 20  # bytes. A disk that hangs keeps no more than that reserved.
-
-
-class Loan(NamedTuple):
-    which: Flags  # of a read's fields are in memory
-    slots: list[object]  # They stay open for as long as this lives.
+FIELDS_AT_ONCE, MOST_PORTIONS = 8, 8  # of a cut that seeks
 
 
 class FollowedFields:
@@ -49,33 +46,38 @@ class FollowedFields:
 
     def cut(
         self, volumes: Ints, entries: Ints, on_disk: StoredFields, call: Read
-    ) -> kernel.Extracted:
-        """As `kernel.extract`. A field is given as damaged only if it is so on the disk."""
-        stored = on_disk._replace(fds=on_disk.fds.copy(), offsets=on_disk.offsets.copy())
-        ranges = as_ranges(call.ranges)
-        loan = self._redirect(volumes, entries, stored, call.request)
-        result = kernel.extract(*stored, ranges)
-        if not loan.slots:
-            return result
-        if (spoilt := loan.which & (result.status == kernel.DAMAGED)).any():
-            log.warning("%d fields were damaged in memory", spoilt.sum())
-            for number in np.unique(volumes[spoilt]).tolist():
-                self.forget(number, entries[spoilt & (volumes == number)])
-            return kernel.extract(*on_disk, ranges)
-        self._counters["fields_from_memory"] += int(np.count_nonzero(loan.which))
-        return result
+    ) -> Iterator[tuple[Flags, kernel.Extracted]]:
+        """As `kernel.extract`, for some of the fields at a time.
 
-    def _redirect(self, volumes: Ints, entries: Ints, stored: StoredFields, request: str) -> Loan:
-        """Points `stored` at memory for the fields that are there, and counts a cut of each.
-
-        A request counts once, in however many parts it cuts a field, so a scan follows nothing.
-        The entries come from the disk's tables, and memory serves only one that is the same in
-        every column, the digest included.
+        A crowded hard disk takes seconds over a few. By then others may be in memory, or the
+        caller may have left.
         """
-        user, loan = disk_user.get(), Loan(np.zeros(len(entries), bool), [])
+        user, ranges, left = disk_user.get(), as_ranges(call.ranges), np.ones(len(entries), bool)
         seeks = user is not None and user.queue.seconds_a_read > SLOW_READ
         if not (seeks or self._demands):
-            return loan
+            yield left, kernel.extract(*on_disk, ranges)
+            return
+        self._count(volumes, entries, call.request, seeks=seeks)
+        at_once = max(FIELDS_AT_ONCE, len(entries) // MOST_PORTIONS) if seeks else len(entries)
+        while left.any():
+            if has_caller_left.get()():
+                raise Unavailable("the caller has left")
+            stored, held, slots = self._redirect(volumes, entries, on_disk)
+            which = left & (held | ((left & ~held).cumsum() <= at_once))
+            rows, left = np.flatnonzero(which), left & ~which
+            result = kernel.extract(*stored.some(rows), ranges)
+            del slots
+            if len(spoilt := rows[held[rows] & (result.status == kernel.DAMAGED)]):
+                log.warning("%d fields were damaged in memory", len(spoilt))
+                for number in np.unique(volumes[spoilt]).tolist():
+                    self.forget(number, entries[spoilt[volumes[spoilt] == number]])
+                result = kernel.extract(*on_disk.some(rows), ranges)
+            else:
+                self._counters["fields_from_memory"] += int(np.count_nonzero(held[rows]))
+            yield which, result
+
+    def _count(self, volumes: Ints, entries: Ints, request: str, *, seeks: bool) -> None:
+        """A request counts once, however often it cuts a field, so a scan follows nothing."""
         with self._memory.lock:
             for number in sorted(set(volumes.tolist())):
                 is_new = number not in self._demands and number not in self._sealed
@@ -83,15 +85,27 @@ class FollowedFields:
                     self._demands[number] = Demand(self._counters)
                     self._memory.demands.append(self._demands[number])
                 if demand := self._demands.get(number):
-                    own = np.flatnonzero(volumes == number)
-                    rows = demand.rows_of(wanted := entries[own])
-                    demand.count(rows, request)
-                    held = (demand.fds[rows] >= 0) & (demand.entries[rows] == wanted).all(axis=1)
-                    own, rows = own[held], rows[held]
-                    stored.fds[own], stored.offsets[own] = demand.fds[rows], 0
-                    loan.which[own] = True
-                    loan.slots.append(demand.slots[rows])
-        return loan
+                    demand.count(demand.rows_of(entries[volumes == number]), request)
+
+    def _redirect(
+        self, volumes: Ints, entries: Ints, on_disk: StoredFields
+    ) -> tuple[StoredFields, Flags, list[object]]:
+        """The same fields, but in memory if they are there; which those are; and what keeps them.
+
+        The entries come from the disk's tables, and memory serves only one that is the same in
+        every column, the digest included.
+        """
+        stored = on_disk._replace(fds=on_disk.fds.copy(), offsets=on_disk.offsets.copy())
+        which, slots = np.zeros(len(entries), bool), list[object]()
+        with self._memory.lock:
+            for number in set(volumes.tolist()).intersection(self._demands):
+                demand, own = self._demands[number], np.flatnonzero(volumes == number)
+                rows = demand.rows_of(wanted := entries[own])
+                held = (demand.fds[rows] >= 0) & (demand.entries[rows] == wanted).all(axis=1)
+                own, rows = own[held], rows[held]
+                stored.fds[own], stored.offsets[own], which[own] = demand.fds[rows], 0, True
+                slots.append(demand.slots[rows])
+        return stored, which, slots
 
     def appended(
         self, volume: VolumeCopy, entries: Ints, records: memoryview, index: Buffer

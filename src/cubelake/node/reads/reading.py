@@ -122,13 +122,17 @@ class Reading:
             raise
 
     def _values(self, found: FoundFields) -> None:
-        entries, ranges = found.entries, as_ranges(self._call.ranges)
+        ranges = as_ranges(self._call.ranges)
         try:
             volumes = found.slices[:, VOLUME].repeat(found.slices[:, COUNT])
-            result = self._disk.followed.cut(volumes, entries, found.stored(), self._call)
+            cuts = [*self._disk.followed.cut(volumes, found.entries, found.stored(), self._call)]
         except ValueError:  # Indexed by a release that took its grid for a smaller one.
             return self._decode_whole(found, ranges)
-        self._disk.counters["indexed_fields"] += len(entries)
+        for which, result in cuts:
+            self._add_cut(found.where(which) if cuts[1:] else found, result, ranges)
+
+    def _add_cut(self, found: FoundFields, result: kernel.Extracted, ranges: Ints) -> None:
+        self._disk.counters["indexed_fields"] += len(found.entries)
         self._answer.read_bytes += result.read_bytes
         if not np.count_nonzero(result.status):
             return self._add_tile(found.slices[:, (ROW, COUNT)].tobytes(), [result.tile], b"")

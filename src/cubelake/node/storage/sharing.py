@@ -16,6 +16,7 @@ from cubelake.transport.server import Handler
 
 USERS_A_POOL = 4  # that can each keep all their threads waiting for the disk, and delay no other
 _disk_threads = ContextVar[Executor]("disk_threads")
+has_caller_left = ContextVar[Callable[[], bool]]("has_caller_left", default=lambda: False)
 
 
 def user_of(queue: DiskQueue, call: object) -> DiskUser:
@@ -73,6 +74,14 @@ class SharedPool(Threads):
         self._each = each
         self._running: dict[str, int] = {}
         self._waiting: dict[str, deque[tuple[Job, asyncio.Future[Any]]]] = {}
+
+    def submit(self, work: Callable[..., Any], /, *arguments: Any, **named: Any) -> Any:
+        """Work that is cancelled after it has begun can tell so by `has_caller_left`."""
+        outcomes: list[asyncio.Future[Any]] = []
+        token = has_caller_left.set(lambda: any(one.cancelled() for one in outcomes))
+        outcomes.append(super().submit(work, *arguments, **named))
+        has_caller_left.reset(token)
+        return outcomes[0]
 
     def _take(self, job: Job, outcome: asyncio.Future[Any]) -> None:
         name = user.name if (user := disk_user.get()) else ""

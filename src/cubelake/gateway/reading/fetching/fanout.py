@@ -188,6 +188,7 @@ class Fanout:
         stuck, short = await self._until_stuck(sent), list[Fetched]()
         avoided = stuck if stuck and not set(stuck).issuperset(sent.parts) else sent.parts
         asked = sent.before._replace(tried=sent.before.tried.union(avoided))
+        asked = sent.before if stuck and self._is_sealed_by_now(sent) else asked
 
         async def elsewhere() -> Fetched:
             fetched = await self.read(_slices_of(sent), asked)
@@ -207,6 +208,8 @@ class Fanout:
         waits = self._waits
         await until_all_end([sent.reply], sent.began + sent.first_look - runtime().monotonic())
         while not sent.reply.done():
+            if self._is_sealed_by_now(sent):
+                return list(sent.parts)
             if self._is_quicker_elsewhere(sent):
                 waits.inquire(next(iter(sent.parts)), at_once=True)  # No read need find that out.
                 waits.rest(sent.parts, bulk=sent.pending.is_bulk)
@@ -226,6 +229,13 @@ class Fanout:
                 return stuck
             await until_all_end([sent.reply], waits.look_every())
         return []
+
+    def _is_sealed_by_now(self, sent: Sent) -> bool:
+        """A hard disk would go on seeking to each field of a copy. Its stripe takes one seek."""
+        if not (self._call.ranges and self._nodes.usual_disk.must_seek):
+            return False
+        volumes = filter(None, map(self._catalog.view.volumes.get, sent.volumes))
+        return not all(volume.disks for volume in volumes)
 
     def _is_quicker_elsewhere(self, sent: Sent) -> bool:
         """Whether other disks have all its bytes, and would wait much less than it already has."""
