@@ -202,6 +202,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Bundled appends](bundled-appends.md) | A step's appends to a node share a message, and each still fails alone |
 | [The write path's cost](write-cpu.md) | CPU, bytes and disk operations beside the release, and why CPU was not halved |
 | [The whole load](the-whole-load.md) | 4 GB/s, power cuts at 300 disks, and disks held to a hard disk's rate, on separate machines |
+| [Ingest with merges](ingest-with-merges.md) | True-size ingest with both tiers, merges and expiry on separate machines, power cuts, and what limits the janitor at 60 machines |
 | [Maps that the sites make](maps.md) | Bands of places go through all stages at the site, and box means have exact overlaps |
 | [Climate indices at the data](indices.md) | Windows, spells and base periods are stages of the one aggregator. Only spells are five times faster than xclim |
 | [What a step stands for](whole-periods.md) | One rule says whether periods and baselines are whole, and a step has two lengths |

@@ -3,7 +3,7 @@
 # LAKE is the federation's folder, which every machine needs at that path. STORE holds a machine's
 # data, and LOGS its logs and records. Each node has a flash tier and a main one, as two folders.
 # A generator has WRITERS (2). A run has RUN_STEPS (64) steps, and expires WINDOW (120) seconds after
-# its end. Its layers merge and leave flash 15 s after the last is sealed. NSIDE (2048) makes the
+# its end. Its layers merge and leave flash 30 s after the last is sealed. NSIDE (2048) makes the
 # fields smaller. rehearse.sh takes every step.
 #
 #   describe "GATEWAY..." "NODE..."     once: writes LAKE. The first three gateways have etcd
@@ -24,7 +24,7 @@ hosts_file() {
   read -ra gateways <<< "$1"
   catalog=${gateways[*]:0:3}
   printf '%s\n' "config: $LAKE" "data: $STORE" "settings:"
-  printf '  %s\n' "repair_after: 30" "abandon_after: 15" "sealing_memory: 4400000000"
+  printf '  %s\n' "repair_after: 30" "abandon_after: 30" "sealing_memory: 9000000000"
   cubelake bench settings --nside "$nside" | sed -E 's/ ?--setting ([a-z_]+)=([0-9]+)/  \1: \2\n/g'
   printf '%s\n' "sites:" "  site1:"
   printf '    %s\n' "gateways: [${1// /,}]" "catalog: [${catalog// /,}]" "nodes:"

@@ -22,7 +22,6 @@ from cubelake.node.reads.machine import MachineReads
 from cubelake.node.reads.serving import DiskReads, Pools
 from cubelake.node.storage.sharing import DiskContext
 from cubelake.scheduling.disk_queue import DiskQueue
-from cubelake.scheduling.right_of_way import RightOfWay
 from cubelake.scheduling.threads import Threads
 from tests.kernel.fields import cut
 from tests.node.bench import VOLUME, Bench, varied_fields
@@ -52,7 +51,7 @@ class Machine:
             (bench := Bench(folder / str(at))).append(self.fields)
             bench.disk.volume = partial(self._volume, bench.disk.volume, gate)
             context = DiskContext("", DiskQueue(1e6 if at in paced else None), None, None)
-            peers = SimpleNamespace(readers=RightOfWay(), read=None, read_machine=None)
+            peers = SimpleNamespace(read=None, read_machine=None)
             pools, aprons = Pools(*[Threads(2, "own")] * 3), SimpleNamespace(note=None)
             self.reads.disks[str(at)] = DiskReads(bench.disk, context, peers, pools, None, aprons)
             self.parts.append(

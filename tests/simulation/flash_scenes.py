@@ -425,13 +425,12 @@ def a_read_that_seeks_to_open_steps_goes_on_in_their_stripe_once_they_are_sealed
             yield part
 
     DiskQueue.seconds_a_read, cut = 1 / 150, FollowedFields.cut
-    write(lake := start(cluster, nodes=3, settings=LAYERS), range(31))
     FollowedFields.cut, Watchdog.watch = cut_slowly, lambda watchdog, kind, deadline, work: work()
-    (sealing := threading.Thread(target=lambda: (time.sleep(10), lake.seal()))).start()
-    began, point = time.monotonic(), {"type": "timeseries", "points": [[48, 11]]}
-    assert len(lake.extract({"param": "2t", "date": "all"}, feature=point)) == 31
-    assert 10 < time.monotonic() - began < 20
-    sealing.join()
+    write(lake := start(cluster, nodes=3, settings=LAYERS), range(31))
+    threading.Thread(target=lambda: (time.sleep(10), lake.seal())).start()
+    began = time.monotonic()
+    RUN.check_readable(lake, range(31))
+    assert 10 < (took := time.monotonic() - began) < 20, took
 
 
 @scene("busy", "silent")

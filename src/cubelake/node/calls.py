@@ -430,7 +430,7 @@ class ReadShards(Call[bytes]):
     index: int  # of the shard that the caller expects here
     ranges: bytes  # int64 rows of (stripe, offset, length)
     verify: bool  # Each range then lies in one block. Otherwise the caller has its own checksums.
-    haste: int = 0  # if it is for upkeep, which gives way to users: see RightOfWay
+    haste: int = 0  # if it is for upkeep: 1, or how many shards the stripe has lost
     bulk: bool = False  # These two are as in Read.
     analyst: str = ""
     with_digest: bool = False

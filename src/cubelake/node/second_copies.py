@@ -24,6 +24,7 @@ from cubelake.node.shards.store import ShardStore
 from cubelake.node.storage.disk import writing
 from cubelake.node.storage.sharing import DiskContext
 from cubelake.runtime import runtime
+from cubelake.scheduling.disk_queue import pace_repair
 from cubelake.scheduling.rate import Rate
 from cubelake.sealed.read.fetching import FAILURES, NO_PATCHES
 from cubelake.sealed.zones import zones_of
@@ -68,7 +69,7 @@ class SecondCopies:
         body_at = len(file.header_of(info, head))
         for blocks in file.in_batches(np.arange(file.count_blocks(info))):
             await self._rate.wait_for(size := min(info.length, len(blocks) * file.BLOCK))
-            await self._peers.readers.pace_repair(size)
+            await pace_repair(size)
             if not (got := await group.get(info.index, file.block_ranges(info, blocks))).is_whole:
                 raise Unavailable(f"a shard of stripe {call.stripe} cannot be read whole")
             await asyncio.to_thread(self._put, info, body_at, int(blocks[0]), got.data)

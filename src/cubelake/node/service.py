@@ -50,7 +50,7 @@ from cubelake.node.storage.watchdog import PROBE_PAUSE, WENT_BACK, Watchdog
 from cubelake.node.table import ENTRY_WIDTH
 from cubelake.node.upkeep import DiskUpkeep
 from cubelake.runtime import runtime
-from cubelake.scheduling.disk_queue import DiskQueue, take_turn
+from cubelake.scheduling.disk_queue import DiskQueue, pace_repair, take_turn
 from cubelake.transport import Credentials, Reply
 from cubelake.transport.server import Handler
 
@@ -397,15 +397,11 @@ class DiskService:
                 await asyncio.to_thread(self.label.write, call.lake)
 
     async def _read_shards(self, call: calls.ReadShards) -> Reply[bytes]:
-        size, readers = int(call.table[:, calls.LENGTH].sum()), self._peers.readers
         if call.haste == 1 and call.verify:  # A stripe that has lost more shards cannot wait.
-            await readers.pace_repair(size)
-        if call.haste:
-            await readers.give_way(size, call.haste)
+            await pace_repair(int(call.table[:, calls.LENGTH].sum()))
         pool = None if call.verify else self._bulk_readers if call.bulk else self._readers
-        with readers.taken() if pool is self._readers else contextlib.nullcontext():
-            serve = self.shards.serve if call.haste else partial(self._cpu.count, self.shards.serve)
-            return await asyncio.get_running_loop().run_in_executor(pool, serve, call)
+        serve = self.shards.serve if call.haste else partial(self._cpu.count, self.shards.serve)
+        return await asyncio.get_running_loop().run_in_executor(pool, serve, call)
 
     async def _fetch(self, call: calls.Fetch, body: memoryview) -> Reply[bytes]:
         slices = table_of(call.slices)

@@ -6,6 +6,7 @@ before they would wait for the disk, so what the page cache has costs nothing.
 See journal/sharing-disks.md.
 """
 
+import asyncio
 import math
 from collections.abc import Callable
 from contextvars import ContextVar
@@ -35,6 +36,8 @@ LAPSE = 1.0  # A turn that has lasted so long holds up no others.
 # Of a disk that is held to a rate: the share that turns may use, since the file system needs some,
 # and the seconds of it that may be saved up, and that small answers and other answers may borrow.
 PACED_SHARE, MOST_SAVED, MOST_BORROWED, BULK_BORROWED = 0.9, 0.01, 0.08, 0.03
+# Repair has this share of a hard disk, for so many seconds after a small answer has needed it.
+REPAIR_SHARE, IN_USE_FOR, LONGEST_PAUSE = 1 / 4, 10.0, 2.5  # See journal/shard-placement.md.
 SYNC_OPERATIONS = 3  # the data, the file system's journal and a flush
 UPKEEP, INGEST, RELIEF = OWN_WORK = " upkeep", " ingest", " relief"  # No analyst has these names.
 SMALL, LARGE, URGENT = "small", "large", "urgent"  # With upkeep, these are the kinds of work.
@@ -118,6 +121,19 @@ def analyst() -> str:
     return user.name if user and user.name not in OWN_WORK else ""
 
 
+def seek_seconds() -> float:
+    """What a read takes the present user's disk, or 0 unless that is a hard disk."""
+    seconds = user.queue.seconds_a_read if (user := disk_user.get()) else 0.0
+    return seconds if seconds > SLOW_READ else 0.0
+
+
+async def pace_repair(size: int) -> None:
+    """Spaces out repair's transfers, which would else keep all of a site's disks busy."""
+    if (user := disk_user.get()) and (seek := seek_seconds()):
+        seconds = seek * (2 + size / BYTES_A_READ)  # Their checksums take a seek of their own.
+        await asyncio.sleep(user.queue.pause_for_repair(seconds))
+
+
 def longest_wait() -> float:
     """Of the present user's disk."""
     user = disk_user.get()
@@ -144,6 +160,7 @@ class DiskQueue:
         self._seconds, self._work = 0.016, 16.0
         self.longest_wait = 0.0  # seconds, about the most that small answers' turns took lately
         self._counted_until = self._pruned = self._crowded_until = 0.0
+        self._in_use_until = self._next_repair = -math.inf
 
     @property
     def seconds_a_read(self) -> float:
@@ -186,6 +203,8 @@ class DiskQueue:
             self._count_busy_time(now := self._now())
             self._running.remove(turn)
             spending.get().disk += now - turn.asked
+            if turn.user and turn.user.kind == SMALL:
+                self._in_use_until = now + IN_USE_FOR
             if turn.user and turn.user.quick:
                 self._note_wait(min(now - turn.asked, LAPSE))
             self._count_work(turn.work)
@@ -200,6 +219,14 @@ class DiskQueue:
                 self._seconds += min(seconds, now - self._counted_until, LAPSE)
             self._count_busy_time(now)
             self._count_work(reads + size / BYTES_A_READ)
+
+    def pause_for_repair(self, seconds: float) -> float:
+        """Before a transfer that takes so long. It is never so long that a call would time out."""
+        if (now := self._now()) > self._in_use_until:
+            return 0.0
+        pause = min(max(0.0, self._next_repair - now), LONGEST_PAUSE)
+        self._next_repair = now + pause + seconds / REPAIR_SHARE
+        return pause
 
     def _count_work(self, work: float) -> None:
         if not self._is_starved():

@@ -23,7 +23,7 @@ from cubelake.node.copies.memory import Demand, FieldMemory, Slot
 from cubelake.node.copies.volume import VolumeCopy, address_keys
 from cubelake.node.storage.sharing import has_caller_left
 from cubelake.node.table import AT_COLUMN, AT_POSITION, LENGTH, OFFSET
-from cubelake.scheduling.disk_queue import BYTES_A_READ, SLOW_READ, disk_user, longest_wait
+from cubelake.scheduling.disk_queue import BYTES_A_READ, longest_wait, seek_seconds
 
 log = logging.getLogger(__name__)
 
@@ -52,9 +52,8 @@ class FollowedFields:
         A crowded hard disk takes seconds over a few. By then others may be in memory, or the
         caller may have left.
         """
-        user, ranges, left = disk_user.get(), as_ranges(call.ranges), np.ones(len(entries), bool)
-        seeks = user is not None and user.queue.seconds_a_read > SLOW_READ
-        if not (seeks or self._demands):
+        ranges, left = as_ranges(call.ranges), np.ones(len(entries), bool)
+        if not ((seeks := seek_seconds() > 0) or self._demands):
             yield left, kernel.extract(*on_disk, ranges)
             return
         self._count(volumes, entries, call.request, seeks=seeks)

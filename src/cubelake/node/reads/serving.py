@@ -1,7 +1,6 @@
 """Answers one disk's Read calls, which may need other nodes' shards, and cuts its own parts."""
 
 import asyncio
-import contextlib
 import logging
 from operator import attrgetter
 from typing import NamedTuple
@@ -78,8 +77,7 @@ class DiskReads:
         async def cut() -> Cut:
             self._context.enter(call)
             began = runtime().monotonic()
-            with self._as_a_user(call):
-                done = await self._pool_for(call).run(self._cutter.cut, call, [self], [slices])
+            done = await self._pool_for(call).run(self._cutter.cut, call, [self], [slices])
             if done.was_cold and runtime().monotonic() < began + due_in:
                 self.stuck = None
             return done
@@ -135,9 +133,8 @@ class DiskReads:
         gatherer = Gatherer(self._peers, call.holders, bulk=call.is_bulk)
         steps = (Reducing if call.reduce else Reading)(self.disk, call).steps()
         pool = self._pools.reducing if call.reduce else self._pool_for(call)
-        with self._as_a_user(call):
-            note = self._aprons.note if call.want == "values" else None
-            reply = await drive(self._cpu.count_steps(steps), pool, gatherer, self._collect, note)
+        note = self._aprons.note if call.want == "values" else None
+        reply = await drive(self._cpu.count_steps(steps), pool, gatherer, self._collect, note)
         reply.value.unsure, reply.value.short = gatherer.unreached, sorted(gatherer.short)
         if lacking := reply.value.lacking:
             fields = int(table_of(lacking)[:, COUNT].sum())
@@ -146,10 +143,6 @@ class DiskReads:
             else:
                 log.warning("%d fields of a read are absent or damaged here", fields)
         return reply
-
-    def _as_a_user(self, call: Read) -> contextlib.AbstractContextManager[None]:
-        """Upkeep gives way to small answers."""
-        return contextlib.nullcontext() if call.bulk else self._peers.readers.taken()
 
     def _pool_for(self, call: Read) -> Threads:
         return self._pools.bulk if call.bulk else self._pools.small

@@ -23,9 +23,8 @@ from cubelake.node.calls import (
     SourceNode,
 )
 from cubelake.node.shards.scattered import FEWEST_RANGES
-from cubelake.scheduling.disk_queue import analyst
+from cubelake.scheduling.disk_queue import analyst, seek_seconds
 from cubelake.scheduling.fair_queue import FairQueue, Turn
-from cubelake.scheduling.right_of_way import seek_seconds
 from cubelake.transport import Reply
 
 JOINED_BYTES = 4 << 20  # Beside so many, another call costs little.

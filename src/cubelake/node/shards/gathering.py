@@ -41,7 +41,6 @@ from cubelake.node.shards.shared import SharedWork
 from cubelake.runtime import runtime
 from cubelake.scheduling.disk_queue import longest_wait
 from cubelake.scheduling.fair_queue import FairQueue, Turn
-from cubelake.scheduling.right_of_way import RightOfWay
 from cubelake.scheduling.spent import spending
 from cubelake.scheduling.tasks import abandon, all_of, until_all_end
 from cubelake.sealed.read.fetching import FAILURES
@@ -82,7 +81,6 @@ class Peers:
         """The last three are shared with the node's other disks."""
         self.own_name, self._own_node = own_name, own_node
         self.awaiting = awaiting or Awaiting()
-        self.readers = RightOfWay()  # at this disk
         self.gathering, self.rebuilding = FairQueue(MOST_BYTES), FairQueue(MOST_BYTES)
         self.small_rebuilds = {bulk: FairQueue(MOST_REBUILDS) for bulk in (False, True)}
         self.merge_rebuilds = asyncio.Semaphore(FEWEST_REBUILDS)
@@ -176,8 +174,7 @@ class StripeGroup:
         upkeep: bool = False,
         asking: Asking | None = None,
     ) -> None:
-        """Upkeep gives way to users, but less for each shard that the stripe has lost."""
-        self._haste = max(1, holders.sources.count(None)) ** 2 if upkeep else 0
+        self._haste = max(1, holders.sources.count(None)) if upkeep else 0
         self._bulk = bulk or upkeep
         self._manner = Manner(verify, self._haste, self._bulk)
         self._asking = asking or Asking(peers.read, peers.read_machine)
@@ -233,8 +230,6 @@ class StripeGroup:
     async def _gather(self, index: int | None, ranges: Ints) -> dict[int, Got]:
         """Asks as few others as will do, and one more for each that fails or falls short."""
         size = _size_of(ranges)
-        if self._haste:
-            await self._peers.readers.give_way(size, self._haste)
         waiting, answers = self._helpers(index, int(ranges[0, STRIPE])), dict[int, Got]()
         running: dict[asyncio.Future[Got], int] = {}
         short = self._needed

@@ -18,8 +18,8 @@ from cubelake.node.shards.file import BLOCK, SUM_BYTES, Shard
 from cubelake.node.shards.gathering import Got, Peers, StripeGroup
 from cubelake.node.shards.store import ShardStore
 from cubelake.node.storage.disk import Disk, writing
+from cubelake.scheduling.disk_queue import pace_repair, seek_seconds
 from cubelake.scheduling.rate import Rate
-from cubelake.scheduling.right_of_way import seek_seconds
 from cubelake.scheduling.tasks import all_of
 
 BATCHES_AT_ONCE = 3
@@ -63,7 +63,7 @@ class ShardRepairer:
         draft = await asyncio.to_thread(self._store.sync_draft, info, head)
         for some in _all_blocks(info, file.CHECK_BLOCKS):
             if paced:
-                await self._peers.readers.pace_repair(_size(info, some))
+                await pace_repair(_size(info, some))
             damaged = (block for block, data in draft.reread(some) if data is None)
             if await asyncio.to_thread(set, damaged) - (lost or set()):
                 raise Unavailable("a shard was damaged as it was written")
@@ -131,7 +131,7 @@ class ShardRepairer:
     async def _get(self, call: FillShard, group: StripeGroup, info: ShardInfo, blocks: Ints) -> Got:
         async with self._repairing.turn(_size(info, blocks)):
             if _can_wait(call):
-                await self._peers.readers.pace_repair(_size(info, blocks))
+                await pace_repair(_size(info, blocks))
             got = await group.get(info.index, file.block_ranges(info, blocks))
         self._disk.counters["repaired_bytes"] += len(got.data)
         return got

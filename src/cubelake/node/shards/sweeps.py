@@ -21,8 +21,14 @@ from cubelake.node.copies.uncached import read_range, write_range
 from cubelake.node.shards.file import Shard
 from cubelake.node.storage.disk import Disk
 from cubelake.runtime import runtime
-from cubelake.scheduling.disk_queue import BYTES_A_READ, DiskQueue, DiskUser, analyst, disk_user
-from cubelake.scheduling.right_of_way import seek_seconds
+from cubelake.scheduling.disk_queue import (
+    BYTES_A_READ,
+    DiskQueue,
+    DiskUser,
+    analyst,
+    disk_user,
+    seek_seconds,
+)
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")

@@ -1,5 +1,6 @@
 """Reads slices from disks, in one call to each node. Another disk stands in for a slow one."""
 
+import asyncio
 import contextlib
 import functools
 from itertools import starmap
@@ -24,10 +25,10 @@ from cubelake.node.calls import SECOND_COPIES, Read, Tiles
 from cubelake.query.completeness.gaps import LOST, UNREACHABLE
 from cubelake.runtime import runtime
 from cubelake.scheduling.hedging import Attempt, Hedging, first_of
-from cubelake.scheduling.tasks import all_of, until_all_end
+from cubelake.scheduling.tasks import abandon, all_of, until_all_end
 from cubelake.transport import Reply
 
-NEVER = 86400.0  # seconds
+NEVER, LOOK_FOR_SEALS = 86400.0, 0.25  # seconds
 
 
 class Fetched(msgspec.Struct):
@@ -103,7 +104,7 @@ class Fanout:
                 if one.is_whole():
                     fetched.replies.append(one.reply.result())
                 else:
-                    watched.append(self._hedged(one))
+                    watched.append(self._watched(one))
             for part in await all_of(watched):
                 fetched += part
         finally:
@@ -183,12 +184,30 @@ class Fanout:
         certain = layout and asked.lacking.issuperset(holders) and self._locator.knows_all(layout)
         return LOST if certain else UNREACHABLE
 
+    async def _watched(self, sent: Sent) -> Fetched:
+        """A hard disk seeks to each field of a copy, so one that is sealed meanwhile is left."""
+        if sent.before.tried or not (self._call.ranges and self._nodes.usual_disk.must_seek):
+            return await self._hedged(sent)
+
+        async def anew() -> Fetched:
+            return (await self.read(_slices_of(sent))).insist()
+
+        reading = asyncio.create_task(self._hedged(sent))
+        try:
+            while not reading.done():
+                volumes = filter(None, map(self._catalog.view.volumes.get, sent.volumes))
+                if not all(volume.disks for volume in volumes):
+                    return await first_of([lambda: reading, anew], Hedging(0.0))
+                await until_all_end([reading], LOOK_FOR_SEALS)
+            return reading.result()
+        finally:
+            abandon([reading])
+
     async def _hedged(self, sent: Sent) -> Fetched:
         """A disk that is not itself stuck may be asked again, and told to go round a helper."""
         stuck, short = await self._until_stuck(sent), list[Fetched]()
         avoided = stuck if stuck and not set(stuck).issuperset(sent.parts) else sent.parts
         asked = sent.before._replace(tried=sent.before.tried.union(avoided))
-        asked = sent.before if stuck and self._is_sealed_by_now(sent) else asked
 
         async def elsewhere() -> Fetched:
             fetched = await self.read(_slices_of(sent), asked)
@@ -208,8 +227,6 @@ class Fanout:
         waits = self._waits
         await until_all_end([sent.reply], sent.began + sent.first_look - runtime().monotonic())
         while not sent.reply.done():
-            if self._is_sealed_by_now(sent):
-                return list(sent.parts)
             if self._is_quicker_elsewhere(sent):
                 waits.inquire(next(iter(sent.parts)), at_once=True)  # No read need find that out.
                 waits.rest(sent.parts, bulk=sent.pending.is_bulk)
@@ -229,13 +246,6 @@ class Fanout:
                 return stuck
             await until_all_end([sent.reply], waits.look_every())
         return []
-
-    def _is_sealed_by_now(self, sent: Sent) -> bool:
-        """A hard disk would go on seeking to each field of a copy. Its stripe takes one seek."""
-        if not (self._call.ranges and self._nodes.usual_disk.must_seek):
-            return False
-        volumes = filter(None, map(self._catalog.view.volumes.get, sent.volumes))
-        return not all(volume.disks for volume in volumes)
 
     def _is_quicker_elsewhere(self, sent: Sent) -> bool:
         """Whether other disks have all its bytes, and would wait much less than it already has."""

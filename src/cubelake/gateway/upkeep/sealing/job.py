@@ -20,6 +20,7 @@ from cubelake.membership.nodes import Nodes
 from cubelake.model.slices import COUNT, table_of
 from cubelake.node.calls import BuildStripe, Holders, Origin, StripeMember
 from cubelake.placement import SealedLayout
+from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
 
@@ -73,7 +74,7 @@ async def run(
     if not members or not all(map(nodes.health().is_staying, layout.disks)):
         return None  # The next look plans it anew.
     record = BeginStripe(list(layout.disks), layout.data_shards, job.family)
-    job.has_begun = True
+    job.has_begun, began = True, runtime().monotonic()
     job.stripe = await catalog.propose(record)
     holders = nodes.answering(layout.disks)
     if len(holders) < len(layout.disks):
@@ -98,7 +99,9 @@ async def run(
     if not await catalog.propose(sealing):
         return None
     code = "+".join(map(str, layout.code))
-    log.info("sealed %d volumes as stripe %d (%s)", len(info.volumes), job.stripe, code)
+    done = "merged" if job.by_copying else "sealed", len(info.volumes), job.stripe, code
+    took = info.bytes / 1e6, runtime().monotonic() - began
+    log.info("%s %d volumes as stripe %d (%s): %.0f MB in %.1f s", *done, *took)
     return replaced
 
 
