@@ -183,6 +183,16 @@ def test_a_step_that_another_copy_serves_gives_way_first(bench):
     assert (bench.from_memory(column=1), bench.kept) == (1, 4)
 
 
+def test_steps_that_a_copy_served_for_another_give_way_once_readers_pass_them_over(bench):
+    bench.append(FIELDS[2:4], first=2)
+    bench.ask(3 * CUTS, count=4)
+    for _ in range(CUTS):
+        bench.check([[0, 3]], 0, 2, 3, 0, next(REQUESTS))
+    bench.ask(CUTS, column=1)
+    assert [bench.from_memory(position, 1) for position in range(4)] == [1, 0, 0, 1]
+    assert bench.from_memory(column=1) == 2
+
+
 def test_a_series_that_nobody_asks_for_any_more_leaves(bench):
     bench.ask(CUTS)
     bench.disk.followed.age(5 * HALF_LIFE)

@@ -62,6 +62,8 @@ def label_work(hard):
         cause.set(SCRUB)
         await scrub(upkeep)
 
+    # `abandon_after` is short here, so that runs merge. A slow seal must not lose its drafts.
+    ShardStore.discard_idle_drafts = lambda store, seen: seen
     # The archive is loaded before the disks take time, and must be placed as on hard disks.
     DiskUpkeep.scrub, DiskQueue.number = note_scrub, hard
     DiskQueue.seconds_a_read = property(

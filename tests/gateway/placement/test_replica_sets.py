@@ -189,9 +189,9 @@ def test_hard_disks_share_a_volumes_fields_and_each_field_keeps_to_one_copy():
     site = PaperSite(4)
     number = site.open(["n0", "n1", "n2"])
 
-    def takers(steps, tried=frozenset()):
+    def takers(steps, tried=frozenset(), slow=()):
         located = Located(site.view, np.array([[number, 0, 0, steps, 1, 100]]))
-        routes = share_among_copies(site.nodes, located, site.route([number]), tried)
+        routes = share_among_copies(site.nodes, located, site.route([number]), tried, slow)
         fields = [(node.name, expand(own)) for node, own in routes.items()]
         assert all((own.row == own.position + 100).all() for _, own in fields)
         found = sorted((at, name) for name, own in fields for at in own.position.tolist())
@@ -203,3 +203,5 @@ def test_hard_disks_share_a_volumes_fields_and_each_field_keeps_to_one_copy():
     without = takers(30, frozenset(site.nodes.holding(["n1"])))
     assert set(without) == {"n0", "n2"}
     assert all(before in (now, "n1") for before, now in zip(takers(30), without, strict=True))
+    assert takers(30, slow=site.nodes.holding(["n1"])) == without
+    assert takers(30, slow=site.nodes.holding(["n0", "n1"])) == takers(30)

@@ -65,7 +65,7 @@ def write_step(
         return failure(kind, due, late, error)
     wait = time.time() - due
     statuses = [saved.status for saved in step.receipt.steps] if step.receipt else []
-    if statuses != ["saved"]:
+    if statuses not in (["saved"], ["replayed"]):  # The client may have tried a second gateway.
         return Measurement(kind, due, late, wait, "wrong", cause=f"the receipt says {statuses}")
     return Measurement(kind, due, late, wait, "ok")
 

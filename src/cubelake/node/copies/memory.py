@@ -27,6 +27,7 @@ log = logging.getLogger(__name__)
 # Python lacks these if it was built for an old C library, as conda-forge's is.
 HAS_MEMORY_FILES = hasattr(os, "memfd_create") and hasattr(fcntl, "F_ADD_SEALS")
 MOST_FILES = 1 << 14
+PASSED_OVER = 0.75  # of its cuts, that a step keeps
 MARGIN = 2.0  # A field displaces only those worth so many times less, so that equals never swap.
 
 
@@ -71,9 +72,15 @@ class Demand:
         return np.searchsorted(self.entries[:, OFFSET], entries[:, OFFSET])
 
     def count(self, rows: Ints, request: str) -> None:
+        """Steps in between are served by another copy, whatever went round that one earlier."""
         if request:
             rows = rows[self.last_requests[rows] != hash(request)]
             self.last_requests[rows] = hash(request)
+        if request and len(rows):
+            columns, positions = self.entries[:, AT_COLUMN], self.entries[:, AT_POSITION]
+            between = (positions > positions[rows].min()) & (positions < positions[rows].max())
+            between &= np.isin(columns, columns[rows]) & (self.last_requests != hash(request))
+            self.cuts[between] *= PASSED_OVER
         self.cuts[rows] += 1 + self.expected[rows]
         self.expected[rows] = 0
 

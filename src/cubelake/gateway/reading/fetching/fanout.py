@@ -264,9 +264,11 @@ class Fanout:
         """Otherwise a hedge would only wait for a slow disk too, and hold up another."""
         avoided, volumes = self._sender.avoided(), self._catalog.view.volumes
         for volume in map(volumes.get, sent.volumes):
-            if not (volume and volume.stripe):
+            if not volume or not (volume.stripe or self._nodes.usual_disk.must_seek):
                 return True
-            if len(set(self._nodes.holding(volume.disks)) - avoided) >= volume.stripe.data_shards:
+            holders = set(self._nodes.holding(volume.disks))
+            needed = volume.stripe.data_shards if volume.stripe else sum(n.up for n in holders) - 1
+            if len(holders - avoided) >= needed:
                 return True
         return False
 

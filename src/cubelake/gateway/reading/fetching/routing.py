@@ -119,7 +119,8 @@ def share_among_copies(
     for disks, numbers in alike.items():
         fields = expand(located.slices[np.isin(located.slices[:, VOLUME], numbers)])
         usable = _usable(nodes, numbers[0], disks, tried)
-        usable = [node for node in usable if node not in slow] or usable
+        if len(quick := [node for node in usable if node not in slow]) == len(usable) - 1:
+            usable = quick or usable  # If more are slow, it is this series that makes them so.
         spread, first = divmod(fields.column + fields.position // STEPS_TOGETHER, len(disks))
         own_copies = map(nodes.by_disk.get, disks)
         takers = np.array([usable.index(n) if n in usable else -1 for n in own_copies])[first]
