@@ -12,7 +12,10 @@ import pytest
 
 import cubelake
 from cubelake.catalog.log.log_replicas import LogReplicas
+from cubelake.catalog.log.replica import Replica
 from cubelake.errors import BadRequest, Conflict, Incomplete, Unavailable
+from cubelake.gateway.federation.routes import Asker
+from cubelake.host.process import request_id
 from tests.lake import BOX, Simulation
 from tests.simulation.scenes import scene_in
 
@@ -408,3 +411,28 @@ def a_catalog_is_lost_again_before_the_nodes_have_its_rebuilt_one(cluster, how):
     assert not losses
     RUN.check(point(orca), DAYS)
     orca.ingest(RUN.steps([4]))
+
+
+@scene()
+def a_step_asks_its_sites_gateways_once_and_another_site_only_as_it_must(cluster):
+    def calls_for(lake, day):
+        calls.clear()
+        lake.ingest(RUN.steps([day]))
+        return [name for name, request in calls if request]
+
+    def noted(plain, name_of):
+        def call(self, *arguments):
+            calls.append((name_of(*arguments), request_id.get()))
+            return plain(self, *arguments)
+
+        return call
+
+    calls = []
+    orca, lynx = start(cluster, ["orca", "lynx"], gateways=2)
+    time.sleep(10)
+    Asker.ask = noted(Asker.ask, lambda site, call, *_: (site, type(call).__name__))
+    Replica.current = noted(Replica.current, lambda: "round")
+    assert calls_for(orca, 0).count(("lynx", "TakeNews")) == 1
+    assert calls_for(orca, 1) == ["round"]
+    calls_for(lynx, 2)
+    assert calls_for(lynx, 3) == ["round", ("orca", "Survey")]

@@ -105,10 +105,13 @@ class Comparer:
         """Asks the other sites for these keys.
 
         With `afresh`, it asks those that lately lacked the run. `saving` is False for a dry run.
+        A commit needs no later catalog than its request began with, since any site that has
+        asked about its steps since then turns it down: see catalog/runs/elsewhere.py.
         """
         found = Elsewhere(bool(saving), saving is False, turn)
         if keys and self.others:
-            await self._catalog.current()
+            if afresh or not self._catalog.fresh_index:
+                await self._catalog.current()
             looks = [self._look_at(name, keys, afresh, found) for name in self.others]
             await asyncio.gather(*looks)
         return found

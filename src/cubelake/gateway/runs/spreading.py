@@ -41,16 +41,23 @@ class FetchNews(Call[list[tuple[RunRecord, bool]]]):
     copies: list[tuple[RunName, Versions]]
 
 
-async def relay(ask: Ask, runs: Sequence[RunName], source: str, target: str) -> None:
+async def relay(
+    ask: Ask, runs: Sequence[RunName], source: str, target: str, are_new: bool = False
+) -> None:
     """Gives one site what another knows of these records."""
     for at in range(0, len(runs), RECORDS_A_CALL):
-        if await offer(ask, runs[at : at + RECORDS_A_CALL], source, target):
+        if await offer(ask, runs[at : at + RECORDS_A_CALL], source, target, are_new):
             raise Unavailable(f"{target} cannot compare its fields with a higher attempt's yet")
 
 
-async def offer(ask: Ask, runs: Sequence[RunName], source: str, target: str) -> set[RunName]:
-    """Returns the runs whose news the target cannot take yet. They hold up no others."""
-    seen = await ask(target, TakeNews([*map(RunRecord, runs)]))
+async def offer(
+    ask: Ask, runs: Sequence[RunName], source: str, target: str, are_new: bool = False
+) -> set[RunName]:
+    """Returns the runs whose news the target cannot take yet. They hold up no others.
+
+    If they have only just begun, the target is not first asked what it knows of them.
+    """
+    seen = [{} for _ in runs] if are_new else await ask(target, TakeNews([*map(RunRecord, runs)]))
     copies, untaken = list(zip(runs, seen, strict=True)), set[RunName]()
     while copies:
         fetched, copies = await ask(source, FetchNews(copies)), []
@@ -88,10 +95,10 @@ class Spreader:
         await self._catalog.propose(added)
         return await self.spread([facts.run])
 
-    async def spread(self, runs: Sequence[RunName]) -> list[str]:
+    async def spread(self, runs: Sequence[RunName], are_new: bool = False) -> list[str]:
         """Updates other sites' copies of these records. Returns the sites that did not confirm."""
-        asked = self._asker.others
-        told = await answers_from(asked, lambda site: self.relay(runs, self._nodes.site, site))
+        asked, ask, here = self._asker.others, self._asker.ask, self._nodes.site
+        told = await answers_from(asked, lambda site: relay(ask, runs, here, site, are_new))
         return [site for site in asked if site not in told]
 
     async def look_up(self, runs: Sequence[RunName]) -> tuple[list[RunRecord], list[str]]:

@@ -419,6 +419,7 @@ class Committer:
         replayed = Counter((saved.stream.name, saved.sequence) for _, saved in sorting.replayed)
         record = self._record(order, decision, steps, replayed)
         news = [added.facts.run for added in record.facts if self._is_pressing(added)]
+        begun = {run for run in news if not view.record(run).sites}
         given = {run: self._orders_given(run) for run, _ in decision.records_seen}
         if steps or record.lengthen or record.completes or record.facts or record.upload:
             if not await order.named.see_through(self._propose(record, sorting.new, order.named)):
@@ -427,7 +428,7 @@ class Committer:
             return False
         # Other sites may be copying or reinstating the versions that the commit has superseded.
         news += [run for run in given if run not in news and self._orders_given(run) != given[run]]
-        untold = await self._spreader.spread(news) if news else []
+        untold = await self._spreader.spread(news, begun.issuperset(news)) if news else []
         if order.terms.replace or decision.replacement.outlasted:
             is_held = await self._outlast(order, decision, untold)
             if record.correction and not is_held:
