@@ -11,11 +11,11 @@ import itertools
 import math
 import random
 from collections import Counter, defaultdict, deque
-from dataclasses import replace
 from typing import Any
 
 import click
 import numpy as np
+from msgspec.structs import replace
 
 from cubelake.placement import DiskHealth, SealedLayout, SiteHealth, sealed
 

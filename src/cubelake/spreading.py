@@ -43,7 +43,8 @@ class Breadth(NamedTuple):
 
     @classmethod
     def of_locations(cls, locations: Collection[Location]) -> "Breadth":
-        return cls(*[len({one[level] for one in locations}) for level in LEVELS])
+        counts = [len(set(groups)) for groups in zip(*locations, strict=True)]
+        return cls(*counts or (0, 0, 0, 0))
 
     def for_copies(self, copies: int) -> "Breadth":
         """Returns the most that so many copies can have on these disks."""

@@ -1,7 +1,8 @@
 """What a gateway keeps about its disks is what it would work out afresh, and is not worked out."""
 
 import random
-from dataclasses import replace
+
+from msgspec.structs import replace
 
 from cubelake.catalog import applying as rules
 from cubelake.catalog import records

@@ -2,8 +2,11 @@
 
 import statistics
 from collections.abc import Container, Iterable, Mapping
-from dataclasses import dataclass, replace
-from functools import cached_property
+from dataclasses import dataclass
+from functools import cached_property, lru_cache
+
+from msgspec import Struct
+from msgspec.structs import replace
 
 from cubelake.node.calls import SHARD_ROOM
 from cubelake.placement.base import Layout
@@ -13,10 +16,10 @@ from cubelake.spreading import Breadth, Location, failure_domains, fatal_domain
 WAITED_FOR = 30.0  # after which work that needs no rebuilding goes on without it
 ENDANGERS_AFTER = 5.0  # after which data with little margin is repaired without it
 FLASH_FOR_OPEN = 1 / 8  # of a flash disk's room, which only open volumes may take
+_location = lru_cache(maxsize=1 << 14)(Location)  # Finding one takes a third as long as making it.
 
 
-@dataclass(frozen=True, slots=True)
-class DiskHealth:
+class DiskHealth(Struct, frozen=True):
     name: str
     domain: str  # of failure
     up: bool = True
@@ -39,7 +42,7 @@ class DiskHealth:
 
     @property
     def location(self) -> Location:
-        return Location(self.domain, self.host, self.node or self.name, self.name)
+        return _location(self.domain, self.host, self.node or self.name, self.name)
 
     @property
     def for_ingest(self) -> int:
@@ -73,7 +76,12 @@ class SiteHealth:
 
     def only(self, disks: Iterable[DiskHealth]) -> "SiteHealth":
         """The part of the site from which disks are to be chosen."""
-        return replace(self, disks={disk.name: disk for disk in disks}, whole=self.whole or self)
+        part = {disk.name: disk for disk in disks}
+        return SiteHealth(part, self.awaiting_disks, self.given_up, self.whole or self)
+
+    def with_disks(self, changed: Mapping[str, DiskHealth]) -> "SiteHealth":
+        disks = {**self.disks, **changed}
+        return SiteHealth(disks, self.awaiting_disks, self.given_up, self.whole)
 
     @cached_property
     def flash(self) -> "SiteHealth":
@@ -186,7 +194,7 @@ class SiteHealth:
             for name, disk in {**self.disks, **changed}.items():
                 if not lost.isdisjoint(disk.replaces):
                     changed[name] = replace(disk, free=disk.free + disk.for_sealing, for_sealing=0)
-        return replace(self, disks={**self.disks, **changed}) if changed else self
+        return self.with_disks(changed) if changed else self
 
     def is_crowded(self, layout: Layout) -> bool:
         """Whether one domain has more of it than it could lose, though the site has another."""

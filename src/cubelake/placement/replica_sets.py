@@ -68,12 +68,12 @@ def choose_disks(
         return [disk.name for disk in among(health.hard, beside)]
     for tier, near in ((health.flash, ()), (health.hard, beside)):
         with contextlib.suppress(StorageFull, Unavailable):
-            if _is_as_good(chosen := among(tier, near), mixed):
+            if is_as_good(chosen := among(tier, near), mixed):
                 return [disk.name for disk in chosen]
     return [disk.name for disk in mixed]
 
 
-def _is_as_good(disks: list[DiskHealth], others: list[DiskHealth]) -> bool:
+def is_as_good(disks: list[DiskHealth], others: list[DiskHealth]) -> bool:
     def drawbacks(some: list[DiskHealth]) -> tuple[int, int, float]:
         unwritable, draining = sum(not d.writable for d in some), sum(d.draining for d in some)
         return unwritable, draining, max(disk.lag for disk in some)

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from cubelake.errors import StorageFull, Unavailable
-from cubelake.gateway.ingest.placing.volumes import quickest
+from cubelake.gateway.ingest.placing.volumes import OpenVolume, Volumes
 from cubelake.gateway.locator import Located
 from cubelake.gateway.reading.fetching.routing import share_among_copies
 from cubelake.gateway.upkeep.decisions import growth
@@ -130,8 +130,14 @@ def test_of_two_marked_nodes_of_four_the_slower_is_avoided():
     for node in (slow, hiccuping):
         node._note_lag(0.3)
     assert sorted(next_after(site, home)) == ["n1", "n2", "n3"]
-    assert quickest(set(site.nodes.up()), 3) == set(site.nodes.up()) - {slow}
-    assert quickest(set(site.nodes.up()), 2) == set(site.nodes.up()) - {slow, hiccuping}
+
+    def is_left(*names):
+        volume = OpenVolume(site.nodes.answering(names), None)
+        return Volumes(site, site.nodes, None, site.settings)._could_do_better(volume)
+
+    assert is_left(*home) and not is_left("n1", "n2", "n3")
+    site.nodes.copies = 2
+    assert is_left("n1", "n2") and not is_left("n2", "n3")
 
 
 def test_a_node_that_has_not_answered_since_it_lagged_is_avoided_before_a_slower_one():

@@ -2,10 +2,10 @@
 
 import random
 from collections import Counter
-from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from cubelake.catalog.state.rows import Stripe, Volume
 from cubelake.gateway.upkeep.decisions import is_short, safety

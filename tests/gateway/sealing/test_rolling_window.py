@@ -96,3 +96,6 @@ def test_lanes_that_fall_due_together_wait_their_turns_unless_they_are_hurried()
         look.is_hurried = family == 3
         look.assign(family, units)
     assert [job.family for job in look.assigned] == [0, 3]
+    look.is_hurried, look.has_room = False, None  # That takes 6 ms at 720 disks, so it comes last.
+    look.assign(1, lanes[1], off_flash=True)
+    assert len(look.waiting) == 3

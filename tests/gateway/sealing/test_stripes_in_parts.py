@@ -102,17 +102,17 @@ def test_sealing_and_ingest_leave_a_new_disk_the_room_that_repair_has_yet_to_fil
     health = site.nodes.health()
     disks = dict(health.disks)
     old, shards = disks.pop("n5"), site.used["n5"]
-    disks["new"] = dataclasses.replace(old, name="new", free=shards + 5, replaces={"n5"})
+    disks["new"] = replace(old, name="new", free=shards + 5, replaces={"n5"})
     site.nodes.health = lambda: dataclasses.replace(health, disks=disks)
     for disk in "n0", "n1", "n2", "n3", "n4":
-        disks[disk] = dataclasses.replace(disks[disk], free=100 * VOLUME)
+        disks[disk] = replace(disks[disk], free=100 * VOLUME)
     look = Round(site.view, site.nodes, site.backlog, site.settings, cubes=True)
     closed, stripe = site.closed_volume(), min(site.backlog.to_review)
     assert not look.has_room([site.backlog.unit(closed, (closed,))])
     assert look.has_room([site.backlog.unit(stripe, site.view.volumes[stripe].stripe.volumes[:1])])
     site.nodes.by_disk["new"] = site.nodes.all["n5"]
     for disk in "n2", "n3", "n4":
-        disks[disk] = dataclasses.replace(disks[disk], free=0)
+        disks[disk] = replace(disks[disk], free=0)
     with pytest.raises(StorageFull):
         site.choose(1000)
     del disks["n3"], disks["n4"]  # Nothing can be rebuilt now, so nothing needs the room.

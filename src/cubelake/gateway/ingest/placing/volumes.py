@@ -1,8 +1,7 @@
 """The volumes that this gateway is appending to."""
 
 import asyncio
-import copy
-from collections.abc import Callable, Collection
+from collections.abc import Collection
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -17,7 +16,7 @@ from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.field import Identity
 from cubelake.placement.depth import is_whole_layers, room_for_a_layer, shared_lane_bytes
-from cubelake.placement.replica_sets import Predecessor
+from cubelake.placement.replica_sets import Predecessor, is_as_good
 from cubelake.placement.sealed import site_code
 from cubelake.runtime import runtime
 from cubelake.scheduling.tasks import note_seen
@@ -63,7 +62,7 @@ class OpenVolume:
     depth: int = 0  # of its longest column
     uploads: int = 0
     retired: bool = False  # takes no more fields, and closes after its last upload
-    judged_by: "Standard | None" = None
+    judged_in: int = 0  # that review
     used: float = field(default_factory=lambda: runtime().monotonic())
     incarnations: dict[NodeLink, int] = field(default_factory=dict)
     opened: float = field(default_factory=lambda: runtime().monotonic())
@@ -108,64 +107,6 @@ class Writing:
     volumes: dict[Lane, OpenVolume] = field(default_factory=dict)
 
 
-class Standard:
-    """The nodes that a new volume could get now, which an open one must be as good as."""
-
-    def __init__(
-        self,
-        catalog: Replica,
-        nodes: Nodes,
-        settings: Settings,
-        choose: Callable[[int], dict[str, NodeLink]],
-    ) -> None:
-        """`choose` returns the disks of a new volume for a field of that size."""
-        self._catalog, self._nodes, self._choose = catalog, nodes, choose
-        self.health = nodes.health()
-        self.volume_bytes = self.health.volume_bytes(settings.volume_bytes)
-        copies, draining = nodes.copies, nodes.all.keys() & catalog.view.draining
-        writable = [node for node in nodes.by_disk.values() if node.writable]
-        self._most = Breadth.of(writable).for_copies(copies)
-        self._least = self.health.breadth.for_copies(nodes.least_copies)
-        roomy = (name for name, disk in self.health.disks.items() if disk.for_ingest > 0)
-        self._allowed = set(nodes.holding(roomy)).intersection(writable)
-        kept = {node for node in self._allowed if node.name not in draining}
-        if quick := quickest(kept, copies):
-            self._allowed = quick
-        elif len(writable) - len(draining) >= copies:
-            self._allowed = kept
-
-    def judge(self, volume: OpenVolume) -> None:
-        if volume.number and volume.judged_by is not self:
-            volume.judged_by = self
-            volume.retired |= (
-                volume.number not in self._catalog.view.open_volumes
-                or volume.has_restarted_node()
-                or self._nodes.answering(volume.disks) != volume.disks
-                or not self._allowed.issuperset(volume.nodes)
-                or self._is_too_narrow(volume)
-            )
-
-    def _is_too_narrow(self, volume: OpenVolume) -> bool:
-        """Whether a new volume would lie further apart, or be refused for lack of such disks."""
-        breadth = Breadth.of(volume.nodes)
-        if breadth.covers(self._most) and breadth.covers(self._least):
-            return False
-        try:
-            return not breadth.covers(Breadth.of(self._choose(volume.first_size).values()))
-        except (Unavailable, StorageFull):
-            return True
-
-
-def quickest(nodes: set[NodeLink], domains: int) -> set[NodeLink]:
-    """Leaves out those that lag, the slowest first, for as long as so many domains remain."""
-    lags = {node: node.lag for node in nodes}
-    for most in sorted(set(lags.values())):
-        quick = {node for node in nodes if lags[node] <= most}
-        if len({node.domain for node in quick}) >= domains:
-            return quick
-    return set()
-
-
 class Volumes:
     def __init__(
         self, catalog: Replica, nodes: Nodes, gateways: Gateways, settings: Settings
@@ -175,14 +116,14 @@ class Volumes:
         self._sources: dict[Source, Writing] = {}
         self._open: set[OpenVolume] = set()
         self._opening: set[OpenVolume] = set()
-        self._standard = Standard(catalog, nodes, settings, self.choose_nodes)
+        self._reviews, self._volume_bytes = 0, settings.volume_bytes
         self._paces: dict[Source, WriterPace] = {}
 
     async def volume_for(self, source: Source, variable: Identity, size: int) -> OpenVolume:
         """It may still be opening, so that all the volumes of a step open together."""
         if source not in self._sources:
             code = site_code(self._nodes.health(), self._nodes.copies)
-            shared = shared_lane_bytes(self._standard.volume_bytes, code.data)
+            shared = shared_lane_bytes(self._volume_bytes, code.data)
             self._sources[source] = Writing(Lanes(self._settings.lane_step_bytes, shared))
         writing, now = self._sources[source], runtime().monotonic()
         pace = self._paces.get(source) or self._paces.setdefault(source, WriterPace(now))
@@ -190,11 +131,11 @@ class Volumes:
         if variable not in writing.lanes.of:
             writing.lanes.add(variable, size, past_of(self._catalog.view, source[0], variable))
         lane = writing.lanes.of[variable]
-        sizes = self._standard.volume_bytes, self._settings.volume_bytes
+        sizes = self._volume_bytes, self._settings.volume_bytes
         most_bytes = room_for_a_layer(lane.step_bytes, *sizes)
         cubes = self._settings.sealing
         if last := writing.volumes.get(lane):
-            self._standard.judge(last)
+            self._judge(last)
             if last.has_room(variable, most_bytes, cubes=cubes):
                 return last
             last.retired = True
@@ -241,10 +182,33 @@ class Volumes:
         """From now on, retire volumes whose nodes are not ones that a new volume would get."""
         await self._nodes.recheck()
         await self._nodes.await_names()
-        if self._nodes.health() is self._standard.health:
-            self._standard = copy.copy(self._standard)  # which has judged no volume yet
-        else:
-            self._standard = Standard(self._catalog, self._nodes, self._settings, self.choose_nodes)
+        self._reviews += 1
+        self._volume_bytes = self._nodes.health().volume_bytes(self._settings.volume_bytes)
+
+    def _judge(self, volume: OpenVolume) -> None:
+        if volume.number and not volume.retired and volume.judged_in != self._reviews:
+            volume.judged_in = self._reviews
+            volume.retired = (
+                volume.number not in self._catalog.view.open_volumes
+                or volume.has_restarted_node()
+                or self._nodes.answering(volume.disks) != volume.disks
+                or self._could_do_better(volume)
+            )
+
+    def _could_do_better(self, volume: OpenVolume) -> bool:
+        """Whether a new volume would get better disks, or be refused for lack of such."""
+        health = self._nodes.health()
+        own = [health.disks[name] for name in volume.disks]
+        if not all(disk.writable and disk.for_ingest > 0 for disk in own):
+            return True
+        is_apart = Breadth.of(own).covers(health.breadth.for_copies(self._nodes.copies))
+        if is_apart and not any(disk.draining or disk.lag for disk in own):
+            return False
+        try:
+            new = self.choose_nodes(volume.first_size)
+        except (Unavailable, StorageFull):
+            return True
+        return not is_as_good(own, [health.disks[name] for name in new])
 
     def retire_before(self, number: int) -> None:
         for volume in self._open:
@@ -253,7 +217,7 @@ class Volumes:
     async def close_unused(self) -> None:
         await self.review()
         for volume in self._open:
-            self._standard.judge(volume)
+            self._judge(volume)
             volume.retired |= self._is_due_for_sealing(volume)
         idle_since = runtime().monotonic() - self._settings.abandon_after
         self._paces = {key: pace for key, pace in self._paces.items() if pace.last > idle_since}
@@ -276,7 +240,7 @@ class Volumes:
             return False
         pause = max(settings.seal_after, PAUSE_GAPS * volume.pace.gap)
         is_old = now - volume.opened > SLOW_AGE * settings.seal_after
-        is_small = 4 * volume.bytes < self._standard.volume_bytes
+        is_small = 4 * volume.bytes < self._volume_bytes
         is_slow = is_old and volume.depth >= SLOW_STEPS and is_small
         return is_slow or (not volume.uploads and now - volume.used > pause)
 
@@ -320,7 +284,7 @@ class Volumes:
         record = Open(list(volume.disks), self._gateways.name, self._gateways.incarnation)
         try:
             volume.number = await self._catalog.propose(record)
-            volume.judged_by = self._standard  # Its nodes were chosen on later news than that.
+            volume.judged_in = self._reviews  # Its nodes were chosen on later news than that.
             self._open.add(volume)
         finally:
             volume.retired |= not volume.number

@@ -71,6 +71,8 @@ class Round:
         if self._nodes.usual_disk.must_seek and (off_flash or not self.health.flash.disks):
             waits |= not is_followed and self._are_hard_disks_busy(by_copying=by_copying)
         waits |= are_busy or is_too_large
+        if off_flash and not (waits or self.has_room(units)):
+            return
         if waits or not (job := self._job_for(family, units, off_flash=off_flash)):
             self.waiting.append(volumes[0])
             return

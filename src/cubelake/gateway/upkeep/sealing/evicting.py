@@ -89,9 +89,7 @@ class FlashEviction:
         together = plan.to_deepen(
             units, site.most_bytes, site.code.data, has_ended=True, small_disks=small_disks
         )
-        chosen = together if units[0] in together else units[:1]
-        if site.has_room(chosen):
-            site.assign(family, chosen, off_flash=True)
+        site.assign(family, together if units[0] in together else units[:1], off_flash=True)
 
     def _can_go(self, site: Round, unit: Unit) -> bool:
         """A large one that cannot be copied goes in parts, once resealing.py finds it decayed."""

@@ -90,8 +90,7 @@ class Merger:
         small_disks = site.has_small_disks
         choose = partial(plan.to_deepen, shallow, most_bytes, data_shards, small_disks=small_disks)
         if chosen := choose(has_ended=has_ended):
-            if site.has_room(chosen):
-                site.assign(family, chosen, off_flash=True)
+            site.assign(family, chosen, off_flash=True)
         elif on_flash := self._flash.stripes_of(site, family):
             self._flash.move_finished(site, family, on_flash, has_ended=has_ended)
         elif is_quiet and not choose(has_ended=True):

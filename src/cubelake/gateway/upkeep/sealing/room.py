@@ -9,7 +9,8 @@ import functools
 import math
 from collections import Counter
 from collections.abc import Iterable, Mapping
-from dataclasses import replace
+
+from msgspec.structs import replace
 
 from cubelake.catalog.view import View
 from cubelake.gateway.upkeep.sealing.job import SealJob, scratch_bytes
@@ -49,10 +50,10 @@ def for_shards(health: SiteHealth, held: Counter[str], promised: Mapping[str, in
     """The site, with each disk's `free` as the room for a new shard."""
     disks = {}
     for name, disk in health.disks.items():
-        lasting = disk.free + min(disk.for_sealing, held[name])
+        lasting = disk.free + min(disk.for_sealing, held.get(name, 0))
         at_once = disk.free + disk.for_sealing - promised.get(name, 0)
         disks[name] = replace(disk, free=min(lasting, at_once))
-    return replace(health, disks=disks)
+    return health.with_disks(disks)
 
 
 def builders(health: SiteHealth, size: int, promised: Counter[str]) -> list[str]:
