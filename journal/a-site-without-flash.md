@@ -37,15 +37,38 @@ These are single runs on a busy machine, of 90 or 120 s. Each row adds to the on
 
 The last two rows began with four shallow stripes in each series, and not 22. The seals that still fail have lost their drafts, which the rig's `abandon_after` of 30 s discards.
 
-## It still does not recover with little memory
+## With little memory, it still did not recover
 
 The last row did not hold. With 22 shallow stripes, second copies and a [stricter line for overloaded machines](one-admission-rule.md), three runs of 120 s each answered only 2 to 3% of the points, with no upward trend.
 Few were left unanswered, ingest rose from 102 to 134 to 140 MB/s, a step took 1.2 s and not 2.9, and each byte was written 4.4 to 4.6 times and not 6.5. The busiest disk stayed at 95 to 97%.
-We did not trace it. The followed series need 12.8 GB, and their machines have 12 to 18 in all, so a few misses may keep one disk full. And far fewer requests are now let in, from which the nodes learn what to keep.
 
 With 14 GiB a machine, and before that line, one run on an idle machine refused 168, 210, 228, 32, 0 and 0 requests in its spans of 15 s. Two more ran into the script's time limit.
 
+## Three more loops
+
+Each disk then printed every 5 s how much work of each kind it had done, and for each followed volume how many fields were asked of it, and held.
+
+| Found | Change |
+| --- | --- |
+| All followed volumes were sealed after 50 s. But 25 to 35 old requests went on seeking to their copies for 40 s more, so the disks looked as crowded as ever | A read that still waits when its volume is sealed asks the stripe too |
+| A read that was hedged or given up went on seeking to its last field | A cut takes eight fields at a time, and ends once its caller has left. It also finds fields that have been loaded meanwhile |
+| All three copies were crowded, so each was gone round in turn. Each then needed all 64 fields of a volume, and not its own 22, and memory held 43 | A copy is gone round only while the other two are not slow. And a step that requests pass over loses a quarter of its worth each time |
+
+These are single runs with 2 GiB, and each row adds to the one above. Only the last had cores to itself.
+
+| | Shallow stripes | Requests refused | It recovered after |
+| --- | --- | --- | --- |
+| Before | 22 | 87%, of 120 s | Never |
+| Cuts that end, and a look for seals until a read is first hedged | 22 | 81%, of 120 s | Never |
+| That look for as long as the read lasts | 8 | 52%, of 150 s | 80 s, but its writer had stopped after a stall of the machine, so this shows little |
+| Steps keep to their copies | 2 | 30%, of 135 s | 45 s |
+
+Until the seals are done, nearly everything is still refused. Each request then needs about 850 seeks on a few disks, so that is the excess. [The manual](../docs/capacity.md#hard-disks) has the final runs.
+With two slow machines among a volume's three, a running series on hard disks now waits for them.
+
 ## Wrong guesses
 
+- We suspected that too few requests were let in for nodes to learn a new volume. They learnt it within seconds, and then lacked the room.
+- We first looked for seals in the loop that decides on a hedge. That loop ends with its first hedge, and in an overload every read has had one.
 - We expected the seals' share of the disk to be the whole cause. The second row shows that it changed nothing by itself.
 - We twice planned to keep open fields' indexes in memory, or to read a field's rounds in one turn. Either would only undo the rig's emptying of the page cache, so neither was built.

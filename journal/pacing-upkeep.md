@@ -26,6 +26,11 @@ So the rate is at least a 40th of what the disks can move, which is 3.5 GB/s on 
 
 A job goes to the machine with the fewest jobs among those that have its volume, since [memory](sealing-in-memory.md) is the node's and not the disk's.
 
+## One rule fewer
+
+Upkeep's reads of shards used to wait while a small read ran on their disk, down to 25 MB/s. Since [tracks](reading-on-tracks.md), quick disks' reads no longer told it so, and a hard disk's queue already gives upkeep an eighth. So we deleted it, without a timing of its own.
+The queue now also keeps repair's quarter of a disk that is in use. We kept the site's pace: without it, all 60 machines would merge at once, and by arithmetic hold the hard disks at 70% for a quarter of an hour.
+
 ## What is not shown
 
 `tests/gateway/sealing/test_rolling_window.py` checks the spacing. What it gains in analysts' waits was not measured.

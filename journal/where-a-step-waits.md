@@ -38,18 +38,29 @@ With a link of 60 ms, the simulator counts these round trips between sites:
 | A run that only its site has | None, but one a minute | 0.01 |
 | A run that another site has too | One | 0.07 to 0.09 |
 | Such a run, for the first time here | Three | 0.20 |
-| A new run | Five or six | 0.41 |
+| A new run | Five or six, and [now five](#two-hand-offs-fewer) | 0.41 |
 
 So only a run's first step at a site misses the aim of one round trip. Its calls decide whose the keys are, and we left them alone.
 The two first steps that took 25 s met [a bug](bugs/3401-a-slow-catalog-stalls-other-sites-steps.md). On hard disks, readers also delayed steps by [taking seven eighths of the disk](a-site-without-flash.md).
 
-## What would shorten it
+## Two hand-offs fewer
+
+A commit asked its site's gateways for news a second time, to learn whether another site had begun the run. That site's inquiry is an entry of the log, which turns the commit down anyway. So a step now makes one round of siblings, and six hand-offs in all.
+A new run's news no longer begins by asking what the other sites know of it, which leaves five round trips of six. Both are counted in a scene, and neither was timed on separate machines. By the table above, the round took 6 to 9 ms of 100, and up to 98 under load.
+
+In later runs on separate machines, a step took a median of 0.10 s on an idle site, and 0.17 to 0.21 s under load. Outside an overload, every step of over 2 s was a gateway's first upload, which waits for ecCodes to start.
+So **readers still delay a step**, by about 0.1 s, and a serial writer of five steps a second has no time to spare.
+
+Once [a client left its gateway eight times](time-after-tracks.md#ingest), and two receipts said `replayed`. A client does so when a gateway has been quiet for 0.2 s and another answers, and its second try finds the step saved.
+That run's logs are gone, but the same receipt came in tests whose gateway stalled for 0.25 s. The benchmark no longer counts it as wrong.
+
+## What would shorten it further
 
 None of these has been built.
 
 | Change | Would save | What it needs |
 | --- | --- | --- |
-| Basins leave the gateways' loops | Most of the delay under load | The relay of the read path's redesign |
+| A first step asks for owners, reserves its keys and surveys in one call | Three of its five round trips, once a run | A site that refuses the upload must still not count as having the run |
 | etcd's mark of a commit rides with the next append | One hand-off in four of a commit, and a third of the log's time for each entry | A reader that asks the store must then finish a pending entry first |
 | A survey covers all later steps of its run, until the other site asks in turn | The round trip and the distant commit of a shared run | No clock, since an inquiry is an entry. But two sites that write one run at once must fall back to single steps |
 | The survey runs beside the appends | One hand-off | The keys before the bytes are synced |
