@@ -47,6 +47,8 @@ from tests.simulations.paper_lake import Lake
 class Catalog:
     pinned = contextlib.nullcontext
 
+    fresh_index = 0
+
     def __init__(self, site):
         self._site, self.view = site, site.view
 
