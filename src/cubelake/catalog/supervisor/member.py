@@ -76,6 +76,7 @@ class Member:
     def doubt(self) -> None:
         """Drop whatever is going on. The directory has no vote until it is proved or replaced."""
         self._begin("waiting")
+        self.noticeboard.clear()  # The cluster may return with another history.
         self._etcd.signal(signal.SIGKILL)
         self._background.spawn(self._rejoin())
 
@@ -116,7 +117,6 @@ class Member:
 
     def _enter(self, phase: Phase) -> None:
         self._phase, self._turn = phase, secrets.token_hex(8)
-        self.noticeboard.clear()  # The cluster may return with another history.
         self._serving = self._audited = self._confirmed = False
 
     def _begin(self, phase: Phase) -> None:

@@ -44,9 +44,10 @@ class Supervisors:
     async def watch(self) -> None:
         began = runtime().monotonic()
         answers = zip(self._peers, await statuses(self._peers), strict=True)
-        voters = {peer: one for peer, one in answers if one and one.phase == "voting"}
-        for peer, one in voters.items():
+        heard = {peer: one for peer, one in answers if one}
+        for peer, one in heard.items():
             self.note_board(peer, one.board_turn)
+        voters = {peer: one for peer, one in heard.items() if one.phase == "voting"}
         self._confirmed_at = began if any(one.confirmed for one in voters.values()) else -math.inf
         new = {peer: one.turn for peer, one in voters.items() if one.turn and not one.confirmed}
         if len(new) < len(voters):
