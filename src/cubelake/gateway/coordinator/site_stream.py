@@ -158,7 +158,7 @@ class SiteStream:
                 stream._ask_first(1 if order.is_plain else FIRST_WINDOW)
             elif eager and order.guess:
                 stream._ask_first(order.guess.batches.get(name, 0))
-            await stream._open([*tolerated, order.size])
+            await stream._open(tolerated)
             if stream.opened.held_cells:
                 await stream._fetch_cells(cells)
             if eager and order.is_plain:  # A near site reads on while the far ones answer.
@@ -321,6 +321,8 @@ class SiteStream:
             keeping=order.keeping,
             waited=waited(),
             may_be_large=order.may_be_large,
+            size=order.size,
+            is_partial=order.partial,
         )
         reply = await self._route.call(call, bulk=order.size != "small")
         self.opened, self._frames = reply.value, reply.buffers

@@ -18,14 +18,7 @@ from cubelake.gateway.coordinator.shared import Shared
 from cubelake.gateway.coordinator.site_stream import FetchedCells, SiteOrder, SiteStream
 from cubelake.gateway.federation.routes import Routes
 from cubelake.gateway.reading.arrival import arrival
-from cubelake.gateway.reading.calls import (
-    STRAYS,
-    Keeping,
-    Nearer,
-    Opened,
-    Reread,
-    ResultHistory,
-)
+from cubelake.gateway.reading.calls import Keeping, Nearer, Opened, Reread, ResultHistory
 from cubelake.gateway.runs.spreading import relay
 from cubelake.model.reduction import UNCOVERED
 from cubelake.protocol.snapshot import (
@@ -268,7 +261,7 @@ class SiteStreams:
 
         Fields on silent nodes are given up last, since another gateway may reach them.
         """
-        tolerated = [LOST, UNCOVERED] + [UNREACHABLE] * last_try + [STRAYS] * self._order.partial
+        tolerated = [LOST, UNCOVERED] + [UNREACHABLE] * last_try
         order, nearer = self._order, self._nearer.get(name)
         if reread or nearer:
             order = replace(order, reread=reread, nearer=nearer)

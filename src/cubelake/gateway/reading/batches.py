@@ -13,10 +13,10 @@ from cubelake import geometry
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.view import View
 from cubelake.config import Settings
-from cubelake.errors import NodesSilent, TooLarge, Unavailable
+from cubelake.errors import NodesSilent, TooLarge
 from cubelake.gateway.locator import Located
 from cubelake.gateway.reading.by_stripe import ByStripe
-from cubelake.gateway.reading.calls import STRAYS, BatchEnd, OpenResult
+from cubelake.gateway.reading.calls import BatchEnd, OpenResult
 from cubelake.gateway.reading.cells import Encoded, Selected, select_cells
 from cubelake.gateway.reading.costs import Area, add_cold_cost
 from cubelake.gateway.reading.fetching.fanout import Fetched
@@ -139,9 +139,7 @@ class Batch(msgspec.Struct):
         self.read_bytes += sum(reply.value.read_bytes for reply in fetched.replies)
         for reason, slices in fetched.gaps:
             if reason not in call.tolerated:
-                # Only a caller that knows of gaps can do better by asking again.
-                kind_of_failure = NodesSilent if call.tolerated else Unavailable
-                raise kind_of_failure(f"fields at {site} are {reason}")
+                raise NodesSilent(f"fields at {site} are {reason}")
             self.gaps.append(Gap(grid, slices[:, [ROW, COUNT]].tobytes(), reason))
         for reason in dict(fetched.gaps):
             count = sum(slices[:, COUNT].sum() for why, slices in fetched.gaps if why == reason)
@@ -242,7 +240,7 @@ class Batcher:
         place = grid, feature, coordinates
         used = (file.step, file.digest) if file else None
         if reduction and reduction.area:
-            if coordinates and reduction.area.fractions and call.size not in (None, "small"):
+            if coordinates and reduction.area.fractions and call.size != "small":
                 # Work on a grid file has no cap on its memory, so a child tries this part first.
                 await self._work_on(None, plan, call, _try_redrawing, feature)
             facts = *place, reduction.area, with_blocks
@@ -253,7 +251,7 @@ class Batcher:
         if how := call.request.interpolation:
             _check_variables(site_result, grid, how)
         if how and reduction and reduction.is_mapped:
-            more = reduction.at_sites, with_blocks, how, STRAYS in call.tolerated
+            more = reduction.at_sites, with_blocks, how, call.is_partial
             read, cells = await self._work_on(coordinates, plan, call, _mapped, *place, *more)
             read, site_result.cells[grid.name] = _reduced(read, reduction, sealed), cells
             # Without regions, the entry gateway asks again, for the client to interpolate.
@@ -290,12 +288,12 @@ class Batcher:
     ) -> Selected:
         feature, how = call.request.feature, call.request.interpolation
         assert feature
-        asked = grid, feature, coordinates, how, STRAYS in call.tolerated
+        asked = grid, feature, coordinates, how, call.is_partial
         one_point = geometry.is_points(feature) and len(feature.coordinates) == 1
         if one_point and not how and coordinates is None and grid.name == self._latest_grid:
             return select_cells(*asked)  # It takes less than waking a thread does.
-        found = await self._work_on(coordinates, plan, call, select_cells, *asked, bool(call.size))
-        if call.size in (None, "small"):
+        found = await self._work_on(coordinates, plan, call, select_cells, *asked, True)
+        if call.size == "small":
             self._latest_grid = grid.name
         return found
 
@@ -308,8 +306,6 @@ class Batcher:
         *arguments: object,
     ) -> T:
         """For one of the plan's grids, which share the request's allowance."""
-        if call.size is None:
-            return await self._threads.run(work, *arguments)
         # A child would have to be sent a grid file, and build its search tree each time.
         run = self._known.run_as if coordinates is None else self._threads.run_here
         return await run(call.size, ALLOWANCE[call.size] / len(plan.slices), work, *arguments)

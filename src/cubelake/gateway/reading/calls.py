@@ -17,12 +17,11 @@ from cubelake.query.completeness.gaps import Gap
 from cubelake.query.completeness.reasons import Gone
 from cubelake.runs.record import RunName, Versions
 from cubelake.runs.scopes import Scopes
-from cubelake.scheduling.effort import ALLOWANCE, Size
+from cubelake.scheduling.effort import Size
 from cubelake.security.tokens import Projects
 from cubelake.transport import Call
 
 Want = Literal["values", "messages", "keys", "cost"]
-STRAYS = "strays"  # Tolerated by an entry gateway that lists the points which are off a grid.
 FIRST_WINDOW = 4  # batches that are asked for at once, of whole fields or of a reduction
 
 
@@ -100,7 +99,7 @@ class CopiedSeries(NamedTuple):
 
 
 class Opened(msgspec.Struct):
-    site_result: PackedResult = msgspec.field(name="share")
+    site_result: PackedResult
     cost: SiteCost
     batches: int  # still to be read; if none, the body has all the frames. 1 for a reduction
     read_bytes: int = 0
@@ -123,14 +122,14 @@ class BatchEnd(msgspec.Struct, array_like=True):
     disk_seconds: float = 0.0
 
 
-class OpenResult(Call[Opened], tag="OpenShare"):
+class OpenResult(Call[Opened]):
     ticket: str
     request: Request
     want: Want
     analyst: str
     request_id: str
-    tolerated: list[str] = []  # reasons for a gap, and a size. Any other makes the call fail
-    projects: Projects = ()  # A gateway that knows nothing of projects gets only open data.
+    tolerated: list[str] = []  # reasons for a gap. Any other makes the call fail
+    projects: Projects = ()
     newest_tiles: int = FIRST_TILES  # the newest encoding that the client reads
     reread: Reread | None = None
     nearer: Nearer | None = None
@@ -138,18 +137,11 @@ class OpenResult(Call[Opened], tag="OpenShare"):
     keeping: Keeping | None = None
     waited: float = 0.0  # seconds, at the entry gateway. It is admitted by these two.
     may_be_large: bool = False
-
-    @property
-    def is_partial(self) -> bool:
-        return STRAYS in self.tolerated
-
-    @property
-    def size(self) -> Size | None:
-        """Of the work that the entry gateway has made room for. An older one does not say."""
-        return next(filter(self.tolerated.__contains__, ALLOWANCE), None)
+    size: Size = "small"  # of the work that the entry gateway has made room for
+    is_partial: bool = False  # The entry gateway lists the points which are off a grid.
 
 
-class HoldResult(Call[None], tag="HoldShare"):
+class HoldResult(Call[None]):
     """Lasts until it is cancelled, and the snapshot with it. After a cut it can be made again."""
 
     ticket: str
@@ -208,10 +200,10 @@ class ReduceBatch(Call[BatchEnd]):
 
     ticket: str
     number: int
-    inputs: ReductionInputs = msgspec.field(name="brief")
+    inputs: ReductionInputs
 
 
-class FirstApplied(Call[str], tag="FirstHeeded"):
+class FirstApplied(Call[str]):
     """Asks for the first mark at which the site had applied these urgent facts. Empty if none."""
 
     facts: list[tuple[RunName, Versions]]

@@ -143,7 +143,7 @@ class SiteReads:
         analyst.set(call.analyst)
         watch = Stopwatch()
         # Its lists are matched on the loop, and so are a forecast's starts joined.
-        if call.size not in (None, "small") or self.plans.joins_many_starts(call.request):
+        if call.size != "small" or self.plans.joins_many_starts(call.request):
             await self._turnstile.enter(call.analyst)
             watch.lap("planning")
         opening, may_resume = Opening(call, watch, self._catalog.pinned()), False
@@ -466,7 +466,7 @@ class SiteReads:
 
 def _follows_from_the_plan(call: OpenResult) -> bool:
     """Whether nothing else decides what it reads, so that it may begin before its snapshot."""
-    if call.want != "values" or "small" not in call.tolerated or call.request.reduce:
+    if call.want != "values" or call.size != "small" or call.request.reduce:
         return False
     return not (call.reread or call.nearer or call.names_only or UNREACHABLE in call.tolerated)
 
