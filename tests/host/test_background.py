@@ -1,12 +1,14 @@
 """Which failures of background work a process reports."""
 
 import asyncio
+import random
 
 import pytest
 
 from cubelake.errors import Unavailable
 from cubelake.host import process
 from cubelake.host.process import Background
+from cubelake.runtime import Runtime
 
 
 def test_a_repeated_job_that_is_ended_no_longer_counts_as_failing():
@@ -65,3 +67,31 @@ def test_a_job_that_stops_or_keeps_failing_shows_until_it_succeeds(monkeypatch, 
         assert not repeated.done()
 
     asyncio.run(asyncio.wait_for(main(), 30))
+
+
+def test_a_busy_process_spreads_its_chores_but_skips_no_beat(monkeypatch):
+    now, woken, sleep = [1000.0], [], asyncio.sleep
+    monkeypatch.setattr(Runtime, "monotonic", staticmethod(lambda: now[0]))
+    monkeypatch.setattr(Runtime, "random", random.Random(1))
+
+    async def skip(seconds):
+        now[0] += seconds
+        await sleep(0)
+
+    async def chore():
+        woken.append(divmod(round(now[0] * 100), 50))
+        now[0] += 0.2
+
+    async def main():
+        background = Background()
+        background.is_busy = lambda: True
+        monkeypatch.setattr(asyncio, "sleep", skip)
+        background.repeat(chore, 0.5)
+        while len(woken) < 200:
+            await sleep(0)
+        background.cancel()
+
+    asyncio.run(main())
+    beats, slots = zip(*woken, strict=True)
+    assert beats == tuple(range(2000, 2000 + len(beats)))
+    assert set(slots) == set(range(process.SLOTS))

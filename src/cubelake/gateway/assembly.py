@@ -129,6 +129,7 @@ class Gateway:
         gateways.editions.recorded = lambda: catalog.view.editions
         catalog.require_standing = gateways.editions.require_latest
         self.lag = LoopLag(gateways)
+        background.is_busy = self.lag.is_crowded
         self.isolation = Isolation(nodes, gateways, settings)
         forwarder = Forwarder(catalog, gateways)
         catalog.forward = forwarder.place

@@ -22,6 +22,7 @@ disk_name: ContextVar[str] = ContextVar("disk_name", default="")
 TOKEN = re.compile(r"eyJ[\w-]{8,}(\.[\w-]*)*", re.IGNORECASE)
 STANDARD_ERROR = 2
 TICK = 0.5
+SLOTS, SLOT = 16, 0.02  # after a tick, over which a busy process spreads its chores; in ticks
 PAUSE_AFTER_FAILURE = 0.25  # or a job that repeats at once would spin, and flood the log
 ONE_OFF_SHOWN_FOR = 60.0  # nothing else would clear the failure of a job that is not run again
 UNREACHED_FOR = 600.0  # seconds for which a job may find nobody, before status shows that
@@ -138,10 +139,13 @@ class Failures:
         return failed | dict.fromkeys(hung, "it has been running for over an hour")
 
 
-def until_tick(pause: float) -> float:
-    """About `pause`, ending on a beat of the clock, so that a process's chores share a wake-up."""
+def until_tick(pause: float, ago: float = 0.0) -> float:
+    """About `pause`, ending on a beat of the clock, so that a process's chores share a wake-up.
+
+    The pause counts from so many seconds `ago`.
+    """
     now, tick = runtime().monotonic(), min(pause, TICK)
-    return round((now + pause) / tick) * tick - now if pause else 0.0
+    return round((now - ago + pause) / tick) * tick - now if pause else 0.0
 
 
 class Background:
@@ -149,6 +153,7 @@ class Background:
 
     def __init__(self) -> None:
         self.failures = Failures()
+        self.is_busy: Callable[[], bool] = lambda: False  # Its chores then wake at different times.
         self._tasks: set[asyncio.Task[Any]] = set()
 
     def spawn(self, work: Coroutine[Any, Any, object]) -> asyncio.Task[Any]:
@@ -164,7 +169,7 @@ class Background:
         """A round that hangs shows in status, unless it `may_last`, as any without a pause may."""
 
         async def loop() -> None:
-            failing_since = math.inf
+            failing_since, late = math.inf, 0.0
             try:
                 while True:
                     work, began = once(), runtime().monotonic()
@@ -183,7 +188,9 @@ class Background:
                     elif now - failing_since > UNREACHED_FOR:
                         self.failures.show(once, _name(work), error, pause + UNREACHED_FOR)
                     del error  # Its frames may hold files.
-                    await asyncio.sleep(until_tick(max(pause, PAUSE_AFTER_FAILURE * is_fault)))
+                    wait = until_tick(max(pause, PAUSE_AFTER_FAILURE * is_fault), late)
+                    slot = runtime().random.randrange(SLOTS) if pause and self.is_busy() else 0
+                    await asyncio.sleep(wait + (late := slot * SLOT * min(pause, TICK)))
             finally:
                 self.failures.note_end(once)
                 self.failures.clear(once)

@@ -31,12 +31,15 @@ class LoopLag:
     def seconds(self) -> float:
         return self._recent.seconds()
 
+    def is_crowded(self) -> bool:
+        return runtime().monotonic() < self._crowded_until
+
     async def probe(self) -> float:
         """Returns how late the event loop ran a timer. One stall alone is no lag."""
         now = runtime().monotonic()
         if len(self._analysts) >= CROWD:
             self._analysts, self._crowded_until = set(), now + CROWD_LASTS
-        is_crowded = now < self._crowded_until
+        is_crowded = self.is_crowded()
         await asyncio.sleep(pause := BUSY_PAUSE if is_crowded else until_tick(IDLE_PAUSE))
         late = max(0.0, runtime().monotonic() - now - pause)
         self._recent.note(min(late, self._last, LONGEST_LAG))
