@@ -356,9 +356,9 @@ class Gateway:
         self.background.cancel()
         await self.catalog.store.close()
 
-    async def status(self, reader: Identity) -> SiteStatus:
+    async def status(self, reader: Identity, is_behind: bool = False) -> SiteStatus:
         status, mirrors = await asyncio.gather(
-            self._reporter.status(self._janitor, self.ingest.lag(), reader),
+            self._reporter.status(self._janitor, self.ingest.lag(), reader, is_behind),
             self.mirrors.report(reader),
         )
         status.mirrors, status.longest_mirror_lag = mirrors

@@ -110,6 +110,11 @@ async def vouch(request: web.Request) -> None:
         await request.app[GATEWAY].closer.require_serving()
 
 
+def is_behind() -> bool:
+    """Whether this request has already waited for the catalog in vain."""
+    return bool(_behind.get())
+
+
 def welcome(request: web.Request) -> None:
     """The caller has shown a token or a key, so its connection may stay."""
     transport = request.transport

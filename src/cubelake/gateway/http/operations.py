@@ -15,6 +15,7 @@ from cubelake.gateway.http.common import (
     authorize,
     bearer_token,
     confirm,
+    is_behind,
     note,
     read_body,
     reply,
@@ -93,7 +94,7 @@ async def sites(request: web.Request) -> web.Response:
 async def status(request: web.Request) -> web.Response:
     reader, gateway = authorize(request, "read"), request.app[GATEWAY]
     async with gateway.admission.surveying(reader.subject):
-        return reply(await gateway.status(reader))
+        return reply(await gateway.status(reader, is_behind()))
 
 
 @routes.get("/metrics")
@@ -101,7 +102,7 @@ async def metrics(request: web.Request) -> web.Response:
     if (gateway := request.app[GATEWAY]).catalog.ready:
         reader = authorize(request, "read")
         async with gateway.admission.surveying(reader.subject):
-            text = gateway.metrics.render(await gateway.status(reader))
+            text = gateway.metrics.render(await gateway.status(reader, is_behind()))
     else:
         gateway.access.identify_unchecked(bearer_token(request))
         text = render_without_catalog()

@@ -78,9 +78,11 @@ class Reporter:
         self._own_ends = tls.certificate_ends(gateways.config, gateways.name)
         self._supervisors = supervisors_of(section, credentials)
 
-    async def status(self, janitor: Janitor, ingest_lag: float, reader: Identity) -> SiteStatus:
+    async def status(
+        self, janitor: Janitor, ingest_lag: float, reader: Identity, is_behind: bool
+    ) -> SiteStatus:
         available, members, _ = await asyncio.gather(
-            self._catalog_answers(), self._members(), self._refresh_links()
+            self._catalog_answers(is_behind), self._members(), self._refresh_links()
         )
         view, now, last_step = self._catalog.view, self._nodes.now(), self._catalog.last_step
         view = view.narrowed(reader.sees)
@@ -202,7 +204,10 @@ class Reporter:
             for job, error in own.items()
         ]
 
-    async def _catalog_answers(self) -> bool:
+    async def _catalog_answers(self, is_behind: bool) -> bool:
+        """A second wait would make the answer too late for a scrape."""
+        if is_behind:
+            return False
         try:
             async with asyncio.timeout(CATALOG_WAIT):
                 await self._catalog.sync()
